@@ -1,6 +1,7 @@
 //! Reads pages from the cluster or from a pack, and checks each against its writer's checksum.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use bytes::Bytes;
 use pagefork_protocol::storage::ReadPages;
 use pagefork_sdk::ApiClient;
 use pagefork_types::{
@@ -9,7 +10,6 @@ use pagefork_types::{
 use roaring::RoaringBitmap;
 
 use crate::{
-    Repository,
     cluster::send_read,
     format::{BlockLocation, ObjectKind, TenantKey, VersionList},
 };
@@ -28,18 +28,21 @@ impl BlockPart {
         Self { location, page_numbers }
     }
 
-    pub async fn visit_pages(
+    /// `batch` is the block's content. `find_base` returns a page at the fork point of the block's timeline.
+    pub fn visit_pages(
         &self,
-        repository: &Repository,
+        batch: &PageBatch,
         key: TenantKey,
         layout: TenantLayout,
+        find_base: impl FnMut(PageNumber) -> Option<Bytes>,
         visit: impl FnMut(PageWrite<'_>, &[u8]),
     ) -> Result<()> {
-        let batch = PageBatch::from_bytes(repository.read_block(key, self.location).await?);
-        visit_batch(&batch, key.id, layout, self.page_numbers.iter(), visit).with_context(|| {
-            let path = key.format_path(ObjectKind::Pack, self.location.pack_id);
-            format!("backup object {path} is damaged")
-        })
+        visit_batch(batch, key.id, layout, self.page_numbers.iter(), find_base, visit).with_context(
+            || {
+                let path = key.format_path(ObjectKind::Pack, self.location.pack_id);
+                format!("backup object {path} is damaged")
+            },
+        )
     }
 }
 
@@ -52,7 +55,7 @@ pub async fn visit_cluster_pages(
 ) -> Result<()> {
     let batch = send_read(client, request).await?;
     let page_numbers = request.page_numbers.iter().copied();
-    visit_batch(&batch, request.segment.tenant_id, layout, page_numbers, visit)
+    visit_batch(&batch, request.segment.tenant_id, layout, page_numbers, |_| None, visit)
         .with_context(|| format!("segment {} returned wrong pages", request.segment))
 }
 
@@ -62,13 +65,18 @@ fn visit_batch(
     tenant_id: TenantId,
     layout: TenantLayout,
     page_numbers: impl Iterator<Item = PageNumber>,
+    mut find_base: impl FnMut(PageNumber) -> Option<Bytes>,
     mut visit: impl FnMut(PageWrite<'_>, &[u8]),
 ) -> Result<()> {
     let (mut writes, mut page) = (batch.iter(), vec![0; layout.page_size as usize]);
     for page_number in page_numbers {
         let write = writes.find(|write| write.page_number == page_number);
         let write = write.with_context(|| format!("page_number={page_number} is missing"))?;
-        ensure!(write.is_image(), "page_number={page_number} is not an image");
+        if !write.is_image() {
+            let base = find_base(page_number)
+                .with_context(|| format!("the delta of page_number={page_number} has no base"))?;
+            page.copy_from_slice(&base);
+        }
         write.apply_to(&mut page)?;
         verify_page_checksum(tenant_id, page_number, &page, write.checksum)?;
         visit(write, &page);

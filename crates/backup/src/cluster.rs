@@ -73,3 +73,14 @@ async fn send_with_retries<R: Request>(
 pub fn has_error_code(error: &anyhow::Error, code: &str) -> bool {
     error.downcast_ref().and_then(ApiError::get_code) == Some(code)
 }
+
+pub fn concerns_all_tenants(error: &anyhow::Error) -> bool {
+    let Some(error) = error.downcast_ref::<ApiError>() else { return false };
+    matches!(
+        error,
+        ApiError::Connect { .. } | ApiError::InvalidResponse(_) | ApiError::Proxy { .. }
+    ) || matches!(
+        error.get_code(),
+        Some("unauthenticated" | "permission_denied" | "route_not_found")
+    )
+}

@@ -1,42 +1,40 @@
-//! Creates a backup: pins each changed tenant, copies what the previous backup lacks, and writes the root.
+//! Creates a backup: lists the tenants, copies those that have changed, and writes the root.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use pagefork_protocol::{
-    backup::{DescribePin, PinAction, PinId, TenantDescription, TenantSummary},
-    record::Record,
-};
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use pagefork_protocol::backup::{TenantStatus, TenantSummary};
 use pagefork_sdk::ApiClient;
-use pagefork_types::{Lsn, SegmentIndex};
+use pagefork_types::{TenantId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
-use tokio::{sync::Semaphore, time};
+use tokio::sync::Semaphore;
 
 use crate::{
-    Counter, Repository,
-    cluster::{has_error_code, send_read, submit_record},
-    format::{Manifest, ObjectKind, Root, SegmentReference, TenantEntry, TenantKey},
+    Counter, MessageList, Repository,
+    cluster::{concerns_all_tenants, has_error_code},
+    format::{FailedTenant, Root, TenantEntry, TenantKey},
     lock::LockKind,
-    repository::is_damage,
+    pass::{Pass, get_current_time},
+    pin::PinCreationError,
+    repository::WriteError,
     spawn_task,
-    tree::{Tree, find_timeline},
-    verify::verify_tenant,
 };
 
-const MAX_CONCURRENT_TENANTS: usize = 16;
-const MAX_CONCURRENT_SEGMENTS: usize = 4;
+pub(crate) const MAX_CONCURRENT_TENANTS: usize = 16;
 const MAX_LARGE_COPIES: usize = 4;
 const MAX_PASS_COUNT: usize = 3;
-const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
+/// After this many consecutive tenants were `unavailable`, the remaining changed ones are not attempted.
+const MAX_UNAVAILABLE_TENANTS: usize = 4 * MAX_CONCURRENT_TENANTS;
 
-#[derive(Default)]
 pub struct CreateOptions {
     /// Empty selects every tenant.
     pub tenants: Vec<String>,
     /// Reuses nothing of earlier backups.
     pub is_full: bool,
+    /// A backup reuses only objects that were written or verified within this time.
+    pub verify_interval: Duration,
 }
 
 #[derive(Debug, Serialize)]
@@ -46,112 +44,112 @@ pub struct CreateReport {
     pub changed_tenant_count: u64,
     pub read_pages: u64,
     pub uploaded_bytes: u64,
+    /// The pages of earlier backups that were due for verification.
+    pub verified_pages: u64,
+    pub downloaded_bytes: u64,
     /// Why the previous backup of a tenant could not be reused. Each such tenant was copied in full.
     pub previous_backup_errors: Vec<String>,
+    /// The tenants that the backup lacks, by name.
+    pub failed_tenants: Vec<TenantFailure>,
+}
+
+#[derive(Debug, Serialize, thiserror::Error)]
+#[error("cannot back up tenant {name:?}: {error}")]
+pub struct TenantFailure {
+    pub name: String,
+    pub error: String,
 }
 
 pub(crate) struct BackupJob {
     pub client: ApiClient,
     pub repository: Arc<Repository>,
+    pub start_time: Timestamp,
     pub large_copies: Semaphore,
+    pub digest_requests: Semaphore,
     pub read_pages: Counter,
+    pub verified_pages: Counter,
+    pub previous_backup_errors: MessageList,
 }
 
-pub(crate) struct PinnedTenant {
-    pub job: Arc<BackupJob>,
-    pub key: TenantKey,
-    pub description: TenantDescription,
-    pub tree: Tree,
-    pub previous: Option<Manifest>,
-    /// See [`Tree::is_covered_by`].
-    is_covered: bool,
+/// What the passes of one command have achieved.
+#[derive(Default)]
+struct Progress {
+    /// Each tenant's newest copy, from this command or an earlier one.
+    entries: FxHashMap<TenantKey, TenantEntry>,
+    /// The result of each tenant in the last pass. One that was deleted during its copy has none.
+    results: FxHashMap<TenantKey, Result<(), TenantFailure>>,
+    changed_keys: FxHashSet<TenantKey>,
+    undeleted_ids: FxHashSet<TenantId>,
 }
 
+impl Progress {
+    fn add_failure(&mut self, summary: &TenantSummary, error: String) {
+        let failure = TenantFailure { name: summary.name.clone(), error };
+        self.results.insert(summary.into(), Err(failure));
+    }
+}
+
+fn is_undeleted(summary: &TenantSummary) -> bool {
+    matches!(summary.status, TenantStatus::Live(version) if version.is_undeleted)
+}
+
+/// A tenant that fails is left out and reported. Nothing is published if every tenant fails.
 pub async fn create_backup(
     client: &ApiClient,
     repository: &Arc<Repository>,
     options: CreateOptions,
 ) -> Result<CreateReport> {
-    let CreateOptions { tenants: mut selection, is_full } = options;
+    let CreateOptions { tenants: mut selection, is_full, verify_interval } = options;
     selection.sort();
     selection.dedup();
-    let start_bytes = repository.uploaded_bytes.get_value();
+    let counters = [&repository.uploaded_bytes, &repository.downloaded_bytes];
+    let [initial_uploaded_bytes, initial_downloaded_bytes] = counters.map(Counter::get_value);
     let job = Arc::new(BackupJob {
         client: client.clone(),
         repository: repository.clone(),
+        start_time: get_current_time()?,
         large_copies: Semaphore::new(MAX_LARGE_COPIES),
+        digest_requests: Semaphore::new(MAX_CONCURRENT_TENANTS),
         read_pages: Counter::default(),
+        verified_pages: Counter::default(),
+        previous_backup_errors: MessageList::default(),
     });
-    let mut pass = job.begin_pass(&selection, true).await?;
+    let first_pass = job.begin_pass(&selection, true).await?;
 
-    let (mut previous_backup_errors, mut changed_keys) = (Vec::new(), FxHashSet::default());
     let backup = repository.run_with_lock(LockKind::Create, async |lock| {
-        let mut entries = FxHashMap::default();
+        let mut progress = Progress::default();
         if !is_full {
-            let mut previous_entries =
-                (find_previous_entries(repository, &pass.summaries, &mut previous_backup_errors)
-                    .await)
-                    .context("cannot build on the previous backup; --full ignores it")?;
-            let mut verifications = stream::iter(&pass.summaries)
-                .map(|summary| {
-                    let previous = previous_entries.remove(&get_key(summary));
-                    async move { (summary, verify_previous_entry(repository, previous).await) }
-                })
-                .buffer_unordered(MAX_CONCURRENT_TENANTS);
-            while let Some((summary, result)) = verifications.next().await {
-                match result {
-                    Ok(entry) => entries.extend(entry.map(|entry| (entry.key, entry))),
-                    Err(error) => {
-                        previous_backup_errors.push(format!("tenant {:?}: {error:#}", summary.name))
-                    }
+            progress.entries =
+                job.load_previous_entries(&first_pass.summaries, verify_interval).await?;
+        }
+        let pass = job.run_passes(&selection, first_pass, &mut progress).await?;
+        let (mut tenants, mut failures) = (Vec::new(), Vec::new());
+        for (key, result) in progress.results {
+            match result {
+                Ok(()) => tenants.extend(progress.entries.remove(&key)),
+                Err(failure) => {
+                    failures.push((FailedTenant { name: failure.name.clone(), key }, failure))
                 }
             }
         }
-        // A tenant can be undeleted before its copy, and deleted after it, so each is looked up twice.
-        let mut undeleted_ids = FxHashSet::default();
-        for pass_number in 1.. {
-            let tenant_ids = pass.summaries.iter().map(|summary| summary.id).collect();
-            undeleted_ids.extend(job.list_undeleted_tenants(tenant_ids).await?);
-            let deleted_keys =
-                job.update_entries(&pass.summaries, &mut entries, &mut changed_keys).await?;
-            let may_repeat = pass_number < MAX_PASS_COUNT;
-            if !selection.is_empty()
-                && deleted_keys.is_empty()
-                && !(may_repeat && repository.get_next_number().await? != pass.backup_number)
-            {
-                break;
-            }
-            // This fails for a named tenant that is still deleted, and for a restore that began meanwhile.
-            let next_pass = job.begin_pass(&selection, false).await?;
-            let new_names = (next_pass.summaries.iter())
-                .filter(|summary| !entries.contains_key(&get_key(summary)))
-                .map(|summary| (summary.name.clone(), None))
-                .collect();
-            // A tenant may have been restored meanwhile from a backup that this one replaces. A backup that
-            // was published meanwhile may have later commits, and must not precede this one.
-            let is_overtaken = may_repeat
-                && (!job.find_backups_by_tenant(new_names).await?.is_empty()
-                    || repository.get_next_number().await? != pass.backup_number);
-            let is_incomplete = entries.len() < selection.len().max(1)
-                || next_pass
-                    .summaries
-                    .iter()
-                    .any(|summary| deleted_keys.contains(&get_key(summary)));
-            if !is_incomplete && !is_overtaken {
-                break;
-            }
-            ensure!(
-                pass_number < MAX_PASS_COUNT,
-                "a tenant was deleted during each of {MAX_PASS_COUNT} attempts to copy it"
-            );
-            pass = next_pass;
-        }
-        let mut tenants: Vec<_> = entries.into_values().collect();
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
-        let mut deleted_tenant_ids = job.list_deleted_tenants(&selection, &tenants).await?;
+        failures.sort_by(|left, right| left.0.name.cmp(&right.0.name));
+        let (failed_tenants, failures): (Vec<_>, Vec<_>) = failures.into_iter().unzip();
+        if tenants.is_empty() {
+            match failures.into_iter().next() {
+                Some(failure) => {
+                    bail!("no backup was created, because every tenant failed: {failure}")
+                }
+                None => bail!(
+                    "every tenant was deleted during each of {MAX_PASS_COUNT} attempts to copy it"
+                ),
+            }
+        }
+
+        let mut deleted_tenant_ids =
+            job.list_deleted_tenants(&selection, &tenants, &failed_tenants).await?;
         let tenant_ids = tenants.iter().map(|entry| entry.key.id);
-        undeleted_ids.extend(job.list_undeleted_tenants(tenant_ids.clone().collect()).await?);
-        deleted_tenant_ids.extend(tenant_ids.filter(|id| undeleted_ids.contains(id)));
+        deleted_tenant_ids.extend(tenant_ids.filter(|id| progress.undeleted_ids.contains(id)));
         lock.check_validity()?;
         let root = Root {
             created_at: pass.start_time,
@@ -159,199 +157,126 @@ pub async fn create_backup(
             tenants,
             map_version: Some(pass.map_version),
             deleted_tenant_ids,
+            failed_tenants,
         };
-        Ok((repository.write_root(pass.backup_number, &root).await?, root.tenants.len()))
+        Ok(CreateReport {
+            id: repository.write_root(pass.backup_number, &root).await?,
+            tenant_count: root.tenants.len(),
+            changed_tenant_count: progress.changed_keys.len() as u64,
+            read_pages: job.read_pages.get_value(),
+            uploaded_bytes: repository.uploaded_bytes.get_value() - initial_uploaded_bytes,
+            verified_pages: job.verified_pages.get_value(),
+            downloaded_bytes: repository.downloaded_bytes.get_value() - initial_downloaded_bytes,
+            previous_backup_errors: job.previous_backup_errors.take_messages(),
+            failed_tenants: failures,
+        })
     });
-    let (id, tenant_count) = backup.await?;
-    Ok(CreateReport {
-        id,
-        tenant_count,
-        changed_tenant_count: changed_keys.len() as u64,
-        read_pages: job.read_pages.get_value(),
-        uploaded_bytes: repository.uploaded_bytes.get_value() - start_bytes,
-        previous_backup_errors,
-    })
-}
-
-/// Reads every object that a new backup could share with `entry`.
-async fn verify_previous_entry(
-    repository: &Arc<Repository>,
-    entry: Option<TenantEntry>,
-) -> Result<Option<TenantEntry>> {
-    if let Some(entry) = &entry {
-        verify_tenant(repository, entry).await?;
-    }
-    Ok(entry)
-}
-
-fn get_key(summary: &TenantSummary) -> TenantKey {
-    TenantKey { id: summary.id, created_at: summary.created_at }
-}
-
-/// Finds each tenant's newest entry, back to the newest backup of the whole cluster, or to a damaged
-/// root, which it reports in `errors`.
-async fn find_previous_entries(
-    repository: &Repository,
-    summaries: &[TenantSummary],
-    errors: &mut Vec<String>,
-) -> Result<FxHashMap<TenantKey, TenantEntry>> {
-    let mut entries = FxHashMap::default();
-    for id in repository.list_backup_ids().await? {
-        let root = match repository.read_root(&id).await {
-            Err(error) if is_damage(&error) => {
-                errors.push(format!("the tenants of backup {id}: {error:#}"));
-                break;
-            }
-            result => result?,
-        };
-        for tenant in root.tenants {
-            entries.entry(tenant.key).or_insert(tenant);
-        }
-        if root.selection.is_empty()
-            || summaries.iter().all(|it| entries.contains_key(&get_key(it)))
-        {
-            break;
-        }
-    }
-    Ok(entries)
+    backup.await
 }
 
 impl BackupJob {
-    /// Makes `entries` those of `summaries`, and returns the tenants that were deleted meanwhile.
-    async fn update_entries(
+    /// Copies the tenants, lists them again, and repeats both while that listing demands it. Returns the last
+    /// pass that was copied.
+    async fn run_passes(
+        self: &Arc<Self>,
+        selection: &[String],
+        mut pass: Pass,
+        progress: &mut Progress,
+    ) -> Result<Pass> {
+        for pass_number in 1.. {
+            self.copy_tenants(&pass.summaries, progress).await?;
+            // This fails for a named tenant that is still deleted, and for a restore that began meanwhile.
+            let next_pass = self.begin_pass(selection, false).await?;
+            let summaries = pass.summaries.iter().chain(&next_pass.summaries);
+            progress.undeleted_ids.extend(summaries.filter(|it| is_undeleted(it)).map(|it| it.id));
+
+            let (undeleted_tenants, new_tenants): (Vec<_>, Vec<_>) = (next_pass.summaries.iter())
+                .filter(|&summary| !progress.results.contains_key(&summary.into()))
+                .partition(|summary| is_undeleted(summary));
+            let is_incomplete = progress.results.len() < selection.len().max(1);
+            if pass_number == MAX_PASS_COUNT {
+                let required_tenants = new_tenants.into_iter().filter(|_| is_incomplete);
+                for summary in undeleted_tenants.into_iter().chain(required_tenants) {
+                    let error =
+                        format!("it was deleted during the last of {MAX_PASS_COUNT} passes");
+                    progress.add_failure(summary, error);
+                }
+                break;
+            }
+            // A tenant may have been restored meanwhile from a backup that this one replaces. A backup that
+            // was published meanwhile may have later commits, and must not precede this one.
+            let new_names =
+                new_tenants.iter().map(|summary| (summary.name.clone(), None)).collect();
+            let is_overtaken = !self.find_backups_by_tenant(new_names).await?.is_empty()
+                || self.repository.get_next_number().await? != pass.backup_number;
+            if !is_incomplete && !is_overtaken && undeleted_tenants.is_empty() {
+                break;
+            }
+            pass = next_pass;
+        }
+        Ok(pass)
+    }
+
+    /// Replaces `progress.results` with those of `summaries`. Fails only for a cause that concerns all tenants.
+    async fn copy_tenants(
         self: &Arc<Self>,
         summaries: &[TenantSummary],
-        entries: &mut FxHashMap<TenantKey, TenantEntry>,
-        changed_keys: &mut FxHashSet<TenantKey>,
-    ) -> Result<FxHashSet<TenantKey>> {
-        let (mut previous_entries, mut changed_tenants) = (std::mem::take(entries), Vec::new());
-        for summary in summaries {
-            match previous_entries.remove(&get_key(summary)) {
-                Some(entry) if Some(entry.fingerprint) == summary.fingerprint => {
-                    entries.insert(entry.key, entry);
-                }
-                previous => changed_tenants.push((summary.clone(), previous)),
-            }
-        }
-        let job = self.clone();
-        let mut copies = stream::iter(changed_tenants)
-            .map(move |(summary, previous)| {
-                spawn_task(job.clone().back_up_tenant(summary, previous))
-            })
-            .buffer_unordered(MAX_CONCURRENT_TENANTS);
-        while let Some(copy) = copies.try_next().await? {
-            if let Some(entry) = copy {
-                changed_keys.insert(entry.key);
-                entries.insert(entry.key, entry);
-            }
-        }
-        Ok(summaries.iter().map(get_key).filter(|key| !entries.contains_key(key)).collect())
-    }
-
-    /// Returns `None` if the tenant is deleted meanwhile.
-    async fn back_up_tenant(
-        self: Arc<Self>,
-        summary: TenantSummary,
-        previous: Option<TenantEntry>,
-    ) -> Result<Option<TenantEntry>> {
-        let pin_id: PinId = rand::random();
-        let change_pin =
-            |action| submit_record(&self.client, summary.id, Record::ChangePin { pin_id, action });
-        let renewals = async {
-            loop {
-                time::sleep(PIN_RENEWAL_INTERVAL).await;
-                // If the pin lapses, the check after the copy fails.
-                let _ = change_pin(PinAction::Renew).await;
-            }
-        };
-        let backup = async {
-            change_pin(PinAction::Create).await?;
-            let result = tokio::select! {
-                result = self.copy_tenant(&summary, pin_id, previous) => result,
-                result = renewals => result,
-            };
-            // Only this shows that nothing of the position was collected during the copy.
-            let description =
-                send_read(&self.client, &DescribePin { tenant_id: summary.id, pin_id }).await;
-            // A pin that remains lapses.
-            let _ = change_pin(PinAction::Release).await;
-            match (result, description) {
-                (_, Err(error)) if has_error_code(&error, "tenant_not_found") => Err(error),
-                (Err(error), _) | (_, Err(error)) => Err(error),
-                (Ok((copied_lsn, entry)), Ok((pinned_lsn, _))) => {
-                    ensure!(
-                        pinned_lsn == copied_lsn,
-                        "the pin at lsn={copied_lsn} lapsed, and was created again at lsn={pinned_lsn}"
-                    );
-                    Ok(entry)
+        progress: &mut Progress,
+    ) -> Result<()> {
+        progress.results.clear();
+        let (mut pending_summaries, mut copies) = (summaries.iter(), FuturesUnordered::new());
+        // An unavailable tenant takes a minute to fail, so thousands of them are not attempted one by one.
+        let (mut partition_errors, mut unavailable_count) = (FxHashMap::<_, String>::default(), 0);
+        loop {
+            while copies.len() < MAX_CONCURRENT_TENANTS
+                && let Some(summary) = pending_summaries.next()
+            {
+                let previous = progress.entries.get(&summary.into());
+                if let TenantStatus::Live(version) = summary.status
+                    && previous.is_some_and(|entry| entry.fingerprint == version.fingerprint)
+                {
+                    progress.results.insert(summary.into(), Ok(()));
+                } else if summary.status == TenantStatus::Absent {
+                    let error = "the controller lists it, but its log partition has lost or deleted it; \
+                                 purge the tenant, and restore it within a day if it is still needed";
+                    progress.add_failure(summary, error.to_owned());
+                } else if let Some(error) = partition_errors.get(&summary.id.get_partition_id()) {
+                    progress.add_failure(summary, error.clone());
+                } else if unavailable_count >= MAX_UNAVAILABLE_TENANTS {
+                    let error =
+                        format!("the preceding {MAX_UNAVAILABLE_TENANTS} tenants were unavailable");
+                    progress.add_failure(summary, error);
+                } else {
+                    let task =
+                        spawn_task(self.clone().back_up_tenant(summary.clone(), previous.cloned()));
+                    copies.push(async move { (summary, task.await) });
                 }
             }
-        };
-        match backup.await {
-            Ok(entry) => Ok(Some(entry)),
-            Err(error) if has_error_code(&error, "tenant_not_found") => Ok(None),
-            Err(error) => Err(error.context(format!("cannot back up tenant {:?}", summary.name))),
-        }
-    }
-
-    async fn copy_tenant(
-        self: &Arc<Self>,
-        summary: &TenantSummary,
-        pin_id: PinId,
-        previous: Option<TenantEntry>,
-    ) -> Result<(Lsn, TenantEntry)> {
-        let key = get_key(summary);
-        let (lsn, description) =
-            send_read(&self.client, &DescribePin { tenant_id: key.id, pin_id }).await?;
-        let previous = match previous {
-            Some(entry) => Some(self.repository.read_manifest(&entry).await?),
-            None => None,
-        };
-        // A tenant whose log has gone back may have reused LSNs.
-        let previous = previous.filter(|previous| {
-            description.pin_history.contains_history(&previous.description.pin_history)
-                == Some(true)
-        });
-        let tree = Tree::new(&description)?;
-        let is_covered = match &previous {
-            Some(previous) => {
-                tree.is_covered_by(&description, &previous.description, previous.lsn)?
+            let Some((summary, result)) = copies.next().await else { return Ok(()) };
+            match result {
+                Ok(copy) => {
+                    unavailable_count = 0;
+                    progress.undeleted_ids.extend(copy.is_undeleted.then_some(summary.id));
+                    progress.changed_keys.insert(copy.entry.key);
+                    progress.results.insert(copy.entry.key, Ok(()));
+                    progress.entries.insert(copy.entry.key, copy.entry);
+                }
+                Err(error) if has_error_code(&error, "tenant_not_found") => {}
+                Err(error) if concerns_all_tenants(&error) || error.is::<WriteError>() => {
+                    return Err(error.context(format!("cannot back up tenant {:?}", summary.name)));
+                }
+                Err(error) => {
+                    let message = format!("{error:#}");
+                    if has_error_code(&error, "unavailable") {
+                        if error.is::<PinCreationError>() {
+                            partition_errors.insert(summary.id.get_partition_id(), message.clone());
+                        } else {
+                            unavailable_count += 1;
+                        }
+                    }
+                    progress.add_failure(summary, message);
+                }
             }
-            None => false,
-        };
-        let job = self.clone();
-        let tenant = Arc::new(PinnedTenant { job, key, description, tree, previous, is_covered });
-        let task_tenant = tenant.clone();
-        let segments: BTreeMap<_, _> = stream::iter(tenant.description.segments.clone())
-            .map(move |(index, lsn)| spawn_task(task_tenant.clone().back_up_segment(index, lsn)))
-            .buffer_unordered(MAX_CONCURRENT_SEGMENTS)
-            .try_collect()
-            .await?;
-
-        let manifest = Manifest { lsn, description: tenant.description.clone(), segments };
-        let timelines = &manifest.description.timelines;
-        let entry = TenantEntry {
-            name: summary.name.clone(),
-            key,
-            fingerprint: manifest.description.compute_fingerprint(),
-            manifest_id: self.repository.write_object(key, ObjectKind::Manifest, &manifest).await?,
-            branch_count: timelines.iter().filter(|it| it.branch.is_some()).count() as u64,
-        };
-        Ok((lsn, entry))
-    }
-}
-
-impl PinnedTenant {
-    /// Returns the previous backup's index if it is still right, and holds no page of a removed timeline.
-    pub fn find_unchanged_segment(
-        &self,
-        index: SegmentIndex,
-        last_write_lsn: Lsn,
-    ) -> Option<&SegmentReference> {
-        let previous =
-            self.previous.as_ref().filter(|it| self.is_covered && last_write_lsn <= it.lsn)?;
-        previous.segments.get(&index).filter(|reference| {
-            reference.timeline_ids.iter().all(|&id| find_timeline(&self.description, id).is_some())
-        })
+        }
     }
 }

@@ -15,7 +15,7 @@ use crate::{
     format::{Manifest, ROOT_DIRECTORY, Root, TenantKey},
     repository::ignore_damage,
     tree::find_timeline,
-    verify_backup,
+    verify::ReplacementVerifier,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -39,48 +39,88 @@ pub struct ExpiredBackups {
     pub deferred_ids: Vec<String>,
 }
 
-/// Fails unless each backup that supersedes another is intact, because that may be the only intact copy.
+/// The backups of one selection that are newer than the one under consideration.
+#[derive(Default)]
+struct NewerBackups {
+    /// Newest first.
+    kept_backups: Vec<(String, Root)>,
+    /// The oldest superseded one, with the index of the kept backup that replaces it.
+    last_superseded: Option<(Root, usize)>,
+    oldest_id: Option<String>,
+    tenant_keys: FxHashSet<TenantKey>,
+    /// For each tenant that failed in one of them, the backup that follows its last failure.
+    ids_after_failure: FxHashMap<TenantKey, Option<String>>,
+}
+
+impl NewerBackups {
+    /// Returns, for the tenants whose last copy is in `root`, the first backups that no longer listed them.
+    fn add_tenants(&mut self, id: &str, root: &Root) -> FxHashSet<String> {
+        let successor_id = self.oldest_id.replace(id.to_owned());
+        for tenant in &root.failed_tenants {
+            self.ids_after_failure.entry(tenant.key).or_insert_with(|| successor_id.clone());
+        }
+        (root.tenants.iter())
+            .filter(|tenant| self.tenant_keys.insert(tenant.key))
+            .filter_map(|tenant| {
+                self.ids_after_failure.get(&tenant.key).unwrap_or(&successor_id).clone()
+            })
+            .collect()
+    }
+
+    /// Returns the index of a kept backup that supersedes `root`.
+    async fn find_replacement(
+        &self,
+        repository: &Repository,
+        root: &Root,
+    ) -> Result<Option<usize>> {
+        for (index, (kept_id, kept_root)) in self.kept_backups.iter().enumerate() {
+            let result = is_superseded(repository, root, kept_root, false).await;
+            if result.with_context(|| describe_damaged_replacement(kept_id))? {
+                return Ok(Some(index));
+            }
+        }
+        // A pin history is bounded, so only an intermediate backup may show the continuation.
+        let Some((newer, index)) = &self.last_superseded else { return Ok(None) };
+        let result = ignore_damage(is_superseded(repository, root, newer, true).await)?;
+        Ok((result == Some(true)).then_some(*index))
+    }
+}
+
+fn describe_damaged_replacement(id: &str) -> String {
+    format!(
+        "nothing was deleted, because the newer backup {id} is not intact; `backup create --verify-interval 0` replaces it"
+    )
+}
+
+/// Fails if a backup that supersedes another is damaged where the two differ, because the older one may then be
+/// the only intact copy.
 pub async fn list_expired_backups(
     repository: &Arc<Repository>,
     kept_count: usize,
 ) -> Result<ExpiredBackups> {
-    let (mut expired, mut verified_ids) = (ExpiredBackups::default(), FxHashSet::default());
-    let mut kept_by_selection = BTreeMap::<_, Vec<(String, Root)>>::new();
+    let (mut expired, mut verifier) = (ExpiredBackups::default(), ReplacementVerifier::default());
     let recent_ids = list_recent_ids(repository).await?;
     let mut grace_ids = FxHashSet::default();
-    let mut newer_by_selection = BTreeMap::<_, (FxHashSet<_>, Option<String>)>::new();
-    let mut last_superseded_roots = BTreeMap::new();
+    let mut newer_by_selection = BTreeMap::<_, NewerBackups>::new();
     for id in repository.list_backup_ids().await? {
         let root = repository.read_root(&id).await?;
-        let (newer_keys, successor_id) =
-            newer_by_selection.entry(root.selection.clone()).or_default();
+        let newer = newer_by_selection.entry(root.selection.clone()).or_default();
         let undeleted_tenant = root.tenants.iter().find(|tenant| {
-            root.deleted_tenant_ids.contains(&tenant.key.id) && !newer_keys.contains(&tenant.key)
+            root.deleted_tenant_ids.contains(&tenant.key.id)
+                && !newer.tenant_keys.contains(&tenant.key)
         });
-        let newer_count = newer_keys.len();
-        newer_keys.extend(root.tenants.iter().map(|tenant| tenant.key));
-        // The selection's first backup without a tenant whose last backup is `root`, if it is recent.
-        let omitting_id = (successor_id.replace(id.clone()))
-            .filter(|id| newer_keys.len() > newer_count && recent_ids.contains(id));
-        let kept_backups = kept_by_selection.entry(root.selection.clone()).or_default();
-        if kept_backups.len() >= kept_count {
-            // A pin history is bounded, so only an intermediate backup may show the continuation.
-            let is_expired =
-                has_intact_successor(repository, &root, kept_backups, &mut verified_ids).await?
-                    || match last_superseded_roots.get(&root.selection) {
-                        Some(newer) => {
-                            ignore_damage(is_superseded(repository, &root, newer, true).await)?
-                                == Some(true)
-                        }
-                        None => false,
-                    };
-            if is_expired {
-                if let Some(omitting_id) = omitting_id {
+        let omitting_ids = newer.add_tenants(&id, &root);
+        if newer.kept_backups.len() >= kept_count {
+            if let Some(index) = newer.find_replacement(repository, &root).await? {
+                let (kept_id, kept_root) = &newer.kept_backups[index];
+                (verifier.verify_replacement(repository, &root, kept_root).await)
+                    .with_context(|| describe_damaged_replacement(kept_id))?;
+                for omitting_id in omitting_ids.intersection(&recent_ids) {
                     // Both stay, because the newer one dates the deletion.
-                    grace_ids.extend([id.clone(), omitting_id]);
+                    grace_ids.extend([id.clone(), omitting_id.clone()]);
                 }
                 expired.superseded_ids.push(id);
-                last_superseded_roots.insert(root.selection.clone(), root);
+                newer.last_superseded = Some((root, index));
                 continue;
             }
             expired.retained_ids.push(id.clone());
@@ -88,33 +128,11 @@ pub async fn list_expired_backups(
                 .undeleted_names
                 .extend(undeleted_tenant.map(|it| (id.clone(), it.name.clone())));
         }
-        kept_backups.push((id, root));
+        newer.kept_backups.push((id, root));
     }
     expired.deferred_ids =
         expired.superseded_ids.extract_if(.., |id| grace_ids.contains(id)).collect();
     Ok(expired)
-}
-
-/// Returns whether one of `kept_backups` supersedes `root`. Fails if that backup is damaged.
-async fn has_intact_successor(
-    repository: &Arc<Repository>,
-    root: &Root,
-    kept_backups: &[(String, Root)],
-    verified_ids: &mut FxHashSet<String>,
-) -> Result<bool> {
-    for (kept_id, kept_root) in kept_backups {
-        let describe_failure =
-            || format!("nothing was deleted, because the newer backup {kept_id} is not intact");
-        if is_superseded(repository, root, kept_root, false).await.with_context(describe_failure)? {
-            if verified_ids.insert(kept_id.clone()) {
-                verify_backup(repository, Some(kept_id), &[])
-                    .await
-                    .with_context(describe_failure)?;
-            }
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Returns the backups that were published within the grace period before the latest, by the store's clock.

@@ -1,12 +1,11 @@
-//! The stored format, version 4. Version 3 lacks [`Root::deleted_tenant_ids`], version 2 also the last two
-//! fields of [`TenantDescription`], and version 1 also [`Root::map_version`].
+//! The stored format, version 5. `deserialize_since` marks each field that an earlier version lacks.
 //!
 //! | Path | Content |
 //! |---|---|
 //! | `backups/ID` | [`Root`] |
 //! | `tenants/KEY/manifest-OBJECT` | [`Manifest`] |
 //! | `tenants/KEY/index-OBJECT` | [`SegmentContent`] |
-//! | `tenants/KEY/pack-OBJECT` | The header, then blocks. A block is a `PageBatch` of images. |
+//! | `tenants/KEY/pack-OBJECT` | The header, then blocks. A block is a `PageBatch`. |
 //! | `locks/KIND-OBJECT` | Empty |
 //!
 //! The header is [`MAGIC`] and the version as a little-endian `u32`. A metadata object is the header,
@@ -21,14 +20,16 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
 use object_store::path::Path;
-use pagefork_protocol::backup::TenantDescription;
+use pagefork_protocol::backup::{TenantDescription, TenantSummary};
 use pagefork_types::{
     Lsn, PageNumber, PageRange, SegmentIndex, TenantId, TimelineId, Timestamp, codec,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::tree::Tree;
+
 const MAGIC: &[u8; 8] = b"PFBACKUP";
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 pub const ROOT_DIRECTORY: &str = "backups";
 pub const TENANT_DIRECTORY: &str = "tenants";
@@ -37,7 +38,7 @@ pub const TENANT_DIRECTORY: &str = "tenants";
 pub type ObjectId = u128;
 
 /// Distinguishes tenants with the same name, and those of different clusters with the same ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TenantKey {
     pub id: TenantId,
     pub created_at: Timestamp,
@@ -57,6 +58,12 @@ impl fmt::Display for ObjectKind {
             Self::Index => "index",
             Self::Pack => "pack",
         })
+    }
+}
+
+impl From<&TenantSummary> for TenantKey {
+    fn from(summary: &TenantSummary) -> Self {
+        Self { id: summary.id, created_at: summary.created_at }
     }
 }
 
@@ -106,16 +113,28 @@ pub struct Root {
     /// `tenants` that had been deleted and undeleted.
     #[serde(deserialize_with = "codec::deserialize_since::<4, _, _>")]
     pub deleted_tenant_ids: BTreeSet<TenantId>,
+    /// The tenants that existed, but could not be copied. A restore takes them from another backup.
+    #[serde(deserialize_with = "codec::deserialize_since::<5, _, _>")]
+    pub failed_tenants: Vec<FailedTenant>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FailedTenant {
+    pub name: String,
+    pub key: TenantKey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TenantEntry {
     pub name: String,
     pub key: TenantKey,
-    /// That of the manifest's `description`.
+    /// See `TenantVersion::fingerprint`.
     pub fingerprint: u64,
     pub manifest_id: ObjectId,
     pub branch_count: u64,
+    /// Every object of the tenant was written or verified at this time or later.
+    #[serde(deserialize_with = "codec::deserialize_since::<5, _, _>")]
+    pub verified_at: Timestamp,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -131,6 +150,43 @@ pub struct SegmentReference {
     pub index_id: ObjectId,
     /// The timelines that have an interval in the index.
     pub timeline_ids: Vec<TimelineId>,
+    #[serde(deserialize_with = "codec::deserialize_since::<5, _, _>")]
+    pub digests: Option<DigestList>,
+}
+
+/// A segment's digests at the readable positions of the manifest's [`Tree`], by ascending position index.
+///
+/// A position without an entry has its predecessor's value, or else 0. An unreadable position takes the value of a
+/// successor, so the list grows with the changes to the segment and not with the number of branches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DigestList(Vec<(usize, u64)>);
+
+impl DigestList {
+    /// `digests` has a value for each position.
+    pub fn new(tree: &Tree, mut digests: Vec<u64>) -> Self {
+        for (index, position) in tree.positions.iter().enumerate().rev() {
+            if let Some(predecessor_index) = position.predecessor_index
+                && !tree.positions[predecessor_index].is_readable()
+            {
+                digests[predecessor_index] = digests[index];
+            }
+        }
+        let is_changed = |&(index, digest): &(usize, u64)| {
+            digest != tree.positions[index].predecessor_index.map_or(0, |index| digests[index])
+        };
+        Self(digests.iter().copied().enumerate().filter(is_changed).collect())
+    }
+
+    /// Returns a value for each position.
+    pub fn expand_digests(&self, tree: &Tree) -> Vec<u64> {
+        let (mut digests, mut entries) = (Vec::new(), self.0.iter().peekable());
+        for (index, position) in tree.positions.iter().enumerate() {
+            let inherited_digest = position.predecessor_index.map_or(0, |index| digests[index]);
+            let entry = entries.next_if(|(entry_index, _)| *entry_index == index);
+            digests.push(entry.map_or(inherited_digest, |&(_, digest)| digest));
+        }
+        digests
+    }
 }
 
 /// A position's pages are those of its timeline's intervals that end at or before it, applied in order
@@ -143,6 +199,12 @@ pub struct SegmentContent {
     pub pack_page_counts: BTreeMap<ObjectId, u32>,
 }
 
+impl SegmentContent {
+    pub fn list_blocks(&self) -> impl Iterator<Item = (&BlockLocation, &VersionList)> {
+        self.intervals.values().flat_map(|interval| &interval.blocks)
+    }
+}
+
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Interval {
     /// They apply before the blocks.
@@ -151,12 +213,15 @@ pub struct Interval {
     pub blocks: BTreeMap<BlockLocation, VersionList>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockLocation {
     pub pack_id: ObjectId,
     pub offset: u32,
     pub length: u32,
     pub checksum: u64,
+    /// Whether some pages are deltas against the fork point of the timeline that wrote them.
+    #[serde(deserialize_with = "codec::deserialize_since::<5, _, _>")]
+    pub has_deltas: bool,
 }
 
 /// Ascending page numbers, each as its difference from the previous one, with the version's LSN.

@@ -5,7 +5,9 @@
 //! - A page version is identified by its tenant, page number and LSN, and is stored once. A rollback of the
 //!   log reuses LSNs, so a backup builds only on one whose pin the log contains.
 //! - Each object is checked when it is read, and each page against its writer's checksum.
-//! - A new backup shares only objects that it has read and found intact.
+//! - A verification and a restore compare each live head and fork point with a digest that the source's storage
+//!   nodes computed.
+//! - A new backup shares only objects that were written or verified within its verification interval.
 //! - A backup expires only if a newer, intact one continues the history of each of its tenants, or shows
 //!   that a user deleted the tenant.
 
@@ -13,23 +15,33 @@ mod blocks;
 mod cluster;
 mod create;
 mod delete;
+mod digests;
 mod expiry;
 mod format;
 mod lock;
 mod pass;
+mod pin;
+mod previous;
 mod repository;
 mod restore;
 mod segment_backup;
 mod segment_plan;
+mod segment_verification;
 mod staged_files;
+mod tenant_backup;
 mod tenant_restore;
 mod tree;
+mod upload;
 mod verify;
+mod version_listing;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{
+    Mutex,
+    atomic::{AtomicU64, Ordering},
+};
 
 use anyhow::Result;
-pub use create::{CreateOptions, CreateReport, create_backup};
+pub use create::{CreateOptions, CreateReport, TenantFailure, create_backup};
 pub use delete::{DeleteReport, delete_backups};
 pub use expiry::{ExpiredBackups, list_expired_backups};
 pub use repository::{BackupSummary, BackupTenant, Repository};
@@ -47,6 +59,19 @@ impl Counter {
 
     pub fn get_value(&self) -> u64 {
         self.0.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub struct MessageList(Mutex<Vec<String>>);
+
+impl MessageList {
+    fn add_message(&self, message: String) {
+        self.0.lock().expect("no holder panics").push(message);
+    }
+
+    pub fn take_messages(&self) -> Vec<String> {
+        std::mem::take(&mut self.0.lock().expect("no holder panics"))
     }
 }
 

@@ -71,8 +71,7 @@ impl Lock {
                  {} expires {EXPIRY_SECONDS} s later",
                 lock.location
             );
-            // An expired lock that remains is ignored again.
-            let _ = repository.store.delete(&lock.location).await;
+            repository.remove_lock(&lock.location).await;
         }
         Ok(())
     }
@@ -105,8 +104,37 @@ impl Repository {
             result = locked_operation => result,
             result = renewals => result,
         };
-        // A lock that remains expires.
-        let _ = self.store.delete(&lock.path).await;
+        self.remove_lock(&lock.path).await;
         result
+    }
+
+    /// A lock that remains expires, so a failure does not fail the command.
+    async fn remove_lock(&self, path: &Path) {
+        match self.store.delete(path).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => self.warnings.add_message(format!(
+                "cannot remove the lock {path}, which expires {EXPIRY_SECONDS} s after its last renewal: {error}"
+            )),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn warn_about_a_lock_that_cannot_be_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let repository = Repository::open(directory.path().to_str().unwrap(), false).unwrap();
+        let replace_with_directory = async |lock: &Lock| {
+            let path = directory.path().join(lock.path.as_ref());
+            fs::remove_file(&path)?;
+            Ok(fs::create_dir(path)?)
+        };
+        repository.run_with_lock(LockKind::Create, replace_with_directory).await.unwrap();
+        assert!(repository.warnings.take_messages()[0].starts_with("cannot remove the lock"));
     }
 }

@@ -3,10 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use pagefork_protocol::backup::{
-    GetMapVersion, IsTenantDeleted, IsTenantUndeleted, RestoreSource, SummarizeTenants,
-    TenantSummary,
+    GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantStatus, TenantSummary,
 };
 use pagefork_types::{TenantId, Timestamp};
 use rustc_hash::FxHashMap;
@@ -16,7 +15,7 @@ use crate::{
     cluster::{has_error_code, send_first_request, send_read},
     create::BackupJob,
     expiry::is_directory_continued,
-    format::TenantEntry,
+    format::{FailedTenant, TenantEntry},
     repository::ignore_damage,
 };
 
@@ -35,11 +34,16 @@ pub(crate) struct Pass {
     pub summaries: Vec<TenantSummary>,
 }
 
+pub(crate) fn get_current_time() -> Result<Timestamp> {
+    Ok(Timestamp(jiff::Timestamp::now().as_microsecond().try_into()?))
+}
+
 impl BackupJob {
-    /// Leaves out a tenant that is being restored or that its partition lacks, unless `selection` names it.
+    /// Leaves out a tenant that is being restored or that its partition lacks, unless `selection` names it or an
+    /// earlier backup has it.
     pub async fn begin_pass(&self, selection: &[String], is_first: bool) -> Result<Pass> {
         let backup_number = self.repository.get_next_number().await?;
-        let start_time = Timestamp(jiff::Timestamp::now().as_microsecond().try_into()?);
+        let start_time = get_current_time()?;
         let map_version = match is_first {
             true => send_first_request(&self.client, &GetMapVersion).await?,
             false => send_read(&self.client, &GetMapVersion).await?,
@@ -65,12 +69,20 @@ impl BackupJob {
             summaries.extend(page);
         }
         if selection.is_empty() {
-            let incomplete_tenants =
-                summaries.extract_if(.., |summary| summary.fingerprint.is_none());
-            let incomplete_names =
-                incomplete_tenants.map(|summary| (summary.name, summary.restore_source)).collect();
-            for (name, backup_id) in self.find_backups_by_tenant(incomplete_names).await? {
-                summaries.extend(self.wait_for_tenant_change(&name, &backup_id).await?);
+            let mut incomplete_names = FxHashMap::default();
+            summaries.retain(|summary| {
+                let restore_source = match summary.status {
+                    TenantStatus::Live(_) | TenantStatus::Unavailable => return true,
+                    TenantStatus::Restoring(source) => source,
+                    TenantStatus::Absent => None,
+                };
+                incomplete_names.insert(summary.name.clone(), restore_source);
+                false
+            });
+            let backup_ids = self.find_backups_by_tenant(incomplete_names).await?;
+            let deadline = Instant::now() + TENANT_CHANGE_TIMEOUT;
+            for (name, backup_id) in backup_ids {
+                summaries.extend(self.wait_for_tenant_change(&name, &backup_id, deadline).await?);
             }
         }
         ensure!(
@@ -82,11 +94,13 @@ impl BackupJob {
         Ok(Pass { backup_number, start_time, map_version, summaries })
     }
 
-    /// Returns the deleted ones among the tenants that earlier backups of `selection` have and `entries` lack.
+    /// Returns the deleted ones among the tenants that earlier backups of `selection` have, and that are
+    /// neither in `entries` nor in `failed_tenants`.
     pub async fn list_deleted_tenants(
         &self,
         selection: &[String],
         entries: &[TenantEntry],
+        failed_tenants: &[FailedTenant],
     ) -> Result<BTreeSet<TenantId>> {
         let mut omitted_ids = BTreeSet::new();
         for id in self.repository.list_backup_ids().await? {
@@ -97,8 +111,8 @@ impl BackupJob {
                 omitted_ids.extend(root.tenants.iter().map(|tenant| tenant.key.id));
             }
         }
-        for entry in entries {
-            omitted_ids.remove(&entry.key.id);
+        for key in entries.iter().map(|it| it.key).chain(failed_tenants.iter().map(|it| it.key)) {
+            omitted_ids.remove(&key.id);
         }
         // An unconfirmed deletion only retains a backup, until a later one confirms it.
         let deleted_ids = stream::iter(omitted_ids)
@@ -112,20 +126,6 @@ impl BackupJob {
             .take_while(|result| std::future::ready(result.is_ok()))
             .filter_map(|result| std::future::ready(result.ok().flatten()));
         Ok(deleted_ids.collect().await)
-    }
-
-    /// Returns those of `tenant_ids` that are live after an undelete. A rollback can revive their deletion.
-    pub async fn list_undeleted_tenants(&self, tenant_ids: Vec<TenantId>) -> Result<Vec<TenantId>> {
-        stream::iter(tenant_ids)
-            .map(|tenant_id| async move {
-                let is_undeleted =
-                    send_read(&self.client, &IsTenantUndeleted { tenant_id }).await?;
-                Ok(is_undeleted.then_some(tenant_id))
-            })
-            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
-            .try_filter_map(|tenant_id| std::future::ready(Ok(tenant_id)))
-            .try_collect()
-            .await
     }
 
     /// Maps each of `names` that a backup contains to the ID of the newest such backup. A name with a
@@ -150,15 +150,14 @@ impl BackupJob {
         Ok(backup_ids)
     }
 
-    /// Returns the summary of a listed tenant that had no fingerprint, or `None` if it is deleted. Fails if
-    /// it stays unreadable: a backup of the cluster without it would count as evidence of its deletion, and
-    /// a rerun of its restore would select that backup.
+    /// Returns the summary of a tenant that was listed as restoring or absent, or `None` if it is deleted. Fails if
+    /// its restore stays incomplete, because a rerun of that restore would select the new backup.
     async fn wait_for_tenant_change(
         &self,
         name: &str,
         backup_id: &str,
+        deadline: Instant,
     ) -> Result<Option<TenantSummary>> {
-        let deadline = Instant::now() + TENANT_CHANGE_TIMEOUT;
         loop {
             let is_last_attempt = Instant::now() >= deadline;
             let summaries =
@@ -166,15 +165,19 @@ impl BackupJob {
                     Err(error) if has_error_code(&error, "tenant_not_found") => return Ok(None),
                     result => result?,
                 };
-            if let Some(summary) = summaries.into_iter().find(|it| it.fingerprint.is_some()) {
+            let is_final = |summary: &TenantSummary| match summary.status {
+                TenantStatus::Live(_) => true,
+                TenantStatus::Absent => is_last_attempt,
+                TenantStatus::Restoring(_) | TenantStatus::Unavailable => false,
+            };
+            if let Some(summary) = summaries.into_iter().find(is_final) {
                 return Ok(Some(summary));
             }
             ensure!(
                 !is_last_attempt,
                 "no backup was created, because it would replace backup {backup_id} without tenant {name:?}, \
-                 which cannot be read: its restore is incomplete, or its log partition has lost it; \
-                 finish the restore, name the others with --tenant, or purge the tenant and restore it \
-                 within a day"
+                 whose restore is incomplete; finish the restore, name the others with --tenant, or purge \
+                 the tenant and restore it within a day"
             );
             time::sleep(TENANT_POLL_INTERVAL).await;
         }

@@ -1,17 +1,8 @@
 //! The location that holds backups: its objects, and its list of backups.
 
-use std::{
-    env, fs,
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{env, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bytes::Bytes;
 use object_store::{
     ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -19,16 +10,17 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
-use pagefork_types::Timestamp;
+use pagefork_types::{PageBatch, Timestamp};
+use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::time::{self, Instant};
 
 use crate::{
-    Counter,
+    Counter, MessageList,
     format::{
         BlockLocation, Manifest, NewerFormat, ObjectId, ObjectKind, ROOT_DIRECTORY, Root,
         SegmentContent, TenantEntry, TenantKey, compute_checksum, decode_object, encode_object,
     },
+    upload::Uploader,
 };
 
 /// Shorter than the time for which a lock stays valid without a renewal.
@@ -37,8 +29,6 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: &str = "30s";
 /// Bounds a transfer that makes progress. A pack takes this long at about 2 kB/s.
 const TRANSFER_TIMEOUT: &str = "1h";
-/// The timeouts of an upload's attempts before the last, which has [`TRANSFER_TIMEOUT`].
-const UPLOAD_TIMEOUT_SECONDS: [u64; 3] = [30, 120, 480];
 
 #[derive(Debug, thiserror::Error)]
 #[error("backup object {0} is damaged")]
@@ -47,6 +37,13 @@ struct DamagedObject(Path);
 #[derive(Debug, thiserror::Error)]
 #[error("backup object {0} is missing")]
 struct MissingObject(Path);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write backup object {path}: {cause}")]
+pub(crate) struct WriteError {
+    path: Path,
+    cause: anyhow::Error,
+}
 
 pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
     error.is::<DamagedObject>() || error.is::<MissingObject>()
@@ -62,15 +59,13 @@ pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
 
 pub struct Repository {
     pub(crate) store: Arc<dyn ObjectStore>,
-    /// The same location without [`READ_TIMEOUT`], which would include the time to send a request's
-    /// body.
-    upload_store: Arc<dyn ObjectStore>,
-    /// The duration of the slowest successful upload.
-    max_upload_seconds: AtomicU64,
+    uploader: Uploader,
     /// `None` for a bucket.
     pub(crate) directory: Option<PathBuf>,
     pub uploaded_bytes: Counter,
     pub downloaded_bytes: Counter,
+    /// What the user must be told, whether or not the command succeeds.
+    pub warnings: MessageList,
 }
 
 #[derive(Debug, Serialize)]
@@ -80,6 +75,7 @@ pub struct BackupSummary {
     /// `cluster`, `tenants`, or `damaged` if the root cannot be read.
     pub scope: &'static str,
     pub tenant_count: usize,
+    pub failed_tenant_count: usize,
     pub branch_count: u64,
 }
 
@@ -117,6 +113,8 @@ fn open_bucket(location: &str, read_timeout: &str) -> Result<Arc<dyn ObjectStore
     let retry_config = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..Default::default() };
     let builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
+        // Some S3-compatible servers lack `DeleteObjects`.
+        .with_disable_bulk_delete(true)
         .with_retry(retry_config)
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), TRANSFER_TIMEOUT)
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), read_timeout);
@@ -155,42 +153,22 @@ impl Repository {
         let directory = (!location.contains("://")).then(|| location.into());
         Ok(Arc::new(Self {
             store,
-            upload_store,
-            max_upload_seconds: 0.into(),
+            uploader: Uploader::new(upload_store),
             directory,
             uploaded_bytes,
             downloaded_bytes,
+            warnings: MessageList::default(),
         }))
-    }
-
-    /// Buffers hide an upload's progress, so a silent server looks like a slow link. Each attempt
-    /// therefore has a longer timeout, and those that earlier uploads show to be too short are skipped.
-    async fn upload_bytes(&self, path: &Path, bytes: Bytes) -> object_store::Result<()> {
-        let attempt_upload = || async {
-            let start_time = Instant::now();
-            self.upload_store.put(path, bytes.clone().into()).await?;
-            self.max_upload_seconds.fetch_max(start_time.elapsed().as_secs(), Ordering::Relaxed);
-            Ok(())
-        };
-        for seconds in UPLOAD_TIMEOUT_SECONDS {
-            if seconds > 2 * self.max_upload_seconds.load(Ordering::Relaxed)
-                && let Ok(result) =
-                    time::timeout(Duration::from_secs(seconds), attempt_upload()).await
-            {
-                return result;
-            }
-        }
-        attempt_upload().await
     }
 
     pub(crate) async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
         let length = bytes.len();
         let result = if bytes.is_empty() || self.directory.is_some() {
-            self.store.put(path, bytes.into()).await.map(drop)
+            self.store.put(path, bytes.into()).await.map(drop).map_err(Into::into)
         } else {
-            self.upload_bytes(path, bytes.into()).await
+            self.uploader.upload_bytes(path, bytes.into()).await
         };
-        result.map_err(|error| anyhow!("cannot write backup object {path}: {error}"))?;
+        result.map_err(|cause| WriteError { path: path.clone(), cause })?;
         self.uploaded_bytes.add_value(length);
         Ok(())
     }
@@ -231,7 +209,11 @@ impl Repository {
         self.read_object(&key.format_path(ObjectKind::Index, id)).await
     }
 
-    pub(crate) async fn read_block(&self, key: TenantKey, block: BlockLocation) -> Result<Bytes> {
+    pub(crate) async fn read_block(
+        &self,
+        key: TenantKey,
+        block: BlockLocation,
+    ) -> Result<PageBatch> {
         let path = key.format_path(ObjectKind::Pack, block.pack_id);
         let range = u64::from(block.offset)..u64::from(block.offset) + u64::from(block.length);
         let bytes = self.store.get_range(&path, range.clone()).await;
@@ -242,7 +224,7 @@ impl Repository {
             "backup object {path} is damaged: the checksum of bytes {range:?} does not match, so it \
              is corrupt or truncated"
         );
-        Ok(bytes)
+        Ok(PageBatch::from_bytes(bytes))
     }
 
     pub(crate) fn format_root_path(backup_id: &str) -> Path {
@@ -293,7 +275,7 @@ impl Repository {
 
     /// Returns the backup `backup_id`, or else the newest that contains every tenant of `names`, or
     /// without names the newest of the whole cluster. Its `tenants` are reduced to `names`.
-    pub(crate) async fn find_backup(
+    async fn find_backup(
         &self,
         backup_id: Option<&str>,
         names: &[String],
@@ -314,6 +296,10 @@ impl Repository {
                 }
             } else {
                 root.tenants.retain(|tenant| names.contains(&tenant.name));
+                for tenant in root.failed_tenants.drain(..).filter(|it| names.contains(&it.name)) {
+                    (self.warnings)
+                        .add_message(format!("backup {id} failed for tenant {:?}", tenant.name));
+                }
                 if names.iter().all(|name| root.tenants.iter().any(|it| it.name == *name)) {
                     return Ok((id, root));
                 }
@@ -326,6 +312,41 @@ impl Repository {
             (None, _) => bail!("no backup contains the tenants {names:?}"),
             (Some(id), _) => bail!("backup {id:?} does not contain the tenants {names:?}"),
         }
+    }
+
+    /// Like [`Self::find_backup`], but takes each failed tenant from the newest backup that has it. With
+    /// `backup_id`, only older backups count. The root's `failed_tenants` are those that none has.
+    pub(crate) async fn select_restore_source(
+        &self,
+        backup_id: Option<&str>,
+        names: &[String],
+    ) -> Result<(String, Root)> {
+        let (id, mut root) = self.find_backup(backup_id, names).await?;
+        let other_ids = self.list_backup_ids().await?.into_iter();
+        for other_id in other_ids.skip_while(|other_id| backup_id.is_some() && *other_id != id) {
+            if root.failed_tenants.is_empty() {
+                break;
+            }
+            // Skipping an unreadable root could silently select older data.
+            let Some(other_root) = ignore_damage(self.read_root(&other_id).await)? else {
+                self.warnings.add_message(format!(
+                    "backup {other_id} is damaged, so no older one was searched"
+                ));
+                break;
+            };
+            let mut entries: FxHashMap<_, _> =
+                other_root.tenants.into_iter().map(|entry| (entry.key, entry)).collect();
+            root.failed_tenants.retain(|tenant| {
+                let Some(entry) = entries.remove(&tenant.key) else { return true };
+                self.warnings.add_message(format!(
+                    "backup {id} failed for tenant {:?}, which is taken from backup {other_id}",
+                    tenant.name
+                ));
+                root.tenants.push(entry);
+                false
+            });
+        }
+        Ok((id, root))
     }
 
     /// Newest first.
@@ -343,6 +364,7 @@ impl Repository {
                     None => "damaged",
                 },
                 tenant_count: tenants.len(),
+                failed_tenant_count: root.as_ref().map_or(0, |root| root.failed_tenants.len()),
                 branch_count: tenants.iter().map(|tenant| tenant.branch_count).sum(),
             });
         }
@@ -358,63 +380,5 @@ impl Repository {
         };
         let (_, root) = self.find_backup(Some(backup_id), &[]).await?;
         Ok(root.tenants.into_iter().map(describe_tenant).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use object_store::{
-        memory::InMemory,
-        throttle::{ThrottleConfig, ThrottledStore},
-    };
-
-    use super::*;
-
-    fn create_repository(upload_seconds: u64) -> (Repository, Arc<ThrottledStore<InMemory>>) {
-        let wait_put_per_call = Duration::from_secs(upload_seconds);
-        let config = ThrottleConfig { wait_put_per_call, ..Default::default() };
-        let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
-        let repository = Repository {
-            store: store.clone(),
-            upload_store: store.clone(),
-            max_upload_seconds: 0.into(),
-            directory: None,
-            uploaded_bytes: Counter::default(),
-            downloaded_bytes: Counter::default(),
-        };
-        (repository, store)
-    }
-
-    async fn measure_upload_seconds(repository: &Repository) -> u64 {
-        let start_time = Instant::now();
-        repository.write_bytes(&"pack".into(), vec![1]).await.unwrap();
-        start_time.elapsed().as_secs()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn repeat_an_unanswered_upload() {
-        let (repository, store) = create_repository(3600);
-        let answer_later_requests = async {
-            time::sleep(Duration::from_secs(1)).await;
-            store.config_mut(|config| config.wait_put_per_call = Duration::ZERO);
-        };
-        assert_eq!(tokio::join!(measure_upload_seconds(&repository), answer_later_requests).0, 30);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn repeat_only_the_first_upload_on_a_slow_link() {
-        let (repository, _) = create_repository(1000);
-        assert_eq!(measure_upload_seconds(&repository).await, 30 + 120 + 480 + 1000);
-        assert_eq!(measure_upload_seconds(&repository).await, 1000);
-    }
-
-    /// A known issue: the last attempt ends only at the HTTP client's timeout of an hour.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the upload is still pending")]
-    async fn expect_failure_silent_server_delays_the_upload_error() {
-        let ((repository, _), path) = (create_repository(86_400), "pack".into());
-        let upload = repository.write_bytes(&path, vec![1]);
-        let result = time::timeout(Duration::from_secs(1800), upload).await;
-        assert!(result.expect("the upload is still pending after 1800 s").is_err());
     }
 }

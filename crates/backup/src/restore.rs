@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream};
-use pagefork_sdk::{ApiClient, ApiError};
+use pagefork_sdk::ApiClient;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
 use crate::{
-    Counter, Repository, cluster::has_error_code, format::TenantEntry, spawn_task,
+    Counter, Repository,
+    cluster::{concerns_all_tenants, has_error_code},
+    format::TenantEntry,
+    spawn_task,
     tenant_restore::restore_tenant,
 };
 
@@ -56,7 +59,7 @@ pub async fn restore_backup(
     let RestoreOptions { backup_id, tenants, new_name } = options;
     ensure!(new_name.is_none() || tenants.len() == 1, "a new name needs exactly one tenant");
     let start_bytes = repository.downloaded_bytes.get_value();
-    let (id, root) = repository.find_backup(backup_id.as_deref(), &tenants).await?;
+    let (id, root) = repository.select_restore_source(backup_id.as_deref(), &tenants).await?;
     let job = Arc::new(RestoreJob {
         client: client.clone(),
         repository: repository.clone(),
@@ -71,7 +74,15 @@ pub async fn restore_backup(
     };
     let mut results =
         stream::iter(root.tenants).map(start_restore).buffer_unordered(MAX_CONCURRENT_TENANTS);
-    let (mut restored_tenant_count, mut skipped_tenant_count, mut failures) = (0, 0, Vec::new());
+    let mut failures: Vec<_> = (root.failed_tenants.iter())
+        .map(|tenant| {
+            format!(
+                "tenant {:?}: its backup failed, and no other backup can supply it",
+                tenant.name
+            )
+        })
+        .collect();
+    let (mut restored_tenant_count, mut skipped_tenant_count) = (0, 0);
     let mut unavailable_count = 0;
     while let Some((name, result)) = results.next().await {
         let is_unavailable =
@@ -81,8 +92,7 @@ pub async fn restore_backup(
             Ok(true) => restored_tenant_count += 1,
             Ok(false) => skipped_tenant_count += 1,
             Err(error)
-                if error.downcast_ref().is_some_and(concerns_all_tenants)
-                    || unavailable_count == MAX_UNAVAILABLE_TENANTS =>
+                if concerns_all_tenants(&error) || unavailable_count == MAX_UNAVAILABLE_TENANTS =>
             {
                 return Err(error.context(format!("cannot restore tenant {name:?}")));
             }
@@ -106,14 +116,4 @@ pub async fn restore_backup(
         verified_pages: job.verified_pages.get_value(),
         downloaded_bytes: repository.downloaded_bytes.get_value() - start_bytes,
     })
-}
-
-fn concerns_all_tenants(error: &ApiError) -> bool {
-    matches!(
-        error,
-        ApiError::Connect { .. } | ApiError::InvalidResponse(_) | ApiError::Proxy { .. }
-    ) || matches!(
-        error.get_code(),
-        Some("unauthenticated" | "permission_denied" | "route_not_found")
-    )
 }

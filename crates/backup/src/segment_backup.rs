@@ -1,28 +1,28 @@
 //! Backs up one segment of a pinned tenant.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
-use anyhow::{Context, Result};
-use futures_util::{StreamExt, stream};
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_protocol::{
-    backup::{IntervalChanges, ListVersions},
-    storage::ReadPages,
+    backup::{BlockRead, ReadBlocks},
+    storage::MAX_PAGES_PER_READ,
 };
-use pagefork_types::{Lsn, PageBatch, PageBatchBuilder, PageEncoding, SegmentIndex, SegmentKey};
+use pagefork_types::{
+    Lsn, PageBatch, PageBatchBuilder, PageEncoding, SegmentIndex, SegmentKey, TimelineId,
+    verify_page_checksum,
+};
 
 use crate::{
-    blocks::visit_cluster_pages,
-    cluster::{has_error_code, send_read},
-    create::PinnedTenant,
+    cluster::send_read,
+    digests::DigestSource,
     format::{
-        BlockLocation, ObjectId, ObjectKind, SegmentContent, SegmentReference, VersionList,
-        compute_checksum, create_header,
+        BlockLocation, DigestList, ObjectId, ObjectKind, SegmentContent, SegmentReference,
+        VersionList, compute_checksum, create_header,
     },
     segment_plan::{PlannedRead, plan_segment},
     spawn_task,
+    tenant_backup::PinnedTenant,
 };
 
 const FULL_PACK_BYTES: usize = 8 << 20;
@@ -37,19 +37,38 @@ impl PinnedTenant {
         index: SegmentIndex,
         last_write_lsn: Lsn,
     ) -> Result<(SegmentIndex, SegmentReference)> {
-        if let Some(reference) = self.find_unchanged_segment(index, last_write_lsn) {
-            return Ok((index, reference.clone()));
-        }
-        let (repository, segment) =
-            (&self.job.repository, SegmentKey { tenant_id: self.key.id, index });
-        let previous_id =
-            self.previous.as_ref().and_then(|it| it.segments.get(&index)).map(|it| it.index_id);
+        let segment = SegmentKey { tenant_id: self.key.id, index };
+        let (index_id, timeline_ids) = match self.find_unchanged_segment(index, last_write_lsn) {
+            Some(reference) => (reference.index_id, reference.timeline_ids.clone()),
+            None => self.copy_segment(segment, last_write_lsn).await?,
+        };
+        let _permit = self.job.digest_requests.acquire().await?;
+        let previous_digests = self.previous.as_ref().and_then(|previous| {
+            let digests = previous.manifest.segments.get(&index)?.digests.as_ref()?;
+            Some(digests.expand_digests(&previous.tree))
+        });
+        let (client, checksum_tenant_id) = (&self.job.client, self.key.id);
+        let source = DigestSource { client, segment, last_write_lsn, checksum_tenant_id };
+        let digests = self.digest_plan.fetch_digests(&self.tree, source, previous_digests).await?;
+        let digests = Some(DigestList::new(&self.tree, digests));
+        Ok((index, SegmentReference { index_id, timeline_ids, digests }))
+    }
+
+    /// Returns the ID of the segment's index, and the timelines that have an interval in it.
+    async fn copy_segment(
+        self: &Arc<Self>,
+        segment: SegmentKey,
+        last_write_lsn: Lsn,
+    ) -> Result<(ObjectId, Vec<TimelineId>)> {
+        let repository = &self.job.repository;
+        let previous_id = (self.previous.as_ref())
+            .and_then(|previous| Some(previous.manifest.segments.get(&segment.index)?.index_id));
         let previous = match previous_id {
             Some(index_id) => repository.read_index(self.key, index_id).await?,
             None => SegmentContent::default(),
         };
         let changes = self.list_changes(segment, last_write_lsn).await?;
-        let (mut content, reads) = plan_segment(&self.tree, &changes, &previous);
+        let (mut content, reads) = plan_segment(&self.pin.tenant, &self.tree, &changes, &previous);
         drop(changes);
         self.copy_blocks(segment, last_write_lsn, reads, &mut content).await?;
 
@@ -59,51 +78,7 @@ impl PinnedTenant {
         };
         let mut timeline_ids: Vec<_> = content.intervals.keys().map(|&(id, _)| id).collect();
         timeline_ids.dedup();
-        Ok((index, SegmentReference { index_id, timeline_ids }))
-    }
-
-    /// Returns the changes by the index of the position that ends their interval.
-    async fn list_changes(
-        &self,
-        segment: SegmentKey,
-        wait_lsn: Lsn,
-    ) -> Result<BTreeMap<usize, IntervalChanges>> {
-        let (position_indexes, interval_ends): (Vec<_>, _) =
-            (self.tree.positions.iter().enumerate())
-                .filter(|(_, position)| position.lsn.0 > position.link.id.0)
-                .map(|(index, position)| (index, (position.link.id, position.lsn)))
-                .unzip();
-        let timelines = (self.description.timelines.iter())
-            .map(|timeline| (timeline.link, timeline.branch.as_ref().map(|_| timeline.head_lsn)))
-            .collect();
-        let mut request = ListVersions { segment, wait_lsn, pages: 0..0, interval_ends, timelines };
-        let mut ranges = vec![self.description.layout.get_segment_pages(segment.index)];
-        let mut all_changes = BTreeMap::<_, IntervalChanges>::new();
-        while let Some(pages) = ranges.pop() {
-            request.pages = pages.clone();
-            let response = match send_read(&self.job.client, &request).await {
-                Err(error) if has_error_code(&error, "too_large") && pages.len() > 1 => {
-                    let middle = pages.start.midpoint(pages.end);
-                    ranges.extend([middle..pages.end, pages.start..middle]);
-                    continue;
-                }
-                Err(error) if has_error_code(&error, "position_not_retained") => {
-                    return Err(error.context(
-                        "a branch is unreadable; after a forced recovery, delete the branches whose \
-                         reads give position_not_retained",
-                    ));
-                }
-                result => result?,
-            };
-            for (index, changes) in response {
-                let index =
-                    position_indexes.get(index as usize).context("invalid interval index")?;
-                let entry = all_changes.entry(*index).or_default();
-                entry.discards.extend(changes.discards);
-                entry.versions.extend(changes.versions);
-            }
-        }
-        Ok(all_changes)
+        Ok((index_id, timeline_ids))
     }
 
     /// Writes the planned blocks to new packs, and enters them in `content`.
@@ -121,9 +96,11 @@ impl PinnedTenant {
             None
         };
         let (mut remaining_count, tenant) = (reads.len(), self.clone());
-        let mut blocks = stream::iter(reads)
-            .map(move |read| spawn_task(tenant.clone().read_block(segment, wait_lsn, read)))
-            .buffered(MAX_CONCURRENT_READS);
+        let mut blocks = stream::iter(group_reads(reads))
+            .map(move |reads| spawn_task(tenant.clone().read_blocks(segment, wait_lsn, reads)))
+            .buffered(MAX_CONCURRENT_READS)
+            .map_ok(|blocks| stream::iter(blocks).map(anyhow::Ok))
+            .try_flatten();
         let (mut pack_id, mut pack) = (rand::random::<ObjectId>(), create_header());
         let mut uploads = VecDeque::new();
         while let Some(block) = blocks.next().await {
@@ -134,6 +111,7 @@ impl PinnedTenant {
                 offset: pack.len() as u32,
                 length: bytes.len() as u32,
                 checksum: compute_checksum(&path, bytes),
+                has_deltas: batch.iter().any(|write| !write.is_image()),
             };
             pack.extend_from_slice(bytes);
             let owner = &self.tree.positions[read.owner_index];
@@ -160,33 +138,68 @@ impl PinnedTenant {
         Ok(())
     }
 
-    async fn read_block(
+    async fn read_blocks(
         self: Arc<Self>,
         segment: SegmentKey,
         wait_lsn: Lsn,
-        read: PlannedRead,
-    ) -> Result<(PlannedRead, PageBatch)> {
-        let reader = &self.tree.positions[read.reader_index];
-        let page_numbers = read.versions.iter().map(|&(page_number, _)| page_number).collect();
-        let request = ReadPages {
-            segment,
-            timeline: reader.link,
-            lsn: reader.lsn,
-            wait_lsn,
-            page_numbers,
-            fork_point_pages: Vec::new(),
-            is_fallback: false,
+        reads: Vec<PlannedRead>,
+    ) -> Result<Vec<(PlannedRead, PageBatch)>> {
+        let describe_read = |read: &PlannedRead| BlockRead {
+            position: self.tree.get_page_position(read.reader_index),
+            delta_base: read.delta_base,
+            page_numbers: read.versions.iter().map(|&(page_number, _)| page_number).collect(),
         };
-        let mut block = PageBatchBuilder::default();
-        visit_cluster_pages(&self.job.client, &request, self.description.layout, |write, page| {
-            if write.encoding == PageEncoding::CompressedImage {
-                block.add_write(write);
-            } else {
-                block.add_page(segment.tenant_id, write.page_number, page, None);
-            }
-        })
-        .await?;
-        self.job.read_pages.add_value(read.versions.len());
-        Ok((read, block.take_batch()))
+        let request =
+            ReadBlocks { segment, wait_lsn, reads: reads.iter().map(describe_read).collect() };
+        let batches = send_read(&self.job.client, &request).await?.into_verified_blocks()?;
+        ensure!(
+            batches.len() == reads.len(),
+            "segment {segment} returned block_count={}, expected {}",
+            batches.len(),
+            reads.len()
+        );
+        let mut blocks = Vec::new();
+        for (read, batch) in reads.into_iter().zip(batches) {
+            let block = (self.encode_block(&read, &batch))
+                .with_context(|| format!("segment {segment} returned wrong pages"))?;
+            self.job.read_pages.add_value(read.versions.len());
+            blocks.push((read, block));
+        }
+        Ok(blocks)
     }
+
+    /// Checks that `batch` has the pages of `read`, verifies its images, and compresses them.
+    fn encode_block(&self, read: &PlannedRead, batch: &PageBatch) -> Result<PageBatch> {
+        let (mut block, mut writes) = (PageBatchBuilder::default(), batch.iter());
+        let mut page = vec![0; self.pin.tenant.layout.page_size as usize];
+        for &(page_number, _) in &read.versions {
+            let write = writes.next().filter(|write| write.page_number == page_number);
+            let write = write.with_context(|| format!("page_number={page_number} is missing"))?;
+            if write.is_image() {
+                write.apply_to(&mut page)?;
+                verify_page_checksum(self.key.id, page_number, &page, write.checksum)?;
+            }
+            match write.encoding {
+                PageEncoding::Image => block.add_page(self.key.id, page_number, &page, None),
+                _ => block.add_write(write),
+            }
+        }
+        Ok(block.take_batch())
+    }
+}
+
+/// Combines small reads, so that a branch with a few changed pages does not cost its own request.
+fn group_reads(reads: Vec<PlannedRead>) -> Vec<Vec<PlannedRead>> {
+    let (mut groups, mut page_count) = (Vec::<Vec<_>>::new(), 0);
+    for read in reads {
+        page_count += read.versions.len();
+        match groups.last_mut().filter(|_| page_count <= MAX_PAGES_PER_READ) {
+            Some(group) => group.push(read),
+            None => {
+                page_count = read.versions.len();
+                groups.push(vec![read]);
+            }
+        }
+    }
+    groups
 }

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use pagefork_protocol::{backup::IntervalChanges, storage::MAX_PAGES_PER_READ};
-use pagefork_types::{Lsn, PageNumber};
+use pagefork_protocol::{
+    backup::{IntervalChanges, PagePosition, TenantDescription},
+    storage::MAX_PAGES_PER_READ,
+};
+use pagefork_types::{Lsn, PageNumber, TimelineId};
 use rustc_hash::FxHashMap;
 
 use crate::{
     format::{BlockLocation, Interval, ObjectId, SegmentContent, VersionList},
-    tree::Tree,
+    tree::{Tree, find_timeline},
 };
 
 /// A pack with a smaller share of needed pages is not reused, so that a deletion can free it.
@@ -22,18 +25,33 @@ pub struct PlannedRead {
     pub owner_index: usize,
     /// A readable position that sees the versions.
     pub reader_index: usize,
+    pub delta_base: Option<PagePosition>,
     pub versions: Versions,
+}
+
+/// Returns the timeline's fork point, if the backup is certain to hold all its pages. That needs a live branch.
+fn find_delta_base(
+    description: &TenantDescription,
+    timeline_id: TimelineId,
+) -> Option<PagePosition> {
+    let link = find_timeline(description, timeline_id).filter(|it| it.branch.is_some())?.link;
+    let parent = find_timeline(description, link.parent_id?)?;
+    Some(PagePosition { timeline: parent.link, lsn: link.fork_lsn })
 }
 
 /// Returns the segment's content without the blocks to read, and those reads. `changes` has the net
 /// effect of the interval that ends at each position.
 pub fn plan_segment(
+    description: &TenantDescription,
     tree: &Tree,
     changes: &BTreeMap<usize, IntervalChanges>,
     previous: &SegmentContent,
 ) -> (SegmentContent, Vec<PlannedRead>) {
-    let stored_blocks: FxHashMap<(PageNumber, Lsn), &BlockLocation> = (previous.intervals.values())
-        .flat_map(|interval| &interval.blocks)
+    let stored_blocks: FxHashMap<(PageNumber, Lsn), &BlockLocation> = (previous.intervals.iter())
+        .flat_map(|(&(timeline_id, _), interval)| {
+            let has_base = find_delta_base(description, timeline_id).is_some();
+            interval.blocks.iter().filter(move |(block, _)| has_base || !block.has_deltas)
+        })
         .flat_map(|(block, list)| list.list_versions().map(move |version| (version, block)))
         .collect();
     let visible_versions: Vec<_> =
@@ -52,6 +70,8 @@ pub fn plan_segment(
 
     let mut reads = Vec::new();
     for (owner_index, readers) in visible_versions {
+        let position = &tree.positions[owner_index];
+        let delta_base = find_delta_base(description, position.link.id);
         let mut reused_blocks = BTreeMap::<BlockLocation, Versions>::new();
         for (reader_index, mut versions) in readers {
             versions.retain(|version| {
@@ -64,6 +84,7 @@ pub fn plan_segment(
             reads.extend(versions.chunks(MAX_PAGES_PER_READ).map(|versions| PlannedRead {
                 owner_index,
                 reader_index,
+                delta_base,
                 versions: versions.to_vec(),
             }));
         }
@@ -75,7 +96,6 @@ pub fn plan_segment(
             discards: changes[&owner_index].discards.clone(),
             blocks: reused_blocks.into_iter().map(encode_block).collect(),
         };
-        let position = &tree.positions[owner_index];
         content.intervals.insert((position.link.id, position.lsn), interval);
     }
     (content, reads)
@@ -103,7 +123,7 @@ fn find_readers(
         if visible_indexes.is_empty() {
             continue;
         }
-        if tree.positions[index].is_readable {
+        if tree.positions[index].is_readable() {
             visible_indexes.iter().for_each(|&version_index| is_assigned[version_index] = true);
             readers.push((index, visible_indexes.iter().map(|&it| versions[it]).collect()));
         } else {

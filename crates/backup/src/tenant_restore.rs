@@ -6,9 +6,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use pagefork_protocol::{
-    backup::{BeginRestore, MAX_TIMELINES_PER_RESTORE_STEP, RestoreStep, TenantDescription},
+    backup::{
+        BeginRestore, MAX_TIMELINES_PER_RESTORE_STEP, PagePosition, RestoreStep, TenantDescription,
+    },
     record::{Commit, Record, RecordOutcome, STAGE_RENEWAL_INTERVAL},
     retention::TimelineLink,
     tenant::TimelineAttributes,
@@ -28,6 +31,7 @@ use crate::{
 };
 
 mod overwrites;
+mod source_digests;
 
 const MAX_CONCURRENT_TIMELINES: usize = 16;
 const MAX_CONCURRENT_INDEXES: usize = 8;
@@ -42,6 +46,15 @@ struct IntervalContent {
     blocks: Vec<BlockPart>,
 }
 
+/// The images that the new tenant has of a block's pages.
+#[derive(Default)]
+struct BasePages {
+    /// The bases of the deltas in the block.
+    at_fork_point: PageBatch,
+    /// The bases of the deltas in the block's commits.
+    at_head: PageBatch,
+}
+
 struct TenantRestore {
     job: Arc<RestoreJob>,
     source_key: TenantKey,
@@ -52,6 +65,10 @@ struct TenantRestore {
     attempt: Lsn,
     /// The LSN of the last acknowledged commit that changed each segment.
     segment_lsns: Mutex<BTreeMap<SegmentIndex, Lsn>>,
+    /// The copy of each position of `tree`, by index.
+    copied_positions: Mutex<BTreeMap<usize, PagePosition>>,
+    /// The source's digest of each position of `tree`. A backup before format 5 has none.
+    source_digests: Option<Vec<u64>>,
 }
 
 /// A new timeline, the one in the backup that it copies, and its head.
@@ -61,6 +78,12 @@ struct TimelineCopy {
     link: TimelineLink,
     head_lsn: Lsn,
     attributes: TimelineAttributes,
+}
+
+impl TimelineCopy {
+    fn get_head(&self) -> PagePosition {
+        PagePosition { timeline: self.link, lsn: self.head_lsn }
+    }
 }
 
 /// Returns `false` if the tenant has already been restored from `entry`.
@@ -78,6 +101,8 @@ pub async fn restore_tenant(
         return Ok(false);
     };
 
+    let tree = Tree::new(&description)?;
+    let source_digests = source_digests::sum_source_digests(&tree, segments.values());
     let (repository, source_key) = (job.repository.clone(), entry.key);
     let mut indexes = stream::iter(segments.into_values())
         .map(move |reference| {
@@ -95,7 +120,6 @@ pub async fn restore_tenant(
                 .extend(interval.blocks.iter().map(|(&at, list)| BlockPart::new(at, list)));
         }
     }
-    let tree = Tree::new(&description)?;
     let restore = TenantRestore {
         job,
         source_key,
@@ -105,6 +129,8 @@ pub async fn restore_tenant(
         layout,
         attempt,
         segment_lsns: Mutex::default(),
+        copied_positions: Mutex::default(),
+        source_digests,
     };
     Arc::new(restore).restore_timelines(description).await?;
     Ok(true)
@@ -145,6 +171,7 @@ impl TenantRestore {
             let Some(children) = tasks.next().await else { break };
             pending_copies.extend(children?);
         }
+        self.check_source_digests().await?;
 
         // The branches come last, so that no TTL runs during the copy.
         let attempt = self.attempt;
@@ -198,28 +225,32 @@ impl TenantRestore {
         self: Arc<Self>,
         mut copy: TimelineCopy,
     ) -> Result<Vec<TimelineCopy>> {
-        let (source_id, mut start_lsn, mut children) = (copy.source_id, Lsn::ZERO, Vec::new());
-        for position in &self.tree.positions[self.tree.find_positions(source_id)] {
-            let end_lsn = Lsn(position.lsn.0 + 1);
-            for (_, interval) in self.intervals.range((source_id, start_lsn)..(source_id, end_lsn))
-            {
+        let mut children = Vec::new();
+        for index in self.tree.find_positions(copy.source_id) {
+            let position = &self.tree.positions[index];
+            // The discards include each truncation, so an unreadable position needs no particular size.
+            let attributes = position.attributes.unwrap_or(copy.attributes);
+            for (_, interval) in self.intervals.range(self.tree.get_interval_keys(index)) {
                 for discards in interval.discards.chunks(MAX_DISCARDS_PER_COMMIT) {
                     let commit = Commit { discards: discards.to_vec(), ..create_commit(&copy) };
                     self.submit_commit(&mut copy, commit).await?;
                 }
                 let (overwrites, new_blocks): (Vec<_>, Vec<_>) = (interval.blocks.iter().cloned())
-                    .partition(|block| block.page_numbers.min() < Some(copy.attributes.page_count));
-                self.commit_overwrites(&mut copy, &overwrites, position.attributes).await?;
+                    .partition(|block| {
+                        block.location.has_deltas
+                            || block.page_numbers.min() < Some(copy.attributes.page_count)
+                    });
+                self.commit_overwrites(&mut copy, &overwrites, attributes).await?;
                 for blocks in group_blocks(&new_blocks) {
-                    self.commit_blocks(&mut copy, blocks, position.attributes).await?;
+                    self.commit_blocks(&mut copy, blocks, attributes).await?;
                 }
             }
-            if copy.attributes != position.attributes {
-                let commit = Commit { attributes: position.attributes, ..create_commit(&copy) };
+            if position.is_readable() && copy.attributes != attributes {
+                let commit = Commit { attributes, ..create_commit(&copy) };
                 self.submit_commit(&mut copy, commit).await?;
             }
             children.extend(self.create_timelines(Some(copy), &position.child_ids).await?);
-            start_lsn = end_lsn;
+            self.copied_positions.lock().expect("no holder panics").insert(index, copy.get_head());
         }
         Ok(children)
     }
@@ -237,7 +268,7 @@ impl TenantRestore {
         Ok(())
     }
 
-    /// Commits ascending blocks, and reads their pages back.
+    /// Commits ascending blocks.
     async fn commit_blocks(
         self: &Arc<Self>,
         copy: &mut TimelineCopy,
@@ -248,7 +279,7 @@ impl TenantRestore {
         let mut commit = Commit { attributes, ..create_commit(copy) };
         let staged_blocks = match &blocks[..] {
             [block] if (block.location.length as usize) < FULL_CHUNK_BYTES => {
-                let (mut chunks, digest) = self.load_block(block, &PageBatch::default()).await?;
+                let (mut chunks, digest) = self.load_block(block, &BasePages::default()).await?;
                 commit.pages = chunks.pop().unwrap_or_default();
                 vec![(block.clone(), digest)]
             }
@@ -285,12 +316,17 @@ impl TenantRestore {
         self.verify_blocks(*copy, staged_blocks).await
     }
 
-    /// Each block comes with its expected digest.
+    /// Reads each block back and compares it with its digest, unless the source's digests will be checked.
     async fn verify_blocks(
         self: &Arc<Self>,
         copy: TimelineCopy,
         blocks: Vec<(BlockPart, u64)>,
     ) -> Result<()> {
+        let page_count: u64 = blocks.iter().map(|(block, _)| block.page_numbers.len()).sum();
+        self.job.verified_pages.add_value(page_count as usize);
+        if self.source_digests.is_some() {
+            return Ok(());
+        }
         let restore = self.clone();
         stream::iter(blocks)
             .map(move |(block, digest)| {
@@ -302,14 +338,13 @@ impl TenantRestore {
     }
 
     /// Returns the block's pages in chunks, with checksums for the new tenant, and the sum of those.
-    /// A page with an image in `base_pages` may become a delta against it.
     async fn load_block(
         &self,
         block: &BlockPart,
-        base_pages: &PageBatch,
+        base_pages: &BasePages,
     ) -> Result<(Vec<PageBatch>, u64)> {
         let (mut chunks, mut chunk, mut digest) = (Vec::new(), PageBatchBuilder::default(), 0);
-        let mut base_writes = base_pages.iter().peekable();
+        let mut base_writes = base_pages.at_head.iter().peekable();
         let mut base_page = vec![0; self.layout.page_size as usize];
         let add_page = |write: PageWrite<'_>, page: &[u8]| {
             if chunk.get_size_bytes() >= FULL_CHUNK_BYTES {
@@ -319,12 +354,21 @@ impl TenantRestore {
             let base_write = base_writes.next_if(|base| base.page_number == write.page_number);
             if base_write.is_some_and(|base| base.apply_to(&mut base_page).is_ok()) {
                 chunk.add_page(self.tenant_id, write.page_number, page, Some(&base_page));
-            } else {
+            } else if write.is_image() {
                 chunk.add_write(PageWrite { checksum, ..write });
+            } else {
+                chunk.add_page(self.tenant_id, write.page_number, page, None);
             }
             digest += u64::from(checksum);
         };
-        block.visit_pages(&self.job.repository, self.source_key, self.layout, add_page).await?;
+        let mut fork_point_writes = base_pages.at_fork_point.iter();
+        let find_base = |page_number| {
+            let mut page = vec![0; self.layout.page_size as usize];
+            let write = fork_point_writes.find(|write| write.page_number == page_number)?;
+            write.apply_to(&mut page).ok().map(|()| Bytes::from(page))
+        };
+        let batch = self.job.repository.read_block(self.source_key, block.location).await?;
+        block.visit_pages(&batch, self.source_key, self.layout, find_base, add_page)?;
         chunks.push(chunk.take_batch());
         Ok((chunks, digest))
     }
@@ -335,7 +379,7 @@ impl TenantRestore {
         block: BlockPart,
     ) -> Result<(BlockPart, u64)> {
         let _permit = self.job.blocks.acquire().await?;
-        let (chunks, digest) = self.load_block(&block, &PageBatch::default()).await?;
+        let (chunks, digest) = self.load_block(&block, &BasePages::default()).await?;
         for pages in chunks {
             self.submit_record(Record::AddStageChunk { stage_id, pages }).await?;
         }
@@ -351,7 +395,8 @@ impl TenantRestore {
         let _permit = self.job.blocks.acquire().await?;
         let mut digest = 0;
         for part in self.split_by_segment(&block) {
-            let request = self.create_read(copy, &part)?.context("the block has no commit")?;
+            let request =
+                self.create_read(copy.get_head(), &part)?.context("the block has no commit")?;
             let add_checksum = |write: PageWrite<'_>, _: &[u8]| digest += u64::from(write.checksum);
             visit_cluster_pages(&self.job.client, &request, self.layout, add_checksum).await?;
         }
@@ -360,7 +405,6 @@ impl TenantRestore {
             "the pages from page_number={:?} on differ from the backup after their restore",
             block.page_numbers.min()
         );
-        self.job.verified_pages.add_value(block.page_numbers.len() as usize);
         Ok(())
     }
 }

@@ -3,28 +3,48 @@
 //! Storage retains the heads and fork points of live branches. The fork point of a deleted branch is
 //! not readable, but its descendants show every page of it that matters. Every leaf is readable.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+};
 
 use anyhow::{Result, ensure};
 use pagefork_protocol::{
-    backup::{TenantDescription, TimelineDescription},
+    backup::{PagePosition, TenantDescription, TimelineDescription},
     retention::TimelineLink,
     tenant::TimelineAttributes,
+    verification::DigestRange,
 };
 use pagefork_types::{Lsn, TimelineId};
 
+use crate::format::Manifest;
+
+#[derive(Clone)]
 pub struct TreePosition {
     pub link: TimelineLink,
     pub lsn: Lsn,
-    pub attributes: TimelineAttributes,
-    pub is_readable: bool,
+    /// `None` for an unreadable position. Only a live branch has reliable attributes: a timeline that a
+    /// forced recovery created for its replay has `page_count` 0, whatever its size.
+    pub attributes: Option<TimelineAttributes>,
+    /// The timeline's preceding position, or else its fork point. It has a smaller index.
+    pub predecessor_index: Option<usize>,
     /// The timelines that fork here.
     pub child_ids: Vec<TimelineId>,
 }
 
+impl TreePosition {
+    pub fn is_readable(&self) -> bool {
+        self.attributes.is_some()
+    }
+}
+
+#[derive(Clone)]
 pub struct Tree {
     /// Sorted by timeline and LSN.
     pub positions: Vec<TreePosition>,
+    /// The indexes in depth-first order. A position's largest subtree comes last, so a traversal holds the
+    /// state of only a logarithmic number of ancestors.
+    pub preorder: Vec<usize>,
 }
 
 pub fn find_timeline(
@@ -44,11 +64,11 @@ impl Tree {
                 let position = positions.entry((link.id, lsn)).or_insert_with(|| TreePosition {
                     link,
                     lsn,
-                    attributes,
-                    is_readable: false,
+                    attributes: None,
+                    predecessor_index: None,
                     child_ids: Vec::new(),
                 });
-                position.is_readable |= is_live;
+                position.attributes = position.attributes.or(is_live.then_some(attributes));
                 position.child_ids.extend::<Option<_>>(child_id);
             };
             if is_live {
@@ -64,7 +84,67 @@ impl Tree {
                 add_position(parent.link, link.fork_lsn, timeline.fork_attributes, Some(link.id));
             }
         }
-        Ok(Self { positions: positions.into_values().collect() })
+        let mut tree = Self { positions: positions.into_values().collect(), preorder: Vec::new() };
+        tree.link_positions()?;
+        Ok(tree)
+    }
+
+    /// Sets `predecessor_index` and `preorder`.
+    fn link_positions(&mut self) -> Result<()> {
+        let mut subtree_sizes = vec![1; self.positions.len()];
+        for index in (0..self.positions.len()).rev() {
+            for &id in &self.positions[index].child_ids {
+                ensure!(
+                    !self.find_positions(id).is_empty(),
+                    "timeline_id={id} has no branch and no child"
+                );
+            }
+            for successor_index in Vec::from_iter(self.list_successors(index)) {
+                self.positions[successor_index].predecessor_index = Some(index);
+                subtree_sizes[index] += subtree_sizes[successor_index];
+            }
+        }
+        let mut stack: Vec<_> = (0..self.positions.len())
+            .filter(|&index| self.positions[index].predecessor_index.is_none())
+            .collect();
+        while let Some(index) = stack.pop() {
+            self.preorder.push(index);
+            let start = stack.len();
+            stack.extend(self.list_successors(index));
+            stack[start..].sort_by_key(|&index| std::cmp::Reverse((subtree_sizes[index], index)));
+        }
+        Ok(())
+    }
+
+    pub fn get_page_position(&self, index: usize) -> PagePosition {
+        PagePosition { timeline: self.positions[index].link, lsn: self.positions[index].lsn }
+    }
+
+    /// Returns the LSN of the timeline's position before the one at `index`.
+    pub fn find_preceding_lsn(&self, index: usize) -> Option<Lsn> {
+        let predecessor = &self.positions[self.positions[index].predecessor_index?];
+        (predecessor.link == self.positions[index].link).then_some(predecessor.lsn)
+    }
+
+    /// Returns the range that contains the commits between the position at `index` and its predecessor.
+    pub fn get_interval(&self, index: usize) -> DigestRange {
+        let PagePosition { timeline, lsn } = self.get_page_position(index);
+        // A timeline's ID is the LSN of its creation.
+        let base_lsn = self.find_preceding_lsn(index).max(Some(Lsn(timeline.id.0)));
+        DigestRange { timeline, base_lsn, lsn }
+    }
+
+    /// Returns the keys of `SegmentContent::intervals` between the position at `index` and its predecessor.
+    pub fn get_interval_keys(&self, index: usize) -> RangeInclusive<(TimelineId, Lsn)> {
+        let PagePosition { timeline, lsn } = self.get_page_position(index);
+        let start_lsn = self.find_preceding_lsn(index).map_or(Lsn::ZERO, |lsn| Lsn(lsn.0 + 1));
+        (timeline.id, start_lsn)..=(timeline.id, lsn)
+    }
+
+    pub fn find_readable_position(&self, timeline_id: TimelineId, lsn: Lsn) -> Option<usize> {
+        let index =
+            self.positions.binary_search_by_key(&(timeline_id, lsn), |it| (it.link.id, it.lsn));
+        index.ok().filter(|&index| self.positions[index].is_readable())
     }
 
     /// Returns the indexes of a timeline's positions.
@@ -86,25 +166,22 @@ impl Tree {
     pub fn is_covered_by(
         &self,
         description: &TenantDescription,
-        earlier: &TenantDescription,
-        earlier_lsn: Lsn,
-    ) -> Result<bool> {
-        let earlier_positions = Self::new(earlier)?.positions;
+        earlier: &Manifest,
+        earlier_tree: &Self,
+    ) -> bool {
         let is_covered = |timeline_id: TimelineId, lsn| {
             // The fork point of a newer timeline is checked in its place.
-            let index = earlier_positions
-                .binary_search_by_key(&(timeline_id, lsn), |it| (it.link.id, it.lsn));
-            timeline_id.0 > earlier_lsn.0
-                || index.is_ok_and(|index| earlier_positions[index].is_readable)
-                || find_timeline(earlier, timeline_id)
+            timeline_id.0 > earlier.lsn.0
+                || earlier_tree.find_readable_position(timeline_id, lsn).is_some()
+                || find_timeline(&earlier.description, timeline_id)
                     .is_some_and(|timeline| timeline.branch.is_some() && lsn >= timeline.head_lsn)
         };
         let new_links = description.timelines.iter().map(|timeline| timeline.link);
-        let fork_points = (new_links.filter(|link| link.id.0 > earlier_lsn.0))
+        let fork_points = (new_links.filter(|link| link.id.0 > earlier.lsn.0))
             .filter_map(|link| Some((link.parent_id?, link.fork_lsn)));
-        let readable_positions = self.positions.iter().filter(|position| position.is_readable);
-        Ok((readable_positions.map(|position| (position.link.id, position.lsn)))
+        let readable_positions = self.positions.iter().filter(|position| position.is_readable());
+        (readable_positions.map(|position| (position.link.id, position.lsn)))
             .chain(fork_points)
-            .all(|(timeline_id, lsn)| is_covered(timeline_id, lsn)))
+            .all(|(timeline_id, lsn)| is_covered(timeline_id, lsn))
     }
 }

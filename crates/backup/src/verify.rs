@@ -2,14 +2,21 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
-use crate::{Repository, blocks::BlockPart, format::TenantEntry, spawn_task};
+use crate::{
+    Repository,
+    format::{BlockLocation, Manifest, ObjectId, Root, TenantEntry},
+    repository::ignore_damage,
+    segment_verification::{MAX_CONCURRENT_BLOCKS, verify_segment},
+    spawn_task,
+    tree::Tree,
+};
 
 const MAX_CONCURRENT_TENANTS: usize = 8;
-const MAX_CONCURRENT_BLOCKS: usize = 16;
 
 #[derive(Debug, Serialize)]
 pub struct VerifyReport {
@@ -24,15 +31,20 @@ pub async fn verify_backup(
     backup_id: Option<&str>,
     tenants: &[String],
 ) -> Result<VerifyReport> {
-    let (id, root) = repository.find_backup(backup_id, tenants).await?;
+    let (id, root) = repository.select_restore_source(backup_id, tenants).await?;
     let page_counts: Vec<u64> = stream::iter(root.tenants)
         .map(async |entry| {
-            let result = verify_tenant(repository, &entry).await;
+            let result = spawn_task(verify_tenant(repository.clone(), entry.clone())).await;
             result.with_context(|| format!("cannot verify tenant {:?} of backup {id}", entry.name))
         })
         .buffer_unordered(MAX_CONCURRENT_TENANTS)
         .try_collect()
         .await?;
+    let missing_names: Vec<_> = root.failed_tenants.iter().map(|tenant| &tenant.name).collect();
+    ensure!(
+        missing_names.is_empty(),
+        "backup {id} is intact, but it failed for the tenants {missing_names:?}, and no other backup can supply them"
+    );
     Ok(VerifyReport {
         id,
         tenant_count: page_counts.len(),
@@ -41,23 +53,86 @@ pub async fn verify_backup(
 }
 
 /// Returns the number of pages.
-pub(crate) async fn verify_tenant(
-    repository: &Arc<Repository>,
-    entry: &TenantEntry,
-) -> Result<u64> {
-    let manifest = repository.read_manifest(entry).await?;
-    let (key, layout, mut page_count) = (entry.key, manifest.description.layout, 0);
+pub(crate) async fn verify_tenant(repository: Arc<Repository>, entry: TenantEntry) -> Result<u64> {
+    let manifest = repository.read_manifest(&entry).await?;
+    let (tree, layout) = (Tree::new(&manifest.description)?, manifest.description.layout);
+    let mut page_count = 0;
     for reference in manifest.segments.values() {
-        let index = repository.read_index(key, reference.index_id).await?;
-        let blocks = index.intervals.values().flat_map(|interval| &interval.blocks);
-        let verify_block = |(&location, versions)| {
-            let (block, repository) = (BlockPart::new(location, versions), repository.clone());
-            page_count += block.page_numbers.len();
-            spawn_task(async move { block.visit_pages(&repository, key, layout, |_, _| ()).await })
-        };
-        let results =
-            stream::iter(blocks).map(verify_block).buffer_unordered(MAX_CONCURRENT_BLOCKS);
-        results.try_collect::<()>().await?;
+        page_count += verify_segment(&repository, entry.key, layout, &tree, reference).await?;
     }
     Ok(page_count)
+}
+
+/// Checks that the deletion of a backup does not remove the only intact copy of anything. Damage to what both
+/// backups share affects them equally, so only the rest of the newer one is read.
+#[derive(Default)]
+pub(crate) struct ReplacementVerifier {
+    /// The IDs of each verified pair of a newer manifest and the older one that it replaces.
+    verified_pairs: FxHashSet<(ObjectId, ObjectId)>,
+    verified_blocks: FxHashSet<BlockLocation>,
+}
+
+impl ReplacementVerifier {
+    pub async fn verify_replacement(
+        &mut self,
+        repository: &Arc<Repository>,
+        older: &Root,
+        newer: &Root,
+    ) -> Result<()> {
+        let newer_entries: FxHashMap<_, _> =
+            newer.tenants.iter().map(|entry| (entry.key, entry)).collect();
+        let pairs = (older.tenants.iter())
+            .filter_map(|older| Some((older, *newer_entries.get(&older.key)?)))
+            .filter(|(older, newer)| {
+                older.manifest_id != newer.manifest_id
+                    && self.verified_pairs.insert((newer.manifest_id, older.manifest_id))
+            });
+        let blocks = stream::iter(pairs)
+            .map(|(older, newer)| {
+                verify_new_blocks(repository, older, newer, &self.verified_blocks)
+            })
+            .buffer_unordered(MAX_CONCURRENT_TENANTS)
+            .try_concat()
+            .await?;
+        self.verified_blocks.extend(blocks);
+        Ok(())
+    }
+}
+
+/// Reads the objects of `newer` that `older` does not use, and returns the blocks among them. A segment that shares
+/// no block is also compared with its digests.
+async fn verify_new_blocks(
+    repository: &Arc<Repository>,
+    older: &TenantEntry,
+    newer: &TenantEntry,
+    verified_blocks: &FxHashSet<BlockLocation>,
+) -> Result<Vec<BlockLocation>> {
+    let older_manifest = ignore_damage(repository.read_manifest(older).await)?;
+    let older_segments = older_manifest.map(|manifest| manifest.segments).unwrap_or_default();
+    let Manifest { description, segments, .. } = repository.read_manifest(newer).await?;
+    let (key, tree, mut all_new_blocks) = (newer.key, Tree::new(&description)?, Vec::new());
+    for (index, reference) in segments {
+        let older_content = match older_segments.get(&index) {
+            Some(older) if older.index_id == reference.index_id => continue,
+            Some(older) => ignore_damage(repository.read_index(key, older.index_id).await)?,
+            None => None,
+        };
+        let shared_blocks: FxHashSet<_> =
+            older_content.iter().flat_map(|it| it.list_blocks()).map(|(block, _)| block).collect();
+        let content = repository.read_index(key, reference.index_id).await?;
+        let new_blocks: Vec<_> = (content.list_blocks().map(|(&block, _)| block))
+            .filter(|block| !shared_blocks.contains(block) && !verified_blocks.contains(block))
+            .collect();
+        if new_blocks.len() == content.list_blocks().count() {
+            verify_segment(repository, key, description.layout, &tree, &reference).await?;
+        } else {
+            stream::iter(&new_blocks)
+                .map(async |&block| repository.read_block(key, block).await.map(drop))
+                .buffer_unordered(MAX_CONCURRENT_BLOCKS)
+                .try_collect::<()>()
+                .await?;
+        }
+        all_new_blocks.extend(new_blocks);
+    }
+    Ok(all_new_blocks)
 }

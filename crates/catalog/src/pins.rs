@@ -3,24 +3,26 @@
 //! A pin is an O(1) copy of the timeline tree. It changes no branch's behavior: it only adds its
 //! positions and their ancestry to what storage nodes are told to retain.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use imbl::OrdMap;
 use pagefork_protocol::{
     backup::{
-        BranchDescription, PIN_DURATION, PinAction, PinId, TenantDescription, TimelineDescription,
+        BranchDescription, MAX_TIMELINES_PER_LISTING, PIN_DURATION, PinAction, PinDescription,
+        PinId, PinnedTimeline, PinnedTimelines, TenantDescription, TenantStatus, TenantVersion,
+        TimelineDescription,
     },
     record::RecordOutcome,
     retention::{RetainedTimeline, RetentionSnapshot},
-    tenant::{Principal, TenantSettings},
+    tenant::TenantSettings,
 };
-use pagefork_types::{Lsn, Result, SegmentIndex, TimelineId, Timestamp, ensure, error};
+use pagefork_types::{BranchId, Lsn, Result, SegmentIndex, TimelineId, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     RulesVersion, Tenant,
     deadlines::Deadline,
-    tenant::ApplyContext,
+    tenant::{ApplyContext, Lifecycle},
     timelines::{BranchState, Timeline},
 };
 
@@ -39,21 +41,6 @@ pub(crate) struct Pin {
 }
 
 impl Pin {
-    /// See `TenantDescription::branch_parents`.
-    fn list_branch_parents(&self) -> Vec<(TimelineId, TimelineId)> {
-        let branches: Vec<_> = (self.timelines.iter())
-            .filter_map(|(&timeline_id, timeline)| Some((timeline_id, timeline.branch.as_ref()?)))
-            .filter(|(_, branch)| branch.state.is_live())
-            .collect();
-        let timeline_ids: HashMap<_, _> =
-            branches.iter().map(|&(timeline_id, branch)| (branch.id.0, timeline_id)).collect();
-        (branches.into_iter())
-            .filter_map(|(id, branch)| {
-                Some((id, *timeline_ids.get(&branch.parent_id.get_value()?)?))
-            })
-            .collect()
-    }
-
     /// Returns the live timelines and their ancestors, sorted by ID.
     fn list_needed_timelines(&self) -> Vec<&Timeline> {
         let mut needed_parent_ids = std::collections::BTreeSet::new();
@@ -74,9 +61,9 @@ impl Timeline {
         self.branch.as_ref().is_some_and(|branch| branch.state.is_live())
     }
 
-    fn create_description(&self) -> TimelineDescription {
+    fn create_description(&self) -> PinnedTimeline {
         let branch = self.branch.as_ref().filter(|branch| branch.state.is_live());
-        TimelineDescription {
+        let description = TimelineDescription {
             link: self.link,
             fork_attributes: self.fork_attributes,
             head_lsn: self.get_head_lsn(),
@@ -91,6 +78,11 @@ impl Timeline {
                     _ => None,
                 },
             }),
+        };
+        PinnedTimeline {
+            description,
+            branch_id: branch.map(|branch| branch.id),
+            parent_branch_id: branch.and_then(|branch| branch.parent_id.get_value()).map(BranchId),
         }
     }
 }
@@ -164,28 +156,54 @@ impl Tenant {
     }
 
     /// Takes time proportional to the number of timelines.
-    pub fn describe_pin(&self, pin_id: PinId) -> Result<(Lsn, TenantDescription)> {
+    pub fn describe_pin(&self, pin_id: PinId) -> Result<PinDescription> {
+        Ok(self.create_description(self.find_pin(pin_id)?))
+    }
+
+    pub fn list_pinned_timelines(
+        &self,
+        pin_id: PinId,
+        start_id: TimelineId,
+    ) -> Result<PinnedTimelines> {
         let pin = self.find_pin(pin_id)?;
-        Ok((pin.lsn, self.create_description(pin)))
+        let mut remaining_timelines = pin.timelines.range(start_id..).map(|(_, timeline)| timeline);
+        let timelines = (remaining_timelines.by_ref().take(MAX_TIMELINES_PER_LISTING))
+            .filter(|timeline| timeline.has_live_branch() || timeline.child_count > 0)
+            .map(|timeline| timeline.create_description())
+            .collect();
+        let next_id = remaining_timelines.next().map(|timeline| timeline.link.id);
+        Ok(PinnedTimelines { lsn: pin.lsn, timelines, next_id })
     }
 
     /// Takes time proportional to the number of timelines.
-    pub fn compute_fingerprint(&self) -> Option<u64> {
-        self.check_admission(Principal::Admin).ok()?;
-        Some(self.create_description(&self.create_pin()).compute_fingerprint())
+    pub fn compute_backup_status(&self) -> TenantStatus {
+        if self.lifecycle != Lifecycle::Live {
+            TenantStatus::Absent
+        } else if self.settings.is_restoring {
+            TenantStatus::Restoring(self.get_restore_source())
+        } else {
+            TenantStatus::Live(self.create_description(&self.create_pin()).version)
+        }
     }
 
-    fn create_description(&self, pin: &Pin) -> TenantDescription {
-        let timelines = pin.list_needed_timelines().into_iter();
-        TenantDescription {
+    fn create_description(&self, pin: &Pin) -> PinDescription {
+        let tenant = TenantDescription {
             engine: self.engine,
             layout: self.layout,
             settings: pin.settings.clone(),
             segments: pin.segments.clone(),
-            timelines: timelines.map(Timeline::create_description).collect(),
-            branch_parents: Some(pin.list_branch_parents()),
+            timelines: Vec::new(),
+            branch_parents: None,
             pin_history: self.pin_history.clone(),
-        }
+        };
+        // What a live timeline reads of its ancestors never changes.
+        let live_timelines = (pin.timelines.values().filter(|timeline| timeline.has_live_branch()))
+            .map(|timeline| timeline.create_description());
+        let version = TenantVersion {
+            fingerprint: tenant.compute_fingerprint(live_timelines),
+            is_undeleted: self.directory_version > 0,
+        };
+        PinDescription { lsn: pin.lsn, version, tenant }
     }
 
     pub(crate) fn add_pinned_positions(&self, snapshot: &mut RetentionSnapshot) {

@@ -71,10 +71,12 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<retention::ListReplacedSegments>();
     fuzz_request::<retention::ListReplicas>();
     fuzz_request::<backup::DescribePin>();
-    fuzz_request::<backup::GetFingerprint>();
-    fuzz_request::<backup::GetRestoreSource>();
+    fuzz_request::<backup::GetTenantStatuses>();
+    fuzz_request::<backup::ComparePositions>();
     fuzz_request::<backup::IsTenantDeleted>();
-    fuzz_request::<backup::IsTenantUndeleted>();
+    fuzz_request::<backup::ListPinnedTimelines>();
+    fuzz_request::<backup::ListReplicaVersions>();
+    fuzz_request::<backup::ReadBlocks>();
     fuzz_request::<backup::ListVersions>();
     fuzz_request::<backup::SummarizeTenants>();
     fuzz_request::<backup::BeginRestore>();

@@ -4,10 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
-    backup::{
-        DescribePin, GetFingerprint, GetRestoreSource, IsTenantDeleted, IsTenantUndeleted,
-        PinAction,
-    },
+    backup::PinAction,
     cluster::LeaderPartition,
     lookup::{
         GetBranch, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants, ReleaseLock,
@@ -95,32 +92,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
             .get_branch(request.principal, &request.name)
     });
     crate::lists::add_routes(node, router);
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: DescribePin| {
-        let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
-        node.context.environment.run_blocking(move || tenant.describe_pin(request.pin_id)).await
-    });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetFingerprint| {
-        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
-        partition.group.confirm_leadership().await?;
-        let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
-        Ok(node.context.environment.run_blocking(move || tenant?.compute_fingerprint()).await)
-    });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetRestoreSource| {
-        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
-        partition.group.confirm_leadership().await?;
-        let catalog = &partition.machine.0.read().catalog;
-        Ok(catalog.get_tenant(request.tenant_id).and_then(|tenant| tenant.get_restore_source()))
-    });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: IsTenantDeleted| {
-        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
-        partition.group.confirm_leadership().await?;
-        Ok(partition.machine.0.read().catalog.is_deleted(request.tenant_id))
-    });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: IsTenantUndeleted| {
-        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
-        partition.group.confirm_leadership().await?;
-        Ok(partition.machine.0.read().catalog.is_undeleted(request.tenant_id))
-    });
+    crate::backups::add_routes(node, router);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
         let partition = node.find_partition(request.tenant_id.get_partition_id())?;
         let list_ancestry = || {

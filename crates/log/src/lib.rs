@@ -6,6 +6,7 @@
 
 mod admin;
 mod admission;
+mod backups;
 mod change_feed;
 mod confirmations;
 mod delivery;

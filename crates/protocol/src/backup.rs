@@ -4,17 +4,20 @@
 //! [`TenantDescription`] is also part of the stored backup format.
 
 use pagefork_types::{
-    Lsn, PageNumber, PageRange, SegmentIndex, SegmentKey, TenantId, TenantLayout, TimelineId,
-    Timestamp, codec,
+    BranchId, Lsn, NodeId, PageNumber, PageRange, PartitionId, SegmentIndex, SegmentKey, TenantId,
+    TenantLayout, TimelineId, Timestamp, codec,
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::pages::*;
 use crate::{
     define_request,
     record::{Record, RecordOutcome},
     retention::TimelineLink,
     tenant::{Engine, TenantSettings, TimelineAttributes},
 };
+
+mod pages;
 
 /// A request is a `POST` to this path plus its method number. Both bodies are in the wire encoding.
 pub const HTTP_PATH_PREFIX: &str = "/internal/backup/v1/";
@@ -29,7 +32,7 @@ pub const PIN_DURATION: std::time::Duration = std::time::Duration::from_secs(120
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PinAction {
     /// Renews the pin if it exists. A delayed copy may create it again at a later position after it has
-    /// lapsed, so only an unchanged LSN in [`DescribePin`] shows that a position was held throughout.
+    /// lapsed, so only an unchanged LSN in [`PinnedTimelines`] shows that a position was held throughout.
     Create,
     /// Like `Release`, it fails with `PositionNotRetained` if the pin has lapsed.
     Renew,
@@ -97,6 +100,7 @@ pub struct TenantDescription {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimelineDescription {
     pub link: TimelineLink,
+    /// Like `head_attributes`, valid only if the timeline has a `branch`.
     pub fork_attributes: TimelineAttributes,
     pub head_lsn: Lsn,
     pub head_attributes: TimelineAttributes,
@@ -113,28 +117,79 @@ pub struct BranchDescription {
     pub ttl_seconds: Option<u32>,
 }
 
-/// Returns the tenant's last LSN and its description when the pin was created.
+/// Describes the tenant as of the pin's creation, except for its timelines.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DescribePin {
     pub tenant_id: TenantId,
     pub pin_id: PinId,
 }
-define_request!(250, DescribePin => (Lsn, TenantDescription));
+define_request!(250, DescribePin => PinDescription);
 
-/// A linearizable read of the checksum of a tenant's current [`TenantDescription`]. `None` for a
-/// tenant that is deleted, or is being restored.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetFingerprint {
-    pub tenant_id: TenantId,
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinDescription {
+    /// The tenant's last LSN.
+    pub lsn: Lsn,
+    pub version: TenantVersion,
+    /// Its `timelines` and `branch_parents` are empty. They follow from [`ListPinnedTimelines`].
+    pub tenant: TenantDescription,
 }
-define_request!(251, GetFingerprint => Option<u64>);
 
-/// A linearizable read of the source of a tenant's incomplete restore.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetRestoreSource {
-    pub tenant_id: TenantId,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantVersion {
+    /// A checksum of the tenant's settings, segments, live branches and pin history.
+    pub fingerprint: u64,
+    /// Whether the tenant has ever been deleted and undeleted.
+    pub is_undeleted: bool,
 }
-define_request!(259, GetRestoreSource => Option<RestoreSource>);
+
+/// The number of timelines that one [`ListPinnedTimelines`] examines.
+pub const MAX_TIMELINES_PER_LISTING: usize = 4096;
+
+/// Lists the pin's next timelines that have a live branch or a child, by ascending ID.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPinnedTimelines {
+    pub tenant_id: TenantId,
+    pub pin_id: PinId,
+    pub start_id: TimelineId,
+}
+define_request!(265, ListPinnedTimelines => PinnedTimelines);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinnedTimelines {
+    /// See [`PinDescription::lsn`].
+    pub lsn: Lsn,
+    pub timelines: Vec<PinnedTimeline>,
+    /// The `start_id` of the next request, or `None` at the end.
+    pub next_id: Option<TimelineId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinnedTimeline {
+    pub description: TimelineDescription,
+    pub branch_id: Option<BranchId>,
+    pub parent_branch_id: Option<BranchId>,
+}
+
+pub const MAX_TENANTS_PER_SUMMARY: u32 = 1000;
+
+/// A linearizable read of at most [`MAX_TENANTS_PER_SUMMARY`] tenants of one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetTenantStatuses {
+    pub partition_id: PartitionId,
+    pub tenant_ids: Vec<TenantId>,
+}
+define_request!(251, GetTenantStatuses => Vec<TenantStatus>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TenantStatus {
+    Live(TenantVersion),
+    /// The source is `None` before [`RestoreStep::Begin`].
+    Restoring(Option<RestoreSource>),
+    /// The tenant is deleted, or its partition lacks it.
+    Absent,
+    /// The partition has not answered the query node.
+    Unavailable,
+}
 
 /// Over HTTP, and to a log partition: a linearizable read of whether the tenant is restorable or purged.
 /// A tenant that a rollback has lost is neither.
@@ -144,16 +199,13 @@ pub struct IsTenantDeleted {
 }
 define_request!(258, IsTenantDeleted => bool);
 
-/// Over HTTP, and to a log partition: a linearizable read of whether the tenant is live after an undelete.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct IsTenantUndeleted {
-    pub tenant_id: TenantId,
-}
-define_request!(265, IsTenantUndeleted => bool);
-
 impl TenantDescription {
-    pub fn compute_fingerprint(&self) -> u64 {
-        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &codec::encode(self))
+    /// See [`TenantVersion::fingerprint`].
+    pub fn compute_fingerprint(&self, timelines: impl Iterator<Item = PinnedTimeline>) -> u64 {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+        digest.update(&codec::encode(self));
+        timelines.for_each(|timeline| digest.update(&codec::encode(&timeline)));
+        digest.finalize()
     }
 }
 
@@ -172,6 +224,15 @@ pub struct ListVersions {
     pub timelines: Vec<(TimelineLink, Option<Lsn>)>,
 }
 define_request!(330, ListVersions => Vec<(u32, IntervalChanges)>);
+
+/// Over HTTP: sends `request` to a replica, whose ID the response includes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReplicaVersions {
+    /// `None` accepts any replica.
+    pub node_id: Option<NodeId>,
+    pub request: ListVersions,
+}
+define_request!(458, ListReplicaVersions => (NodeId, Vec<(u32, IntervalChanges)>));
 
 /// The net effect of one interval. A response pairs it with its index, and omits empty ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,10 +279,7 @@ pub struct TenantSummary {
     pub name: String,
     pub id: TenantId,
     pub created_at: Timestamp,
-    /// See [`GetFingerprint`].
-    pub fingerprint: Option<u64>,
-    /// See [`GetRestoreSource`].
-    pub restore_source: Option<RestoreSource>,
+    pub status: TenantStatus,
 }
 
 /// Over HTTP, and to the controller: a linearizable read of `ClusterMap::version`. A forced recovery of the

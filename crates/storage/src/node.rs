@@ -182,6 +182,8 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
     router.add_route(node.clone(), Node::scrub_segment);
     router.add_route(node.clone(), Node::compute_digests);
     router.add_route(node.clone(), Node::list_versions);
+    router.add_route(node.clone(), Node::read_blocks);
+    router.add_route(node.clone(), Node::compare_positions);
     router.add_route(node.clone(), Node::begin_export);
     router.add_route(node.clone(), Node::read_export);
     router.add_route(node.clone(), async |node, EndExport { export_id }| {

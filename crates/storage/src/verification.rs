@@ -16,6 +16,8 @@ use pagefork_types::{
 
 use crate::node::Node;
 
+mod backups;
+
 /// A replica that takes longer to apply the acknowledged records is incomplete.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use pagefork_protocol::{record::Commit, storage::ReadPages, tenant::TimelineAttributes};
+use pagefork_protocol::{
+    backup::PagePosition, record::Commit, storage::ReadPages, tenant::TimelineAttributes,
+};
 use pagefork_types::{Lsn, PageBatch, PageRange, SegmentIndex, SegmentKey};
 
-use super::{TenantRestore, TimelineCopy, create_commit, extend_attributes};
+use super::{BasePages, TenantRestore, TimelineCopy, create_commit, extend_attributes};
 use crate::{blocks::BlockPart, cluster::send_read};
 
 const BLOCKS_PER_BATCH: usize = 8;
@@ -30,7 +32,7 @@ impl TenantRestore {
         }
     }
 
-    /// Commits `blocks`, and reads their pages back.
+    /// Commits `blocks`, whose pages are distinct.
     pub(super) async fn commit_overwrites(
         self: &Arc<Self>,
         copy: &mut TimelineCopy,
@@ -75,23 +77,24 @@ impl TenantRestore {
         Ok(self.layout.get_segment_index(block.page_numbers.min().context("a block has no page")?))
     }
 
-    /// Returns a read of `block` at the head of `copy`, or `None` if its segment has not been written.
+    /// Returns a read of `block` at `position`, or `None` if its segment has not been written.
     pub(super) fn create_read(
         &self,
-        copy: TimelineCopy,
+        position: PagePosition,
         block: &BlockPart,
     ) -> Result<Option<ReadPages>> {
         let index = self.get_segment_index(block)?;
         let wait_lsn = self.segment_lsns.lock().expect("no holder panics").get(&index).copied();
-        Ok(wait_lsn.map(|wait_lsn| ReadPages {
-            segment: SegmentKey { tenant_id: self.tenant_id, index },
-            timeline: copy.link,
-            lsn: copy.head_lsn,
-            wait_lsn,
-            page_numbers: Vec::from_iter(&block.page_numbers),
-            fork_point_pages: Vec::new(),
-            is_fallback: false,
-        }))
+        let segment = SegmentKey { tenant_id: self.tenant_id, index };
+        Ok(wait_lsn
+            .map(|lsn| position.create_read(segment, lsn, Vec::from_iter(&block.page_numbers))))
+    }
+
+    async fn read_images(&self, position: PagePosition, block: &BlockPart) -> Result<PageBatch> {
+        match self.create_read(position, block)? {
+            Some(request) => send_read(&self.job.client, &request).await,
+            None => Ok(PageBatch::default()),
+        }
     }
 
     async fn load_deltas(
@@ -99,10 +102,13 @@ impl TenantRestore {
         copy: TimelineCopy,
         block: &BlockPart,
     ) -> Result<(Vec<PageBatch>, u64)> {
-        let base_pages = match self.create_read(copy, block)? {
-            Some(request) => send_read(&self.job.client, &request).await?,
-            None => PageBatch::default(),
+        let at_head = self.read_images(copy.get_head(), block).await?;
+        let fork_point = PagePosition { timeline: copy.link, lsn: copy.link.fork_lsn };
+        let at_fork_point = match block.location.has_deltas {
+            true if fork_point == copy.get_head() => at_head.clone(),
+            true => self.read_images(fork_point, block).await?,
+            false => PageBatch::default(),
         };
-        self.load_block(block, &base_pages).await
+        self.load_block(block, &BasePages { at_fork_point, at_head }).await
     }
 }

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
+use pagefork_catalog::Command;
 use pagefork_protocol::{
-    backup::{BranchDescription, PIN_DURATION, PinAction, RestoreStep},
-    record::{Record, RecordOutcome},
+    backup::{BranchDescription, PIN_DURATION, PinAction, RestoreStep, TenantStatus},
+    record::{Commit, Record, RecordOutcome},
     tenant::{Engine, Position, TenantSettings},
 };
 use pagefork_types::{ErrorCode, TenantId, Timestamp};
@@ -15,19 +16,19 @@ fn retain_pinned_positions_until_pin_lapses() {
     let fork_lsn = fixture.write_branch("main", 1).unwrap();
     let fork_id = fixture.fork_branch("fork", "main").unwrap().timeline_id;
     let head_lsn = fixture.write_branch("fork", 2).unwrap();
-    let fingerprint = fixture.get_tenant().compute_fingerprint();
+    let status = fixture.get_tenant().compute_backup_status();
     let change_pin = |action| Record::ChangePin { pin_id: 7, action };
     fixture.append_record(change_pin(PinAction::Create)).unwrap();
-    assert_eq!(fixture.get_tenant().compute_fingerprint(), fingerprint);
+    assert_eq!(fixture.get_tenant().compute_backup_status(), status);
     fixture.write_branch("fork", 3).unwrap();
     fixture.delete_branch("fork", true).unwrap();
-    assert_ne!(fixture.get_tenant().compute_fingerprint(), fingerprint);
+    assert_ne!(fixture.get_tenant().compute_backup_status(), status);
 
     fixture.advance_time(PIN_DURATION / 2);
     fixture.append_record(change_pin(PinAction::Renew)).unwrap();
     fixture.advance_time(PIN_DURATION / 2);
     let tenant = fixture.get_tenant();
-    assert_eq!(Some(tenant.describe_pin(7).unwrap().1.compute_fingerprint()), fingerprint);
+    assert_eq!(TenantStatus::Live(tenant.describe_pin(7).unwrap().version), status);
     let (snapshot, links) =
         (tenant.create_retention_snapshot(), tenant.list_ancestry(fork_id).unwrap());
     assert_eq!(snapshot.timelines[1].link, links[0]);
@@ -140,4 +141,24 @@ fn start_ttls_at_the_end_of_a_restore() {
         fixture.advance_time(Duration::from_secs(59));
         assert_eq!(fixture.get_tenant().get_usage().branch_count, expected_count);
     }
+}
+
+#[test]
+fn charge_the_pages_that_a_child_reads_after_a_recovery_and_a_purge() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("template", "main").unwrap();
+    let commit = Commit { pages: create_pages(0..50), ..fixture.create_commit("template", 50) };
+    fixture.apply_commit(commit).unwrap();
+    fixture.fork_branch("child", "template").unwrap();
+    let confirmation =
+        Command::ConfirmLsns(vec![(TENANT_ID, fixture.get_tenant().get_info().last_lsn)]);
+    fixture.catalog.apply_command(confirmation, &mut fixture.effects).unwrap();
+    fixture.write_branch("template", 50).unwrap();
+    let expected_bytes = fixture.get_tenant().get_storage_bytes();
+
+    fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+    fixture.delete_branch("template", true).unwrap();
+    assert_eq!(fixture.get_tenant().get_storage_bytes(), expected_bytes);
+    fixture.delete_branch("child", true).unwrap();
+    assert_eq!(fixture.get_tenant().get_storage_bytes(), 0);
 }

@@ -1,6 +1,6 @@
 use std::{num::NonZeroUsize, process::ExitCode, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use pagefork_backup::{
@@ -8,7 +8,7 @@ use pagefork_backup::{
     restore_backup, verify_backup,
 };
 
-use super::{ClientOptions, confirmation::Consequence, output::Output};
+use super::{ClientOptions, confirmation::Consequence, duration::parse_seconds, output::Output};
 
 pub const EXAMPLES: &str = "\
 `create` and `restore` require the admin token. The other commands need no cluster.
@@ -24,6 +24,7 @@ Examples:
   pagefork backup verify s3://bucket/pagefork
   pagefork backup delete s3://bucket/pagefork --keep 30";
 
+const MAX_REPORTED_FAILURES: usize = 20;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
@@ -55,6 +56,9 @@ pub enum BackupCommand {
         /// Copy every page again, and share nothing with earlier backups.
         #[arg(long)]
         full: bool,
+        /// Verify the objects that are shared with earlier backups once in this time; 0 verifies all now.
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "7d")]
+        verify_interval: u64,
     },
     /// List the backups, newest first, or the tenants of one.
     List {
@@ -71,7 +75,7 @@ pub enum BackupCommand {
         #[arg(long = "as", value_name = "NAME", requires = "tenants")]
         new_name: Option<String>,
     },
-    /// Read a backup and check every checksum.
+    /// Read a backup, and compare its branches with digests from their source.
     Verify(Selection),
     /// Delete backups, and the data that no other backup uses.
     Delete {
@@ -93,11 +97,12 @@ impl BackupCommand {
 
     async fn run_subcommand(self, options: &ClientOptions, output: &mut Output) -> Result<()> {
         match self {
-            Self::Create { location, tenants, full } => {
+            Self::Create { location, tenants, full, verify_interval } => {
                 let client = options.create_client()?;
                 let repository = Repository::open(&location.location, true)?;
-                let backup =
-                    create_backup(&client, &repository, CreateOptions { tenants, is_full: full });
+                let verify_interval = Duration::from_secs(verify_interval);
+                let options = CreateOptions { tenants, is_full: full, verify_interval };
+                let backup = create_backup(&client, &repository, options);
                 let report = show_progress(&repository, backup).await?;
                 for error in &report.previous_backup_errors {
                     eprintln!(
@@ -112,6 +117,16 @@ impl BackupCommand {
                     ByteSize(report.uploaded_bytes)
                 );
                 output.print_message(&report, &message)?;
+                let failures = &report.failed_tenants;
+                let messages: Vec<_> =
+                    failures.iter().take(MAX_REPORTED_FAILURES).map(ToString::to_string).collect();
+                ensure!(
+                    failures.is_empty(),
+                    "backup {} lacks {} tenants:\n{}",
+                    report.id,
+                    failures.len(),
+                    messages.join("\n")
+                );
             }
             Self::List { location, backup } => {
                 let repository = Repository::open(&location.location, false)?;
@@ -119,7 +134,14 @@ impl BackupCommand {
                     let fields = ["name", "id", "created_at", "branch_count"];
                     output.print_list(&repository.list_tenants(&id).await?, &fields)?;
                 } else {
-                    let fields = ["id", "created_at", "scope", "tenant_count", "branch_count"];
+                    let fields = [
+                        "id",
+                        "created_at",
+                        "scope",
+                        "tenant_count",
+                        "branch_count",
+                        "failed_tenant_count",
+                    ];
                     output.print_list(&repository.list_backups().await?, &fields)?;
                 }
             }
@@ -184,7 +206,7 @@ impl BackupCommand {
     }
 }
 
-/// Shows the transferred bytes if standard error is a terminal.
+/// Shows the transferred bytes if standard error is a terminal, and prints the operation's warnings.
 async fn show_progress<T>(
     repository: &Arc<Repository>,
     operation: impl Future<Output = Result<T>>,
@@ -204,5 +226,8 @@ async fn show_progress<T>(
         result = update_bar => result,
     };
     bar.finish_and_clear();
+    for warning in repository.warnings.take_messages() {
+        eprintln!("warning: {warning}");
+    }
     result
 }

@@ -86,7 +86,7 @@ pub async fn replace_damaged_objects() {
     load_tenant(&cluster.client, "acme", 20).await;
     location.run_command(&cluster, "create").await;
     for (prefix, is_changed) in
-        [("pack", false), ("pack", true), ("index", false), ("manifest", true)]
+        [("pack", false), ("pack", true), ("index", false), ("index", true), ("manifest", true)]
     {
         for path in location.list_files(prefix) {
             let mut bytes = fs::read(&path).unwrap();
@@ -97,7 +97,10 @@ pub async fn replace_damaged_objects() {
         if is_changed {
             update_rows(&cluster.client, "acme", "main", "id = 1").await;
         }
-        let report = location.run_command(&cluster, "create").await;
+        // The copy of a changed tenant reads its previous metadata, whether or not a verification is due.
+        let interval = if is_changed && prefix != "pack" { "7d" } else { "0" };
+        let report =
+            location.run_command(&cluster, &format!("create --verify-interval {interval}")).await;
         assert_contains(report["previous_backup_errors"][0].as_str().unwrap(), prefix);
         location.run_command(&cluster, "verify").await;
     }

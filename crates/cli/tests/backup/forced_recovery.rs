@@ -170,7 +170,13 @@ pub async fn refuse_to_omit_a_tenant_that_the_log_lost() {
     let change_data = async || drop(load_tenant(&cluster.client, "lost", 2).await);
     let source_id = lose_backed_up_changes(&cluster, &location, NodeRole::Log, change_data).await;
     let error = location.capture_error(&cluster, "create").await;
-    assert_contains(&error, &format!("would replace backup {source_id}"));
+    assert_contains(&error, "its log partition has lost or deleted it");
+    location.backdate_roots(25);
+    location.capture_error(&cluster, "create").await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    assert_eq!(location.run_command(&cluster, "verify --tenant lost").await["id"], source_id);
+    assert_ne!(location.run_command(&cluster, "verify --tenant older").await["id"], source_id);
+    assert_eq!(location.run_command(&cluster, "verify").await["tenant_count"], 2);
 }
 
 /// Like [`roll_back_changes`] with the controller. Afterwards, the map version exceeds the abandoned one.
@@ -239,14 +245,15 @@ pub async fn keep_the_last_backup_of_a_reverted_undelete() {
     }
 }
 
-pub async fn back_up_without_the_partition_of_a_purged_tenant() {
+/// Loads the tenants `older` and `second_name` into separate partitions, and returns the replicas of the second.
+async fn start_partitioned_cluster(second_name: &str) -> (TestCluster, Vec<u32>) {
     let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
         use_single_nodes(config);
         config.log.node_count = Some(2);
         config.controller.extra_arguments.push("--log-replicas=1".to_owned());
     })
     .await;
-    let (client, location) = (&cluster.client, Location::create_directory());
+    let client = &cluster.client;
     let has_separate_partitions = async || {
         let status = client.get_cluster_status().await.unwrap();
         let replicas = Vec::from_iter(status.partitions.iter().map(|it| &it.replicas[..]));
@@ -254,16 +261,34 @@ pub async fn back_up_without_the_partition_of_a_purged_tenant() {
     };
     wait_until(has_separate_partitions, TEST_TIMEOUT).await;
     let mut replica_ids = Vec::new();
-    for name in ["older", "purged"] {
+    for name in ["older", second_name] {
         load_tenant(client, name, 2).await;
         let partition_id = client.get_tenant(name).await.unwrap().id >> 32;
         let partitions = client.get_cluster_status().await.unwrap().partitions;
         let partition = partitions.into_iter().find(|it| u64::from(it.id) == partition_id);
         replica_ids.push(partition.unwrap().replicas);
     }
+    (cluster, replica_ids.remove(1))
+}
+
+pub async fn back_up_the_tenants_of_the_available_partitions() {
+    let (cluster, replica_ids) = start_partitioned_cluster("unavailable").await;
+    let location = Location::create_directory();
+    cluster.kill_nodes(&replica_ids).await;
+    wait_until_readable(&cluster).await;
+    // The command retries the partition for a minute.
+    let output = location.create_command(&cluster, "create").output().await.unwrap();
+    assert!(!output.status.success());
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "lacks 1 tenants");
+    location.run_command(&cluster, "verify --tenant older").await;
+}
+
+pub async fn back_up_without_the_partition_of_a_purged_tenant() {
+    let (cluster, replica_ids) = start_partitioned_cluster("purged").await;
+    let (client, location) = (&cluster.client, Location::create_directory());
     let source_id = get_id(&location.run_command(&cluster, "create").await);
     client.delete_tenant("purged", true).await.unwrap();
-    cluster.kill_nodes(&replica_ids[1]).await;
+    cluster.kill_nodes(&replica_ids).await;
     wait_until_readable(&cluster).await;
     location.run_command(&cluster, "create").await;
     location.backdate_roots(25);
@@ -281,4 +306,88 @@ pub async fn keep_the_grace_period_beside_a_root_with_a_future_mtime() {
     root.set_modified(SystemTime::now() + Duration::from_secs(48 * 3600)).unwrap();
     cluster.client.delete_tenant("purged", true).await.unwrap();
     assert_eq!(run_backup_job(&cluster, &location).await.1, json!([]));
+}
+
+/// Restarts the only node of `role` from a copy of its current disk, which forces a recovery.
+async fn force_recovery(cluster: &TestCluster, role: NodeRole) {
+    lose_backed_up_changes(cluster, &Location::create_directory(), role, async || {
+        load_tenant(&cluster.client, "lost", 1).await;
+        cluster.client.delete_tenant("lost", true).await.unwrap();
+    })
+    .await;
+}
+
+pub async fn restore_a_tenant_whose_last_commit_was_replayed() {
+    let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "acme", 50).await;
+    location.run_command(&cluster, "create").await;
+    // A recovery replays a commit only if the log node fails before it has confirmed it.
+    let has_replayed_commit = async || {
+        let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+        update_rows(client, "acme", "main", "id = 1").await;
+        force_recovery(&cluster, NodeRole::Log).await;
+        let fetch_branch = async || client.get_branch("acme", "main").await;
+        u128::from(retry_until_success(fetch_branch, TEST_TIMEOUT).await.fork_lsn)
+            > start_time.as_micros()
+    };
+    wait_until(has_replayed_commit, 5 * TEST_TIMEOUT).await;
+    for (arguments, name) in [("create", "incremental"), ("create --full", "full")] {
+        location.run_command(&cluster, arguments).await;
+        location.run_command(&cluster, "verify").await;
+        location.run_command(&cluster, &format!("restore --tenant acme --as {name}")).await;
+        assert_eq!(read_rows(client, name, "main").await, read_rows(client, "acme", "main").await);
+        update_rows(client, "acme", "main", "id = 2").await;
+    }
+}
+
+/// Commit 94ad23a wrote this backup of format 4, after a recovery had replayed an update of the table `counter`.
+pub async fn restore_a_replayed_commit_from_format_4() {
+    let url =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup/format_4_after_recovery").to_owned();
+    let (cluster, location) =
+        (start_cluster("1MiB").await, Location { url, ..Location::create_directory() });
+    location.run_command(&cluster, "verify").await;
+    location.run_command(&cluster, "restore").await;
+    let result = cluster.client.execute_sql("acme", "main", "SELECT count(note) FROM orders").await;
+    assert_eq!(result.unwrap().rows[0][0].as_integer(), Some(500));
+}
+
+pub async fn back_up_after_a_recovery_of_the_controller() {
+    let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
+    let client = &cluster.client;
+    for name in ["deleted", "purged", "undeleted"] {
+        load_tenant(client, name, 2).await;
+    }
+    location.run_command(&cluster, "create").await;
+    client.delete_tenant("undeleted", false).await.unwrap();
+    let change_data = async || {
+        client.delete_tenant("deleted", false).await.unwrap();
+        client.delete_tenant("purged", true).await.unwrap();
+        client.undelete_tenant("undeleted", &Default::default()).await.unwrap();
+        update_rows(client, "undeleted", "main", "true").await;
+        load_tenant(client, "recreated", 2).await;
+    };
+    lose_backed_up_changes(&cluster, &location, NodeRole::Controller, change_data).await;
+    cluster.wait_until_serving().await.unwrap();
+    load_tenant(client, "recreated", 3).await;
+    update_rows(client, "older", "main", "true").await;
+
+    // The controller lists two tenants again that the log has deleted.
+    assert_contains(&location.capture_error(&cluster, "create").await, "lacks 2 tenants");
+    for name in ["older", "recreated"] {
+        let copy_name = format!("{name}-copy");
+        location.run_command(&cluster, &format!("restore --tenant {name} --as {copy_name}")).await;
+        assert_eq!(
+            read_rows(client, &copy_name, "main").await,
+            read_rows(client, name, "main").await
+        );
+    }
+    for name in ["deleted", "purged"] {
+        client.delete_tenant(name, true).await.unwrap();
+    }
+    location.run_command(&cluster, "create").await;
+    location.backdate_roots(25);
+    run_backup_job(&cluster, &location).await;
+    location.run_command(&cluster, "verify --tenant undeleted --tenant recreated").await;
 }

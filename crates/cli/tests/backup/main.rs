@@ -3,6 +3,9 @@
 //! The S3 test is reported as ignored if SeaweedFS's `weed` is neither on `PATH` nor in
 //! `/opt/seaweedfs/bin`. With `PAGEFORK_REQUIRE_S3` set, as in CI, it fails instead.
 
+mod costs;
+mod digests;
+mod failed_tenants;
 mod failures;
 mod fixture;
 mod forced_recovery;
@@ -36,6 +39,17 @@ macro_rules! create_trial {
 fn main() -> ExitCode {
     let is_s3_skipped = s3::find_server().is_none() && env::var_os("PAGEFORK_REQUIRE_S3").is_none();
     let trials = vec![
+        create_trial!(costs::read_no_shared_pack_until_its_verification_is_due),
+        create_trial!(costs::store_small_changes_of_branches_as_deltas),
+        create_trial!(costs::divide_the_timelines_of_a_tenant_among_requests),
+        create_trial!(digests::detect_a_page_that_the_backup_omitted),
+        create_trial!(digests::keep_the_backup_that_a_wrong_one_would_replace),
+        create_trial!(digests::detect_a_page_that_the_restore_discarded),
+        create_trial!(digests::compute_digests_after_the_former_head_was_collected),
+        create_trial!(digests::compute_the_digest_of_a_large_segment_in_parts),
+        create_trial!(failed_tenants::restore_a_failed_tenant_from_its_last_backup),
+        create_trial!(failed_tenants::report_a_failed_tenant_that_no_backup_has),
+        create_trial!(failed_tenants::start_the_grace_period_of_a_failed_tenant_at_its_purge),
         create_trial!(failures::refuse_bad_input),
         create_trial!(failures::report_damaged_objects),
         create_trial!(failures::replace_damaged_objects),
@@ -54,6 +68,10 @@ fn main() -> ExitCode {
         create_trial!(forced_recovery::keep_the_last_backup_of_a_reverted_undelete),
         create_trial!(forced_recovery::back_up_without_the_partition_of_a_purged_tenant),
         create_trial!(forced_recovery::keep_the_grace_period_beside_a_root_with_a_future_mtime),
+        create_trial!(forced_recovery::back_up_the_tenants_of_the_available_partitions),
+        create_trial!(forced_recovery::restore_a_tenant_whose_last_commit_was_replayed),
+        create_trial!(forced_recovery::restore_a_replayed_commit_from_format_4),
+        create_trial!(forced_recovery::back_up_after_a_recovery_of_the_controller),
         create_trial!(overlaps::back_up_during_a_restore_under_a_reused_name),
         create_trial!(overlaps::keep_the_last_backup_of_a_purged_tenant_for_a_day),
         create_trial!(overlaps::detect_a_restore_that_begins_during_the_copy),
@@ -68,6 +86,8 @@ fn main() -> ExitCode {
         create_trial!(overlaps::refuse_a_pin_that_lapsed_and_was_created_again),
         create_trial!(overlaps::renew_a_stage_whose_chunks_are_delayed),
         create_trial!(overlaps::complete_a_backup_whose_release_was_applied_twice),
+        create_trial!(overlaps::include_a_tenant_that_is_undeleted_during_the_backup),
+        create_trial!(overlaps::keep_the_backup_of_a_tenant_that_is_deleted_twice_in_one_pass),
         create_trial!(page_model::match_model_after_random_changes),
         create_trial!(pins::keep_pinned_branch_during_collection),
         create_trial!(pins::back_up_one_position_under_writes),

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use pagefork_protocol::{
-    backup::{ListVersions, PinAction, SubmitRecord, SummarizeTenants},
+    backup::{DescribePin, ListReplicaVersions, PinAction, SubmitRecord, SummarizeTenants},
     record::{Record, STAGE_TIMEOUT},
 };
 use pagefork_sdk::Method;
@@ -75,7 +75,7 @@ pub async fn keep_later_commits_of_overlapping_backups() {
     for (overlap_count, copy_name) in [(1, "once"), (u32::MAX, "always")] {
         let (remaining_count, expected_rows) = (Cell::new(overlap_count), Cell::new(Vec::new()));
         let create_other_backup = async |request: &ProxiedRequest| {
-            if request.decode_body::<ListVersions>().is_some()
+            if request.decode_body::<ListReplicaVersions>().is_some()
                 && remaining_count.replace(remaining_count.get().saturating_sub(1)) > 0
             {
                 update_rows(client, "acme", "main", "true").await;
@@ -105,8 +105,8 @@ pub async fn omit_only_unnamed_tenants_that_stay_deleted() {
     ] {
         let (is_first_copy, is_deleted) = (Cell::new(true), Cell::new(false));
         let delete_during_copy = async |request: &ProxiedRequest| {
-            if let Some(ListVersions { segment, .. }) = request.decode_body()
-                && segment.tenant_id.0 == tenant_id
+            if let Some(ListReplicaVersions { request: listing, .. }) = request.decode_body()
+                && listing.segment.tenant_id.0 == tenant_id
                 && is_first_copy.take()
             {
                 call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
@@ -145,7 +145,7 @@ pub async fn keep_the_backup_of_an_undeleted_tenant_that_is_deleted_after_its_co
     call_api(&cluster, Method::POST, "/v1/tenants/acme/undelete").await;
     let has_copied = Cell::new(false);
     let delete_after_copy = async |request: &ProxiedRequest| {
-        if request.decode_body::<ListVersions>().is_some() {
+        if request.decode_body::<ListReplicaVersions>().is_some() {
             has_copied.set(true);
         } else if request.decode_body::<SummarizeTenants>().is_some() && has_copied.take() {
             call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
@@ -190,7 +190,7 @@ pub async fn detect_a_restore_that_begins_during_the_copy() {
         call_api(&cluster, Method::DELETE, "/v1/tenants/acme?purge=true").await;
         let is_first_copy = Cell::new(true);
         let restore_during_copy = async |request: &ProxiedRequest| {
-            if request.decode_body::<ListVersions>().is_some() && is_first_copy.take() {
+            if request.decode_body::<ListReplicaVersions>().is_some() && is_first_copy.take() {
                 match is_restore_complete {
                     true => drop(location.run_command(&cluster, "restore --tenant acme").await),
                     false => begin_restore(&cluster, &location, "acme").await,
@@ -233,7 +233,7 @@ pub async fn refuse_a_pin_that_lapsed_and_was_created_again() {
             && let Record::ChangePin { pin_id, action: PinAction::Create } = record
         {
             created_pin.set(Some((tenant_id, pin_id)));
-        } else if request.decode_body::<ListVersions>().is_some()
+        } else if request.decode_body::<ListReplicaVersions>().is_some()
             && let Some((tenant_id, pin_id)) = created_pin.take()
         {
             update_rows(&cluster.client, "acme", "main", "true").await;
@@ -297,7 +297,9 @@ pub async fn stop_retrying_the_reads_of_a_purged_tenant() {
     let (tenant_id, attempt_count) =
         (cluster.client.get_tenant("acme").await.unwrap().id, Cell::new(0));
     let purge_during_copy = async |request: &ProxiedRequest| {
-        if request.decode_body().is_some_and(|it: ListVersions| it.segment.tenant_id.0 == tenant_id)
+        if request
+            .decode_body()
+            .is_some_and(|it: ListReplicaVersions| it.request.segment.tenant_id.0 == tenant_id)
             && attempt_count.replace(attempt_count.get() + 1) == 0
         {
             cluster.client.delete_tenant("acme", true).await.unwrap();
@@ -306,4 +308,47 @@ pub async fn stop_retrying_the_reads_of_a_purged_tenant() {
     location.run_through_proxy(&cluster, "create", purge_during_copy).await.unwrap();
     // The retry timeout allows about 60 attempts.
     assert!(attempt_count.get() < 20, "attempt_count={}", attempt_count.get());
+}
+
+pub async fn include_a_tenant_that_is_undeleted_during_the_backup() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    load_tenant(&cluster.client, "other", 2).await;
+    call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
+    let is_deleted = Cell::new(true);
+    let undelete_during_copy = async |request: &ProxiedRequest| {
+        if request.decode_body::<DescribePin>().is_some() && is_deleted.take() {
+            call_api(&cluster, Method::POST, "/v1/tenants/acme/undelete").await;
+        }
+    };
+    location.run_through_proxy(&cluster, "create", undelete_during_copy).await.unwrap();
+    location.run_command(&cluster, "verify --tenant acme").await;
+}
+
+/// Neither listing of the tenants shows the undelete.
+pub async fn keep_the_backup_of_a_tenant_that_is_deleted_twice_in_one_pass() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    load_tenant(&cluster.client, "other", 2).await;
+    let acme_id = cluster.client.get_tenant("acme").await.unwrap().id;
+    let delete_around_copy = async |request: &ProxiedRequest| {
+        if let Some(SubmitRecord { tenant_id, record }) = request.decode_body()
+            && let Record::ChangePin {
+                action: action @ (PinAction::Create | PinAction::Release),
+                ..
+            } = record
+            && tenant_id.0 == acme_id
+        {
+            call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
+            if action == PinAction::Create {
+                call_api(&cluster, Method::POST, "/v1/tenants/acme/undelete").await;
+            }
+        }
+    };
+    location.run_through_proxy(&cluster, "create", delete_around_copy).await.unwrap();
+    location.run_command(&cluster, "create").await;
+    location.backdate_roots(25);
+    location.run_command(&cluster, "create").await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    location.run_command(&cluster, "verify --tenant acme").await;
 }

@@ -137,6 +137,7 @@ pub async fn match_model_after_random_changes() {
         .await;
     for (index, (backup_id, branches)) in backups.iter().enumerate().skip(2) {
         let tenant = format!("t{index}");
+        location.run_command(&cluster, &format!("verify {backup_id}")).await;
         location
             .run_command(&cluster, &format!("restore {backup_id} --tenant acme --as {tenant}"))
             .await;

@@ -3,12 +3,12 @@
 use std::cell::Cell;
 
 use pagefork_protocol::{
-    backup::{DescribePin, PinAction, SubmitRecord},
+    backup::{DescribePin, ListPinnedTimelines, PinAction, SubmitRecord},
     record::Record,
     storage::ReadPages,
 };
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
-use pagefork_types::{SegmentKey, TenantId};
+use pagefork_types::{SegmentKey, TenantId, TimelineId};
 
 use crate::fixture::*;
 
@@ -28,9 +28,10 @@ pub async fn keep_pinned_branch_during_collection() {
         client.execute_script("acme", name, &sql).await.unwrap();
         change_pin(pin_id, PinAction::Create).await.unwrap();
         client.delete_branch("acme", name, true).await.unwrap();
-        let (_, description) =
-            send_request(client, &DescribePin { tenant_id, pin_id }).await.unwrap();
-        let ((index, wait_lsn), fork) = (description.segments[0], &description.timelines[1]);
+        let pin = send_request(client, &DescribePin { tenant_id, pin_id }).await.unwrap();
+        let request = ListPinnedTimelines { tenant_id, pin_id, start_id: TimelineId(0) };
+        let timelines = send_request(client, &request).await.unwrap().timelines;
+        let ((index, wait_lsn), fork) = (pin.tenant.segments[0], &timelines[1].description);
         let (segment, page_numbers) = (SegmentKey { tenant_id, index }, (500..600).collect());
         let read = ReadPages {
             segment,

@@ -1,5 +1,7 @@
 //! Runs a command through an HTTP proxy, so that a test can act between two of its requests.
 
+use std::cell::{Cell, RefCell};
+
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_protocol::{Request, backup::HTTP_PATH_PREFIX};
 use pagefork_sdk::Method;
@@ -14,14 +16,22 @@ use crate::fixture::Location;
 
 pub struct ProxiedRequest {
     path: String,
-    body: Vec<u8>,
+    body: RefCell<Vec<u8>>,
 }
 
 impl ProxiedRequest {
     /// Returns `None` for a request of another type.
     pub fn decode_body<R: Request>(&self) -> Option<R> {
         (self.path == format!("{HTTP_PATH_PREFIX}{}", R::METHOD))
-            .then(|| codec::decode(&self.body).unwrap())
+            .then(|| codec::decode(&self.body.borrow()).unwrap())
+    }
+
+    /// Leaves a request of another type unchanged.
+    pub fn modify_body<R: Request>(&self, modify: impl FnOnce(&mut R)) {
+        if let Some(mut request) = self.decode_body() {
+            modify(&mut request);
+            self.body.replace(codec::encode(&request));
+        }
     }
 }
 
@@ -34,10 +44,24 @@ async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<ProxiedReques
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap_or("0");
     let mut body = vec![0; length.parse().unwrap()];
     stream.read_exact(&mut body).await.ok()?;
-    Some(ProxiedRequest { path: head.split(' ').nth(1).unwrap().to_owned(), body })
+    Some(ProxiedRequest { path: head.split(' ').nth(1).unwrap().to_owned(), body: body.into() })
 }
 
 impl Location {
+    /// Runs a command that must succeed, and returns the number of its requests of type `R`.
+    pub async fn count_requests<R: Request>(
+        &self,
+        cluster: &TestCluster,
+        arguments: &str,
+    ) -> usize {
+        let request_count = Cell::new(0);
+        let count_request = async |request: &ProxiedRequest| {
+            request_count.update(|count| count + usize::from(request.decode_body::<R>().is_some()));
+        };
+        self.run_through_proxy(cluster, arguments, count_request).await.unwrap();
+        request_count.get()
+    }
+
     /// Forwards each request only after `intercept` has returned.
     pub async fn run_through_proxy(
         &self,
@@ -50,8 +74,11 @@ impl Location {
             while let Some(request) = read_request(&mut stream).await {
                 intercept(&request).await;
                 let ProxiedRequest { path, body } = request;
-                let response =
-                    cluster.client.send_raw(Method::POST, &path, &[], body).await.unwrap();
+                let response = cluster
+                    .client
+                    .send_raw(Method::POST, &path, &[], body.into_inner())
+                    .await
+                    .unwrap();
                 let (status, length) = (response.status, response.body.len());
                 let head = format!("HTTP/1.1 {status}\r\ncontent-length: {length}\r\n\r\n");
                 let _ = stream.write_all(&[head.as_bytes(), &response.body].concat()).await;

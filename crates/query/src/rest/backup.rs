@@ -4,7 +4,7 @@
 //! Pages bypass the cache and the tenant's quotas. Storage nodes and the log schedule them fairly
 //! between tenants, as they do every bulk read and staged chunk.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
     Router,
@@ -12,14 +12,15 @@ use axum::{
     extract::{Request, State},
     routing::post,
 };
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{TryFutureExt, future::try_join_all};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request as Message,
     backup::{
-        BeginRestore, DescribePin, GetFingerprint, GetMapVersion, GetRestoreSource,
-        HTTP_PATH_PREFIX, IsTenantDeleted, IsTenantUndeleted, ListVersions, RestoreStep,
-        SubmitRecord, SummarizeTenants, TenantSummary,
+        BeginRestore, ComparePositions, DescribePin, GetMapVersion, GetTenantStatuses,
+        HTTP_PATH_PREFIX, IsTenantDeleted, ListPinnedTimelines, ListReplicaVersions,
+        MAX_TENANTS_PER_SUMMARY, ReadBlocks, RestoreStep, SubmitRecord, SummarizeTenants,
+        TenantStatus, TenantSummary,
     },
     cluster::NodeState,
     directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
@@ -30,7 +31,8 @@ use pagefork_protocol::{
     tenant::{Engine, Principal, TenantSettings},
 };
 use pagefork_types::{
-    ErrorCode, Result, SegmentKey, TenantId, codec, ensure, error, mix_bits, validate_tenant_name,
+    ErrorCode, NodeId, Result, SegmentKey, TenantId, codec, ensure, error, mix_bits,
+    validate_tenant_name,
 };
 
 use self::replica_selector::ReplicaSelector;
@@ -41,15 +43,14 @@ use super::{
 mod replica_selector;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
-const MAX_SUMMARIES_PER_RESPONSE: u32 = 1000;
-const MAX_CONCURRENT_FINGERPRINTS: usize = 32;
 
 pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
     // Has its own connections, so that other requests never wait behind a backup's frames.
     let rpc = state.cluster.get_rpc_client().create_separate_client();
     let cluster = Cluster::new(rpc, Vec::new(), state.cluster.subscribe_to_map());
     // A node that is slow to read pages may still list versions from its cached indexes.
-    let [version_selector, page_selector]: [Arc<ReplicaSelector>; 2] = Default::default();
+    let [version_selector, page_selector, digest_selector]: [Arc<ReplicaSelector>; 3] =
+        Default::default();
     Router::new()
         .merge(create_route(&cluster, summarize_tenants))
         .merge(create_route(
@@ -64,7 +65,7 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
             Ok(!cluster.get_map().list_replica_addresses(partition_id).is_empty()
                 && cluster.query_partition(partition_id, &request).await?)
         }))
-        .merge(create_route(&cluster, async |_, cluster: Cluster, request: IsTenantUndeleted| {
+        .merge(create_route(&cluster, async |_, cluster: Cluster, request: ListPinnedTimelines| {
             cluster.query_partition(request.tenant_id.get_partition_id(), &request).await
         }))
         .merge(create_route(&cluster, begin_restore))
@@ -72,13 +73,41 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: DescribePin| {
             cluster.query_partition(request.tenant_id.get_partition_id(), &request).await
         }))
-        .merge(create_route(&cluster, move |_, cluster: Cluster, request: ListVersions| {
-            send_to_replica(cluster, version_selector.clone(), request.segment, 0, request)
+        .merge(create_route(
+            &cluster,
+            move |_, cluster, ListReplicaVersions { node_id, request }| {
+                send_to_replica(
+                    cluster,
+                    version_selector.clone(),
+                    (request.segment, 0),
+                    node_id,
+                    request,
+                )
+            },
+        ))
+        .merge(create_replica_route(&cluster, &page_selector, |request: &ReadPages| {
+            (request.segment, request.page_numbers.first().copied().unwrap_or_default())
         }))
-        .merge(create_route(&cluster, move |_, cluster: Cluster, request: ReadPages| {
-            let stripe = request.page_numbers.first().copied().unwrap_or_default();
-            send_to_replica(cluster, page_selector.clone(), request.segment, stripe, request)
+        .merge(create_replica_route(&cluster, &page_selector, |request: &ReadBlocks| {
+            let page_number = request.reads.first().and_then(|read| read.page_numbers.first());
+            (request.segment, page_number.copied().unwrap_or_default())
         }))
+        .merge(create_replica_route(&cluster, &digest_selector, |request: &ComparePositions| {
+            (request.segment, request.start_page)
+        }))
+}
+
+/// `get_target` returns the request's segment, and the stripe that selects among its replicas.
+fn create_replica_route<M: Message>(
+    cluster: &Cluster,
+    selector: &Arc<ReplicaSelector>,
+    get_target: fn(&M) -> (SegmentKey, u32),
+) -> Router<Arc<RestState>> {
+    let selector = selector.clone();
+    create_route(cluster, move |_, cluster, request: M| {
+        send_to_replica(cluster, selector.clone(), get_target(&request), None, request)
+            .map_ok(|(_, response)| response)
+    })
 }
 
 fn create_route<M: Message, F: Future<Output = Result<M::Response>> + Send>(
@@ -124,23 +153,29 @@ async fn summarize_tenants(
             if after.is_some() {
                 context.exempt_from_audit();
             }
-            let request = ListTenants { deleted: false, after, limit: MAX_SUMMARIES_PER_RESPONSE };
+            let request = ListTenants { deleted: false, after, limit: MAX_TENANTS_PER_SUMMARY };
             directory.query_controller(&request).await?
         }
     };
+    let mut ids_by_partition = BTreeMap::<_, Vec<_>>::new();
+    for entry in &entries {
+        ids_by_partition.entry(entry.id.get_partition_id()).or_default().push(entry.id);
+    }
     let cluster = &cluster;
-    let summarize_tenant = |DirectoryEntry { id, name, created_at, .. }| async move {
-        let request = GetFingerprint { tenant_id: id };
-        let fingerprint = cluster.query_partition(id.get_partition_id(), &request).await?;
-        let request = GetRestoreSource { tenant_id: id };
-        let restore_source = match fingerprint {
-            Some(_) => None,
-            None => cluster.query_partition(id.get_partition_id(), &request).await?,
+    let lookups = ids_by_partition.into_iter().map(|(partition_id, tenant_ids)| async move {
+        let request = GetTenantStatuses { partition_id, tenant_ids };
+        let statuses = match cluster.query_partition(partition_id, &request).await {
+            Err(error) if error.code == ErrorCode::Unavailable => Vec::new(),
+            result => result?,
         };
-        Ok(TenantSummary { name, id, created_at, fingerprint, restore_source })
+        Result::<_>::Ok(request.tenant_ids.into_iter().zip(statuses))
+    });
+    let statuses: BTreeMap<_, _> = try_join_all(lookups).await?.into_iter().flatten().collect();
+    let summarize_tenant = |DirectoryEntry { id, name, created_at, .. }| {
+        let status = statuses.get(&id).copied().unwrap_or(TenantStatus::Unavailable);
+        TenantSummary { name, id, created_at, status }
     };
-    let summaries = stream::iter(entries).map(summarize_tenant);
-    summaries.buffered(MAX_CONCURRENT_FINGERPRINTS).try_collect().await
+    Ok(entries.into_iter().map(summarize_tenant).collect())
 }
 
 async fn begin_restore(
@@ -196,14 +231,15 @@ async fn submit_record(
     context.state.client.append_record(tenant_id, Principal::Admin, record, None).await
 }
 
-/// Tries each replica at most once, healthy ones first, in an order that `stripe` selects.
+/// Tries each replica at most once, healthy ones first, in an order that `stripe` selects. With
+/// `required_node_id`, it tries only that replica.
 async fn send_to_replica<M: Message>(
     cluster: Cluster,
     selector: Arc<ReplicaSelector>,
-    segment: SegmentKey,
-    stripe: u32,
+    (segment, stripe): (SegmentKey, u32),
+    required_node_id: Option<NodeId>,
     request: M,
-) -> Result<M::Response> {
+) -> Result<(NodeId, M::Response)> {
     let partition_id = segment.tenant_id.get_partition_id();
     let mut replicas = cluster.query_partition(partition_id, &ListReplicas { segment }).await?;
     if replicas.is_empty() {
@@ -211,12 +247,15 @@ async fn send_to_replica<M: Message>(
         let is_deleted = cluster.query_partition(partition_id, &request).await?;
         ensure!(!is_deleted, TenantNotFound, "the tenant of segment {segment} has been deleted");
     }
+    replicas.retain(|&node_id| required_node_id.is_none_or(|required_id| required_id == node_id));
     let map = cluster.get_map();
     let seed = mix_bits(segment.tenant_id.0 ^ u64::from(segment.index.0) << 32 ^ u64::from(stripe));
     replicas.sort_by_key(|&node_id| {
         let state = map.get_node(node_id).map(|node| node.state);
         (state != Some(NodeState::Healthy), mix_bits(seed ^ u64::from(node_id.0)))
     });
-    let result = selector.send_to_any(replicas, |node_id| cluster.send_to_node(node_id, &request));
+    let result = selector.send_to_any(replicas, |node_id| {
+        cluster.send_to_node(node_id, &request).map_ok(move |response| (node_id, response))
+    });
     result.await.map_err(|error| error.add_context(format_args!("cannot read segment {segment}")))
 }

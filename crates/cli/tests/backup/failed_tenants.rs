@@ -1,0 +1,79 @@
+//! A tenant that cannot be copied does not prevent the backup of the others, and keeps its last copy.
+
+use pagefork_protocol::backup::ReadBlocks;
+use pagefork_test_support::{TestCluster, assert_contains};
+use pagefork_types::Lsn;
+
+use crate::{fixture::*, proxy::ProxiedRequest};
+
+/// Changes both tenants, and runs a `create` in which the reads of `broken` are refused.
+async fn create_partial_backup(cluster: &TestCluster, location: &Location) {
+    for name in ["acme", "broken"] {
+        update_rows(&cluster.client, name, "main", "id = 1").await;
+    }
+    let broken_id = cluster.client.get_tenant("broken").await.unwrap().id;
+    let invalidate_reads = async |request: &ProxiedRequest| {
+        request.modify_body(|read: &mut ReadBlocks| {
+            if read.segment.tenant_id.0 == broken_id {
+                read.wait_lsn = Lsn::ZERO;
+            }
+        });
+    };
+    let error = location.run_through_proxy(cluster, "create", invalidate_reads).await.unwrap_err();
+    assert_contains(&error, "lacks 1 tenants");
+    assert_contains(&error, "broken");
+}
+
+async fn start_cluster_with_tenants() -> TestCluster {
+    let cluster = start_cluster("1MiB").await;
+    for name in ["acme", "broken"] {
+        load_tenant(&cluster.client, name, 50).await;
+    }
+    cluster
+}
+
+pub async fn restore_a_failed_tenant_from_its_last_backup() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    location.run_command(&cluster, "create").await;
+    let broken_rows = read_rows(&cluster.client, "broken", "main").await;
+    for _ in 0..2 {
+        location.backdate_roots(25);
+        create_partial_backup(&cluster, &location).await;
+        location.run_command(&cluster, "delete --keep 1 --yes").await;
+    }
+    assert_eq!(location.run_command(&cluster, "list").await[0]["failed_tenant_count"], 1);
+
+    let new_cluster = start_cluster("1MiB").await;
+    location.run_command(&new_cluster, "restore").await;
+    assert_eq!(read_rows(&new_cluster.client, "broken", "main").await, broken_rows);
+    let acme_rows = read_rows(&cluster.client, "acme", "main").await;
+    assert_eq!(read_rows(&new_cluster.client, "acme", "main").await, acme_rows);
+
+    let report = location.run_command(&cluster, "create").await;
+    assert!(report["read_pages"].as_u64() < Some(5), "{report}");
+}
+
+pub async fn report_a_failed_tenant_that_no_backup_has() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    create_partial_backup(&cluster, &location).await;
+    let new_cluster = start_cluster("1MiB").await;
+    for command in ["verify", "restore"] {
+        assert_contains(&location.capture_error(&new_cluster, command).await, "no other backup");
+    }
+    assert_eq!(read_rows(&new_cluster.client, "acme", "main").await.len(), 50);
+}
+
+pub async fn start_the_grace_period_of_a_failed_tenant_at_its_purge() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    location.run_command(&cluster, "create").await;
+    create_partial_backup(&cluster, &location).await;
+    cluster.client.delete_tenant("broken", true).await.unwrap();
+    for expected_backup_count in [2, 1] {
+        location.run_command(&cluster, "verify --tenant broken").await;
+        location.backdate_roots(25);
+        location.run_command(&cluster, "create").await;
+        location.run_command(&cluster, "delete --keep 1 --yes").await;
+        let backups = location.run_command(&cluster, "list").await;
+        assert_eq!(backups.as_array().unwrap().len(), expected_backup_count);
+    }
+}
