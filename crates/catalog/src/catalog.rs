@@ -310,12 +310,6 @@ impl Catalog {
             || self.get_tenant(tenant_id).is_some_and(|tenant| tenant.lifecycle != Lifecycle::Live)
     }
 
-    /// Returns whether the tenant is live, and was deleted earlier.
-    pub fn is_undeleted(&self, tenant_id: TenantId) -> bool {
-        self.get_tenant(tenant_id)
-            .is_some_and(|it| it.lifecycle == Lifecycle::Live && it.directory_version > 0)
-    }
-
     /// Returns a live or restorable tenant.
     pub fn get_tenant(&self, tenant_id: TenantId) -> Option<&Arc<Tenant>> {
         self.tenants.get(&tenant_id)

@@ -143,7 +143,10 @@ impl Tenant {
         tail
     }
 
-    /// Creates a timeline at the next LSN, and charges it with the bytes that `original_id` wrote.
+    /// Creates a timeline at the next LSN. It never gets a branch, and its attributes are not valid.
+    ///
+    /// A copy that replaces `original_id` takes over its storage charge. One that forks from it does not: the
+    /// original then keeps its pages, and may outlive the copy.
     fn create_copy(
         &mut self,
         original_id: TimelineId,
@@ -152,10 +155,12 @@ impl Tenant {
     ) -> TimelineId {
         let id =
             self.create_timeline(ForkPoint { timeline_id, lsn, ..Default::default() }, context);
-        let original = self.get_timeline_mut(original_id).get_commits_mut();
-        let written_bytes = std::mem::take(&mut original.written_bytes);
-        let commits = self.get_timeline_mut(id).get_commits_mut();
-        (commits.written_bytes, commits.written_pages) = (written_bytes, None);
+        self.get_timeline_mut(id).get_commits_mut().written_pages = None;
+        if timeline_id != Some(original_id) || !context.rules_version.keeps_charges_in_recovery() {
+            let original = self.get_timeline_mut(original_id).get_commits_mut();
+            let written_bytes = std::mem::take(&mut original.written_bytes);
+            self.get_timeline_mut(id).get_commits_mut().written_bytes = written_bytes;
+        }
         id
     }
 

@@ -55,12 +55,17 @@ pub enum RulesVersion {
     /// - A restorable timeline without children is packed, counts against a separate limit, and keeps its ID in a
     ///   forced recovery.
     /// - A tenant archives the name releases of its retention period.
+    /// - A forced recovery leaves the charge for a timeline's pages with the timeline that holds them.
     V5,
 }
 
 impl RulesVersion {
     /// A leader commits this version before it proposes a record.
     pub const CURRENT: Self = Self::V5;
+
+    pub(crate) fn keeps_charges_in_recovery(self) -> bool {
+        self >= Self::V5
+    }
 }
 
 impl Catalog {
