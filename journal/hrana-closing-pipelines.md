@@ -1,5 +1,7 @@
 # What `close` may discard
 
+**Replaced** by [session URLs](hrana-session-urls.md). The scripts that this entry names are now cases of a comparison test.
+
 Four rounds of fixes to single cases each caused the next bug. A fifth, e71b415, was partly undone. This rule comes from the clients' sources: the `libsql` crate 0.9.19,
 `libsql-python` at 3c4d65c, and the `@libsql/client` in `tests/clients`. The tests run Python's `libsql` 0.1.11, which contains the crate 0.9.22.
 

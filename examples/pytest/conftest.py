@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from urllib.parse import quote
 from urllib.request import Request, urlopen
 
-import libsql
 import pytest
+import turso_serverless
 
 # The fork expires by itself if the test process is killed.
 FORK_TTL_SECONDS = 3600
@@ -32,9 +32,9 @@ def send_request(
 
 @pytest.fixture
 def database() -> Iterator[sqlite3.Connection]:
-    """Yields a libsql connection, which has the interface of sqlite3's."""
+    """Yields a connection with the interface of sqlite3's."""
     fork = json.loads(send_request("POST", "branches", {"ttl_seconds": FORK_TTL_SECONDS}))
-    connection = libsql.connect(fork["url"], auth_token=os.environ["PAGEFORK_TOKEN"])
+    connection = turso_serverless.connect(fork["url"], auth_token=os.environ["PAGEFORK_TOKEN"])
     yield connection
     connection.close()
     # The name may have passed to another branch.

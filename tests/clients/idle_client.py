@@ -1,4 +1,4 @@
-"""Usage: idle_client.py URL commit|abort
+"""Usage: idle_client.py DRIVER URL commit|abort
 
 Leaves two connections idle, one of them in a transaction, until a line arrives on standard input.
 crates/cli/tests/hrana/stock_clients.rs provides the cluster and DATABASE_TOKEN.
@@ -6,13 +6,13 @@ crates/cli/tests/hrana/stock_clients.rs provides the cluster and DATABASE_TOKEN.
 
 import os
 import sys
+from importlib import import_module
 from unittest import TestCase
 
-import libsql
-
-url, expected_outcome = sys.argv[1:]
-idle_connection = libsql.connect(url, auth_token=os.environ["DATABASE_TOKEN"])
-writing_connection = libsql.connect(url, auth_token=os.environ["DATABASE_TOKEN"])
+driver_name, url, expected_outcome = sys.argv[1:]
+driver = import_module(driver_name)
+idle_connection = driver.connect(url, auth_token=os.environ["DATABASE_TOKEN"])
+writing_connection = driver.connect(url, auth_token=os.environ["DATABASE_TOKEN"])
 idle_connection.execute("SELECT 1").fetchall()
 writing_connection.execute("INSERT INTO items VALUES (1, 'before')")
 
@@ -28,7 +28,7 @@ def finish_transaction() -> None:
 if expected_outcome == "commit":
     finish_transaction()
 else:
-    TestCase().assertRaisesRegex(ValueError, "TRANSACTION_ABORTED", finish_transaction)
+    TestCase().assertRaisesRegex(Exception, "transaction was aborted", finish_transaction)
     writing_connection.rollback()
 idle_connection.execute("INSERT INTO items VALUES (3, 'idle client')")
 idle_connection.commit()

@@ -1,18 +1,22 @@
-"""crates/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables."""
+"""Usage: python_client.py libsql|turso_serverless
+
+crates/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
+"""
 
 import os
+import sys
+from importlib import import_module
 from unittest import TestCase
-
-import libsql
 
 SERIES_QUERY = """
     WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT 20000) SELECT n FROM s
 """
 checks = TestCase()
+driver = import_module(sys.argv[1])
 
 
 def open_connection(variable_name):
-    return libsql.connect(os.environ[variable_name], auth_token=os.environ["DATABASE_TOKEN"])
+    return driver.connect(os.environ[variable_name], auth_token=os.environ["DATABASE_TOKEN"])
 
 
 def query_balances(connection):
@@ -39,27 +43,22 @@ first.executescript("""
 """)
 second.executemany("INSERT INTO accounts (owner) VALUES (?)", [("ada",), ("bob",)])
 second.commit()
-with checks.assertRaisesRegex(ValueError, "UNIQUE constraint failed"):
+with checks.assertRaisesRegex((ValueError, driver.Error), "UNIQUE constraint failed"):
     first.execute("INSERT INTO accounts (owner) VALUES ('ada')")
 first.rollback()
 checks.assertEqual(query_balances(first), [100, 100])
 
-# The client closes its stream after this statement, so the setting would have no effect.
-with checks.assertRaisesRegex(ValueError, "would have no effect"):
-    first.execute("PRAGMA foreign_keys = OFF")
-
-# The pragma ends with its script, so the DROP must not cascade.
-first.cursor().executescript("""
+# A pragma lasts as long as its connection, so the DELETE does not cascade.
+alternating.cursor().executescript("""
     CREATE TABLE cards (account_id REFERENCES accounts ON DELETE CASCADE);
     INSERT INTO cards VALUES (1);
 """)
-first.executescript("PRAGMA foreign_keys = OFF; SELECT 1")
-with checks.assertRaisesRegex(ValueError, "would delete or change rows"):
-    first.execute("DROP TABLE accounts")
-first.rollback()
-checks.assertEqual(first.execute("SELECT * FROM cards").fetchall(), [(1,)])
+alternating.execute("PRAGMA foreign_keys = OFF")
+alternating.execute("DELETE FROM accounts")
+checks.assertEqual(alternating.execute("SELECT * FROM cards").fetchall(), [(1,)])
+alternating.rollback()
 
-values = (None, -(2**63), 0.1 + 0.2, "a\0分支😀", b"\x00\xff")
+values = (None, -(2**63), 0.1 + 0.2, "a\0\x85\u2028\u2029分支😀", b"\x00\xff")
 checks.assertEqual(second.execute("SELECT ?, ?, ?, ?, ?", values).fetchone(), values)
 
 transfer_amount(alternating, 99)

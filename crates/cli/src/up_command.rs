@@ -34,6 +34,9 @@ pub struct UpCommand {
     /// The first query node's HTTP address. Port 0 picks a free port, as other query nodes do.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700")]
     listen: String,
+    /// The URL at which clients reach the cluster, as through a proxy [default: from the Host header]
+    #[arg(long, value_name = "URL")]
+    public_url: Option<String>,
     /// A new cluster keeps up to 3 replicas of the log, or 5 with 5 or more nodes [default: 3]
     #[arg(long, value_name = "N")]
     log_nodes: Option<usize>,
@@ -104,6 +107,7 @@ impl UpCommand {
             ),
         };
         let mut query = create_role_config(self.query_nodes);
+        query.extra_arguments.extend(self.public_url.map(|url| format!("--public-url={url}")));
         query.extra_arguments.extend(self.tls.format_arguments()?);
         query.extra_arguments.extend(self.postgres.format_arguments()?);
         Ok(LocalClusterConfig {

@@ -30,6 +30,7 @@ use crate::{
     http_stream::{HttpRequest, Reply, serve_request},
     limits::{REQUEST_OVERHEAD_BYTES, TRANSACTION_IDLE_TIMEOUT},
     path::Endpoint,
+    session_url::SessionUrl,
 };
 
 /// The longest that a poll waits for a part.
@@ -49,6 +50,7 @@ struct StartRequest {
     token: String,
     endpoint: Endpoint,
     client_kind: ClientKind,
+    session_url: Option<SessionUrl>,
     body: Bytes,
 }
 define_request!(400, StartRequest => Part);
@@ -177,6 +179,7 @@ async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -
         token,
         endpoint,
         client_kind,
+        session_url,
         body,
         ..
     } = request;
@@ -185,7 +188,8 @@ async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -
         let size_bytes = REQUEST_OVERHEAD_BYTES + body.len();
         let permit = service.memory_limiter.acquire_permit(tenant_id, size_bytes)?;
         let target = service.create_target(branch, position, &token);
-        let request = HttpRequest { target, endpoint, client_kind, body, _permit: permit };
+        let request =
+            HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
         serve_request(&service, request).await
     };
     let Reply { status, lsn, body, remainder } = reply.await.unwrap_or_else(Reply::from);
@@ -218,6 +222,7 @@ pub async fn forward_request(
         token: request.target.token.get_token().to_owned(),
         endpoint: request.endpoint,
         client_kind: request.client_kind,
+        session_url: request.session_url.clone(),
         body: request.body.clone(),
     };
     let rpc_client = service.cluster.get_rpc_client();

@@ -28,6 +28,7 @@ use crate::{
         DatabasePath, create_ambiguity_error, may_lack_last_segment, parse_database_path,
         split_endpoint,
     },
+    session_url::{SessionUrl, split_baton},
     websocket,
 };
 
@@ -68,6 +69,7 @@ async fn serve_endpoint(
     body: &mut BodyDataStream,
 ) -> SqlResult<Response> {
     let (path, endpoint) = split_endpoint(parts.uri.path())?;
+    let (path, url_baton) = split_baton(path);
     let DatabasePath { tenant_name, branch_name, position } = parse_database_path(path)?;
     let endpoint = match (endpoint, &parts.method) {
         (Some(endpoint), &Method::POST) => endpoint,
@@ -93,7 +95,16 @@ async fn serve_endpoint(
         error = target.token.renew_until_invalid() => return Err(error.into()),
     };
     let client_kind = ClientKind::from_request(parts);
-    let request = HttpRequest { target, endpoint, client_kind, body, _permit: permit };
+    let session_url = match client_kind.needs_session_url() || url_baton.is_some() {
+        true => {
+            let host = parts.headers.get(header::HOST).and_then(|host| host.to_str().ok());
+            let origin = service.public_origin.resolve_origin(host.unwrap_or_default())?;
+            let database_url = origin + path.trim_end_matches('/');
+            Some(SessionUrl { database_url, baton: url_baton.map(str::to_owned) })
+        }
+        false => None,
+    };
+    let request = HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
     let mut reply = serve_request(service, request).await?;
     if parts.version == Version::HTTP_10
         && let Some(chunks) = reply.remainder.take()

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use crate::{
     Service, Target,
     baton::{Baton, StreamState},
-    client_kind::{ClientKind, assumes_transaction, is_closing_pipeline, is_script},
+    client_kind::{ClientKind, is_closing_pipeline},
     control_statements::classify_single_statement,
     cursor::{ChunkReader, Cursor},
     forwarding,
@@ -30,6 +30,7 @@ use crate::{
     request::{
         Batch, Operation, Request, SqlOperation, SqlSource, Text, check_operation_count, parse_json,
     },
+    session_url::SessionUrl,
     sql_store::SqlStore,
     stream::{Checkpoint, Stream, create_repeated_commit_error},
 };
@@ -58,9 +59,17 @@ pub struct HttpRequest {
     pub target: Arc<Target>,
     pub endpoint: Endpoint,
     pub client_kind: ClientKind,
+    /// Present for the Rust and Python clients.
+    pub session_url: Option<SessionUrl>,
     pub body: Bytes,
     /// Covers `body`.
     pub _permit: Permit,
+}
+
+impl HttpRequest {
+    fn get_url_baton(&self) -> Option<&str> {
+        self.session_url.as_ref()?.baton.as_deref()
+    }
 }
 
 pub struct Reply {
@@ -141,8 +150,8 @@ fn may_continue_transaction(service: &Service, request: &HttpRequest) -> bool {
             String::deserialize(&mut serde_json::Deserializer::from_slice(json)).ok()
         }),
     };
-    baton.is_some_and(|baton| {
-        let baton = service.baton_cipher.decode_baton(&request.target, &baton);
+    baton.as_deref().or(request.get_url_baton()).is_some_and(|baton| {
+        let baton = service.baton_cipher.decode_baton(&request.target, baton);
         matches!(baton, Ok(Baton::Pinned { .. }))
     })
 }
@@ -152,25 +161,20 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     check_operation_count(requests.iter().map(Request::count_operations).sum())?;
     let target = &request.target;
     let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
-    let is_new_stream = baton.is_none();
-    let is_closing = is_closing_pipeline(&requests);
     let is_libsql_client =
         matches!(request.client_kind, ClientKind::Rust | ClientKind::Python | ClientKind::Go);
-    let is_rollback = || (is_libsql_client || is_closing) && is_rollback_pipeline(&requests);
+    let is_rollback = || is_libsql_client && is_rollback_pipeline(&requests);
     let mut active = match resume_stream(service, request, baton, may_commit, is_rollback).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
     let mut output = create_output(service, target);
-    let mut is_closed = false;
-    let is_python = request.client_kind == ClientKind::Python;
-    if is_python && is_new_stream && assumes_transaction(&requests, &active.store) {
-        active.stream.abort_missing_transaction();
-    }
+    let (mut is_closed, mut has_skipped_close) = (false, false);
     active.stream.lacks_get_autocommit =
         matches!(request.client_kind, ClientKind::Hrana2 | ClientKind::Go);
-    active.stream.expects_autocommit = is_closing && is_libsql_client;
-    let (was_autocommit, mut close_result) = (active.stream.is_autocommit(), Ok(()));
+    let keeps_session = request.session_url.is_some() && is_closing_pipeline(&requests);
+    let has_single_stream = request.client_kind == ClientKind::Python;
+    let was_autocommit = active.stream.is_autocommit();
     output.json.write_raw(r#"{"results":["#);
     for (index, Request { operation, .. }) in requests.iter().enumerate() {
         output.json.write_separator();
@@ -182,7 +186,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
                 message: "an earlier request of this pipeline closed the stream".into(),
             }),
             Operation::Sql(operation) => {
-                let is_closing = async { closes_before_statement(&requests[index + 1..]) };
+                let is_closing =
+                    async { !has_single_stream && closes_before_statement(&requests[index + 1..]) };
                 active.stream.run_operation(operation, &active.store, &mut output, is_closing).await
             }
             Operation::StoreSql { sql_id, sql } => {
@@ -196,8 +201,13 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
             }
             Operation::Close => {
                 output.json.write_raw(r#"{"type":"close"}"#);
-                is_closed = close_result.is_ok();
-                close_result.clone()
+                is_closed = !keeps_session || active.stream.has_refused_state;
+                match is_closed {
+                    true => Ok(()),
+                    false => {
+                        active.stream.skip_close(was_autocommit).map(|()| has_skipped_close = true)
+                    }
+                }
             }
             _ => Err(error!(InvalidArgument, "this request type requires a WebSocket").into()),
         };
@@ -207,23 +217,18 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
             output.json.write_error(&error);
         }
         output.json.write_raw("}");
-        if index == 0 && is_closing {
-            let is_python_script = is_python && is_script(&requests);
-            close_result = (active.stream)
-                .prepare_close(
-                    was_autocommit,
-                    requests[0].may_commit(&active.store),
-                    is_python_script,
-                )
-                .await;
-        }
     }
     active.stream.check_admission()?;
     output.charge_errors()?;
     let lsn = active.stream.session.take_lsn();
     let baton = (!is_closed).then(|| active.suspend_stream(service, target));
+    let base_url = request.session_url.as_ref().and_then(|url| match &baton {
+        Some(baton) if has_skipped_close => Some(url.format_with_baton(baton)),
+        // A baton in the client's URL is now obsolete.
+        _ => url.baton.is_some().then(|| url.database_url.clone()),
+    });
     output.json.write_raw("],");
-    write_baton_fields(&mut output.json, baton.as_deref());
+    write_baton_fields(&mut output.json, baton.as_deref(), base_url.as_deref());
     Ok(Reply { status: 200, lsn, body: output.take_bytes(), remainder: None })
 }
 
@@ -256,10 +261,12 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
     let CursorBody { baton, batch } = parse_json(&request.body)?;
     check_operation_count(batch.steps.len())?;
     let may_commit = move |store: &_| batch.may_commit(store);
-    let active = match resume_stream(service, &request, baton, may_commit, || false).await? {
+    let mut active = match resume_stream(service, &request, baton, may_commit, || false).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
+    // Python does not ask after a cursor, and would omit the `BEGIN` before its next write.
+    active.stream.lacks_get_autocommit = request.client_kind == ClientKind::Python;
     let (cursor, reader) = Cursor::new(create_output(service, &request.target));
     let (baton_sender, baton_receiver) = oneshot::channel();
     // A task of its own, because the next request may need it to finish while nobody reads it.
@@ -272,7 +279,7 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
         .map_err(|_| error!(OutcomeUnknown, "the cursor stopped before its first entry"))??;
     let mut json = JsonBuffer::default();
     json.write_raw("{");
-    write_baton_fields(&mut json, Some(&baton));
+    write_baton_fields(&mut json, Some(&baton), None);
     json.write_raw("\n");
     Ok(Reply { status: 200, lsn: None, body: json.0.into(), remainder: Some(read_chunks(reader)) })
 }
@@ -319,10 +326,12 @@ fn create_output(service: &Service, target: &Target) -> Output {
     Output::new(service.memory_limiter.create_empty_permit(target.branch.tenant_id))
 }
 
-fn write_baton_fields(json: &mut JsonBuffer, baton: Option<&str>) {
+fn write_baton_fields(json: &mut JsonBuffer, baton: Option<&str>, base_url: Option<&str>) {
     json.write_raw(r#""baton":"#);
     json.write_json(&baton);
-    json.write_raw(r#","base_url":null}"#);
+    json.write_raw(r#","base_url":"#);
+    json.write_json(&base_url);
+    json.write_raw("}");
 }
 
 /// Returns the stream, or the reply of the node that holds it. `may_commit` and `is_rollback` describe
@@ -335,7 +344,8 @@ async fn resume_stream(
     is_rollback: impl FnOnce() -> bool,
 ) -> SqlResult<Result<ActiveStream, Reply>> {
     let target = &request.target;
-    let baton = baton.map(|Text(text)| service.baton_cipher.decode_baton(target, &text));
+    let baton = baton.as_ref().map(|Text(text)| &**text).or(request.get_url_baton());
+    let baton = baton.map(|text| service.baton_cipher.decode_baton(target, text));
     let mut is_outcome_known = true;
     let state = match baton.transpose()? {
         None => StreamState::default(),
@@ -473,6 +483,7 @@ impl ActiveStream {
             stream.session.take_lsn();
             stream.may_repeat_commit = false;
             stream.prerequisite_error = None;
+            stream.first_error = None;
             let is_in_transaction = !stream.session.is_autocommit();
             lease.return_stream(HttpStream { stream, store, connection_permit }, is_in_transaction);
         }

@@ -21,6 +21,7 @@ mod output;
 mod path;
 mod pinned_streams;
 mod request;
+mod session_url;
 mod sql_store;
 mod stream;
 mod supervision;
@@ -37,6 +38,7 @@ use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::SqliteEngine;
 use pagefork_types::RequestScope;
 pub use path::format_branch_path;
+pub use session_url::PublicOrigin;
 use tokio::time::{self, Duration};
 use tokio_util::task::TaskTracker;
 
@@ -53,6 +55,7 @@ pub struct HranaConfig {
     pub cluster: Cluster,
     /// The address at which other nodes reach this one.
     pub address: String,
+    pub public_origin: PublicOrigin,
     pub join_secret: JoinSecret,
     /// Bounds requests, responses and stored SQL. One tenant may use half of it.
     pub memory_budget_bytes: u64,
@@ -65,6 +68,7 @@ struct Service {
     authenticator: Authenticator,
     cluster: Cluster,
     address: String,
+    public_origin: PublicOrigin,
     baton_cipher: BatonCipher,
     stream_limiter: Arc<Limiter>,
     memory_limiter: Arc<Limiter>,
@@ -114,6 +118,7 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         authenticator,
         cluster,
         address,
+        public_origin,
         join_secret,
         memory_budget_bytes,
         work_tracker,
@@ -123,6 +128,7 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         authenticator,
         cluster,
         address,
+        public_origin,
         baton_cipher: BatonCipher::new(&join_secret),
         stream_limiter: Limiter::new(limits::STREAM_LIMIT),
         memory_limiter: Limiter::new(limits::create_memory_limit(memory_budget_bytes)),

@@ -1,11 +1,14 @@
 //! The JSON that clients receive, written directly into the response buffer.
 
+use std::io::{self, Write};
+
 use base64::{engine::general_purpose::STANDARD, write::EncoderWriter};
 use bytes::Bytes;
 use pagefork_auth::get_public_code;
 use pagefork_sqlite::{Column, ExecutionSummary, Row, SqlError, StatementDescription, Value};
 use pagefork_types::{Result, ensure, error};
 use serde::Serialize;
+use serde_json::{Serializer, ser::Formatter};
 
 use crate::limits::{MAX_RESPONSE_BYTES, Permit, REQUEST_OVERHEAD_BYTES};
 
@@ -14,6 +17,31 @@ const INITIAL_CAPACITY_BYTES: usize = 1024;
 const CHARGE_STEP_BYTES: usize = 128 * 1024;
 /// A message can quote a client's input of any length.
 const MAX_ERROR_MESSAGE_BYTES: usize = 2048;
+/// JSON allows these in a string, but `turso-serverless` ends a cursor's line at each.
+const UNICODE_LINE_BREAKS: [char; 3] = ['\u{85}', '\u{2028}', '\u{2029}'];
+
+/// Escapes [`UNICODE_LINE_BREAKS`].
+struct SingleLineFormatter;
+
+impl Formatter for SingleLineFormatter {
+    fn write_string_fragment<W: Write + ?Sized>(
+        &mut self,
+        writer: &mut W,
+        text: &str,
+    ) -> io::Result<()> {
+        let mut start_index = 0;
+        for (index, line_break) in find_unicode_line_breaks(text) {
+            write!(writer, "{}\\u{:04x}", &text[start_index..index], u32::from(line_break))?;
+            start_index = index + line_break.len_utf8();
+        }
+        writer.write_all(&text.as_bytes()[start_index..])
+    }
+}
+
+fn find_unicode_line_breaks(text: &str) -> impl Iterator<Item = (usize, char)> {
+    let searched_text = if text.is_ascii() { "" } else { text };
+    searched_text.char_indices().filter(|(_, character)| UNICODE_LINE_BREAKS.contains(character))
+}
 
 #[derive(Default)]
 pub struct JsonBuffer(pub Vec<u8>);
@@ -25,7 +53,8 @@ impl JsonBuffer {
     }
 
     pub fn write_json(&mut self, value: &(impl Serialize + ?Sized)) {
-        serde_json::to_writer(&mut self.0, value).expect("serialization into a Vec must not fail");
+        let mut serializer = Serializer::with_formatter(&mut self.0, SingleLineFormatter);
+        value.serialize(&mut serializer).expect("serialization into a Vec must not fail");
     }
 
     /// Precedes each element of an array.
@@ -63,7 +92,8 @@ impl JsonBuffer {
             Value::Blob(blob) => {
                 self.write_raw(r#"{"type":"blob","base64":""#);
                 // The encoder writes its last block when it is dropped.
-                std::io::Write::write_all(&mut EncoderWriter::new(&mut self.0, &STANDARD), blob)
+                EncoderWriter::new(&mut self.0, &STANDARD)
+                    .write_all(blob)
                     .expect("a write into a Vec must not fail");
                 self.write_raw("\"");
             }
@@ -146,7 +176,9 @@ fn count_escaped_bytes(text: &str) -> usize {
         ..0x20 => 6,
         _ => 1,
     };
-    text.bytes().map(get_length).sum()
+    let added_lengths =
+        find_unicode_line_breaks(text).map(|(_, character)| 6 - character.len_utf8());
+    text.bytes().map(get_length).chain(added_lengths).sum()
 }
 
 fn count_column_bytes(columns: &[Column]) -> usize {
@@ -254,8 +286,10 @@ mod tests {
 
     #[test]
     fn count_the_escaped_bytes_of_each_character() {
-        for text in ('\0'..='é').map(String::from) {
-            assert_eq!(count_escaped_bytes(&text) + 2, serde_json::to_vec(&text).unwrap().len());
+        for text in ('\0'..='\u{2030}').map(String::from) {
+            let mut json = JsonBuffer::default();
+            json.write_json(&text);
+            assert_eq!(count_escaped_bytes(&text) + 2, json.0.len());
         }
     }
 

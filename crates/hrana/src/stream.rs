@@ -6,8 +6,6 @@
 //! - No statement runs as if a *prerequisite*, such as a savepoint, its rollback or a pragma, had succeeded
 //!   when the system failed it. That aborts a transaction. Outside one, it fails the statements that the
 //!   client has already sent.
-//! - If an operation fails before it ends a transaction that preceded it, `close` fails too, and the client
-//!   stays in that transaction.
 
 use std::sync::Arc;
 
@@ -44,15 +42,15 @@ pub struct Stream {
     pub is_outcome_unknown: bool,
     /// Set for a request that may repeat one which committed the transaction before it was lost.
     pub may_repeat_commit: bool,
-    /// Set for an operation that must fail if it leaves a transaction open.
-    pub expects_autocommit: bool,
-    /// Set for Hrana 1 and 2, whose clients cannot tell whether a constraint has ended their transaction.
+    /// Set if the client cannot tell whether a constraint has ended its transaction, as in Hrana 1 and 2.
     pub lacks_get_autocommit: bool,
     admission: Admission,
     /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
     pub prerequisite_error: Option<SqlError>,
-    /// Of the statements of the last operation.
-    last_failure: Option<StatementFailure>,
+    /// The first statement failure in the current HTTP request. The transport clears it.
+    pub first_error: Option<SqlError>,
+    /// Set once a statement has failed because a `close` would discard its effect. That `close` must follow.
+    pub has_refused_state: bool,
     /// Set during a call of the session that began in a transaction.
     is_call_in_transaction: bool,
     has_released_lock: bool,
@@ -60,13 +58,6 @@ pub struct Stream {
     /// Present during a statement or a transaction, so that a stopping node waits for it.
     work_token: Option<TaskTrackerToken>,
     _permit: Permit,
-}
-
-struct StatementFailure {
-    error: SqlError,
-    is_commit: bool,
-    /// Whether the stream has rolled back a transaction's changes because it is closing.
-    has_discarded_changes: bool,
 }
 
 /// Lets an HTTP request whose first statement cannot reach the branch fail as a whole, with the
@@ -104,11 +95,11 @@ impl Stream {
             abort_reason,
             is_outcome_unknown: false,
             may_repeat_commit: false,
-            expects_autocommit: false,
             lacks_get_autocommit: false,
             admission: Admission::Admitted,
             prerequisite_error: None,
-            last_failure: None,
+            first_error: None,
+            has_refused_state: false,
             is_call_in_transaction: false,
             has_released_lock: false,
             work_tracker: service.work_tracker.clone(),
@@ -175,7 +166,8 @@ impl Stream {
     async fn restore_lock(&mut self) -> SqlResult<()> {
         if !self.session.restore_lock().await? {
             let reason = format!(
-                "another transaction committed after it was idle for {LOCK_IDLE_TIMEOUT:?}"
+                "another transaction committed after it was idle for {LOCK_IDLE_TIMEOUT:?}, or after \
+                 a script left it open"
             );
             self.abort_transaction(reason).await;
         }
@@ -231,12 +223,7 @@ impl Stream {
     }
 
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
-        let is_commit = classify_control_statement(sql) == Some(ControlStatement::Commit);
-        self.last_failure = Some(StatementFailure {
-            error: error.clone(),
-            is_commit,
-            has_discarded_changes: false,
-        });
+        self.first_error.get_or_insert_with(|| error.clone());
         if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
             self.fail_prerequisite(error).await;
         }
@@ -254,55 +241,20 @@ impl Stream {
         error
     }
 
-    /// Called outside a transaction, for a request whose client assumes that it is in one.
-    pub fn abort_missing_transaction(&mut self) {
-        self.abort_reason = Some("an earlier script or statement failed".into());
-        self.skip_admission();
-    }
-
-    /// The Rust and Python clients send `get_autocommit` and `close` with an operation that should leave no
-    /// transaction, and apply that answer to their next stream. If the operation has failed, this decides the
-    /// answer. See journal/hrana-closing-pipelines.md.
+    /// Answers a `close` after which the client's session continues. See [`crate::session_url`].
     ///
-    /// `was_autocommit` describes the stream before the operation, and `may_commit` the operation. If this
-    /// fails, `close` must fail too, so that the client keeps its baton and its previous answer.
-    pub async fn prepare_close(
-        &mut self,
-        was_autocommit: bool,
-        may_commit: bool,
-        is_python_script: bool,
-    ) -> SqlResult<()> {
-        self.expects_autocommit = false;
-        let Some(StatementFailure { error, is_commit, has_discarded_changes }) =
-            self.last_failure.take()
-        else {
+    /// After a success the client drops its baton and stores the result of `get_autocommit`. After an error it
+    /// keeps its baton and its previous result, which is `was_autocommit`.
+    pub fn skip_close(&mut self, was_autocommit: bool) -> SqlResult<()> {
+        if self.is_autocommit() {
             return Ok(());
-        };
-        let reason = format!("an earlier statement failed: {error}");
-        if !was_autocommit && !is_commit && (has_discarded_changes || !self.is_autocommit()) {
-            if self.session.is_autocommit() {
-                self.abort_reason.get_or_insert(reason);
-            } else if !may_commit {
-                // A later commit must not store what the skipped `ROLLBACK` would have discarded.
-                Box::pin(self.abort_transaction(reason)).await;
-            }
+        }
+        // Without a baton, Rust's `Transaction::commit` returns success and sends no request.
+        if let Some(error) = self.first_error.take().filter(|_| !was_autocommit) {
             return Err(error);
         }
-        // The script left a savepoint open. In autocommit, `commit()` would return without a request.
-        if is_python_script && has_discarded_changes && !is_commit {
-            self.abort_reason = Some(reason);
-            return Ok(());
-        }
-        if !self.session.is_autocommit() {
-            Box::pin(self.abort_transaction(reason)).await;
-        }
-        (self.abort_reason, self.is_outcome_unknown) = (None, false);
-        // The program may not see the refusal, and its next `DELETE` would cascade.
-        if was_autocommit && is_python_script && self.session.has_unused_foreign_keys_pragma() {
-            let message =
-                format!("{error}; foreign_keys stays off only for the next call or transaction");
-            return Err(SqlError::Sql { code: "SQLITE_MISUSE", message });
-        }
+        // Without a baton, the client does not report the end of its connection either.
+        self.release_lock();
         Ok(())
     }
 
@@ -317,16 +269,10 @@ impl Stream {
         output: &mut Output,
         is_closing: impl Future<Output = bool>,
     ) -> SqlResult<()> {
-        self.last_failure = None;
         if let Err(error) = output.reserve_bytes(0).map_err(SqlError::from) {
             if operation.list_sources().iter().any(|source| source.is_prerequisite(store)) {
                 self.fail_prerequisite(&error).await;
             }
-            self.last_failure = Some(StatementFailure {
-                error: error.clone(),
-                is_commit: false,
-                has_discarded_changes: false,
-            });
             return Err(error);
         }
         let is_closing = &mut Some(is_closing);
@@ -448,14 +394,14 @@ impl Stream {
         Ok(())
     }
 
-    /// Stock clients close their stream after each autocommit statement, so the statements that rely on
-    /// a pragma or a `BEGIN` would silently run without it.
+    /// `@libsql/client` opens a stream for each call, and the Rust client for each transaction object, so the
+    /// statements that rely on a pragma or a `BEGIN` would silently run without it.
     async fn refuse_unused_state(
         &mut self,
         is_closing: &mut Option<impl Future<Output = bool>>,
     ) -> SqlResult<()> {
-        let error = self.session.find_unused_state(self.expects_autocommit).await?;
-        self.fail_if_closing(error, false, is_closing).await
+        let error = self.session.find_unused_state().await?;
+        self.fail_if_closing(error, is_closing).await
     }
 
     /// Does the work of [`Self::refuse_unused_state`] before `sql`, because no error may follow a commit.
@@ -470,7 +416,7 @@ impl Stream {
         self.begin_call();
         let result = Box::pin(self.session.find_overriding_object()).await;
         self.finish_call("", result.as_ref().err());
-        self.fail_if_closing(result.unwrap_or_else(Some), true, is_closing).await
+        self.fail_if_closing(result.unwrap_or_else(Some), is_closing).await
     }
 
     /// Rolls back and returns `error` if the client closes the stream. `is_closing` is `None` once it has
@@ -478,16 +424,13 @@ impl Stream {
     async fn fail_if_closing(
         &mut self,
         error: Option<SqlError>,
-        is_commit: bool,
         is_closing: &mut Option<impl Future<Output = bool>>,
     ) -> SqlResult<()> {
         if let Some(error) = error
             && let Some(is_closing) = is_closing.take()
             && is_closing.await
         {
-            let has_discarded_changes = self.session.has_uncommitted_changes();
-            self.last_failure =
-                Some(StatementFailure { error: error.clone(), is_commit, has_discarded_changes });
+            self.has_refused_state = true;
             if !self.session.is_autocommit() {
                 Box::pin(self.session.execute_sequence("ROLLBACK")).await?;
                 self.end_work();

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use axum::http::Uri;
 use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_client::Client;
-use pagefork_hrana::{HranaConfig, create_hrana_service};
+use pagefork_hrana::{HranaConfig, PublicOrigin, create_hrana_service};
 use pagefork_membership::NodeContext;
 use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
@@ -124,6 +124,10 @@ pub async fn start_query_node(
         authenticator: authenticator.clone(),
         cluster: cluster.clone(),
         address: address.clone(),
+        public_origin: PublicOrigin {
+            public_url: public_url.clone(),
+            has_tls: tls_acceptor.is_some(),
+        },
         join_secret,
         work_tracker: shutdown.sql_work.clone(),
         memory_budget_bytes: get_share_bytes(REQUEST_SHARE),

@@ -13,12 +13,6 @@ const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
 /// An open transaction repeats its lookup after this time.
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the pipeline with which the Rust and Python clients end a transaction.
-fn create_final_requests(statements: &[&str]) -> [Value; 3] {
-    let batch = json!({"type": "batch", "batch": create_batch(statements)});
-    [batch, json!({"type": "get_autocommit"}), json!({"type": "close"})]
-}
-
 /// A log leader keeps the locks in memory. With several log nodes, leadership can move to the preferred one
 /// 10 s after the start, just when an idle transaction loses its lock.
 async fn start_with_one_log_node() -> Fixture {
@@ -71,42 +65,6 @@ async fn end_an_abort_with_any_form_of_rollback() {
         stream.query_rows(second, sql).await;
         stream.query_rows(second, COUNT_ITEMS).await;
     }
-}
-
-#[tokio::test]
-async fn end_the_transaction_of_a_failed_commit_before_a_close() {
-    let fixture = start_with_one_log_node().await;
-    let client = &fixture.clients[0];
-    let check_commit = async |stream: &mut HttpStream, expected_code: &str| {
-        let results = stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
-        assert_eq!(results[0]["response"]["result"]["step_errors"][0]["code"], expected_code);
-        assert_eq!(results[1]["response"]["is_autocommit"], true, "{results:?}");
-        assert_eq!((&results[2]["type"], &stream.baton), (&json!("ok"), &Value::Null));
-    };
-    let mut stream = HttpStream::new(&fixture.create_branch("work").await);
-    stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
-    post_json(client, "/v1/tenants/acme/branches/work/reset", json!({"source": "main"})).await;
-    check_commit(&mut stream, "timeline_replaced").await;
-
-    let [mut stream, mut writer] = create_displaced_transaction(&fixture).await;
-    check_commit(&mut stream, "SQLITE_BUSY").await;
-    writer.query_rows(client, "ROLLBACK").await;
-    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
-
-    fixture
-        .query_rows("CREATE TABLE notes (id REFERENCES items DEFERRABLE INITIALLY DEFERRED)")
-        .await;
-    let statements = ["BEGIN", "INSERT INTO notes VALUES (1)"];
-    stream.run_pipeline(client, &statements.map(create_execute)).await;
-    check_commit(&mut stream, "SQLITE_CONSTRAINT").await;
-
-    // The client does not know of a transaction that begins in the same request.
-    let requests = create_final_requests(&["BEGIN", "INSERT INTO notes VALUES (2)", "COMMIT"]);
-    let results = stream.run_pipeline(client, &requests).await;
-    assert_eq!(
-        (&results[1]["response"]["is_autocommit"], stream.baton),
-        (&json!(true), Value::Null)
-    );
 }
 
 #[tokio::test]
@@ -263,26 +221,6 @@ async fn keep_the_stream_of_an_interrupted_cursor() {
     let response = socket.call_stream(1, create_execute("COMMIT")).await;
     assert_eq!(response["error"]["code"], "TRANSACTION_ABORTED", "{response}");
     assert_eq!(socket.query_rows(1, COUNT_ITEMS).await, json!([["0"]]));
-}
-
-#[tokio::test]
-async fn abort_the_transaction_of_a_failed_batch_only_if_it_skipped_a_rollback() {
-    let fixture = Fixture::start().await;
-    let client = &fixture.clients[0];
-    for (end_sql, expected_code, expected_count) in
-        [("ROLLBACK", json!("TRANSACTION_ABORTED"), "0"), ("COMMIT", Value::Null, "1")]
-    {
-        let mut stream = HttpStream::new(MAIN_PATH);
-        stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
-        let mut requests = create_final_requests(&["INSERT INTO items (id) VALUES (1)", end_sql]);
-        requests[0]["batch"]["steps"][1]["condition"] = json!({"type": "ok", "step": 0});
-        let results = stream.run_pipeline(client, &requests).await;
-        assert_eq!(results[2]["error"]["code"], "SQLITE_CONSTRAINT", "{results:?}");
-        let results = stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
-        assert_eq!(results[0]["response"]["result"]["step_errors"][0]["code"], expected_code);
-        assert_eq!(stream.baton, Value::Null);
-        assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([[expected_count]]));
-    }
 }
 
 #[tokio::test]

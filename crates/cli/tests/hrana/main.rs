@@ -4,6 +4,7 @@ mod aborts;
 mod bad_input;
 mod batons;
 mod branch_changes;
+mod client_comparison;
 mod consecutive_writes;
 mod control_statements;
 mod cursors;
@@ -14,6 +15,7 @@ mod fixture;
 mod isolation;
 mod pipelines;
 mod pooled_connections;
+mod session_urls;
 mod socket;
 #[path = "../shared/sql_generator.rs"]
 mod sql_generator;

@@ -177,14 +177,7 @@ impl Session {
         let has_conflict =
             connection.get_transaction().is_some_and(|transaction| transaction.has_conflict);
         if !has_conflict && !matches!(result, Err(SqlError::Sql { code: "ARGS_INVALID", .. })) {
-            let counters = connection.read_counters();
-            self.transaction.has_changes |= match kind {
-                StatementKind::SchemaChange { .. } | StatementKind::Other { is_write: true } => {
-                    result.is_ok() && connection.get_transaction_state() == ffi::SQLITE_TXN_WRITE
-                }
-                _ => counters.total_change_count != self.state.counters.total_change_count,
-            };
-            self.state.counters = counters;
+            self.state.counters = connection.read_counters();
         }
         match cached_sql {
             Some(cached_sql) => connection.statements.add_statement(cached_sql, statement),

@@ -71,7 +71,6 @@ struct TransactionState {
     /// A deferred BEGIN reaches SQLite with the next statement, which decides the kind of lookup.
     has_pending_begin: bool,
     is_read_only: bool,
-    has_changes: bool,
     validated_at: Option<Instant>,
 }
 
@@ -173,11 +172,6 @@ impl Session {
     pub fn is_autocommit(&self) -> bool {
         !self.transaction.has_pending_begin
             && self.connection.as_ref().is_none_or(|connection| connection.is_autocommit())
-    }
-
-    /// Returns whether a statement of the open transaction may have changed a row, the schema or the header.
-    pub fn has_uncommitted_changes(&self) -> bool {
-        self.transaction.has_changes
     }
 
     pub fn is_cancelled(&self) -> bool {

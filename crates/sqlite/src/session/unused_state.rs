@@ -42,13 +42,9 @@ impl Session {
         }
     }
 
-    /// Returns the error with which the last statement must fail if the session ends after it. With
-    /// `expects_autocommit`, any open transaction causes one.
-    pub async fn find_unused_state(
-        &mut self,
-        expects_autocommit: bool,
-    ) -> SqlResult<Option<SqlError>> {
-        if (expects_autocommit || self.unused_state.was_autocommit) && !self.is_autocommit() {
+    /// Returns the error with which the last statement must fail if the session ends after it.
+    pub async fn find_unused_state(&mut self) -> SqlResult<Option<SqlError>> {
+        if self.unused_state.was_autocommit && !self.is_autocommit() {
             let message = "this transaction would end at once, because the client closes the stream \
                            after this statement; use the client's transaction or batch API";
             return Ok(Some(SqlError::from_result_code(ffi::SQLITE_MISUSE, message)));
@@ -68,11 +64,6 @@ impl Session {
             .filter(|(name, value)| changes_behavior(name, value))
     }
 
-    /// Returns whether only settings have followed a pragma that disabled `foreign_keys`.
-    pub fn has_unused_foreign_keys_pragma(&self) -> bool {
-        self.list_unused_settings().any(|(name, _)| name == "foreign_keys")
-    }
-
     /// Returns whether `sql` can commit a transaction whose last statement created a temporary object.
     pub fn may_commit_unused_object(&self, sql: &str) -> bool {
         self.unused_state.has_new_temporary_object && !self.is_autocommit() && may_commit(sql)
@@ -90,8 +81,8 @@ impl Session {
 fn create_unused_state_error(effect: &str) -> SqlError {
     let message = format!(
         "{effect} would have no effect, because the client closes the stream before another \
-         statement; send it in one script with the statements that need it, as executeMultiple(), \
-         migrate(), Cursor.executescript() and execute_batch() do"
+         statement; send it in one script with the statements that need it, as executeMultiple() \
+         and migrate() do"
     );
     SqlError::from_result_code(ffi::SQLITE_MISUSE, message)
 }
