@@ -41,6 +41,9 @@ pub struct LogConfig {
     /// The minimum time between two entries that confirm LSNs. A forced recovery replays the records
     /// that the survivor received during its last interval.
     pub confirmation_interval: Duration,
+    /// Calls `Catalog::check_invariants` after each entry. Only the simulator sets it, because the check's
+    /// time grows with the catalog. See journal/deleted-branches.md.
+    pub checks_invariants: bool,
 }
 
 impl Default for LogConfig {
@@ -49,6 +52,7 @@ impl Default for LogConfig {
             adjust_replication: Arc::new(|_| ()),
             replica_stall_timeout: Duration::from_secs(45),
             confirmation_interval: Duration::from_millis(100),
+            checks_invariants: false,
         }
     }
 }
@@ -209,6 +213,7 @@ impl PartitionOpener {
             } else {
                 let (sender, members) = watch::channel(addresses);
                 let machine = Arc::<PartitionMachine>::default();
+                machine.0.write().checks_invariants = self.config.checks_invariants;
                 let group = self.host.open_group(partition_id.0, machine.clone(), members).await?;
                 let partition = Arc::new(Partition {
                     group,

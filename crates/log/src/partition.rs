@@ -55,6 +55,8 @@ pub(crate) struct PartitionState {
     pub catalog: Catalog,
     /// Present while this replica leads. It changes atomically with the catalog.
     pub leader: Option<LeaderState>,
+    /// See `LogConfig::checks_invariants`.
+    pub checks_invariants: bool,
     /// Whether this node's files may hold pages of a purged tenant that no erasure covers yet.
     needs_erasure: AtomicBool,
 }
@@ -136,7 +138,8 @@ impl StateMachine for PartitionMachine {
     }
 
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {
-        let PartitionState { catalog, leader, needs_erasure } = &mut *self.0.write();
+        let PartitionState { catalog, leader, needs_erasure, checks_invariants } =
+            &mut *self.0.write();
         let mut effects = Effects::default();
         catalog.advance_time(time, &mut effects);
         let outputs = commands
@@ -150,6 +153,9 @@ impl StateMachine for PartitionMachine {
                 output
             })
             .collect();
+        if *checks_invariants {
+            catalog.check_invariants();
+        }
         *needs_erasure.get_mut() |= !effects.purged_tenants.is_empty();
         if let Some(LeaderState { change_feed, delivery, confirmations, .. }) = leader {
             for (tenant_id, lsn, event) in effects.events {
@@ -185,7 +191,9 @@ impl StateMachine for PartitionMachine {
     fn restore_snapshot(&self, catalog: Catalog) {
         // A restart may have interrupted an erasure, a leader's snapshot may contain purges, and a removed
         // replica learns of no later purge.
-        let state = PartitionState { catalog, leader: None, needs_erasure: true.into() };
+        let checks_invariants = self.0.read().checks_invariants;
+        let state =
+            PartitionState { catalog, leader: None, needs_erasure: true.into(), checks_invariants };
         let previous_state = std::mem::replace(&mut *self.0.write(), state);
         drop(previous_state);
     }
