@@ -221,6 +221,7 @@ impl Tenant {
             self.detach_branch(timeline_id);
             // The positions between the fork point and the head are partial copies.
             self.retention.remove_history(timeline_id);
+            self.record_retention_change(timeline_id);
             let timeline = self.get_timeline_mut(timeline_id);
             let head_lsn = timeline.get_head_lsn();
             if head_lsn > timeline.link.fork_lsn {

@@ -38,6 +38,7 @@ mod release_archive;
 mod replaced_timelines;
 mod restorable_index;
 mod retention;
+mod retention_updates;
 mod segments;
 mod sessions;
 mod stages;

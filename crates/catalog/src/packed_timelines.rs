@@ -277,6 +277,7 @@ impl Tenant {
             let (timeline, history) = decode_row(&row, self.retention.get_cutoff_lsn());
             self.retention.insert_history(timeline_id, &history);
             self.timelines.insert(timeline_id, timeline.into());
+            self.record_retention_change(timeline_id);
         }
     }
 

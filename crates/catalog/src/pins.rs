@@ -13,7 +13,7 @@ use pagefork_protocol::{
         TimelineDescription,
     },
     record::RecordOutcome,
-    retention::{RetainedTimeline, RetentionSnapshot},
+    retention::RetentionUpdate,
     tenant::TenantSettings,
 };
 use pagefork_types::{BranchId, Lsn, Result, SegmentIndex, TimelineId, Timestamp, ensure, error};
@@ -206,21 +206,24 @@ impl Tenant {
         PinDescription { lsn: pin.lsn, version, tenant }
     }
 
-    pub(crate) fn add_pinned_positions(&self, snapshot: &mut RetentionSnapshot) {
-        if self.pins.is_empty() {
-            return;
-        }
-        for timeline in self.pins.values().flat_map(Pin::list_needed_timelines) {
-            let link = timeline.link;
-            if !self.timelines.contains_key(&link.id) {
-                snapshot.timelines.push(RetainedTimeline { link, retained_from: None });
+    /// Adds the pinned positions and timelines that the tenant would otherwise no longer retain.
+    pub(crate) fn add_pinned_positions(&self, update: &mut RetentionUpdate) {
+        for pinned in self.pins.values().flat_map(Pin::list_needed_timelines) {
+            let (link, head_lsn) = (pinned.link, pinned.get_head_lsn());
+            let current = self.find_timeline(link.id).map(|timeline| timeline.describe_retention());
+            update.pinned_links.extend(current.is_none().then_some(link));
+            if !pinned.has_live_branch() {
+                continue;
             }
-            if timeline.has_live_branch() {
-                snapshot.leases.push((link.id, timeline.get_head_lsn()));
-                snapshot.leases.extend(link.parent_id.map(|parent_id| (parent_id, link.fork_lsn)));
+            let retained_from = current.and_then(|timeline| timeline.retained_from);
+            if retained_from.is_none_or(|min_lsn| head_lsn < min_lsn) {
+                update.leases.push((link.id, head_lsn));
+            }
+            if retained_from.is_none() {
+                update.leases.extend(link.parent_id.map(|parent_id| (parent_id, link.fork_lsn)));
             }
         }
-        snapshot.timelines.sort_by_key(|timeline| timeline.link.id);
-        snapshot.timelines.dedup();
+        update.pinned_links.sort_by_key(|link| link.id);
+        update.pinned_links.dedup();
     }
 }

@@ -13,7 +13,7 @@ use std::{
 use imbl::OrdMap;
 use pagefork_protocol::{
     record::RecordOutcome,
-    retention::{LeaseId, RETENTION_GRACE_PERIOD, RetainedTimeline, RetentionSnapshot},
+    retention::{LeaseId, RETENTION_GRACE_PERIOD},
     tenant::{Position, TimelineAttributes},
 };
 use pagefork_types::{Lsn, Result, TimelineId, Timestamp, ensure, error};
@@ -23,6 +23,7 @@ use crate::{
     RulesVersion, Tenant,
     deadlines::Deadline,
     head_index::{HeadEntry, HeadIndex},
+    retention_updates::ChangeLog,
     timelines::{ForkPoint, Timeline},
 };
 
@@ -59,6 +60,8 @@ pub(crate) struct RetentionState {
     /// The consecutive outages that have raised `min_expiry_time`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub outage_count: u32,
+    #[serde(skip)]
+    pub change_log: ChangeLog,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -93,10 +96,13 @@ impl RetentionState {
     }
 
     pub fn increment_version(&mut self) {
+        self.change_log.set_initial_version(self.version);
         self.version += 1;
     }
 
+    /// A storage node may hold a skipped version, from lost entries. The log has no changes since that.
     pub fn skip_versions(&mut self, min_version: u64) {
+        self.change_log = ChangeLog::default();
         self.version = self.version.max(min_version);
     }
 
@@ -242,6 +248,7 @@ impl Tenant {
             let retained_from =
                 self.compute_retained_from(&self.timelines[&timeline_id], cutoff_lsn);
             self.get_timeline_mut(timeline_id).get_commits_mut().retained_from = retained_from;
+            self.record_retention_change(timeline_id);
         }
     }
 
@@ -386,29 +393,11 @@ impl Tenant {
         self.retention.version
     }
 
-    /// Takes time proportional to the number of timelines.
-    pub fn create_retention_snapshot(&self) -> RetentionSnapshot {
-        let timelines = self.list_timelines(TimelineId(0)).map(|timeline| RetainedTimeline {
-            link: timeline.link,
-            retained_from: timeline.branch.as_ref().map(|_| timeline.get_retained_from()),
-        });
-        let leases = (self.retention.leases.values())
-            .filter(|lease| {
-                lease.is_export
-                    || self
-                        .find_timeline(lease.timeline_id)
-                        .is_some_and(|timeline| timeline.branch.is_some())
-            })
+    pub(crate) fn list_leased_positions(&self) -> impl Iterator<Item = (TimelineId, Lsn)> {
+        let has_branch =
+            |id| self.find_timeline(id).is_some_and(|timeline| timeline.branch.is_some());
+        (self.retention.leases.values())
+            .filter(move |lease| lease.is_export || has_branch(lease.timeline_id))
             .map(|lease| (lease.timeline_id, lease.lsn))
-            .chain(self.list_replay_bases());
-        let mut snapshot = RetentionSnapshot {
-            version: self.retention.version,
-            lsn: self.last_lsn,
-            timelines: timelines.collect(),
-            leases: leases.collect(),
-        };
-        self.add_pinned_positions(&mut snapshot);
-        snapshot.timelines.dedup_by_key(|timeline| timeline.link.id);
-        snapshot
     }
 }

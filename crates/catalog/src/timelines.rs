@@ -368,6 +368,7 @@ impl Tenant {
         self.detach_branch(timeline_id);
         self.retention.remove_history(timeline_id);
         self.remove_unread_timelines(timeline_id, context);
+        self.record_retention_change(timeline_id);
     }
 
     /// Removes the timeline and its ancestors, up to the first with a branch or another child.
@@ -394,6 +395,7 @@ impl Tenant {
             let page_count = commits.as_deref().map_or(0, CommitState::count_charged_pages);
             self.charged_page_count = self.charged_page_count.saturating_sub(page_count);
             self.timelines.remove(&timeline_id);
+            self.record_retention_change(timeline_id);
             context.effects.events.push((self.id, lsn, TimelineEvent::Removed(timeline_id)));
             let Some(parent_id) = parent_id else { return };
             self.get_timeline_mut(parent_id).child_count -= 1;

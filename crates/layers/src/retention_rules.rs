@@ -98,7 +98,6 @@ impl RetentionRules {
     /// Makes one sequential pass over the timelines.
     pub fn new(store: &Store, snapshot: RetentionSnapshot) -> Result<Self> {
         let RetentionSnapshot { version, lsn, timelines, leases } = snapshot;
-        let timelines = TimelineTable::from_iter(timelines);
         let (mut items, mut last_timeline) = (Vec::new(), None::<RetainedTimeline>);
         let mut add_item = |item @ ((id, lsn), _): IndexItem| -> Result<()> {
             // Consecutive forks mostly have the same parent.

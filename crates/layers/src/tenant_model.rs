@@ -240,14 +240,14 @@ impl TenantModel {
                 timelines.push(RetainedTimeline { link, retained_from });
             }
         }
-        timelines.reverse();
+        let timelines = timelines.into_iter().collect();
         let leases = self.leases.iter().copied().collect();
         RetentionSnapshot { version: self.last_lsn.0, lsn: self.last_lsn, timelines, leases }
     }
 
     /// Returns the links from `id` up to the root, or `None` if the catalog would have removed it.
     pub fn get_ancestry(&self, id: TimelineId) -> Option<Vec<TimelineLink>> {
-        self.create_snapshot().timelines.iter().find(|timeline| timeline.link.id == id)?;
+        self.create_snapshot().timelines.get_timeline(id)?;
         let get_parent = |link: &TimelineLink| Some(self.timelines[&link.parent_id?].link);
         Some(std::iter::successors(Some(self.timelines[&id].link), get_parent).collect())
     }

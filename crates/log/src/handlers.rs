@@ -14,7 +14,10 @@ use pagefork_protocol::{
         AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
         Record, RecordOutcome,
     },
-    retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
+    retention::{
+        GetAncestry, GetRetention, ListReplacedSegments, ListReplicas,
+        MAX_NEW_TIMELINES_PER_RESPONSE, Retention,
+    },
     tenant::Principal,
 };
 use pagefork_rpc::Router;
@@ -197,9 +200,10 @@ async fn get_retention(
     let partition = node.find_partition(partition_id)?;
     partition.group.confirm_leadership().await?;
     let catalog = partition.machine.0.read().catalog.clone();
-    let describe_retention = move |(tenant_id, known_version)| match catalog.get_tenant(tenant_id) {
-        Some(tenant) if tenant.get_retention_version() == known_version => Retention::Unchanged,
-        Some(tenant) => Retention::Changed(tenant.create_retention_snapshot()),
+    let max_new_count = MAX_NEW_TIMELINES_PER_RESPONSE.div_ceil(request.tenants.len());
+    let describe_retention = move |(tenant_id, cursor)| match catalog.get_tenant(tenant_id) {
+        Some(tenant) => (tenant.create_retention_update(cursor, max_new_count))
+            .map_or(Retention::Unchanged, Retention::Changed),
         None if catalog.is_purged(tenant_id) => Retention::TenantPurged,
         None => Retention::TenantUnknown,
     };

@@ -5,11 +5,15 @@
 //! ancestors of a timeline own disjoint, ordered LSN intervals.
 
 mod timeline_table;
+mod updates;
 
 use pagefork_types::{Lsn, NodeId, SegmentKey, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
-pub use self::timeline_table::TimelineTable;
+pub use self::{
+    timeline_table::TimelineTable,
+    updates::{MAX_NEW_TIMELINES_PER_RESPONSE, RetentionCursor, RetentionUpdate, SnapshotBuilder},
+};
 use crate::{cluster::LeaderPartition, define_request};
 
 /// A random number chosen by the holder of a lease.
@@ -37,15 +41,15 @@ define_request!(220, GetAncestry => Vec<TimelineLink>);
 /// A linearizable read of the positions that garbage collection must keep readable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRetention {
-    /// Tenants of one partition, each with the `version` of the snapshot that the caller holds, or 0.
-    pub tenants: Vec<(TenantId, u64)>,
+    /// Tenants of one partition, each with the cursor of the caller's [`SnapshotBuilder`].
+    pub tenants: Vec<(TenantId, RetentionCursor)>,
 }
 define_request!(221, GetRetention => (Vec<Retention>, LeaderPartition));
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Retention {
     Unchanged,
-    Changed(RetentionSnapshot),
+    Changed(RetentionUpdate),
     /// The tenant existed and can never be read again.
     TenantPurged,
     /// The catalog has no evidence of the tenant. Nothing may be collected.
@@ -54,15 +58,15 @@ pub enum Retention {
 
 /// Every position up to `lsn` that any later read or fork can reach lies in this set, or is the fork
 /// point of one of its timelines.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct RetentionSnapshot {
     /// Increases whenever `lsn` or the set changes. Never 0.
     pub version: u64,
     /// The tenant's last LSN. Versions after it, and timelines with a greater ID, are not covered and
     /// must be kept.
     pub lsn: Lsn,
-    /// Sorted by ID and closed under `parent_id`. A covered timeline that is absent is garbage.
-    pub timelines: Vec<RetainedTimeline>,
+    /// Closed under `parent_id`. A covered timeline that is absent is garbage.
+    pub timelines: TimelineTable,
     /// Leased positions on timelines of `timelines`.
     pub leases: Vec<(TimelineId, Lsn)>,
 }

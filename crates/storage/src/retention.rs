@@ -1,12 +1,14 @@
-//! Fetches and caches each tenant's retention snapshot.
+//! Keeps each tenant's retention snapshot, and fetches its changes from the log.
 //!
 //! An old snapshot is always safe, because it retains every position that a newer one does.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use pagefork_layers::RetentionRules;
-use pagefork_protocol::retention::{GetRetention, Retention};
+use pagefork_layers::{MemoryCharge, RetentionRules, Store};
+use pagefork_protocol::retention::{
+    GetRetention, Retention, RetentionCursor, RetentionUpdate, SnapshotBuilder,
+};
 use pagefork_types::{Result, SegmentKey, TenantId, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -15,23 +17,49 @@ use tokio::time::{self, Instant};
 use crate::node::Node;
 
 const MAX_TENANTS_PER_REQUEST: usize = 256;
-/// A snapshot is reused for this long per timeline in it, which bounds the share of time that the log
-/// and this node spend on a tenant with very many branches.
-const REUSE_DURATION_PER_TIMELINE: Duration = Duration::from_micros(30);
+/// A snapshot is reused for this long per timeline in it. Preparing its successor makes a pass over all
+/// timelines, so this bounds the share of time that the node spends on a tenant with very many.
+const REUSE_DURATION_PER_TIMELINE: Duration = Duration::from_micros(5);
 
 #[derive(Default)]
 pub(crate) struct RetentionCache(Mutex<FxHashMap<TenantId, CachedRetention>>);
 
 enum CachedRetention {
-    Rules { rules: Arc<RetentionRules>, reuse_until: Instant },
+    Live(TenantRetention),
     Purged,
+}
+
+struct TenantRetention {
+    builder: SnapshotBuilder,
+    /// The last complete snapshot. It is older than `builder` during a transfer of several messages.
+    rules: Option<Arc<RetentionRules>>,
+    /// `None` during such a transfer.
+    reuse_until: Option<Instant>,
+    _builder_charge: MemoryCharge,
+}
+
+impl TenantRetention {
+    /// Blocks. The result has `rules` if `update` completes the snapshot.
+    fn new(store: &Store, mut builder: SnapshotBuilder, update: RetentionUpdate) -> Result<Self> {
+        let snapshot = builder.apply_update(update)?;
+        let rules = snapshot.map(|snapshot| RetentionRules::new(store, snapshot)).transpose()?;
+        let _builder_charge = store.charge_metadata(builder.get_size_bytes());
+        Ok(Self { builder, rules: rules.map(Arc::new), reuse_until: None, _builder_charge })
+    }
 }
 
 impl RetentionCache {
     pub fn get_rules(&self, tenant_id: TenantId) -> Option<Arc<RetentionRules>> {
         match self.0.lock().get(&tenant_id)? {
-            CachedRetention::Rules { rules, .. } => Some(rules.clone()),
+            CachedRetention::Live(tenant) => tenant.rules.clone(),
             CachedRetention::Purged => None,
+        }
+    }
+
+    fn get_builder(&self, tenant_id: TenantId) -> SnapshotBuilder {
+        match self.0.lock().get(&tenant_id) {
+            Some(CachedRetention::Live(tenant)) => tenant.builder.clone(),
+            _ => SnapshotBuilder::default(),
         }
     }
 
@@ -45,22 +73,37 @@ impl RetentionCache {
 
     fn is_reusable(&self, tenant_id: TenantId, now: Instant) -> bool {
         self.0.lock().get(&tenant_id).is_some_and(|cached| match cached {
-            CachedRetention::Rules { reuse_until, .. } => now < *reuse_until,
+            CachedRetention::Live(tenant) => Some(now) < tenant.reuse_until,
             CachedRetention::Purged => true,
         })
     }
 
-    fn insert_rules(&self, tenant_id: TenantId, rules: RetentionRules, now: Instant) {
-        let reuse_until = now + REUSE_DURATION_PER_TIMELINE * rules.get_timeline_count() as u32;
-        let mut tenants = self.0.lock();
-        let is_newer = tenants.get(&tenant_id).is_none_or(|cached| {
-            matches!(cached, CachedRetention::Rules { rules: cached_rules, .. }
-                if cached_rules.get_version() < rules.get_version())
+    /// Stores the result of a request with `request_cursor`, unless a concurrent request got further.
+    fn insert_tenant(
+        &self,
+        tenant_id: TenantId,
+        request_cursor: RetentionCursor,
+        mut tenant: TenantRetention,
+    ) {
+        tenant.reuse_until = tenant.rules.as_ref().map(|rules| {
+            Instant::now() + REUSE_DURATION_PER_TIMELINE * rules.get_timeline_count() as u32
         });
-        if is_newer {
-            tenants
-                .insert(tenant_id, CachedRetention::Rules { rules: Arc::new(rules), reuse_until });
+        let mut tenants = self.0.lock();
+        match tenants.get(&tenant_id) {
+            Some(CachedRetention::Purged) => return,
+            Some(CachedRetention::Live(cached)) => {
+                let cached_version = cached.rules.as_ref().map(|rules| rules.get_version());
+                match &tenant.rules {
+                    Some(rules) if Some(rules.get_version()) >= cached_version => {}
+                    None if cached.builder.get_cursor() == request_cursor => {
+                        tenant.rules = cached.rules.clone();
+                    }
+                    _ => return,
+                }
+            }
+            None => {}
         }
+        tenants.insert(tenant_id, CachedRetention::Live(tenant));
     }
 }
 
@@ -105,45 +148,61 @@ impl Node {
 
     async fn fetch_from_partition(&self, tenant_ids: &[TenantId]) -> Result<()> {
         for tenant_ids in tenant_ids.chunks(MAX_TENANTS_PER_REQUEST) {
-            let get_version =
-                |id| self.retention.get_rules(id).map_or(0, |rules| rules.get_version());
-            let tenants = tenant_ids.iter().map(|&id| (id, get_version(id))).collect();
-            let partition_id = tenant_ids[0].get_partition_id();
-            let (responses, leader_partition) =
-                self.cluster.query_partition(partition_id, &GetRetention { tenants }).await?;
-            self.cluster.get_map().check_log_leader(&leader_partition)?;
-            ensure!(
-                responses.len() == tenant_ids.len(),
-                Internal,
-                "received {} retention snapshots for {} tenants",
-                responses.len(),
-                tenant_ids.len()
-            );
-            let mut snapshots = Vec::new();
-            for (&tenant_id, response) in tenant_ids.iter().zip(responses) {
-                match response {
-                    Retention::Changed(snapshot) => snapshots.push((tenant_id, snapshot)),
-                    Retention::TenantPurged => {
-                        self.retention.0.lock().insert(tenant_id, CachedRetention::Purged);
-                    }
-                    Retention::TenantUnknown => self.retention.remove_tenant(tenant_id),
-                    Retention::Unchanged => {}
-                }
-            }
-            let store = self.store.clone();
-            let prepare_rules = move || {
-                let prepare = |(id, snapshot)| (id, RetentionRules::new(&store, snapshot));
-                snapshots.into_iter().map(prepare).collect::<Vec<_>>()
-            };
-            for (tenant_id, rules) in self.environment.run_blocking(prepare_rules).await {
-                match rules {
-                    Ok(rules) => self.retention.insert_rules(tenant_id, rules, Instant::now()),
-                    Err(error) => {
-                        tracing::error!(%error, %tenant_id, "ignoring a retention snapshot")
-                    }
-                }
+            let mut incomplete_ids = tenant_ids.to_vec();
+            while !incomplete_ids.is_empty() {
+                incomplete_ids = self.fetch_updates(&incomplete_ids).await?;
             }
         }
         Ok(())
+    }
+
+    /// Sends one request. Returns the tenants whose snapshots need another.
+    async fn fetch_updates(&self, tenant_ids: &[TenantId]) -> Result<Vec<TenantId>> {
+        let builders =
+            Vec::from_iter(tenant_ids.iter().map(|&id| (id, self.retention.get_builder(id))));
+        let tenants = builders.iter().map(|(id, builder)| (*id, builder.get_cursor())).collect();
+        let partition_id = tenant_ids[0].get_partition_id();
+        let (responses, leader_partition) =
+            self.cluster.query_partition(partition_id, &GetRetention { tenants }).await?;
+        self.cluster.get_map().check_log_leader(&leader_partition)?;
+        ensure!(
+            responses.len() == tenant_ids.len(),
+            Internal,
+            "received {} retention updates for {} tenants",
+            responses.len(),
+            tenant_ids.len()
+        );
+        let mut updates = Vec::new();
+        for ((tenant_id, builder), response) in builders.into_iter().zip(responses) {
+            match response {
+                Retention::Changed(update) => updates.push((tenant_id, builder, update)),
+                Retention::TenantPurged => {
+                    self.retention.0.lock().insert(tenant_id, CachedRetention::Purged);
+                }
+                Retention::TenantUnknown => self.retention.remove_tenant(tenant_id),
+                Retention::Unchanged => {}
+            }
+        }
+        let store = self.store.clone();
+        let apply_update = move |(tenant_id, builder, update): (_, SnapshotBuilder, _)| {
+            (tenant_id, builder.get_cursor(), TenantRetention::new(&store, builder, update))
+        };
+        let apply_updates = || Vec::from_iter(updates.into_iter().map(apply_update));
+        let mut incomplete_ids = Vec::new();
+        for (tenant_id, cursor, result) in self.environment.run_blocking(apply_updates).await {
+            match result {
+                Ok(tenant) => {
+                    if tenant.rules.is_none() && !self.retention.is_purged(tenant_id) {
+                        incomplete_ids.push(tenant_id);
+                    }
+                    self.retention.insert_tenant(tenant_id, cursor, tenant);
+                }
+                Err(error) => {
+                    tracing::error!(%error, %tenant_id, "discarding a retention snapshot");
+                    self.retention.remove_tenant(tenant_id);
+                }
+            }
+        }
+        Ok(incomplete_ids)
     }
 }

@@ -31,7 +31,7 @@ fn retain_pinned_positions_until_pin_lapses() {
     assert_eq!(TenantStatus::Live(tenant.describe_pin(7).unwrap().version), status);
     let (snapshot, links) =
         (tenant.create_retention_snapshot(), tenant.list_ancestry(fork_id).unwrap());
-    assert_eq!(snapshot.timelines[1].link, links[0]);
+    assert_eq!(snapshot.timelines.get_timeline(fork_id).unwrap().link, links[0]);
     assert!(
         [(fork_id, head_lsn), (links[1].id, fork_lsn)]
             .iter()

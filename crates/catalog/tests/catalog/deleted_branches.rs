@@ -74,7 +74,7 @@ fn answer_like_a_catalog_that_packs_no_timeline() {
                 limit: 100,
             };
             let lsn = Lsn(tenant.get_last_lsn().0.saturating_sub(generate_number(6, 40)));
-            let timelines = tenant.create_retention_snapshot().timelines;
+            let timelines = Vec::from_iter(tenant.create_retention_snapshot().timelines.iter());
             let ancestry = tenant.list_ancestry(timelines[step as usize % timelines.len()].link.id);
             let deleted_branches = tenant.list_deleted_branches(principal, None, 1000);
             (

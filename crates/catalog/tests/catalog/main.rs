@@ -12,6 +12,7 @@ mod parents;
 mod placement;
 mod quotas;
 mod retention;
+mod retention_updates;
 mod token_rotation;
 mod ttl;
 mod versions;

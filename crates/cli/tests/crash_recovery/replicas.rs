@@ -80,7 +80,7 @@ async fn falsify_next_commit(cluster: &TestCluster, node_id: u32) {
     let tenant_id = TenantId(cluster.client.get_tenant("acme").await.unwrap().id);
     let (segment, partition_id) =
         (SegmentKey { tenant_id, index: SegmentIndex(0) }, tenant_id.get_partition_id());
-    let request = GetRetention { tenants: vec![(tenant_id, 0)] };
+    let request = GetRetention { tenants: vec![(tenant_id, Default::default())] };
     let Retention::Changed(snapshot) =
         peers.query_partition(partition_id, &request).await.unwrap().0.remove(0)
     else {

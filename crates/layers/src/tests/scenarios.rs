@@ -517,7 +517,7 @@ fn refuse_collected_positions_that_a_forced_recovery_retains_again() {
         let collected_position = model.edit_pages(child_id, 0..20);
         let (_, head_lsn) = model.edit_pages(child_id, 0..20);
         let mut lost_snapshot = model.create_snapshot();
-        let mut timelines = lost_snapshot.timelines;
+        let mut timelines = Vec::from_iter(lost_snapshot.timelines.iter());
         timelines[1].retained_from = Some(head_lsn);
         timelines.truncate(if is_purged { 1 } else { 2 });
         lost_snapshot.timelines = timelines.into_iter().collect();
@@ -565,7 +565,7 @@ fn refuse_to_list_the_versions_of_a_collected_timeline() {
     let (mut model, mut replica) = create_tenant(8);
     let purged_id = fork_at_head(&mut model, ROOT_ID);
     let (_, head_lsn) = model.edit_pages(purged_id, 0..8);
-    let timelines = model.create_snapshot().timelines;
+    let timelines = Vec::from_iter(model.create_snapshot().timelines.iter());
     let (root_link, purged_link) = (timelines[0].link, timelines[1].link);
     replica.flush_all(&model).unwrap();
     model.set_retained_from(purged_id, None);

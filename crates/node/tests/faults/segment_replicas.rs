@@ -501,7 +501,7 @@ fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
             fixture.force_recovery(&log_disks).await;
             time::sleep(SETTLING_DURATION).await;
             assert_eq!(fixture.nodes.is_live_in_partition(tenant_id).await, is_restored);
-            let request = GetRetention { tenants: vec![(tenant_id, 0)] };
+            let request = GetRetention { tenants: vec![(tenant_id, Default::default())] };
             let response =
                 fixture.nodes.cluster.query_partition(tenant_id.get_partition_id(), &request);
             assert_eq!(

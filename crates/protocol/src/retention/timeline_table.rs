@@ -78,7 +78,7 @@ impl TimelineTable {
     }
 
     /// Inserts or replaces `timelines`, and removes `removed_ids`. Both are strictly ascending.
-    pub fn apply_changes(
+    pub(super) fn apply_changes(
         &mut self,
         mut timelines: &[RetainedTimeline],
         mut removed_ids: &[TimelineId],

@@ -14,7 +14,7 @@ use pagefork_api::{ProblemKind, ReplicaProblem, Verification, VerifyOptions};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     cluster::NodeState,
-    retention::{GetRetention, Retention, RetentionSnapshot},
+    retention::{GetRetention, Retention, RetentionSnapshot, SnapshotBuilder},
     verification::{
         ComputeDigests, DigestRange, ListSegments, MAX_RANGES_PER_DIGEST_REQUEST, ReplicaDigests,
         ScrubSegment, SegmentPlacement,
@@ -99,6 +99,23 @@ async fn list_segments(
     cluster.query_partition(start.tenant_id.get_partition_id(), &request).await
 }
 
+/// Returns `None` if the partition does not have the tenant.
+async fn fetch_retention_snapshot(
+    cluster: &Cluster,
+    tenant_id: TenantId,
+) -> Result<Option<RetentionSnapshot>> {
+    let mut builder = SnapshotBuilder::default();
+    loop {
+        let request = GetRetention { tenants: vec![(tenant_id, builder.get_cursor())] };
+        let (mut responses, _) =
+            cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+        let Some(Retention::Changed(update)) = responses.pop() else { return Ok(None) };
+        if let Some(snapshot) = builder.apply_update(update)? {
+            return Ok(Some(snapshot));
+        }
+    }
+}
+
 /// Returns an empty result if the tenant has been purged meanwhile.
 async fn verify_segment(cluster: &Cluster, key: SegmentKey) -> Result<Verification> {
     let find_placement = async || {
@@ -106,13 +123,9 @@ async fn verify_segment(cluster: &Cluster, key: SegmentKey) -> Result<Verificati
             list_segments(cluster, key, 1).await?.pop().filter(|segment| segment.key == key),
         )
     };
-    let request = GetRetention { tenants: vec![(key.tenant_id, 0)] };
-    let retention =
-        cluster.query_partition(key.tenant_id.get_partition_id(), &request).await?.0.pop();
+    let snapshot = fetch_retention_snapshot(cluster, key.tenant_id).await?;
     // The placement is read second, so that its `last_write_lsn` covers the snapshot's positions.
-    let (Some(Retention::Changed(snapshot)), Some(placement)) =
-        (retention, find_placement().await?)
-    else {
+    let (Some(snapshot), Some(placement)) = (snapshot, find_placement().await?) else {
         return Ok(Verification::default());
     };
     let ranges = list_digest_ranges(&snapshot);

@@ -14,7 +14,10 @@ use pagefork_membership::{Cluster, NodeContext};
 use pagefork_protocol::{
     Request,
     cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, PartitionInfo},
-    retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
+    retention::{
+        GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention, RetentionCursor,
+        RetentionSnapshot, RetentionUpdate,
+    },
     storage::{
         ApproveRemovals, GetSegmentStatus, IngestRecords, SegmentRecord, SegmentStatus,
         SegmentStatusResponse,
@@ -28,7 +31,8 @@ use pagefork_storage::{
     start_storage_node,
 };
 use pagefork_types::{
-    Lsn, NodeId, PageNumber, PartitionId, Result, SegmentKey, TenantId, TenantLayout, error,
+    Lsn, NodeId, PageNumber, PartitionId, Result, SegmentKey, TenantId, TenantLayout, TimelineId,
+    error,
 };
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
@@ -112,6 +116,28 @@ fn create_map() -> ClusterMap {
     }
 }
 
+/// Sends a few hundred timelines at a time, and starts again after every change.
+fn describe_retention(snapshot: RetentionSnapshot, cursor: RetentionCursor) -> Retention {
+    let RetentionSnapshot { version, lsn, timelines, leases } = snapshot;
+    let base_cursor = if cursor.version == version { cursor } else { RetentionCursor::default() };
+    if base_cursor.end_id.0 > lsn.0 {
+        return Retention::Unchanged;
+    }
+    let mut new_timelines = timelines.iter().filter(|it| it.link.id >= base_cursor.end_id);
+    let sent_timelines = new_timelines.by_ref().take(300).collect();
+    let end_id = new_timelines.next().map_or(TimelineId(lsn.0 + 1), |timeline| timeline.link.id);
+    Retention::Changed(RetentionUpdate {
+        base_cursor,
+        cursor: RetentionCursor { version, end_id },
+        lsn,
+        timelines: sent_timelines,
+        removed_ids: Vec::new(),
+        timeline_count: timelines.len() as u64,
+        pinned_links: Vec::new(),
+        leases,
+    })
+}
+
 fn create_log_router(log: &SharedLog) -> Router {
     let mut router = Router::default();
     router.add_route(log.clone(), async |log, GetAncestry { tenant_id, timeline_id }| {
@@ -124,10 +150,9 @@ fn create_log_router(log: &SharedLog) -> Router {
             time::sleep(delay).await;
         }
         let log = log.lock();
-        let get_retention = |(id, version)| match log.tenants[&id].create_snapshot() {
-            _ if log.purged_tenants.contains(&id) => Retention::TenantPurged,
-            snapshot if snapshot.version == version => Retention::Unchanged,
-            snapshot => Retention::Changed(snapshot),
+        let get_retention = |(id, cursor)| match log.purged_tenants.contains(&id) {
+            true => Retention::TenantPurged,
+            false => describe_retention(log.tenants[&id].create_snapshot(), cursor),
         };
         Ok((tenants.into_iter().map(get_retention).collect(), None))
     });
