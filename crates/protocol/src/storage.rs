@@ -188,18 +188,34 @@ pub struct ApproveRemovals {
 }
 define_request!(307, ApproveRemovals => Vec<SegmentKey>);
 
-/// Starts to copy a whole segment from one of `sources`, unless the replica is complete up to
-/// `min_lsn` or a copy is in progress. Responds without waiting for the copy.
+/// Starts each of `repairs`, which are of one partition. Responds without waiting for the copies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RepairSegment {
+pub struct RepairSegments {
+    pub repairs: Vec<SegmentRepair>,
+    pub leader_partition: LeaderPartition,
+}
+define_request!(302, RepairSegments => ());
+pub type RepairSegment = RepairSegments;
+
+/// Copies a whole segment from one of `sources`, unless the replica is complete up to `min_lsn` or a
+/// copy is in progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentRepair {
     pub segment: SegmentKey,
     pub min_lsn: Lsn,
     pub sources: Vec<NodeId>,
     /// The node is the target of a move, and declines a copy that would take the last tenth of its space.
     pub is_move: bool,
-    pub leader_partition: LeaderPartition,
 }
-define_request!(302, RepairSegment => ());
+
+/// The start of a part of an object, such as a layer, that a repair copies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExportPosition {
+    pub key: SegmentKey,
+    /// Among the objects of the segment's manifest.
+    pub object_index: usize,
+    pub offset: u64,
+}
 
 pub const MAX_PAGES_PER_READ: usize = 256;
 pub const MAX_PAGES_PER_SMALL_READ: usize = 16;

@@ -56,7 +56,9 @@ pub struct StorageConfig {
     pub read_wait_timeout: Duration,
     /// The delay after a failed flush or repair, and between two removals of unused files.
     pub retry_interval: Duration,
+    /// The large segments, or batches of small ones, that are copied at once.
     pub repair_concurrency: usize,
+    /// Counts the bytes that are sent, received and read back for verification.
     pub repair_bytes_per_second: u64,
     /// The pause before each pass of the scrubber.
     pub scrub_interval: Duration,
@@ -91,7 +93,7 @@ impl Default for StorageConfig {
             read_wait_timeout: Duration::from_secs(1),
             retry_interval: Duration::from_secs(1),
             repair_concurrency: 4,
-            repair_bytes_per_second: 128 << 20,
+            repair_bytes_per_second: 384 << 20,
             scrub_interval: Duration::from_secs(3600),
             scrub_bytes_per_second: 8 << 20,
             baselines: Baselines::default(),

@@ -97,13 +97,7 @@ impl Node {
         Ok(())
     }
 
-    /// Measures the disk, and fails if `added_bytes` would reach its last tenth.
-    pub async fn check_unrationed_space(&self, added_bytes: u64) -> Result<()> {
-        self.measure_available_bytes().await?;
-        self.check_measured_space(added_bytes)
-    }
-
-    /// Like [`Self::check_unrationed_space`], with the last measurement.
+    /// Fails if `added_bytes` would reach the last tenth of the disk, by the last measurement.
     pub fn check_measured_space(&self, added_bytes: u64) -> Result<()> {
         let free_bytes = self.get_free_disk_bytes();
         let used_bytes = self.store.get_disk_bytes().saturating_add(added_bytes);

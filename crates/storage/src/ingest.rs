@@ -154,7 +154,7 @@ impl Node {
         let statuses = request.segments.iter().map(get_status).collect();
         let limits = IngestLimits {
             backlog_capacity_bytes: self.get_backlog_capacity_bytes(),
-            write_rates: self.write_limits.list_limits(),
+            write_rates: self.list_write_limits(),
         };
         SegmentStatusResponse {
             incarnation,

@@ -1,4 +1,4 @@
-//! Limits the write rate of a tenant that outruns garbage collection or a repair. The log applies the
+//! Limits the write rate of a tenant that outruns garbage collection. The log applies the
 //! limit in place of the tenant's write quota.
 //!
 //! A tenant's *collection debt* is the growth of its layers since its job queue was last empty, but at
@@ -23,29 +23,11 @@ const INITIAL_LIMIT_DIVISOR: f64 = 4.0;
 const MAX_DEBT_HALVINGS: f64 = 12.0;
 /// A segment is scanned again once it has grown by its size divided by this.
 const RESCAN_GROWTH_DIVISOR: u64 = 8;
-/// Bounds the effect of a replica that is too slow to finish a repair.
-const MAX_REPAIR_HALVINGS: usize = 6;
 
 /// In bytes per second.
 #[derive(Default)]
 pub(crate) struct WriteLimits {
     collection_limits: Mutex<BTreeMap<TenantId, u64>>,
-    repair_limits: Mutex<BTreeMap<SegmentKey, u64>>,
-}
-
-impl WriteLimits {
-    pub fn list_limits(&self) -> BTreeMap<TenantId, u64> {
-        let mut limits = self.collection_limits.lock().clone();
-        for (key, &repair_limit) in self.repair_limits.lock().iter() {
-            let limit = limits.entry(key.tenant_id).or_insert(repair_limit);
-            *limit = repair_limit.min(*limit);
-        }
-        limits
-    }
-
-    pub fn remove_repair_limit(&self, key: SegmentKey) {
-        self.repair_limits.lock().remove(&key);
-    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,10 +62,14 @@ fn sum_file_bytes(segments: &[Arc<Segment>]) -> u64 {
 }
 
 impl Node {
-    /// Halves the tenant's limit for each catch-up round that the segment's repair has completed.
-    pub fn set_repair_limit(&self, key: SegmentKey, round_count: usize) {
-        let limit = self.config.repair_bytes_per_second >> round_count.min(MAX_REPAIR_HALVINGS);
-        self.write_limits.repair_limits.lock().insert(key, limit);
+    /// Returns the lower of each tenant's limits for garbage collection and for repairs.
+    pub fn list_write_limits(&self) -> BTreeMap<TenantId, u64> {
+        let mut limits = self.write_limits.collection_limits.lock().clone();
+        for (tenant_id, repair_limit) in self.repairs.write_limits.list_limits() {
+            let limit = limits.entry(tenant_id).or_insert(repair_limit);
+            *limit = repair_limit.min(*limit);
+        }
+        limits
     }
 
     pub async fn monitor_collection_debt(self: Arc<Self>) {

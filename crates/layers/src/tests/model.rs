@@ -382,12 +382,12 @@ impl ModelTest {
             store.list_segments().choose(&mut self.random).and_then(|segment| segment.try_lock());
         let Some(segment) = segment else { return Ok(()) };
         let Some(export) = SegmentExport::new(store, segment.key)? else { return Ok(()) };
-        let mut import = SegmentImport::new(store.clone(), export.manifest.clone());
-        while let Some((object_index, offset)) = import.get_next_position() {
-            import.append_part(&export.read_part(object_index, offset)?)?;
+        let mut import = SegmentImport::new(store.clone(), vec![export.manifest.clone()]);
+        while let Some(&position) = import.list_next_positions().first() {
+            import.append_part(&export.read_part(position)?.0)?;
         }
         run_job(import.finish_file()?)?;
-        import.install_copy(&segment).map(drop)
+        import.install_copies(&[segment]).map(drop)
     }
 
     fn run_operation(&mut self) -> Result<()> {

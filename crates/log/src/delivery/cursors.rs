@@ -7,6 +7,8 @@ use pagefork_types::{Lsn, SegmentKey};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use super::repairs::{RepairRequest, WaitingRepairs};
+
 /// A light tenant's record waits for one such batch at most, and is then first in the next.
 const MAX_BATCH_BYTES: usize = 768 * 1024;
 /// A segment's turn ends after this many bytes, so that one tenant's backlog does not delay others.
@@ -14,6 +16,7 @@ const SEGMENT_QUANTUM_BYTES: usize = 64 * 1024;
 
 pub(super) struct Cursors {
     pub by_segment: FxHashMap<SegmentKey, Cursor>,
+    pub waiting_repairs: WaitingRepairs,
     /// The segments that may have unsent records, each at most once.
     ready_segments: FairQueue<SegmentKey>,
 }
@@ -25,7 +28,7 @@ pub(super) struct Cursor {
     pub report: Report,
     /// When the node last had nothing to do in this segment, or applied or flushed more of it.
     pub progressed_at: Instant,
-    pub repair_requested_at: Option<Instant>,
+    pub repair_request: Option<RepairRequest>,
     /// A replacement waits for this replica's reports.
     pub is_pinned: bool,
     is_ready: bool,
@@ -52,7 +55,11 @@ impl Report {
 impl Cursors {
     pub fn new(isolation: Isolation) -> Self {
         let ready_segments = FairQueue::new(isolation, QueueLimits::from_item_count(usize::MAX));
-        Self { by_segment: FxHashMap::default(), ready_segments }
+        Self {
+            by_segment: FxHashMap::default(),
+            waiting_repairs: WaitingRepairs::default(),
+            ready_segments,
+        }
     }
 
     /// Starts to track the segment, assuming until the next report that the node has `sent_lsn`.
@@ -61,7 +68,7 @@ impl Cursors {
             sent_lsn,
             report: Report::default(),
             progressed_at: Instant::now(),
-            repair_requested_at: None,
+            repair_request: None,
             is_pinned: false,
             is_ready: false,
             is_suspended: false,
@@ -129,7 +136,7 @@ impl Cursors {
         {
             cursor.progressed_at = Instant::now();
         }
-        cursor.repair_requested_at.take_if(|_| status.applied_lsn >= segment.trimmed_lsn);
+        cursor.repair_request.take_if(|_| status.applied_lsn >= segment.trimmed_lsn);
         cursor.sent_lsn = status.applied_lsn;
         if status.applied_lsn < segment.last_write_lsn {
             self.mark_ready(key);

@@ -11,12 +11,14 @@ mod cursors;
 mod disk_space;
 mod divergence;
 mod limits;
+mod repairs;
 mod replacement;
 mod sender;
 mod trimmer;
 mod unlisted;
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -45,6 +47,11 @@ use crate::{LogConfig, partition::Partition};
 /// Every replica of every segment is checked this often, so that a lost one is found and repaired
 /// even if its tenant is idle.
 const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// A periodic check is divided into slices, because a sender delivers no record while it polls.
+const CHECK_SLICE_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_SEGMENTS_PER_CHECK_SLICE: usize = 512;
+/// Keeps a periodic check shorter than `FULL_CHECK_INTERVAL`.
+const MAX_CHECK_SLICE_COUNT: usize = 40;
 const PEER_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -57,8 +64,11 @@ pub(crate) struct Delivery {
     fenced_replicas: RwLock<FxHashSet<(SegmentKey, NodeId)>>,
     /// Its lock is taken last.
     initial_checks: RwLock<divergence::InitialChecks>,
+    /// The segments of which a replica has reported untrimmed records as durable since the trimmer's
+    /// last round. Its lock is taken last.
+    trim_candidates: Mutex<BTreeSet<SegmentKey>>,
     queue_added: Notify,
-    /// Set when a storage node restarts or becomes reachable again.
+    /// Set when a storage node restarts.
     full_check_requested: Notify,
     status_reported: Notify,
     divergence_reported: Notify,
@@ -131,6 +141,22 @@ impl Delivery {
     }
 }
 
+async fn track_segments_in_slices(partition: &Partition, delivery: &Delivery) {
+    let keys: Vec<_> = {
+        let catalog = partition.machine.0.read().catalog.clone();
+        catalog.list_segments().map(|(key, _)| key).collect()
+    };
+    let slice_length = keys.len().div_ceil(MAX_CHECK_SLICE_COUNT).max(MIN_SEGMENTS_PER_CHECK_SLICE);
+    let mut interval = time::interval(CHECK_SLICE_INTERVAL);
+    for keys in keys.chunks(slice_length) {
+        interval.tick().await;
+        let catalog = &partition.machine.0.read().catalog;
+        for &key in keys {
+            catalog.get_segment(key).inspect(|segment| delivery.track_replicas(key, segment));
+        }
+    }
+}
+
 /// Runs until the returned future is dropped.
 pub(crate) async fn run_delivery(
     partition: &Partition,
@@ -169,11 +195,19 @@ pub(crate) async fn run_delivery(
             delivery.queue_added.notified().await;
         }
     };
+    let check_periodically = async || {
+        loop {
+            time::sleep(FULL_CHECK_INTERVAL).await;
+            track_segments_in_slices(partition, &delivery).await;
+        }
+    };
     let check_all_segments = async {
         loop {
-            let _ =
-                time::timeout(FULL_CHECK_INTERVAL, delivery.full_check_requested.notified()).await;
-            track_all_segments().await;
+            tokio::select! {
+                biased;
+                () = delivery.full_check_requested.notified() => track_all_segments().await,
+                _ = check_periodically() => {}
+            }
         }
     };
     let report_peers = async {

@@ -27,7 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const SCAN_INTERVAL: Duration = Duration::from_secs(60);
 /// Storage nodes pace the copies themselves. These limits bound the backlog held for new replicas,
 /// and the moves that a repair waits behind on a storage node.
-const MAX_CONCURRENT_REPAIRS: usize = 128;
+const MAX_CONCURRENT_REPAIRS: usize = 2048;
 const MAX_CONCURRENT_MOVES: usize = 32;
 /// A move that takes longer gives up its slot, and continues after the next scan.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(120);

@@ -10,15 +10,12 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request,
     cluster::LeaderPartition,
-    storage::{GetSegmentStatus, Incarnation, IngestRecords, RepairSegment},
+    storage::{GetSegmentStatus, Incarnation, IngestRecords, RepairSegments},
 };
 use pagefork_types::{NodeId, Result, SegmentKey, error};
 use tokio::time::{self, Instant};
 
-use super::{
-    Delivery, FULL_CHECK_INTERVAL, NodeQueue, cursors::Report, is_diverged,
-    trimmer::PRESSURE_BACKLOG_SHARE,
-};
+use super::{Delivery, FULL_CHECK_INTERVAL, NodeQueue, cursors::Report, is_diverged};
 use crate::partition::PartitionMachine;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,8 +32,6 @@ const FLUSH_BACKLOG_SHARE: f64 = 0.35;
 const MAX_SEGMENTS_PER_STATUS_REQUEST: usize = 8192;
 /// A batch of this size suggests a bulk load, whose backlog can fill within one `STATUS_INTERVAL`.
 const BULK_BATCH_BYTES: usize = 128 * 1024;
-const MAX_REPAIRS_PER_ROUND: usize = 256;
-const REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Sender {
     node_id: NodeId,
@@ -149,8 +144,7 @@ impl Sender {
     }
 
     async fn poll_status(&mut self) -> Result<()> {
-        let keys: Vec<_> = self.queue.cursors.lock().by_segment.keys().copied().collect();
-        if !keys.is_empty() {
+        if !self.queue.cursors.lock().by_segment.is_empty() {
             self.last_use_time = Instant::now();
         } else if self.last_use_time.elapsed() > FULL_CHECK_INTERVAL * 2 {
             // Every segment has moved away from the node, so it is no longer a peer.
@@ -159,6 +153,11 @@ impl Sender {
             self.next_status_time = Instant::now() + STATUS_INTERVAL;
             return Ok(());
         }
+        if self.queue.is_failing.load(Ordering::Relaxed) {
+            // A failing node accumulates a cursor for every segment, so a retry must not list them.
+            self.request_status(&[], false).await?;
+        }
+        let keys: Vec<_> = self.queue.cursors.lock().by_segment.keys().copied().collect();
         let (urgent_keys, other_keys): (Vec<_>, Vec<_>) = {
             let catalog = &self.machine.0.read().catalog;
             keys.into_iter()
@@ -197,6 +196,9 @@ impl Sender {
         for ((&key, status), placement_epoch) in keys.iter().zip(response.statuses).zip(epochs) {
             let segment =
                 catalog.get_segment(key).filter(|segment| segment.replicas.contains(&self.node_id));
+            if segment.is_some_and(|segment| status.durable_lsn > segment.trimmed_lsn) {
+                self.delivery.trim_candidates.lock().insert(key);
+            }
             let is_diverged = is_diverged(catalog, key, &status);
             cursors.apply_status(key, Report { status, placement_epoch, is_diverged }, segment);
             if is_diverged && !status.is_fenced {
@@ -208,53 +210,17 @@ impl Sender {
         Ok(())
     }
 
-    /// Asks the node to copy the segments for which it lacks trimmed records, longest waiting first.
+    /// Asks the node to copy segments for which it lacks trimmed records.
     fn request_repairs(&self) {
-        let catalog = &self.machine.0.read().catalog;
-        let mut cursors = self.queue.cursors.lock();
-        let mut repairs: Vec<_> = (cursors.by_segment.iter_mut())
-            .filter(|(_, cursor)| {
-                cursor
-                    .repair_requested_at
-                    .is_none_or(|time| time.elapsed() >= REPAIR_RETRY_INTERVAL)
-            })
-            .filter_map(|(&key, cursor)| {
-                Some((
-                    key,
-                    catalog
-                        .get_segment(key)
-                        .filter(|segment| cursor.sent_lsn < segment.trimmed_lsn)?,
-                    cursor,
-                ))
-            })
-            .collect();
-        repairs.sort_by_key(|(_, _, cursor)| cursor.repair_requested_at);
-        for (key, segment, cursor) in repairs.into_iter().take(MAX_REPAIRS_PER_ROUND) {
-            // Hold the backlog while it has room, so that the copy can be brought up to date from it
-            // even if the repair takes longer than `replica_stall_timeout`.
-            if cursor.repair_requested_at.replace(Instant::now()).is_none()
-                || catalog.get_backlog_share(key.tenant_id) < PRESSURE_BACKLOG_SHARE
-            {
-                cursor.progressed_at = Instant::now();
-            }
-            let sources = segment
-                .replicas
-                .iter()
-                .copied()
-                .filter(|&node_id| node_id != self.node_id)
-                .collect();
-            let is_move = !segment.list_serving_replicas().contains(&self.node_id);
-            // The next report shows whether the repair succeeded.
-            drop(self.cluster.send_to_node(
-                self.node_id,
-                &RepairSegment {
-                    segment: key,
-                    min_lsn: segment.trimmed_lsn,
-                    sources,
-                    is_move,
-                    leader_partition: self.get_leader_partition(key),
-                },
-            ));
+        let repairs = {
+            let catalog = &self.machine.0.read().catalog;
+            self.queue.cursors.lock().plan_repairs(catalog, self.node_id)
+        };
+        if let Some(repair) = repairs.first() {
+            let leader_partition = self.get_leader_partition(repair.segment);
+            let request = RepairSegments { repairs, leader_partition };
+            // The next reports show whether the repairs succeeded.
+            drop(self.cluster.send_to_node(self.node_id, &request));
         }
     }
 }

@@ -6,7 +6,7 @@ use pagefork_catalog::{Command, TrimPoint};
 use pagefork_membership::Cluster;
 use pagefork_protocol::cluster::ClusterMap;
 use pagefork_types::{Lsn, NodeId, SegmentKey};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use tokio::time;
 
 use super::Delivery;
@@ -50,34 +50,30 @@ fn list_trim_points(
     map: &ClusterMap,
     config: &LogConfig,
 ) -> Vec<TrimPoint> {
+    let keys = std::mem::take(&mut *delivery.trim_candidates.lock());
     let catalog = partition.machine.0.read().catalog.clone();
     let now = time::Instant::now();
-    let mut reports: FxHashMap<SegmentKey, BTreeMap<NodeId, ReplicaProgress>> =
-        FxHashMap::default();
-    let mut diverged_keys = FxHashSet::default();
-    for (node_id, queue) in delivery.queues.read().iter() {
-        for (&key, cursor) in &queue.cursors.lock().by_segment {
-            let segment = catalog.get_segment(key);
-            let Some(segment) = segment.filter(|segment| segment.replicas.contains(node_id)) else {
-                continue;
-            };
-            diverged_keys.extend(cursor.report.is_diverged.then_some(key));
-            let status = cursor.report.get_current_status(segment).unwrap_or_default();
-            reports.entry(key).or_default().insert(
-                *node_id,
-                ReplicaProgress {
-                    durable_lsn: status.durable_lsn,
-                    stall_duration: now.saturating_duration_since(cursor.progressed_at),
-                    is_damaged: status.is_damaged,
-                },
-            );
-        }
-    }
-    reports.retain(|key, _| !diverged_keys.contains(key));
-    let find_trim_point = |(key, reports): (SegmentKey, BTreeMap<NodeId, ReplicaProgress>)| {
+    let queues = delivery.queues.read().clone();
+    let find_trim_point = |key: SegmentKey| {
         let segment = catalog
             .get_segment(key)
             .filter(|segment| segment.trimmed_lsn < segment.last_write_lsn)?;
+        let mut reports = BTreeMap::<NodeId, ReplicaProgress>::new();
+        for node_id in &segment.replicas {
+            let Some(queue) = queues.get(node_id) else { continue };
+            let cursors = queue.cursors.lock();
+            let Some(cursor) = cursors.by_segment.get(&key) else { continue };
+            if cursor.report.is_diverged {
+                return None;
+            }
+            let status = cursor.report.get_current_status(segment).unwrap_or_default();
+            let progress = ReplicaProgress {
+                durable_lsn: status.durable_lsn,
+                stall_duration: now.saturating_duration_since(cursor.progressed_at),
+                is_damaged: status.is_damaged,
+            };
+            reports.insert(*node_id, progress);
+        }
         let get_progress = |node_id| reports.get(node_id).copied().unwrap_or_default();
         let mut replicas: Vec<_> = segment.replicas.iter().map(get_progress).collect();
         let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
@@ -101,7 +97,7 @@ fn list_trim_points(
         let point = TrimPoint { segment: key, epoch: segment.placement_epoch, durable_lsn };
         (durable_lsn > segment.trimmed_lsn).then_some(point)
     };
-    reports.into_iter().filter_map(find_trim_point).collect()
+    keys.into_iter().filter_map(find_trim_point).collect()
 }
 
 /// Returns the highest LSN that is durable on every replica that has not stalled, and on at least

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod admission;
+mod batched_repair;
 mod bulk_load;
 mod cached_maps;
 mod clocks;

@@ -12,7 +12,7 @@ use pagefork_protocol::{
     record::{Fork, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
     retention::{GetRetention, ListReplicas, Retention},
     storage::{
-        ApproveRemovals, GetSegmentStatus, IngestRecords, IngestResponse, RepairSegment,
+        ApproveRemovals, GetSegmentStatus, IngestRecords, IngestResponse, RepairSegments,
         SegmentStatus, SegmentStatusResponse,
     },
     tenant::{Position, Principal, TenantSettingsUpdate, TimelineAttributes},
@@ -836,8 +836,8 @@ async fn start_mock_storage(node: &TestNode) -> Arc<watch::Sender<MockStorage>> 
     let start_process = async move {
         let listener = environment.network.listen(&config.descriptor.address).await.unwrap();
         let started = start_node(environment, listener, config, async move |_, router| {
-            router.add_route(state.clone(), async |state, RepairSegment { min_lsn, .. }| {
-                state.send_modify(|state| state.durable_lsn = min_lsn);
+            router.add_route(state.clone(), async |state, RepairSegments { repairs, .. }| {
+                state.send_modify(|state| state.durable_lsn = repairs[0].min_lsn);
                 Ok(())
             });
             router.add_route((), async |(), IngestRecords { .. }| {

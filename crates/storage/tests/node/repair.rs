@@ -1,10 +1,12 @@
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use pagefork_layers::tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID};
-use pagefork_protocol::storage::RepairSegment;
+use pagefork_platform::IoMode;
+use pagefork_protocol::storage::{RepairSegments, SegmentRepair};
 use pagefork_simulated_platform::{DiskOperation, run_simulation};
-use pagefork_storage::admin::{CompactEverything, DropCaches};
+use pagefork_storage::admin::{CompactEverything, DropCaches, FlushEverything};
 use pagefork_types::{ErrorCode, SegmentIndex};
+use tokio::time;
 
 use crate::cluster::{STORAGE_NODE_IDS, TestCluster, generate_pages, wait_until};
 
@@ -27,6 +29,100 @@ async fn wait_for_repair(cluster: &TestCluster, index: usize) {
         .await;
 }
 
+/// Asks the second node to copy the first segment of each of `tenants`, up to its head.
+async fn request_repairs(cluster: &TestCluster, tenants: Range<u64>) {
+    let repairs = tenants.map(|tenant| {
+        let model = cluster.get_tenant(tenant);
+        let (segment, (_, min_lsn)) =
+            (model.get_segment_key(SegmentIndex(0)), model.get_head(ROOT_ID));
+        SegmentRepair { segment, min_lsn, sources: STORAGE_NODE_IDS.into(), is_move: false }
+    });
+    let request = RepairSegments { repairs: repairs.collect(), leader_partition: None };
+    cluster.call(1, &request).await.unwrap();
+}
+
+async fn wait_for_repair_count(cluster: &TestCluster, expected_count: u64) {
+    let is_finished = async || cluster.get_statistics(1).await.repair_count == expected_count;
+    wait_until("the repairs finish", is_finished).await;
+}
+
+#[test]
+fn copy_small_segments_into_shared_files_and_large_ones_into_their_own() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        for tenant in 0..300 {
+            cluster.overwrite_pages(tenant, 0..if tenant % 100 == 50 { 100 } else { 2 });
+            cluster.deliver_records(0, tenant).await;
+        }
+        request_repairs(&cluster, 0..300).await;
+        wait_for_repair_count(&cluster, 300).await;
+        let file_count = cluster.list_data_files(1).len();
+        assert!((6..=10).contains(&file_count), "file_count={file_count}");
+        cluster.restart_node(1).await;
+        for tenant in 0..300 {
+            cluster.check_retained_positions(1, tenant).await;
+        }
+    });
+}
+
+/// The copy of the damaged segment must leave no bytes in a shared file, where no purge would find them.
+#[test]
+fn copy_the_rest_of_a_batch_without_a_segment_that_is_damaged_at_the_source() {
+    for is_truncated in [false, true] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, |_| ()).await;
+            cluster.overwrite_pages(5, 0..40);
+            cluster.deliver_records(0, 5).await;
+            cluster.call(0, &FlushEverything).await.unwrap();
+            if is_truncated {
+                let file_system = cluster.hosts[0].get_disk().get_file_system();
+                let file =
+                    file_system.open_file(&cluster.list_data_files(0)[0].0, IoMode::Buffered);
+                file.unwrap().set_length(0).unwrap();
+            } else {
+                corrupt_data_file(&cluster, 0, 5000);
+            }
+            let intact_tenants = || (0..10).filter(|&tenant| tenant != 5);
+            for tenant in intact_tenants() {
+                cluster.overwrite_pages(tenant, 0..1);
+                cluster.deliver_records(0, tenant).await;
+            }
+            wait_until("the intact segments are copied", async || {
+                request_repairs(&cluster, 0..10).await;
+                cluster.get_statistics(1).await.repair_count == 9
+            })
+            .await;
+            time::sleep(5 * cluster.config.retry_interval).await;
+            assert!(cluster.measure_disk_bytes(1) < 40 << 10);
+            assert_eq!(cluster.list_statuses(1, 5).await, [Default::default()]);
+            for tenant in intact_tenants() {
+                cluster.check_retained_positions(1, tenant).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn rarely_limit_a_tenant_whose_slow_replica_needs_one_repair_after_another() {
+    run_simulation(1, async |simulation| {
+        let cluster =
+            TestCluster::start(&simulation, |config| config.repair_bytes_per_second = 64 << 10)
+                .await;
+        cluster.overwrite_pages(1, 0..100);
+        let (sample_count, mut limited_count) = (1000, 0);
+        for _ in 0..sample_count {
+            let (_, lsn) = cluster.overwrite_pages(1, 0..1);
+            cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(lsn));
+            cluster.deliver_records(0, 1).await;
+            request_repairs(&cluster, 1..2).await;
+            time::sleep(Duration::from_secs(1)).await;
+            limited_count += cluster.get_status(1, 1, false).await.limits.write_rates.len();
+        }
+        assert!(cluster.get_statistics(1).await.repair_count > 20);
+        assert!((1..sample_count / 5).contains(&limited_count), "limited_count={limited_count}");
+    });
+}
+
 #[test]
 fn copy_layers_stages_and_the_retained_set_from_a_peer() {
     run_simulation(1, async |simulation| {
@@ -41,15 +137,7 @@ fn copy_layers_stages_and_the_retained_set_from_a_peer() {
         let (_, min_lsn) = cluster.get_tenant(1).edit_pages(ROOT_ID, [1]);
         cluster.deliver_records(0, 1).await;
 
-        let segment = cluster.get_tenant(1).get_segment_key(SegmentIndex(0));
-        let request = RepairSegment {
-            segment,
-            min_lsn,
-            sources: STORAGE_NODE_IDS.into(),
-            is_move: false,
-            leader_partition: None,
-        };
-        cluster.call(1, &request).await.unwrap();
+        request_repairs(&cluster, 1..2).await;
         wait_for_repair(&cluster, 1).await;
         cluster.restart_node(1).await;
         assert_eq!(cluster.list_statuses(1, 1).await[0].durable_lsn, min_lsn);
@@ -92,7 +180,7 @@ fn keep_a_segment_after_transient_read_errors() {
         disk.set_error_probability(DiskOperation::Read, 1.0);
         let error = cluster.read_position(0, 1, position).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::Unavailable);
-        tokio::time::sleep(3 * cluster.config.scrub_interval).await;
+        time::sleep(3 * cluster.config.scrub_interval).await;
 
         disk.set_error_probability(DiskOperation::Read, 0.0);
         let statistics = cluster.get_statistics(0).await;

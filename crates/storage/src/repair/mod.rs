@@ -4,40 +4,38 @@
 //! reduces the number of replicas of any block. The copy has every record that the segment has reported
 //! as durable.
 
+mod copy;
+mod copy_queue;
+mod write_limit;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::Duration,
 };
 
-use pagefork_layers::{Job, SegmentImport, SegmentManifest};
+use pagefork_layers::Job;
 use pagefork_platform::Environment;
-use pagefork_protocol::{cluster::NodeState, retention::ListReplicas, storage::RepairSegment};
+use pagefork_protocol::{
+    cluster::NodeState,
+    retention::ListReplicas,
+    storage::{RepairSegments, SegmentRepair},
+};
 use pagefork_rpc::RpcClient;
-use pagefork_types::{Error, ErrorCode, Lsn, NodeId, Result, SegmentKey, ensure, error};
+use pagefork_types::{Error, ErrorCode, Lsn, NodeId, Result, SegmentKey, TenantId, ensure, error};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time};
 
-use crate::{
-    StorageConfig,
-    export::{BeginExport, EndExport, ReadExport},
-    node::Node,
-    pacer::Pacer,
-};
+use self::{copy_queue::CopyQueue, write_limit::RepairLimits};
+use crate::{StorageConfig, node::Node, pacer::Pacer, work_scheduler::SHARED_TENANT_ID};
 
 const MAX_QUEUED_REPAIRS: usize = 65_536;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// A damaged segment that could not be repaired waits this many times `retry_interval`.
 const DAMAGE_RETRY_FACTOR: u32 = 10;
 /// The manifest describes every segment, so it is not read again for each one that is scrubbed.
 const MIN_MANIFEST_SCRUB_INTERVAL: Duration = Duration::from_secs(1);
-/// A copy that took this long is followed by a copy of the objects that the source has added since.
-const MIN_CATCH_UP_DURATION: Duration = Duration::from_millis(250);
 /// The refused segment may have been purged since.
 const COPY_REFUSAL_TTL: Duration = Duration::from_secs(300);
-const MAX_CATCH_UP_COUNT: usize = 16;
-/// A repair that starts within this time of the segment's previous one resumes its write limit.
-const LAST_ROUND_TTL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Repairs {
     pub damaged_segments: Mutex<BTreeSet<SegmentKey>>,
@@ -52,9 +50,10 @@ pub(crate) struct Repairs {
     reserved_bytes: Mutex<BTreeMap<SegmentKey, u64>>,
     /// The size of the last copy for a move that did not fit by itself, and the time of its refusal.
     refused_copy: Mutex<Option<(u64, time::Instant)>>,
-    /// The index of the last catch-up round of each recent repair, and the time of its installation.
-    last_rounds: Mutex<BTreeMap<SegmentKey, (usize, time::Instant)>>,
-    slots: Semaphore,
+    pub write_limits: RepairLimits,
+    copy_queue: CopyQueue,
+    /// Bounds the scrubs that confirm damage.
+    scrub_slots: Semaphore,
     manifest_scrub_time: tokio::sync::Mutex<Option<time::Instant>>,
     /// Has its own connections, so that copies do not delay other requests.
     rpc: RpcClient,
@@ -70,17 +69,19 @@ impl Repairs {
             reserved_bytes: Mutex::default(),
             manifest_scrub_time: Default::default(),
             refused_copy: Mutex::default(),
-            last_rounds: Mutex::default(),
-            slots: Semaphore::new(config.repair_concurrency),
+            write_limits: RepairLimits::new(config.repair_bytes_per_second),
+            copy_queue: CopyQueue::default(),
+            scrub_slots: Semaphore::new(config.repair_concurrency),
             rpc: RpcClient::new(environment.network.clone()),
         }
     }
+}
 
-    fn take_last_round_index(&self, key: SegmentKey) -> Option<usize> {
-        let mut last_rounds = self.last_rounds.lock();
-        last_rounds.retain(|_, (_, install_time)| install_time.elapsed() < LAST_ROUND_TTL);
-        last_rounds.remove(&key).map(|(round_index, _)| round_index)
-    }
+/// Returns the tenant whose turns the transfer of the segments `keys` takes.
+pub(crate) fn choose_paying_tenant(keys: impl Iterator<Item = SegmentKey>) -> TenantId {
+    keys.map(|key| key.tenant_id)
+        .reduce(|left, right| if left == right { left } else { SHARED_TENANT_ID })
+        .unwrap_or(SHARED_TENANT_ID)
 }
 
 impl Node {
@@ -103,9 +104,13 @@ impl Node {
         self.store.get_segment(key).map_or(Lsn::ZERO, |segment| segment.get_applied_lsn())
     }
 
-    pub fn start_repair(self: Arc<Self>, request: RepairSegment) -> Result<()> {
-        let RepairSegment { segment: key, min_lsn, sources, is_move, leader_partition } = request;
-        self.cluster.get_map().check_log_leader(&leader_partition)?;
+    pub fn start_repair(self: Arc<Self>, request: RepairSegments) -> Result<()> {
+        self.cluster.get_map().check_log_leader(&request.leader_partition)?;
+        request.repairs.into_iter().try_for_each(|repair| self.spawn_repair(repair))
+    }
+
+    fn spawn_repair(self: &Arc<Self>, repair: SegmentRepair) -> Result<()> {
+        let SegmentRepair { segment: key, min_lsn, sources, is_move } = repair;
         self.removal_candidates.keep_segments([key]);
         let mut active_segments = self.repairs.active_segments.lock();
         ensure!(
@@ -118,11 +123,7 @@ impl Node {
         }
         let node = self.clone();
         tokio::spawn(async move {
-            let _slot = node.repairs.slots.acquire().await;
-            if node.get_applied_lsn(key) < min_lsn
-                && let Err(error) =
-                    Box::pin(node.copy_from_any_source(key, min_lsn, &sources, is_move)).await
-            {
+            if let Err(error) = node.copy_from_any_source(key, min_lsn, &sources, is_move).await {
                 tracing::warn!(%error, %key, "cannot repair a segment");
             }
             node.repairs.active_segments.lock().remove(&key);
@@ -147,13 +148,14 @@ impl Node {
         }
     }
 
-    async fn repair_damage(&self, key: SegmentKey) -> Result<()> {
-        let _slot = self.repairs.slots.acquire().await;
+    async fn repair_damage(self: &Arc<Self>, key: SegmentKey) -> Result<()> {
+        let slot = self.repairs.scrub_slots.acquire().await;
         let Some(segment) = self.store.get_segment(key) else { return Ok(()) };
         // The error may have been transient, or in a layer that has since been replaced.
         if self.run_repair_job(key, segment.create_scrub()).await.is_ok() {
             return Ok(());
         }
+        drop(slot);
         let (partition_id, request) =
             (key.tenant_id.get_partition_id(), ListReplicas { segment: key });
         let sources = self.cluster.query_partition(partition_id, &request).await?;
@@ -161,7 +163,7 @@ impl Node {
     }
 
     async fn copy_from_any_source(
-        &self,
+        self: &Arc<Self>,
         key: SegmentKey,
         min_lsn: Lsn,
         sources: &[NodeId],
@@ -184,82 +186,28 @@ impl Node {
             *copy_lsns.entry(key).or_insert(min_lsn.max(self.get_applied_lsn(key)))
         };
         for node in nodes {
-            result = self.copy_from_source(key, min_lsn, &node.descriptor.address, is_move).await;
-            self.repairs.reserved_bytes.lock().remove(&key);
+            result = self.copy_segment(key, min_lsn, &node.descriptor.address, is_move).await;
             if result.is_ok() {
                 break;
             }
         }
         self.repairs.min_copy_lsns.lock().remove(&key);
-        self.write_limits.remove_repair_limit(key);
         result
     }
 
-    async fn copy_from_source(
-        &self,
-        key: SegmentKey,
-        min_lsn: Lsn,
-        address: &str,
-        is_move: bool,
-    ) -> Result<()> {
-        // If the backlog did not reach the previous copy, unlimited writes would outrun this one too.
-        let mut round_index = self.repairs.take_last_round_index(key);
-        if let Some(round_index) = round_index {
-            self.set_repair_limit(key, round_index);
-        }
-        let mut start_time = time::Instant::now();
-        let mut import = self.copy_export(key, min_lsn, address, is_move, None).await?;
-        // The log retains only a bounded backlog, which must reach back to the copy's LSN.
-        for _ in 0..MAX_CATCH_UP_COUNT {
-            if start_time.elapsed() < MIN_CATCH_UP_DURATION {
-                break;
-            }
-            start_time = time::Instant::now();
-            let next_round_index = round_index.map_or(0, |index| index + 1);
-            self.set_repair_limit(key, next_round_index);
-            round_index = Some(next_round_index);
-            match self
-                .copy_export(key, import.get_manifest().lsn, address, is_move, Some(&import))
-                .await
-            {
-                Ok(next_import) => import = next_import,
-                Err(error) => {
-                    tracing::debug!(%error, %key, "installing a copy without the newest layers");
-                    break;
-                }
-            }
-        }
-        let SegmentManifest { layout, lsn, .. } = *import.get_manifest();
-
-        self.store.get_or_create_segment(key, layout)?;
-        let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
-        if guard.get_applied_lsn() >= lsn && !self.is_damaged(key) {
-            return Ok(());
-        }
-        guard.check_fence()?;
-        if self.environment.run_blocking(move || import.install_copy(&guard)).await? {
-            self.change_incarnation();
-        }
-        if let Some(round_index) = round_index {
-            self.repairs.last_rounds.lock().insert(key, (round_index, time::Instant::now()));
-        }
-        self.signal_progress(key);
-        self.counters.repair_count.fetch_add(1, Ordering::Relaxed);
-        Ok(())
-    }
-
-    /// Fails if this copy and the running ones would leave the tenants too little space to write.
-    async fn reserve_copy_space(&self, key: SegmentKey, copy_bytes: u64) -> Result<()> {
-        let reserved_bytes = {
-            let mut reservations = self.repairs.reserved_bytes.lock();
-            reservations.insert(key, copy_bytes);
-            reservations.values().copied().fold(0, u64::saturating_add)
-        };
-        let result = self.check_unrationed_space(reserved_bytes).await;
+    /// Fails if this copy and the running ones would leave the tenants too little space to write, by the
+    /// last measurement.
+    fn reserve_copy_space(&self, key: SegmentKey, copy_bytes: u64) -> Result<()> {
+        let mut reservations = self.repairs.reserved_bytes.lock();
+        reservations.remove(&key);
         if self.check_measured_space(copy_bytes).is_err() {
             *self.repairs.refused_copy.lock() = Some((copy_bytes, time::Instant::now()));
         }
-        result
+        self.check_measured_space(
+            reservations.values().copied().fold(copy_bytes, u64::saturating_add),
+        )?;
+        reservations.insert(key, copy_bytes);
+        Ok(())
     }
 
     /// Returns whether a copy that was recently refused for its size still does not fit.
@@ -269,56 +217,6 @@ impl Node {
             time.elapsed() > COPY_REFUSAL_TTL || self.check_measured_space(*bytes).is_ok()
         });
         refused_copy.is_some()
-    }
-
-    /// Returns a synced and verified copy of the source's durable state. It reuses the objects of
-    /// `previous_import`; see [`SegmentImport::create_increment`].
-    async fn copy_export(
-        &self,
-        key: SegmentKey,
-        min_lsn: Lsn,
-        address: &str,
-        is_move: bool,
-        previous_import: Option<&SegmentImport>,
-    ) -> Result<SegmentImport> {
-        let (rpc, request) = (&self.repairs.rpc, BeginExport { segment: key, min_lsn });
-        let (export_id, manifest) = rpc.call(address, &request, REQUEST_TIMEOUT).await?;
-        let download = async {
-            let import = match previous_import {
-                Some(import) => import.create_increment(manifest)?,
-                None => SegmentImport::new(self.store.clone(), manifest),
-            };
-            if is_move {
-                self.reserve_copy_space(key, import.compute_missing_bytes()).await?;
-            }
-            self.download_export(address, export_id, import).await
-        };
-        let import = download.await;
-        // The export expires by itself if this request is lost.
-        drop(rpc.send_request(address, &EndExport { export_id }));
-        let mut import = import?;
-
-        let finish_file = move || import.finish_file().map(|scrub| (import, scrub));
-        let (import, scrub) = self.environment.run_blocking(finish_file).await?;
-        self.run_repair_job(key, scrub).await?;
-        Ok(import)
-    }
-
-    async fn download_export(
-        &self,
-        address: &str,
-        export_id: u64,
-        mut import: SegmentImport,
-    ) -> Result<SegmentImport> {
-        let tenant_id = Some(import.get_manifest().key.tenant_id);
-        while let Some((object_index, offset)) = import.get_next_position() {
-            let request = ReadExport { export_id, object_index, offset };
-            let part = self.repairs.rpc.call(address, &request, REQUEST_TIMEOUT).await?;
-            let append_part =
-                move || import.append_part(&part).map(|()| (import, part.len() as u64));
-            import = self.run_step(&self.repairs.pacer, tenant_id, append_part).await?;
-        }
-        Ok(import)
     }
 
     pub async fn scrub_manifest(&self) -> Result<()> {
