@@ -136,8 +136,8 @@ pub async fn start_controller(
     let host = ReplicationHost::open(environment.clone(), replication_config, router).await?;
     host.set_founding_check(founding_check);
     let reported_members = Arc::<Mutex<ReportedMembers>>::default();
-    let member_source = reported_members.clone();
-    host.set_member_source(move || member_source.lock().list_addresses());
+    let (member_source, settings) = (reported_members.clone(), initial_settings.clone());
+    host.set_member_source(move || member_source.lock().list_addresses(&settings));
     let group = host
         .open_group(GROUP_ID, state_machine.clone(), state_machine.subscribe_to_members())
         .await?;

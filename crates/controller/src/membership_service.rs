@@ -4,8 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
-    AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, MIN_HEARTBEAT_INTERVAL,
-    MapUpdate, NodeInfo, NodeRole, NodeState, RemoveNode, RemoveNodeOnce, SendHeartbeat,
+    AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, IsMapOfOtherHistory,
+    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeRole, NodeState, RemoveNode, RemoveNodeOnce,
+    SendHeartbeat,
 };
 use pagefork_protocol::ticket::{Ticket, Ticketed};
 use pagefork_rpc::Router;
@@ -44,6 +45,16 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
         controller.clone(),
         async |controller: Arc<Controller>, GetControllerStatus| {
             controller.group.get_status().await
+        },
+    );
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, request: IsMapOfOtherHistory| {
+            let IsMapOfOtherHistory { map_version, newest_controller: (node_id, address) } =
+                request;
+            controller.group.confirm_leadership().await?;
+            let membership = &controller.state_machine.read_state().membership;
+            Ok(membership.contradicts_node_id(node_id, &address, map_version))
         },
     );
 }

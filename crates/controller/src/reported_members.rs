@@ -9,6 +9,9 @@
 //! That majority can consist of a removed and a rolled-back log node. The removal therefore also needs a
 //! majority of the storage nodes, and a list needs reports from half of them. These two sets intersect
 //! unless the storage nodes have changed too. See journal/bug-former-log-nodes-revive-controllers.md.
+//!
+//! A new cluster has no partition whose majority could report. It continues once the log and storage nodes
+//! for a first partition have reported, and no node of any role knows a founded one.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -18,7 +21,7 @@ use pagefork_protocol::cluster::{
 use pagefork_types::{ErrorCode, Result, ensure};
 use tokio::time::{self, Instant};
 
-use crate::Controller;
+use crate::{Controller, state::ClusterSettings};
 
 /// A running node tries each of its controllers more often than this while it finds no leader.
 const COLLECTION_DURATION: Duration = Duration::from_secs(2);
@@ -39,6 +42,9 @@ pub(crate) struct ReportedMembers {
     /// The version of the newest map fetched from a log node, or 0. `storage_addresses` come from it.
     fetched_map_version: u64,
     storage_addresses: Vec<String>,
+    /// The role of every node that has reported, and the time of its first report, by address.
+    reporters: BTreeMap<String, (NodeRole, Instant)>,
+    has_founded_partition: bool,
 }
 
 struct LogNodeReport {
@@ -89,6 +95,11 @@ impl ReportedMembers {
     }
 
     pub fn record_heartbeat(&mut self, request: &SendHeartbeat) {
+        self.has_founded_partition |= request.knows_founded_partition;
+        if !self.has_founded_partition {
+            let reporter = self.reporters.entry(request.descriptor.address.clone());
+            reporter.or_insert((request.descriptor.role, Instant::now()));
+        }
         if !request.known_partition_replicas.is_empty() {
             let report = LogNodeReport {
                 map_version: request.known_map_version,
@@ -142,8 +153,19 @@ impl ReportedMembers {
         Ok(())
     }
 
+    fn is_new_cluster(&self, settings: &ClusterSettings) -> bool {
+        let count_nodes = |role| self.reporters.values().filter(|it| it.0 == role).count() as u32;
+        !self.has_founded_partition
+            && count_nodes(NodeRole::Log) >= settings.log_replica_count
+            && count_nodes(NodeRole::Storage) >= settings.storage_replica_count
+            && self.reporters.values().all(|(_, time)| time.elapsed() >= COLLECTION_DURATION)
+    }
+
     /// The error is the reason to wait.
-    pub fn list_addresses(&self) -> Result<Vec<String>, String> {
+    pub fn list_addresses(&self, settings: &ClusterSettings) -> Result<Vec<String>, String> {
+        if self.is_new_cluster(settings) {
+            return Ok(self.addresses.clone());
+        }
         let newest_version = self.log_reports.values().map(|report| report.map_version).max();
         let has_partition_majority = (self.log_reports.values())
             .filter(|report| Some(report.map_version) == newest_version)

@@ -11,8 +11,8 @@ use std::{
 use futures_util::{StreamExt, stream};
 use pagefork_protocol::{
     cluster::{
-        ClusterMap, GetControllerStatus, GetPartitionStatus, GroupStatus, NodeInfo, NodeRole,
-        NodeState,
+        ClusterMap, GetControllerStatus, GetPartitionStatus, GroupStatus, IsMapOfOtherHistory,
+        NodeInfo, NodeRole, NodeState,
     },
     verification::{CountSegments, SegmentCounts},
 };
@@ -32,6 +32,8 @@ pub struct ClusterHealth {
     pub map: Arc<ClusterMap>,
     /// `None` if no leader responded.
     pub controller: Option<GroupStatus>,
+    /// Whether the controller's leader lacks a controller of `map`, and so refuses the other nodes.
+    pub has_revived_controllers: bool,
     /// Omits the partitions whose leader did not respond.
     pub partitions: BTreeMap<PartitionId, PartitionHealth>,
 }
@@ -69,6 +71,12 @@ async fn list_cut_links(cluster: &Cluster, map: &ClusterMap) -> Vec<(NodeId, Nod
     stream::iter(node_ids).map(ask_node).buffer_unordered(MAX_CONCURRENT_REQUESTS).concat().await
 }
 
+async fn detect_revived_controllers(cluster: &Cluster, map: &ClusterMap) -> bool {
+    let Some(newest_controller) = map.find_newest_controller() else { return false };
+    let request = IsMapOfOtherHistory { map_version: map.version, newest_controller };
+    wait_for_leader(cluster.query_controller(&request)).await == Some(true)
+}
+
 impl ClusterHealth {
     pub async fn collect(cluster: &Cluster) -> Self {
         let map = cluster.get_map();
@@ -83,9 +91,10 @@ impl ClusterHealth {
         };
         let partition_ids: Vec<_> = map.partitions.iter().map(|partition| partition.id).collect();
         let responses = stream::iter(partition_ids).map(ask_partition);
-        let (controller, partitions, cut_links) = tokio::join!(
+        let (controller, has_revived_controllers, partitions, cut_links) = tokio::join!(
             biased;
             wait_for_leader(cluster.query_controller(&GetControllerStatus)),
+            detect_revived_controllers(cluster, &map),
             responses.buffer_unordered(MAX_CONCURRENT_REQUESTS).collect::<Vec<_>>(),
             list_cut_links(cluster, &map),
         );
@@ -97,7 +106,7 @@ impl ClusterHealth {
             let cut_links = cut_links.iter().filter(|link| is_replica(&link.1)).copied().collect();
             (id, PartitionHealth { group, segments, cut_links })
         });
-        Self { partitions: partitions.collect(), map, controller }
+        Self { partitions: partitions.collect(), map, controller, has_revived_controllers }
     }
 
     /// Lists what is failing or short of replicas. A healthy cluster has no problem.
@@ -112,6 +121,13 @@ impl ClusterHealth {
             problems.push("too few log nodes have joined to create a partition".to_owned());
         }
         problems.extend(describe_group_problem("the controller", self.controller.as_ref(), 1));
+        if self.has_revived_controllers {
+            problems.push(
+                "the controllers run on old disks and refuse the other nodes; see \"Diverged \
+                 histories\" in docs/replication.md"
+                    .to_owned(),
+            );
+        }
         for partition in &self.map.partitions {
             let (name, health) =
                 (format!("partition {}", partition.id), self.partitions.get(&partition.id));

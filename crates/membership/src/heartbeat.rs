@@ -121,14 +121,15 @@ impl Heartbeat {
             founding_id: self.founding_id.get_id(),
             known_map_version: known_map.version,
             known_node_id,
-            newest_known_controller: (known_map.list_nodes(NodeRole::Controller).last())
-                .map(|node| (node.id, node.descriptor.address.clone())),
+            newest_known_controller: known_map.find_newest_controller(),
             known_controllers: (known_map.list_nodes(NodeRole::Controller))
                 .filter(|node| !node.assignment.is_draining && node.state != NodeState::Lost)
                 .map(|node| node.descriptor.address.clone())
                 .collect(),
             known_partition_replicas: partition
                 .map_or_else(Vec::new, |partition| known_map.list_replica_addresses(partition.id)),
+            knows_founded_partition: (known_map.partitions.iter())
+                .any(|partition| !known_map.unfounded_partition_ids.contains(&partition.id)),
             stored_map_version: self.stored_map_version,
             load: self.cluster.0.load_source.get().map(|measure_load| measure_load()),
         };

@@ -193,6 +193,12 @@ fn merge_entries<T: Clone, K: Ord>(
 }
 
 impl ClusterMap {
+    /// Returns the ID and address of the controller that joined last.
+    pub fn find_newest_controller(&self) -> Option<(NodeId, String)> {
+        let node = self.list_nodes(NodeRole::Controller).last()?;
+        Some((node.id, node.descriptor.address.clone()))
+    }
+
     pub fn get_node(&self, node_id: NodeId) -> Option<&NodeInfo> {
         let index = self.nodes.binary_search_by_key(&node_id, |node| node.id).ok()?;
         Some(&self.nodes[index])
@@ -302,12 +308,23 @@ pub struct SendHeartbeat {
     pub known_controllers: Vec<String>,
     /// The replica addresses of one of the node's log partitions in that map. Empty for other roles.
     pub known_partition_replicas: Vec<String>,
+    /// Whether that map has a partition that can hold tenants.
+    pub knows_founded_partition: bool,
     /// The version of the map that this process has last synced to its disk, or 0.
     pub stored_map_version: u64,
     pub load: Option<NodeLoad>,
 }
 // The update is present if the map is newer than `known_map_version`.
 define_request!(100, SendHeartbeat => Option<MapUpdate>);
+
+/// Asks the controller's leader whether a map lists a controller that its own history never had. It then
+/// refuses the heartbeats of every node with that map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsMapOfOtherHistory {
+    pub map_version: u64,
+    pub newest_controller: (NodeId, String),
+}
+define_request!(159, IsMapOfOtherHistory => bool);
 
 /// Returns the node's copy of the cluster map, unless it has `known_version`. A node of any role
 /// answers it, once it has joined the cluster and started its role.

@@ -115,6 +115,7 @@ fn receive_the_founding_id_from_peers_while_the_controllers_are_down() {
             newest_known_controller: None,
             known_controllers: Vec::new(),
             known_partition_replicas: Vec::new(),
+            knows_founded_partition: false,
             stored_map_version: 0,
             load: None,
         };

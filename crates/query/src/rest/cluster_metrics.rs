@@ -26,7 +26,7 @@ pub(super) async fn get_cluster_metrics(
     RestRequest { context, .. }: RestRequest,
 ) -> RestResult<impl IntoResponse> {
     context.require_admin(None)?;
-    let ClusterHealth { map, controller, partitions } =
+    let ClusterHealth { map, controller, partitions, .. } =
         collect_health(&context.state.cluster).await;
     let mut registry = Registry::with_prefix("pagefork");
     let nodes = Family::<[(&str, &str); 2], Gauge>::default();
