@@ -39,7 +39,7 @@ pub struct RotatedKey {
     pub key: Key,
     /// The new admin token. `null` for a signing key.
     pub admin_token: Option<String>,
-    /// `false` if a log replica has not stored the key. Query nodes without a controller may keep the old
+    /// `false` if a log replica has not stored a signing key. Query nodes without a controller may keep the old
     /// keys until they reconnect. Retiring the old key succeeds only once none can.
     pub confirmed: bool,
 }

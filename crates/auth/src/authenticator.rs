@@ -192,8 +192,20 @@ impl Authenticator {
         self.verify_signature(token)?.check_key(self.0.clock.get_time())
     }
 
-    /// Waits if the node's keys may be out of date: their lease has ended, or `token` names a newer key.
+    /// Waits until the node's keys are current enough to check `token`. The admin token needs a lease from
+    /// the controller.
     pub async fn wait_for_keys(&self, token: Option<&str>) -> Result<()> {
+        self.wait_for_confirmed_keys(token).await?;
+        if !self.0.keys.has_admin_lease()
+            && self.verify_token(token).is_ok_and(|token| token.claims.grant == Grant::Admin)
+        {
+            Box::pin(self.0.keys.wait_for_admin_lease()).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits if the node's keys may lack a confirmed change: their lease has ended, or `token` names a newer key.
+    pub(crate) async fn wait_for_confirmed_keys(&self, token: Option<&str>) -> Result<()> {
         let AuthenticatorState { keys, verified_tokens, .. } = &*self.0;
         let needs_refresh = token.is_some_and(|token| {
             !keys.is_current()
@@ -221,7 +233,7 @@ impl Authenticator {
         let token = match self.verify_signature(token) {
             Ok(token) => token,
             Err(_) => {
-                self.wait_for_keys(Some(token)).await.ok()?;
+                self.wait_for_confirmed_keys(Some(token)).await.ok()?;
                 self.verify_signature(token).ok()?
             }
         };

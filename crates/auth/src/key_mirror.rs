@@ -5,6 +5,8 @@
 //! - The copy counts as current only for [`LEASE_DURATION`] after the start of a read from the
 //!   controller, or from a quorum of a log partition, which has every confirmed change. So a node that
 //!   was down, paused or cut off cannot go on accepting a retired key.
+//! - An admin token also needs a read from the controller that started within [`ADMIN_LEASE_DURATION`]. So
+//!   its rotation takes effect even on a node that is cut off together with a log partition.
 
 use std::{
     sync::{
@@ -15,7 +17,9 @@ use std::{
 };
 
 use pagefork_membership::Cluster;
-use pagefork_protocol::keys::{ChangeTokenKeys, ChangedTokenKeys, TokenKeys};
+use pagefork_protocol::keys::{
+    ChangeTokenKeys, ChangedTokenKeys, GetTokenKeys, KeyKind, TokenKeys,
+};
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{Result, error};
 use tokio::{
@@ -27,6 +31,9 @@ use crate::TokenSigner;
 
 const LEASE_DURATION: Duration = Duration::from_secs(4);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const ADMIN_LEASE_DURATION: Duration = Duration::from_secs(60);
+const ADMIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+const ADMIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the reads that tokens with an unknown key can cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 /// Bounds one read, and the wait for a change to reach the log nodes.
@@ -39,8 +46,11 @@ pub(crate) struct KeyMirror {
     signer: watch::Sender<Arc<TokenSigner>>,
     /// When the last successful read started.
     confirmed_at: watch::Sender<Option<Instant>>,
+    /// Changes with each renewal of the admin lease.
+    admin_renewals: watch::Sender<()>,
+    admin_lease_end_millis: AtomicU64,
     refresh_requests: Notify,
-    /// Copies of the two channels' values, which every request reads without a lock.
+    /// Copies of the first two channels' values, which every request reads without a lock.
     version: AtomicU64,
     lease_end_millis: AtomicU64,
     created_at: Instant,
@@ -56,11 +66,14 @@ impl KeyMirror {
             secret,
             cluster,
             confirmed_at: watch::Sender::default(),
+            admin_renewals: watch::Sender::default(),
+            admin_lease_end_millis: AtomicU64::new(0),
             refresh_requests: Notify::new(),
             lease_end_millis: AtomicU64::new(0),
             created_at: Instant::now(),
         });
         tokio::spawn(refresh_keys(Arc::downgrade(&mirror)));
+        tokio::spawn(renew_admin_lease(Arc::downgrade(&mirror)));
         mirror
     }
 
@@ -80,6 +93,23 @@ impl KeyMirror {
         self.convert_to_millis(Instant::now()) < self.lease_end_millis.load(Ordering::Acquire)
     }
 
+    pub fn has_admin_lease(&self) -> bool {
+        self.convert_to_millis(Instant::now()) < self.admin_lease_end_millis.load(Ordering::Acquire)
+    }
+
+    pub async fn wait_for_admin_lease(&self) -> Result<()> {
+        let mut renewals = self.admin_renewals.subscribe();
+        let renewal = renewals.wait_for(|()| self.has_admin_lease());
+        time::timeout(CONFIRMATION_TIMEOUT, renewal).await.map(drop).map_err(|_| {
+            error!(
+                Unavailable,
+                "cannot check the admin token: this query node has reached no controller within \
+                 {ADMIN_LEASE_DURATION:?} or since its start. Tenants' tokens, the cluster's status \
+                 and metrics still work"
+            )
+        })
+    }
+
     /// Waits for a read that starts after this call.
     pub async fn wait_for_refresh(&self) -> Result<()> {
         let (now, mut confirmed_at) = (Some(Instant::now()), self.confirmed_at.subscribe());
@@ -93,19 +123,33 @@ impl KeyMirror {
         })
     }
 
-    /// Applies `change`, and waits for a bounded time until every log partition has synced it. Also returns
-    /// whether they all do.
+    /// Applies `change`, and waits for a bounded time until every log partition has synced it, or until every
+    /// admin lease that ignores it ends. Also returns whether either has happened.
     pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(ChangedTokenKeys, bool)> {
+        let lease_delay = self.compute_admin_lease_delay(change);
         let changed = self.cluster.submit_to_controller(change).await?;
         self.install_keys(changed.keys.clone());
         let (partitions, version) = (&self.cluster.get_map().partitions, changed.keys.version);
-        let propagation = self.cluster.wait_for_stored_keys(version);
+        let timeout = lease_delay.unwrap_or_default().max(READ_TIMEOUT);
+        let propagation = time::timeout(timeout, self.cluster.wait_for_stored_keys(version));
         let is_confirmed =
-            !partitions.is_empty() && time::timeout(READ_TIMEOUT, propagation).await.is_ok();
+            !partitions.is_empty() && (propagation.await.is_ok() || lease_delay.is_some());
         if !is_confirmed {
             tracing::warn!(version, "not every log partition has stored the new token keys");
         }
         Ok((changed, is_confirmed))
+    }
+
+    /// Returns by how much an admin lease can outlast the admin key that `change` ends, if it ends one.
+    fn compute_admin_lease_delay(&self, change: &ChangeTokenKeys) -> Option<Duration> {
+        let (kind, overlap) = match *change {
+            ChangeTokenKeys::Rotate { kind, overlap, .. } => (kind, overlap?),
+            ChangeTokenKeys::Retire { key_id } | ChangeTokenKeys::RetireOnce { key_id, .. } => {
+                let signer = self.get_signer();
+                (signer.get_keys().keys.iter().find(|key| key.id == key_id)?.kind, Duration::ZERO)
+            }
+        };
+        (kind == KeyKind::Admin).then(|| ADMIN_LEASE_DURATION.saturating_sub(overlap))
     }
 
     fn convert_to_millis(&self, time: Instant) -> u64 {
@@ -140,5 +184,20 @@ async fn refresh_keys(mirror: Weak<KeyMirror>) {
             Ok(()) = maps.changed() => {}
         }
         time::sleep_until(start_time + MIN_REFRESH_INTERVAL).await;
+    }
+}
+
+async fn renew_admin_lease(mirror: Weak<KeyMirror>) {
+    while let Some(mirror) = mirror.upgrade() {
+        let start_time = Instant::now();
+        let Ok(keys) = mirror.cluster.query_controller(&GetTokenKeys).await else {
+            time::sleep(ADMIN_RETRY_DELAY).await;
+            continue;
+        };
+        mirror.install_keys(keys);
+        let lease_end_millis = mirror.convert_to_millis(start_time + ADMIN_LEASE_DURATION);
+        mirror.admin_lease_end_millis.store(lease_end_millis, Ordering::Release);
+        mirror.admin_renewals.send_replace(());
+        time::sleep_until(start_time + ADMIN_RENEWAL_INTERVAL).await;
     }
 }

@@ -36,18 +36,19 @@ impl TokenLease {
 
     /// Fails with `Unavailable` if the token can be neither confirmed nor refused.
     pub async fn confirm_token(&self) -> Result<()> {
+        self.authenticator.wait_for_keys(Some(&self.token)).await?;
         self.confirm_with_check(|| self.authenticator.check_token(Some(&self.token))).await
     }
 
-    /// Like [`Self::confirm_token`], but accepts a token that has expired. It is for a commit that began
-    /// before the expiry and can no longer be aborted.
+    /// Like [`Self::confirm_token`], but accepts a token that has expired or whose admin lease has ended.
+    /// It is for a commit that began before that and can no longer be aborted.
     pub async fn confirm_not_revoked(&self) -> Result<()> {
         self.confirm_with_check(|| self.authenticator.check_key(&self.token)).await
     }
 
     async fn confirm_with_check(&self, check_token: impl Fn() -> Result<()>) -> Result<()> {
         loop {
-            self.authenticator.wait_for_keys(Some(&self.token)).await?;
+            self.authenticator.wait_for_confirmed_keys(Some(&self.token)).await?;
             check_token()?;
             if self.status.is_confirmed(LEASE_DURATION) {
                 return Ok(());

@@ -134,6 +134,19 @@ async fn refuse_token_that_was_rotated_while_node_was_away() {
     cluster.kill_nodes(&cluster.list_node_ids(NodeRole::Controller)).await;
     cluster.restart_node(node.id).await.unwrap();
     assert_refused(&cluster, &second_token).await;
+
+    // The node has no lease from a controller.
+    let admin = cluster.create_client(1, &third_token);
+    assert_eq!(admin.get_branch("acme", "main").await.unwrap_err().get_status(), Some(503));
+    for path in ["/v1/cluster", "/metrics", "/v1/cluster/metrics"] {
+        admin
+            .send_raw("GET".parse().unwrap(), path, &[], "")
+            .await
+            .unwrap()
+            .check_status()
+            .unwrap();
+    }
+    restart_all_nodes(&cluster).await;
     assert_accepted(&cluster, &third_token).await;
 }
 
