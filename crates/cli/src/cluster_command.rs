@@ -16,9 +16,9 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
-    /// Write a new cluster's join secret and admin token to files. It contacts no node.
+    /// Write a new cluster's join secret to a file. It contacts no node.
     Init {
-        /// The directory of the two files. It is created if it is missing.
+        /// The directory of the file `join-secret`. It is created if it is missing.
         #[arg(long = "output-dir", value_name = "DIR", default_value = ".")]
         output_directory: PathBuf,
     },
@@ -56,10 +56,10 @@ fn initialize_cluster(output_directory: &Path) -> Result<ExitCode> {
     let credentials = Credentials::open_or_create(output_directory)?;
     writeln!(
         io::stdout(),
-        "Wrote the join secret to {}. Pass it to every `pagefork node` as --secret-file.\n\
-         Wrote the admin token to {}. Client commands read it from PAGEFORK_TOKEN.",
-        credentials.join_secret_path.display(),
-        credentials.admin_token_path.display()
+        "Wrote the join secret to {0}. Pass it to every `pagefork node` as --secret-file.\n\
+         Once the controllers run, this command prints the admin token:\n  \
+         pagefork key recover --secret-file {0} --join CONTROLLER_ADDRESS",
+        credentials.join_secret_path.display()
     )?;
     Ok(ExitCode::SUCCESS)
 }

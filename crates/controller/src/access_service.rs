@@ -8,12 +8,18 @@ use pagefork_protocol::{
     ticket::Ticketed,
 };
 use pagefork_rpc::Router;
+use pagefork_types::ensure;
 
 use crate::{Controller, state::Command};
 
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), async |controller: Arc<Controller>, _: GetTokenKeys| {
         controller.group.confirm_leadership().await?;
+        ensure!(
+            controller.state_machine.read_state().membership.get_settings().is_some(),
+            Unavailable,
+            "the cluster has no keys until its founding is complete"
+        );
         Ok(controller.get_token_keys())
     });
     router.add_route(

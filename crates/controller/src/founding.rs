@@ -101,7 +101,7 @@ impl Controller {
                 }
                 own_id => own_id,
             };
-            self.group.propose(Command::SetFoundingId(founding_id)).await??;
+            self.group.propose(Command::FoundCluster(founding_id)).await??;
             self.group.propose(Command::InitializeCluster(self.initial_settings.clone())).await??;
         }
         let founding_id = self.get_state_founding_id();

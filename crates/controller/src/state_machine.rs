@@ -87,11 +87,11 @@ impl StateMachine for ControllerStateMachine {
     type Command = Command;
     type Output = Result<()>;
     type Snapshot = ControllerState;
-    const FORMAT_VERSION: u32 = 4;
+    const FORMAT_VERSION: u32 = 5;
 
     fn decode_older_snapshot(format_version: u32, bytes: &[u8]) -> Result<ControllerState> {
         match format_version {
-            3 => codec::decode_version(bytes, format_version),
+            3.. => codec::decode_version(bytes, format_version),
             2 => ControllerState::decode_version_2_snapshot(bytes),
             _ => ControllerState::decode_legacy_snapshot(bytes),
         }

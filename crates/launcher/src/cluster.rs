@@ -73,7 +73,8 @@ impl LocalCluster {
         let description = ClusterDescription {
             url: query_urls[0].clone(),
             query_urls,
-            admin_token: credentials.admin_token.clone(),
+            // `wait_until_serving` sets it before it writes the file.
+            admin_token: String::new(),
             nodes: topology.describe_nodes(&config)?,
         };
         let processes = description.nodes.iter().map(|_| None).collect();

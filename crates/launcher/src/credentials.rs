@@ -13,7 +13,7 @@ use crate::files::{read_text_file, write_private_file};
 pub struct Credentials {
     pub join_secret: JoinSecret,
     pub join_secret_path: PathBuf,
-    pub admin_token: String,
+    /// Written once the cluster serves, because its founding decides the token.
     pub admin_token_path: PathBuf,
 }
 
@@ -22,29 +22,22 @@ impl Credentials {
         directory.join("join-secret")
     }
 
-    /// Reads the credentials in `directory`, and creates the files that are missing.
+    /// Reads the join secret in `directory`, and creates it if it is missing.
     pub fn open_or_create(directory: &Path) -> Result<Self> {
         OsFileSystem.create_directory(directory)?;
         let join_secret_path = Self::get_join_secret_path(directory);
         let admin_token_path = directory.join("admin-token");
-        let is_new = !join_secret_path.try_exists()?;
-        if is_new {
+        if !join_secret_path.try_exists()? {
             write_private_file(&join_secret_path, &hex::encode(rand::random::<[u8; 32]>()))?;
         }
         let join_secret = read_join_secret(&join_secret_path)?;
-        if is_new || !admin_token_path.try_exists()? {
-            let admin_token =
-                TokenSigner::new(&join_secret, TokenKeys::default()).create_admin_token();
-            write_private_file(&admin_token_path, &admin_token)?;
-        }
-        let admin_token = read_text_file(&admin_token_path)?.trim().to_owned();
-        Ok(Self { join_secret, join_secret_path, admin_token, admin_token_path })
+        Ok(Self { join_secret, join_secret_path, admin_token_path })
     }
 
-    /// Returns the admin token under `keys`, and replaces the file if the token has been rotated.
+    /// Returns the admin token under `keys`, and writes the file unless it has that token.
     pub(crate) fn refresh_admin_token(&self, keys: &TokenKeys) -> Result<String> {
         let admin_token = TokenSigner::new(&self.join_secret, keys.clone()).create_admin_token();
-        if admin_token != self.admin_token {
+        if !read_text_file(&self.admin_token_path).is_ok_and(|text| text.trim() == admin_token) {
             write_private_file(&self.admin_token_path, &admin_token)?;
         }
         Ok(admin_token)

@@ -41,8 +41,7 @@ pub struct TokenKeys {
     pub keys: Vec<TokenKey>,
 }
 
-/// The first admin key depends only on the join secret, so that `cluster init` needs no node. A new
-/// cluster salts its first signing key with its founding ID.
+/// The keys before a cluster's founding, which salts them with its ID.
 impl Default for TokenKeys {
     fn default() -> Self {
         let keys = [(1, KeyKind::Admin), (2, KeyKind::Signing)].map(|(id, kind)| TokenKey {

@@ -93,6 +93,12 @@ def decode_value(value: dict[str, Any]) -> Any:
     return int(value["value"]) if value["type"] == "integer" else value.get("value", value.get("base64"))
 
 
+def recover_admin_token(secret_path: Path, join_list: str) -> str:
+    """Waits for the controllers in join_list."""
+    command: list[str | Path] = [BINARY, "key", "recover", "--secret-file", secret_path, "--join", join_list]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
 class Cluster:
     def __init__(self, binary: Path, directory: Path, manifest: dict[str, Any]):
         self.binary = binary
@@ -102,6 +108,9 @@ class Cluster:
         self.admin_token: str = manifest["admin_token"]
         self.nodes: list[Node] = manifest["nodes"]
         self.environment = os.environ | {"PAGEFORK_URL": self.url, "PAGEFORK_TOKEN": self.admin_token, "PGPASSWORD": self.admin_token}
+
+    def set_admin_token(self, token: str) -> None:
+        self.admin_token = self.environment["PAGEFORK_TOKEN"] = self.environment["PGPASSWORD"] = token
 
     def list_nodes(self, *roles: str) -> list[Node]:
         return [node for node in self.nodes if node["role"] in roles]

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness import BINARY, Cluster, create_temporary_directory
+from harness import BINARY, Cluster, create_temporary_directory, recover_admin_token
 
 
 def enter_private_namespaces() -> None:
@@ -38,7 +38,6 @@ class NetworkCluster:
     def __init__(self, directory: Path, log_count=3, storage_count=3, query_count=3, flags: dict[str, list[str]] | None = None):
         self.directory, self.nodes = directory, []
         subprocess.run([BINARY, "cluster", "init", "--output-dir", directory], check=True, capture_output=True)
-        self.admin_token = (directory / "admin-token").read_text().strip()
         for role, count in [("controller", 3), ("log", log_count), ("storage", storage_count), ("query", query_count)]:
             for index in range(count):
                 self.nodes.append(Node(role, f"{role}{index}", f"10.77.0.{10 + len(self.nodes)}"))
@@ -65,6 +64,7 @@ class NetworkCluster:
             if node.role == "query":
                 node.command += ["--http-listen", f"{node.ip}:7700", "--allow-plaintext", "--postgres-no-cgroups"]
             self.start_node(node)
+        self.admin_token = recover_admin_token(directory / "join-secret", join_addresses)
         self.wait_until_healthy()
 
     def list_nodes(self, *roles: str) -> list[Node]:

@@ -15,7 +15,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from harness import BINARY, Cluster, Node, SqlError, create_temporary_directory, wait_until
+from harness import BINARY, Cluster, Node, SqlError, create_temporary_directory, recover_admin_token, wait_until
 
 FIRST_PORT = 20000
 HTTP_PORT_OFFSET = 1000
@@ -40,8 +40,7 @@ def enter_namespaces() -> None:
 class NodeCluster(Cluster):
     def __init__(self, directory: Path, controller_count: int, controller_flags: tuple[str, ...]):
         run_program(BINARY, "cluster", "init", "--output-dir", directory / "credentials")
-        admin_token = (directory / "credentials/admin-token").read_text().strip()
-        super().__init__(BINARY, directory, {"url": "", "query_urls": [], "admin_token": admin_token, "nodes": []})
+        super().__init__(BINARY, directory, {"url": "", "query_urls": [], "admin_token": "", "nodes": []})
         self.join_addresses = [f"127.0.0.1:{FIRST_PORT + index}" for index in range(controller_count)]
         self.controller_flags = controller_flags
         self.mount_points: list[Path] = []
@@ -201,6 +200,7 @@ def start_nodes(
             ]:
                 for _ in range(count):
                     cluster.add_node(role, *flags, disk_mib=(disk_mib or {}).get(role, 0))
+            cluster.set_admin_token(recover_admin_token(directory / "credentials/join-secret", ",".join(cluster.join_addresses)))
             if is_complete:
                 cluster.wait_until_balanced()
             yield cluster

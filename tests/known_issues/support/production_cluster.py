@@ -17,7 +17,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import psycopg
-from harness import BINARY, EXTENSION, Cluster, Node, create_temporary_directory, is_process_running, signal_node, wait_until
+from harness import BINARY, EXTENSION, Cluster, Node, create_temporary_directory, is_process_running, recover_admin_token, signal_node, wait_until
 
 USER_ID = 61740
 FIRST_HTTP_PORT = 7700
@@ -149,14 +149,12 @@ def start_production_cluster(*query_flags: str, query_count: int = 3) -> Iterato
                 command += ["--tls-cert", directory / "fullchain.pem", "--tls-key", directory / "key.pem"]
             node = {"id": index, "role": role, "address": address, "data_dir": data_directory, "log_file": f"{data_directory}.log"}
             nodes.append(node | {"command": command, "group_id": USER_ID + index})
-        admin_token = (directory / "credentials/admin-token").read_text().strip()
-        cluster = ProductionCluster(
-            BINARY, directory, {"url": query_urls[0], "query_urls": query_urls, "admin_token": admin_token, "nodes": nodes}
-        )
+        cluster = ProductionCluster(BINARY, directory, {"url": query_urls[0], "query_urls": query_urls, "admin_token": "", "nodes": nodes})
         cluster.environment["SSL_CERT_FILE"] = str(directory / "ca.pem")
         try:
             for node in nodes:
                 cluster.start_node(node)
+            cluster.set_admin_token(recover_admin_token(directory / "credentials/join-secret", join_list))
             arguments = ["cluster", "status", "--wait", "--min-nodes", str(len(nodes)), "--timeout", "60s"]
             wait_until(lambda: cluster.run_command(*arguments, check=False).returncode == 0, 90, "cluster start")
             yield cluster

@@ -33,7 +33,7 @@ const KEY_FIELDS: &[&str] = &["id", "kind", "current", "created_at", "retires_at
 pub enum KeyCommand {
     #[command(flatten)]
     Api(ApiKeyCommand),
-    /// Print the current admin token, given the join secret and access to the controllers.
+    /// Print the current admin token, also a new cluster's first. Needs the join secret and the controllers.
     Recover(RecoverCommand),
 }
 

@@ -65,14 +65,25 @@ impl Deployment {
         self.controller_addresses.iter().map(start).collect()
     }
 
-    fn start_query_node(&mut self) -> (Process, ApiClient) {
-        let http_address = self.reserve_address();
-        let client = ApiClient::new(&format!("http://{http_address}"), &self.read_admin_token());
-        (self.start_node("query", &["--http-listen", &http_address]), client.unwrap())
+    /// Also returns the node's URL.
+    fn start_query_node(&mut self) -> (Process, String) {
+        let address = self.reserve_address();
+        (self.start_node("query", &["--http-listen", &address]), format!("http://{address}"))
     }
 
-    fn read_admin_token(&self) -> String {
-        fs::read_to_string(self.get_path("admin-token")).unwrap().trim().to_owned()
+    async fn recover_admin_token(&self) -> String {
+        let (secret_path, addresses) =
+            (self.get_path("join-secret"), self.controller_addresses.join(","));
+        let mut process = Process::spawn_pagefork(&[
+            "key",
+            "recover",
+            "--secret-file",
+            &secret_path,
+            "--join",
+            &addresses,
+        ]);
+        assert!(process.wait_for_exit().await.success(), "{}", process.read_output());
+        process.read_output().trim().to_owned()
     }
 }
 
@@ -89,16 +100,19 @@ async fn wait_for_healthy_nodes(client: &ApiClient, node_count: usize) {
 #[tokio::test]
 async fn start_nodes_in_any_order_and_add_more_later() {
     let mut deployment = Deployment::new(3).await;
-    let (_query_node, client) = deployment.start_query_node();
+    let (_query_node, url) = deployment.start_query_node();
     let roles = [["storage"; 3], ["log"; 3]].concat();
     let _nodes: Vec<_> = roles.iter().map(|role| deployment.start_node(role, &[])).collect();
     let _controllers = deployment.start_controllers();
+    let admin_token = deployment.recover_admin_token().await;
+    let client = ApiClient::new(&url, &admin_token).unwrap();
     wait_for_healthy_nodes(&client, 10).await;
     write_marker(&client, 1).await;
 
     let _later_nodes =
         ["log", "storage", "controller"].map(|role| deployment.start_node(role, &[]));
-    let (mut later_query_node, later_client) = deployment.start_query_node();
+    let (mut later_query_node, later_url) = deployment.start_query_node();
+    let later_client = ApiClient::new(&later_url, &admin_token).unwrap();
     wait_for_healthy_nodes(&later_client, 14).await;
     assert_marker(&later_client, 1).await;
     assert_eq!(later_client.get_cluster_status().await.unwrap().partitions.len(), 4);
@@ -111,6 +125,7 @@ async fn start_nodes_in_any_order_and_add_more_later() {
     assert!(later_query_node.stop_with_signal(Signal::TERM).await.success());
     wait_for_healthy_nodes(&client, 13).await;
     let token_path = deployment.get_path("admin-token");
+    fs::write(&token_path, admin_token).unwrap();
     let mut status = Process::spawn_pagefork(&[
         "cluster",
         "status",
@@ -122,6 +137,22 @@ async fn start_nodes_in_any_order_and_add_more_later() {
     assert!(status.wait_for_exit().await.success(), "{}", status.read_output());
     let count_words = |word| status.read_output().matches(word).count();
     assert_eq!((count_words(" healthy "), count_words("unreachable")), (13, 1));
+}
+
+#[tokio::test]
+async fn refuse_the_admin_token_of_a_former_cluster_with_the_same_secret() {
+    let mut deployment = Deployment::new(1).await;
+    let mut former_controllers = deployment.start_controllers();
+    let former_token = deployment.recover_admin_token().await;
+    former_controllers[0].stop_with_signal(Signal::KILL).await;
+    fs::remove_dir_all(deployment.get_path(&deployment.controller_addresses[0])).unwrap();
+
+    let _controllers = deployment.start_controllers();
+    let (_query_node, url) = deployment.start_query_node();
+    let client = ApiClient::new(&url, &deployment.recover_admin_token().await).unwrap();
+    wait_until(async || client.list_keys().await.is_ok(), TEST_TIMEOUT).await;
+    let error = client.with_token(&former_token).unwrap().list_keys().await.unwrap_err();
+    assert_eq!(error.get_status(), Some(401));
 }
 
 #[tokio::test]

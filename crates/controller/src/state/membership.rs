@@ -232,16 +232,17 @@ impl Membership {
         }
     }
 
-    pub(super) fn set_founding_id(&mut self, founding_id: FoundingId) {
+    pub(super) fn set_founding_id(&mut self, founding_id: FoundingId, salted_kinds: &[KeyKind]) {
         if !self.map.founding_id.can_advance_to(founding_id) {
             return;
         }
         let map = self.modify_map();
         map.founding_id = founding_id;
-        // A former cluster with the same join secret has signed tokens for the same tenant IDs.
+        // The tokens of a former cluster with the same join secret must not be valid in this one.
         if let FoundingId::Original(salt) = founding_id {
             let keys = map.token_keys.keys.iter_mut();
-            keys.filter(|key| key.kind == KeyKind::Signing).for_each(|key| key.salt = salt.into());
+            keys.filter(|key| salted_kinds.contains(&key.kind))
+                .for_each(|key| key.salt = salt.into());
         }
     }
 

@@ -24,7 +24,7 @@ use pagefork_protocol::{
     audit::AppendAuditEvents,
     cluster::{ClusterMapV2, NodeDescriptor, NodeState},
     directory::{DirectoryRequestKey, StoreTenantRefusal},
-    keys::{ChangeTokenKeys, TokenKey},
+    keys::{ChangeTokenKeys, KeyKind, TokenKey},
     ticket::Ticket,
 };
 use pagefork_types::{
@@ -122,6 +122,8 @@ pub(crate) enum Command {
     RefuseRequest(Error),
     /// Like `ReplacePartition`, which only old logs hold, and also applies if a member is draining.
     ReplaceBlockedPartition(PartitionId),
+    /// Like `SetFoundingId`, and also salts a new cluster's first admin key.
+    FoundCluster(FoundingId),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -324,7 +326,12 @@ impl ControllerState {
                 let ticket = self.ticket_results.keys().find(|ticket| ticket.nonce == nonce);
                 self.apply_once(ticket.copied().unwrap_or(Ticket { deadline, nonce }), *command)?
             }
-            Command::SetFoundingId(founding_id) => self.membership.set_founding_id(founding_id),
+            Command::SetFoundingId(founding_id) => {
+                self.membership.set_founding_id(founding_id, &[KeyKind::Signing])
+            }
+            Command::FoundCluster(founding_id) => {
+                self.membership.set_founding_id(founding_id, &[KeyKind::Admin, KeyKind::Signing])
+            }
             Command::MarkUpgraded(node_id) => self.membership.mark_upgraded(node_id),
             Command::StoreTenantRefusal(request) => {
                 self.tenant_refusals.add_refusal(&request, &self.directory, self.time)?
