@@ -24,6 +24,9 @@ const MAX_DEADLINES_PER_ENTRY: usize = 128;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
     time: Timestamp,
+    /// The time before the current entry. No command reads it across entries.
+    #[serde(skip)]
+    pub(crate) previous_entry_time: Timestamp,
     settings: Arc<PartitionSettings>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) tenants: OrdMap<TenantId, Arc<Tenant>>,
@@ -51,6 +54,7 @@ pub struct Catalog {
 impl Catalog {
     /// Starts an entry: moves the time forward, never back, and applies the deadlines that passed.
     pub fn advance_time(&mut self, time: Timestamp, effects: &mut Effects) {
+        self.previous_entry_time = self.time;
         self.time = self.time.max(time);
         self.outcomes.remove_expired_entries(self.time);
         if let Some(tenant) = self.discarded_tenants.last_mut()
@@ -298,6 +302,10 @@ impl Catalog {
 
     pub fn get_settings(&self) -> &PartitionSettings {
         &self.settings
+    }
+
+    pub(crate) fn has_had_tenants(&self) -> bool {
+        !self.tenants.is_empty() || !self.purged_tenants.is_empty()
     }
 
     pub fn is_purged(&self, tenant_id: TenantId) -> bool {

@@ -37,11 +37,14 @@ pub(crate) struct OutcomeStore {
     size_bytes: u64,
     /// Indexed by [`ReserveKind`].
     reserves: [Reserve; 2],
-    /// The expiry time of each pair of a tenant and its predecessor. A tenant that is paired with itself has
-    /// unknown predecessors.
+    /// The expiry time of each pair of a tenant and its predecessor. An upgrade to `RulesVersion::V4` paired
+    /// a tenant with itself if its predecessors were unknown.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     predecessors: OrdMap<(TenantId, TenantId), Timestamp>,
     predecessor_expiries: OrdSet<(Timestamp, (TenantId, TenantId))>,
+    /// Keys are refused until this time, when the last request under the rules before V3 leaves its window.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    legacy_window_end: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy)]
@@ -179,10 +182,28 @@ impl OutcomeStore {
     }
 
     pub fn get_next_expiry(&self) -> Option<Timestamp> {
-        self.expiries.front().map(|&(time, ..)| time)
+        self.expiries
+            .front()
+            .map(|&(time, ..)| time)
+            .into_iter()
+            .chain(self.legacy_window_end)
+            .min()
+    }
+
+    /// Fails while a key may have been used under the rules before V3, which kept too few outcomes to tell.
+    fn check_legacy_window(&self, tenant_id: TenantId) -> Result<()> {
+        let marked_until = self.predecessors.get(&(tenant_id, tenant_id)).copied();
+        ensure!(
+            self.legacy_window_end.or(marked_until).is_none(),
+            Unavailable,
+            "this Idempotency-Key may have been used before the upgrade; send the request without a key, or \
+             ten minutes after the earlier release stopped"
+        );
+        Ok(())
     }
 
     pub fn remove_expired_entries(&mut self, now: Timestamp) {
+        self.legacy_window_end.take_if(|time| *time <= now);
         while let Some(&(time, pair)) = self.predecessor_expiries.get_min()
             && time <= now
         {
@@ -208,19 +229,24 @@ impl OutcomeStore {
 impl Catalog {
     pub fn find_outcome(&self, request: &FindOutcome) -> Result<OutcomeLookup> {
         let (store, key) = (&self.outcomes, compute_key(request.principal, request.key_hash));
+        request.tenant_ids.iter().try_for_each(|&id| store.check_legacy_window(id))?;
         let outcome = (request.tenant_ids.iter())
             .filter_map(|&id| store.get_outcome(id, key).transpose())
             .min_by_key(|outcome| outcome.as_ref().is_ok_and(StoredOutcome::is_tenant_refusal));
         let predecessor_ids = (request.tenant_ids.iter().take(1))
             .flat_map(|&id| store.predecessors.range((id, TenantId(0))..=(id, TenantId(u64::MAX))))
             .map(|(&(_, predecessor_id), _)| predecessor_id);
-        let (own_ids, predecessor_ids): (Vec<_>, _) =
-            predecessor_ids.partition(|id| request.tenant_ids.first() == Some(id));
         Ok(OutcomeLookup {
             outcome: outcome.transpose()?,
-            predecessor_ids,
-            has_unknown_predecessors: !own_ids.is_empty(),
+            predecessor_ids: predecessor_ids.collect(),
         })
+    }
+
+    /// `last_entry_time` is that of the last entry under the rules before V3.
+    pub(crate) fn start_legacy_window(&mut self, last_entry_time: Timestamp) {
+        let end_time = last_entry_time + IDEMPOTENCY_WINDOW;
+        self.outcomes.legacy_window_end =
+            (self.has_had_tenants() && end_time > self.get_time()).then_some(end_time);
     }
 
     /// Before `RulesVersion::V3`, a creation or undelete recorded no predecessors.
@@ -274,6 +300,9 @@ impl Catalog {
         let mut reserve_kind = None;
         if let Some((key, request_hash)) = key {
             self.find_tenant(tenant_id, principal)?;
+            if self.rules_version.waits_for_legacy_keys() {
+                self.outcomes.check_legacy_window(tenant_id)?;
+            }
             if let Some(outcome) = self.outcomes.get_outcome(tenant_id, key)? {
                 // The writer would cache its pages at the LSN of the other commit.
                 ensure!(

@@ -56,12 +56,17 @@ pub enum RulesVersion {
     ///   forced recovery.
     /// - A tenant archives the name releases of its retention period.
     /// - A forced recovery leaves the charge for a timeline's pages with the timeline that holds them.
+    /// - After an upgrade from the rules before V3, keys are refused until the last earlier entry is ten minutes old.
     V5,
 }
 
 impl RulesVersion {
     /// A leader commits this version before it proposes a record.
     pub const CURRENT: Self = Self::V5;
+
+    pub(crate) fn waits_for_legacy_keys(self) -> bool {
+        self >= Self::V5
+    }
 
     pub(crate) fn keeps_charges_in_recovery(self) -> bool {
         self >= Self::V5
@@ -105,7 +110,9 @@ impl Catalog {
                 tenant.charge_all_page_lists();
             });
             self.migrate_outcomes(effects);
-            if version >= RulesVersion::V4 {
+            if version.waits_for_legacy_keys() {
+                self.start_legacy_window(self.previous_entry_time);
+            } else if version == RulesVersion::V4 {
                 self.mark_unknown_predecessors();
             }
         }

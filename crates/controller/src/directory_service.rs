@@ -9,8 +9,8 @@ use pagefork_protocol::{
     backup::GetMapVersion,
     directory::{
         CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
-        DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListPredecessors, ListTenants,
-        PurgeTenant, ResolveTenant, RestoreTenant, StoreTenantRefusal, WatchDirectory,
+        DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListTenants, PurgeTenant,
+        ResolveTenant, RestoreTenant, StoreTenantRefusal, WatchDirectory,
     },
     record::{AppendRecord, Record, RecordOutcome},
     tenant::Principal,
@@ -99,12 +99,6 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
         controller.read_directory().await?;
         Ok(controller.state_machine.read_state().membership.get_map().version)
     });
-    router.add_route(
-        controller.clone(),
-        async |controller: Arc<Controller>, _: ListPredecessors| {
-            Ok(controller.read_directory().await?.list_all_predecessors())
-        },
-    );
     router.add_route(controller.clone(), Controller::watch_directory);
     router.add_route(controller.clone(), Controller::store_tenant_refusal);
 }

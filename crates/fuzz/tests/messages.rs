@@ -45,7 +45,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<directory::RestoreTenant>();
     fuzz_request::<directory::ResolveTenant>();
     fuzz_request::<directory::IsRequestKeyUsed>();
-    fuzz_request::<directory::ListPredecessors>();
+    fuzz_request::<cluster::IsMapOfOtherHistory>();
     fuzz_request::<directory::ListTenants>();
     fuzz_request::<directory::WatchDirectory>();
     fuzz_request::<history::ListHistory>();

@@ -3,8 +3,6 @@
 //! The directory maps names to IDs. The controller also appends the matching record to the tenant's
 //! log partition before it responds, and completes an interrupted operation by itself.
 
-use std::collections::BTreeSet;
-
 use pagefork_types::{Result, TenantId, Timestamp, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -129,20 +127,6 @@ pub struct CheckTenantsAreLive {
     pub tenant_ids: Vec<TenantId>,
 }
 define_request!(125, CheckTenantsAreLive => Vec<(TenantId, bool)>);
-
-/// Returns one entry for each name that has changed within the last ten minutes and has had several tenants.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListPredecessors;
-define_request!(129, ListPredecessors => Vec<ReusedName>);
-
-/// Each of `recent_ids` is a predecessor of every other tenant in `existing_ids`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReusedName {
-    /// The tenants that have had the name within the last ten minutes.
-    pub recent_ids: BTreeSet<TenantId>,
-    /// The name's live or restorable tenants. Any other has been purged.
-    pub existing_ids: BTreeSet<TenantId>,
-}
 
 /// Returns the names that changed after `known_version`, oldest change first, so that a query node
 /// can mirror the directory and resolve names while the controller is down. Waits for at most the

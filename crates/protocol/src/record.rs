@@ -107,8 +107,6 @@ pub struct OutcomeLookup {
     pub outcome: Option<StoredOutcome>,
     /// See [`Record::AddPredecessors`]. Those of the first tenant.
     pub predecessor_ids: Vec<TenantId>,
-    /// An earlier release may have given the first tenant predecessors, which `ListPredecessors` returns.
-    pub has_unknown_predecessors: bool,
 }
 
 /// Answered once a majority has synced the record and the catalog has accepted it.

@@ -150,7 +150,6 @@ pub async fn start_query_node(
         client,
         authenticator,
         audit_queue,
-        legacy_predecessors: rest::LegacyPredecessors::start_prefetch(cluster.clone()),
         engine,
         postgres: postgres.clone(),
         public_url,

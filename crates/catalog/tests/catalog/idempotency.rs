@@ -40,10 +40,23 @@ fn keep_the_outcomes_of_earlier_rules() {
         append_with_key(&mut fixture, 1, create_deletion("a")).unwrap_err();
         let outcome = append_with_key(&mut fixture, 2, fork.clone()).unwrap();
         append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
-        fixture.set_rules(RulesVersion::CURRENT);
+        fixture.set_rules(RulesVersion::V4);
         assert_eq!(append_with_key(&mut fixture, 2, fork), Ok(outcome));
         fixture.advance_time(WINDOW);
     }
+}
+
+#[test]
+fn apply_no_keyed_record_directly_after_an_upgrade_from_earlier_rules() {
+    let mut fixture = Fixture::with_rules(RulesVersion::V1);
+    fixture.fork_branch("a", "main").unwrap();
+    fixture.advance_time(Duration::ZERO);
+    fixture.set_rules(RulesVersion::CURRENT);
+    let result = append_with_key(&mut fixture, 1, create_deletion("a"));
+    assert_eq!(get_error_code(result), ErrorCode::Unavailable);
+    fixture.fork_branch("b", "a").unwrap();
+    fixture.advance_time(WINDOW);
+    append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
 }
 
 #[test]
@@ -193,28 +206,35 @@ fn isolate_tenant_token_revocations_from_admin_branch_operations() {
 }
 
 #[test]
-fn report_unknown_predecessors_of_a_tenant_that_earlier_rules_created_recently() {
+fn refuse_keys_until_the_last_entry_of_earlier_rules_leaves_the_window() {
     use pagefork_protocol::{record::FindOutcome, tenant::Principal};
 
-    let has_unknown_predecessors = |fixture: &Fixture| {
+    let accepts_keys = |fixture: &Fixture| {
         let request = FindOutcome {
             partition_id: fixture.tenant_id.get_partition_id(),
             tenant_ids: vec![fixture.tenant_id],
             principal: Principal::Admin,
             key_hash: 1,
         };
-        let lookup = fixture.catalog.find_outcome(&request).unwrap();
-        assert_eq!(lookup.predecessor_ids, []);
-        lookup.has_unknown_predecessors
+        let result = fixture.catalog.find_outcome(&request);
+        result.inspect_err(|error| assert_eq!(error.code, ErrorCode::Unavailable)).is_ok()
     };
-    for is_recent in [true, false] {
-        let mut fixture = Fixture::with_rules(RulesVersion::V2);
-        if !is_recent {
-            fixture.advance_time(WINDOW);
-        }
-        fixture.set_rules(RulesVersion::CURRENT);
-        assert_eq!(has_unknown_predecessors(&fixture), is_recent);
-        fixture.advance_time(WINDOW);
-        assert!(!has_unknown_predecessors(&fixture));
+    for (rules, downtime, is_refused) in [
+        (RulesVersion::V1, WINDOW / 2, true),
+        (RulesVersion::V2, WINDOW / 2, true),
+        (RulesVersion::V2, WINDOW, false),
+        (RulesVersion::V3, WINDOW / 2, false),
+    ] {
+        let mut fixture = Fixture::with_rules(rules);
+        // A later tenant of the same name looks its keys up in this one.
+        let purge = Record::DeleteTenant { purge: true, directory_version: 1 };
+        fixture.append_record(purge).unwrap();
+        let (catalog, effects) = (&mut fixture.catalog, &mut Default::default());
+        let upgrade_time = catalog.get_time() + downtime;
+        catalog.advance_time(upgrade_time, effects);
+        catalog.apply_command(Command::SetRulesVersion(RulesVersion::CURRENT), effects).unwrap();
+        assert_eq!(accepts_keys(&fixture), !is_refused, "rules={rules:?}, downtime={downtime:?}");
+        fixture.catalog.advance_time(upgrade_time + WINDOW / 2, effects);
+        assert!(accepts_keys(&fixture));
     }
 }

@@ -1,11 +1,9 @@
 //! A request with an `Idempotency-Key` has one outcome, whatever happens before its repetition.
 
-use pagefork_protocol::record::Record;
 use pagefork_sdk::{
     ApiClient, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, Method, TokenAccess,
 };
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
-use pagefork_types::TenantId;
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -26,15 +24,6 @@ async fn spare_the_successors_of_a_tenant() {
         retrying_admin.delete_branch(TENANT, "work", true).await.unwrap();
         admin.get_branch(TENANT, "work").await.unwrap();
     }
-}
-
-#[tokio::test]
-async fn replay_a_fork_of_the_first_release() {
-    let fixture = Fixture::start().await;
-    append_legacy_fork(&fixture, "job", "key").await;
-    let client = fixture.admins[0].with_idempotency_key("key").unwrap();
-    assert_eq!(send_request(&client, "POST", BRANCHES_PATH, r#"{"name": "job"}"#).await.0, 201);
-    assert_eq!(send_request(&client, "POST", BRANCHES_PATH, r#"{"name": "other"}"#).await.0, 400);
 }
 
 async fn import_file(client: &ApiClient, key: &str, file: &[u8]) -> (u16, Value) {
@@ -275,65 +264,4 @@ async fn replay_a_token_creation_whose_precondition_names_a_former_tenant() {
     admin.delete_tenant(TENANT, false).await.unwrap();
     create_tenant(admin, TENANT).await;
     assert_eq!(create_token().await, expected_body);
-}
-
-/// Marks the tenants' predecessors as unknown and restarts the query nodes, as an upgrade from 0.1.0 does.
-async fn simulate_upgrade(fixture: &Fixture, tenant_names: &[&str]) {
-    for name in tenant_names {
-        let tenant_id = TenantId(fixture.admins[0].get_tenant(name).await.unwrap().id);
-        append_log_record(fixture, tenant_id, Record::AddPredecessors(vec![tenant_id]), None).await;
-    }
-    fixture.restart_caching_nodes().await;
-}
-
-#[tokio::test]
-async fn accept_keys_without_the_controller_after_an_upgrade() {
-    let fixture = Fixture::start().await;
-    simulate_upgrade(&fixture, &[TENANT]).await;
-    let fork_branch = async |name| {
-        let admin = fixture.admins[0].with_idempotency_key(name).unwrap();
-        admin.create_branch(TENANT, &CreateBranchRequest::new(name, "main")).await.unwrap();
-    };
-    fork_branch("before").await;
-    fixture.cluster.kill_nodes(&fixture.cluster.list_node_ids(NodeRole::Controller)).await;
-    fork_branch("after").await;
-}
-
-#[tokio::test]
-async fn refuse_keys_that_a_purge_before_an_upgrade_may_have_discarded() {
-    let fixture = Fixture::start().await;
-    let admin = &fixture.admins[0];
-    create_tenant(admin, "restorable").await;
-    admin.delete_tenant("restorable", false).await.unwrap();
-    create_tenant(admin, "restorable").await;
-    admin.delete_tenant(TENANT, true).await.unwrap();
-    let owner = admin.with_token(&create_tenant(admin, TENANT).await.token).unwrap();
-    simulate_upgrade(&fixture, &[TENANT, "restorable"]).await;
-    let fork_branch = async |client: &ApiClient, tenant| {
-        let client = client.with_idempotency_key("key").unwrap();
-        client.create_branch(tenant, &CreateBranchRequest::new("work", "main")).await
-    };
-    assert_rejected(fork_branch(admin, TENANT).await, 503, "unavailable");
-    fork_branch(admin, "restorable").await.unwrap();
-    fork_branch(&owner, TENANT).await.unwrap();
-}
-
-#[tokio::test]
-async fn refuse_keys_of_a_purged_tenant_whose_predecessor_is_undeleted_after_an_upgrade() {
-    let fixture = Fixture::start().await;
-    let admin = &fixture.admins[0];
-    simulate_upgrade(&fixture, &[TENANT]).await;
-    admin.delete_tenant(TENANT, false).await.unwrap();
-    create_tenant(admin, TENANT).await;
-    admin.delete_tenant(TENANT, true).await.unwrap();
-    create_tenant(admin, "other").await;
-    simulate_upgrade(&fixture, &["other"]).await;
-    let fork_branch = async |tenant| {
-        let admin = admin.with_idempotency_key("key").unwrap();
-        admin.create_branch(tenant, &CreateBranchRequest::new("work", "main")).await
-    };
-    // The query node has then cached the predecessors.
-    fork_branch("other").await.unwrap();
-    admin.undelete_tenant(TENANT, &Default::default()).await.unwrap();
-    assert_rejected(fork_branch(TENANT).await, 503, "unavailable");
 }

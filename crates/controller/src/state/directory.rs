@@ -20,7 +20,7 @@ use std::{
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    directory::{DirectoryEntry, DirectoryRequestKey, ListTenants, ReusedName, check_tenant_id},
+    directory::{DirectoryEntry, DirectoryRequestKey, ListTenants, check_tenant_id},
     record::Record,
     tenant::{Engine, TenantSettings},
 };
@@ -188,21 +188,6 @@ impl Directory {
         let changed_entries = self.outcomes.values().flatten().flatten();
         let predecessors = changed_entries.filter(|it| it.name == entry.name && it.id != entry.id);
         BTreeSet::from_iter(predecessors.map(|it| it.id)).into_iter().collect()
-    }
-
-    /// Describes [`Self::list_predecessors`] of every live or restorable tenant, in linear time.
-    pub fn list_all_predecessors(&self) -> Vec<ReusedName> {
-        let mut recent_ids_by_name = BTreeMap::<_, BTreeSet<_>>::new();
-        for entry in self.outcomes.values().flatten().flatten() {
-            recent_ids_by_name.entry(&entry.name).or_default().insert(entry.id);
-        }
-        let names = recent_ids_by_name.into_iter().map(|(name, recent_ids)| {
-            let keys = (name.clone(), TenantId(0))..=(name.clone(), TenantId(u64::MAX));
-            let restorable_ids = self.deleted_tenants.range(keys).map(|((_, id), _)| *id);
-            let live_id = self.live_tenants.get(name).map(|entry| entry.id);
-            ReusedName { recent_ids, existing_ids: restorable_ids.chain(live_id).collect() }
-        });
-        names.filter(|name| name.recent_ids.union(&name.existing_ids).count() > 1).collect()
     }
 
     /// Returns the operations in progress whose ID is greater than `after_id`.

@@ -464,15 +464,3 @@ fn decode_snapshots_of_format_versions_2_and_3() {
     let state = ControllerStateMachine::decode_older_snapshot(2, &bytes).unwrap();
     assert_eq!(codec::encode(&state), expected);
 }
-
-#[test]
-fn list_the_predecessors_of_a_reused_name_in_linear_space() {
-    const TENANT_COUNT: usize = 50;
-    let mut fixture = Fixture::create_serving();
-    for _ in 0..TENANT_COUNT {
-        fixture.create_tenant("acme");
-        fixture.run_change("acme", DELETE).unwrap();
-    }
-    let size_bytes = codec::encode(&fixture.state.directory.list_all_predecessors()).len();
-    assert!((TENANT_COUNT..TENANT_COUNT * 24).contains(&size_bytes), "size_bytes={size_bytes}");
-}

@@ -10,7 +10,7 @@ use pagefork_protocol::{
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
     tenant::Principal,
 };
-use pagefork_types::{Error, ErrorCode, Result, TenantId, codec, ensure};
+use pagefork_types::{Error, Result, TenantId, codec, ensure};
 use serde::Serialize;
 
 use super::{RestState, request::RequestContext};
@@ -43,19 +43,6 @@ pub(super) fn create_record_key(
     }))
 }
 
-/// Returns the `request_hash` that an earlier release gave the same request, if that differs.
-fn compute_legacy_hash(record: &Record) -> Option<u64> {
-    let legacy_record = match record.clone() {
-        Record::Fork(fork) => Record::LegacyFork(fork),
-        Record::RestoreBranch { name, timeline_id, new_name } => {
-            Record::LegacyRestoreBranch { name, timeline_id, new_name }
-        }
-        Record::RevokeInitialToken { token_id } => Record::RevokeToken { token_id },
-        _ => return None,
-    };
-    Some(compute_hash(&legacy_record) as u64)
-}
-
 /// Returns the outcome of a key. The admin token selects a tenant by its name, so its outcome may be in a
 /// former tenant of that name. Those apply no more records, so their absent outcomes stay absent.
 pub(super) async fn find_outcome(
@@ -68,16 +55,7 @@ pub(super) async fn find_outcome(
         let request = FindOutcome { partition_id, tenant_ids, principal, key_hash };
         state.cluster.query_partition(partition_id, &request).await
     };
-    let OutcomeLookup { mut outcome, mut predecessor_ids, has_unknown_predecessors } =
-        query_tenants(vec![tenant_id]).await?;
-    let mut purged_predecessor_id = None;
-    if has_unknown_predecessors && outcome.is_none() && principal == Principal::Admin {
-        let names = state.legacy_predecessors.list_predecessors().await?;
-        if let Some(name) = names.iter().find(|name| name.existing_ids.contains(&tenant_id)) {
-            predecessor_ids.extend(name.recent_ids.iter().filter(|&&id| id != tenant_id));
-            purged_predecessor_id = name.recent_ids.difference(&name.existing_ids).next();
-        }
-    }
+    let OutcomeLookup { mut outcome, mut predecessor_ids } = query_tenants(vec![tenant_id]).await?;
     while outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)
         && principal == Principal::Admin
         && let Some(partition_id) = predecessor_ids.last().map(|id| id.get_partition_id())
@@ -85,16 +63,6 @@ pub(super) async fn find_outcome(
         let tenant_ids =
             predecessor_ids.extract_if(.., |id| id.get_partition_id() == partition_id).collect();
         outcome = query_tenants(tenant_ids).await?.outcome.or(outcome);
-    }
-    // A purge under the catalog's rules before V3 discarded the tenant's outcomes.
-    if let Some(purged_id) = purged_predecessor_id {
-        ensure!(
-            outcome.is_some(),
-            Unavailable,
-            "this Idempotency-Key may have applied to tenant_id={purged_id}, which had this tenant's \
-             name before the upgrade and was purged; send new requests with a token of the tenant \
-             or without a key, or ten minutes after the upgrade"
-        );
     }
     Ok(outcome)
 }
@@ -140,22 +108,12 @@ pub(super) async fn append_record_once(
     let append =
         state.client.append_record(access.tenant_id, access.principal, record.clone(), key);
     let Some(IdempotencyKey { key_hash, request_hash }) = key else { return append.await };
-    let replay_outcome = |outcome: StoredOutcome| {
-        let legacy_hash = compute_legacy_hash(record).filter(|&hash| hash == outcome.request_hash);
-        outcome.replay_result(legacy_hash.unwrap_or(request_hash))
-    };
     if access.principal == Principal::Admin
         && let Some(outcome) = find_outcome(state, access, key_hash).await?
     {
-        return replay_outcome(outcome);
+        return outcome.replay_result(request_hash);
     }
-    match append.await {
-        // The catalog takes a legacy hash for that of a different request.
-        Err(error) if error.code == ErrorCode::InvalidArgument => {
-            find_outcome(state, access, key_hash).await?.map_or(Err(error), replay_outcome)
-        }
-        result => result,
-    }
+    append.await
 }
 
 /// Returns a hash of the header and `request`, or a random number if there is no header.

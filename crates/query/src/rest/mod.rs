@@ -12,7 +12,6 @@ mod history;
 mod idempotency;
 mod import_key;
 mod keys;
-mod legacy_predecessors;
 mod legacy_tokens;
 mod nodes;
 mod operations;
@@ -59,7 +58,6 @@ use utoipa_axum::{
 
 pub(crate) use self::audit_queue::AuditQueue;
 use self::error::RestError;
-pub(crate) use self::legacy_predecessors::LegacyPredecessors;
 pub(crate) use self::routing::get_published_url;
 use crate::{console, readiness::Readiness};
 
@@ -71,7 +69,6 @@ pub(crate) struct RestState {
     pub client: Client,
     pub authenticator: Authenticator,
     pub audit_queue: Arc<AuditQueue>,
-    pub legacy_predecessors: Arc<LegacyPredecessors>,
     pub engine: SqliteEngine,
     pub postgres: PostgresService,
     /// Without a trailing slash.
