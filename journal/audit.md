@@ -331,4 +331,4 @@ while its tenant is deleted (up to 44 times). It says little about availability:
 
 Of 10,000 simulator seeds on that build (5,000 `faults`, 2,800 `scripts`, 2,200 `model`), two failed. `faults` 3497 is [a known issue](bug-emptied-controller-stops-new-cluster.md).
 In `model` 1578, the final check read an older page directly from a replica, just after the client had read the right one. Its log shows a commit that its client had abandoned 25 ms before
-the check began. The check itself is wrong there, and is unchanged: it read LSN 233 with a `wait_lsn` of 227, from a list of segments that preceded that commit.
+the check began. The check itself was wrong there, and now lists the segments after it opens each snapshot. It had read LSN 233 with a `wait_lsn` of 227, from a list of segments that preceded that commit.

@@ -6,8 +6,10 @@
 
 **Cause.** Rebooted controllers beside an empty one [wait for the maps of log nodes](bug-former-log-nodes-revive-controllers.md), and no log node had one.
 
-**Not fixed.** Three former controllers, two with old disks and one emptied, receive the same heartbeats from new log nodes. Those must wait, or they revive
-an old tenant directory. The new cluster holds no data, so the wait loses nothing, and starting again with empty directories ends it.
+**First judged unfixable.** Three former controllers, two with old disks and one emptied, receive the same heartbeats from new log nodes. Those must wait, or they revive
+an old tenant directory. But the log nodes are not the only source: such controllers have a cached map with a partition, and so has every other node of their cluster.
 
-**Test.** `expect_failure_emptied_controller_stops_a_cluster_without_log_nodes` in `crates/node/tests/faults/cached_maps.rs`. The simulator does not excuse this
-wait, so a rare seed whose faults begin at the founding fails with it.
+**Fix.** Every heartbeat says whether its node knows a founded partition, which a tenant needs. The controllers continue if no node of any role does, as many log and storage nodes
+have reported as one partition needs, and no new node has appeared for 2 s. A revival then needs those log and storage nodes to be empty or as old as the founding, which exceeds the fault bounds.
+
+**Tests.** `start_a_new_cluster_whose_controller_was_emptied_before_its_first_partition` and `take_no_cluster_for_new_while_one_node_knows_a_partition` in `crates/node/tests/faults/cached_maps.rs`.

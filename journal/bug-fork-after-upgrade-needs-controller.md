@@ -14,4 +14,4 @@
 
 **Cost.** One request to the controller for each start of a query node.
 
-**Open.** A query node that starts during the outage still answers 503: `tests/known_issues/fork_after_upgrade_needs_controller.py`. Storing the list needs a new file format.
+**Later.** A query node that started during the outage still answered 503. [A wait after the upgrade](bug-retry-after-upgrade-reaches-new-tenant.md) has replaced the list and its test.

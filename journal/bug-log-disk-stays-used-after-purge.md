@@ -17,5 +17,5 @@ The WAL then also removes the spare segments that the smaller window does not ne
 
 **Not covered.** Purged branches shrink a snapshot only when the window next moves past it.
 
-**Open.** The window counts segments, which a commit of 20 MB grows from 16 to 19 MiB, and up to five spares come on top. Five runs of a release build left 243 to 304 MiB on each node, and one of a development build at most 256:
-`tests/known_issues/log_disk_stays_used_after_purge.py`.
+**Later.** The window counted segments, which a commit of 20 MB grows from 16 to 19 MiB, and up to five spares come on top. Five runs of a release build left 243 to 304 MiB on each node, and one of a development build at most 256.
+[Log erasure](log-erasure.md) fixed that.

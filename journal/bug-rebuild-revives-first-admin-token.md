@@ -1,4 +1,4 @@
-# A rebuilt cluster accepts the rotated first admin token (open)
+# A rebuilt cluster accepted the rotated first admin token
 
 **Found by** a model tester of the operator's tools. The first admin token is rotated, and the cluster is rebuilt on empty directories with the same join secret. The old token works again.
 
@@ -17,4 +17,8 @@ The nodes have the same files, arguments and messages in both. The manual's firs
 | Let the first token expire, or bind it to a founding soon after `cluster init` | A rebuild with an unrotated token, as before a restore, would lock the operator out, and an early rebuild would still revive it |
 | Record the rotation beside the secret file | That file is often read-only or provisioned anew, and new machines lack the record |
 
-A new secret, which `cluster init` writes into an empty directory, avoids it. `tests/known_issues/rebuild_revives_first_admin_token.py` shows the bug.
+**Fix: the first option after all.** A rebuild after a disaster is likely to reuse the secret, and a first token is often rotated because it has leaked. That outweighs one more command in a new deployment.
+`cluster init` writes only the secret, and `key recover` prints the token. The founding is a new controller command, so old logs replay to their old keys.
+The controller returns no keys before that command has applied.
+
+**Test.** `refuse_the_admin_token_of_a_former_cluster_with_the_same_secret` in `crates/cli/tests/deployment`.

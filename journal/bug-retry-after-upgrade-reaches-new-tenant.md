@@ -16,6 +16,12 @@ An earlier release discarded the outcomes of a tenant that it purged, so if a pr
 
 **Cost.** That refusal also applies to new keys, for those ten minutes. A query node must have [reached the controller](bug-fork-after-upgrade-needs-controller.md) once.
 
-**Open.** If the purge precedes the upgrade and the creation follows it, the successor has no mark, and the retry applies:
-`tests/known_issues/retry_after_upgrade_reaches_new_tenant.py`. Neither the log nor the controller stores under which rules a tenant was purged, so a fix needs a new
-catalog rule. Refusing keys after every purge would break ordinary use.
+**That fix was incomplete.** If the purge preceded the upgrade and the creation followed it, the successor had no mark, and the retry applied.
+
+**Second fix, which replaces it.** A partition that has had a tenant under the rules before V3 refuses every key until its last old entry is ten minutes old. A successor in another
+partition asks its predecessor's partition, and gets that refusal too. The controller's list of predecessors, its cache and the old request hashes are deleted, with their tests.
+A cluster that was stopped for ten minutes refuses nothing.
+
+**Kept.** The key that 0.1.0 gave a tenant's deletion. The controller stores that outcome, and its log has no rules version from which to start a wait.
+
+**Tests.** `refuse_keys_until_the_last_entry_of_earlier_rules_leaves_the_window` and `apply_no_keyed_record_directly_after_an_upgrade_from_earlier_rules` in the catalog's tests.

@@ -8,6 +8,7 @@ and a key rotation stayed unconfirmed, while `cluster status` reported health.
 **Cause.** The other nodes' maps name a controller that the restored ones never had, which is the evidence of a revival. The status comes from the query node's own, frozen map.
 
 **Not fixed.** Undoing the guard lost, because revived controllers could then make storage nodes damage the successors' data. The documented remedy worked in three of three runs.
-A fix of the status was not attempted.
 
-**Test.** `tests/known_issues/rollback_past_controller_join_refuses_nodes.py`.
+**Fix of the status.** It asks the controller's leader whether the query node's map belongs to another history, by the same check that refuses heartbeats.
+
+**Test.** `report_controllers_that_were_restored_to_before_another_joined` in `crates/node/tests/faults/cached_maps.rs`.

@@ -1,4 +1,4 @@
-# A partitioned query node accepts a rotated admin token (open)
+# A partitioned query node accepted a rotated admin token
 
 **Found by** a model audit of the known failures. A query node and two of three log nodes are partitioned from the controllers. The rotation returns `"confirmed": false`, and the old token still commits there.
 
@@ -17,4 +17,11 @@ The query node and its log nodes receive the same messages in both. In the first
 | Refuse a rotation that cannot be confirmed | The old token then works on every node, instead of on the partitioned ones |
 | Query nodes and log nodes pass keys to each other | Helps only if some link crosses the partition |
 
-`tests/known_issues/rotated_admin_token_still_works.py` shows the bug.
+**Fix: the first option after all, for the admin token alone.** A leaked admin token reaches every tenant, and no application needs it during an outage. A query node reads the keys
+from the controller every 5 s, and accepts the admin token for 60 s from the start of that read. A rotation that a log partition does not confirm waits for those 60 s, less its overlap.
+
+**Exempt.** Status and metrics, which an operator needs most in that outage. Also a PostgreSQL commit that began under the lease, because other sessions' commits wait behind its WAL.
+
+**Tests.** `crates/auth/tests/admin_lease.rs`, and `refuse_token_that_was_rotated_while_node_was_away` in `crates/cli/tests/access`.
+
+**Cost.** One request for each query node every 5 s, and one atomic load and clock read for each check of a token.
