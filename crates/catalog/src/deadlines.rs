@@ -26,6 +26,8 @@ pub(crate) enum Deadline {
     /// See `outages.rs`.
     ProbeLog,
     EvictNameReleases,
+    /// See `storage_account.rs`.
+    ExpireReleasedBytes,
 }
 
 impl Tenant {
@@ -51,6 +53,7 @@ impl Tenant {
         }
         match deadline {
             Deadline::ProbeLog => {}
+            Deadline::ExpireReleasedBytes => self.expire_released_bytes(context),
             Deadline::EvictNameReleases => self.expire_archived_releases(context.now),
             Deadline::PurgeBranch(timeline_id) => self.expire_branch(timeline_id, context),
             Deadline::RemoveTimeline(timeline_id) => {

@@ -42,6 +42,7 @@ mod retention_updates;
 mod segments;
 mod sessions;
 mod stages;
+mod storage_account;
 mod tenant;
 mod time_index;
 mod timelines;

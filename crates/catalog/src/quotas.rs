@@ -1,11 +1,4 @@
 //! The quotas `max_branches` and `max_storage_bytes`, and the durable copy of the usage counters.
-//!
-//! A tenant's storage is the lower of two estimates, each of which counts branches and history, and
-//! counts shared data once:
-//! - the bytes ever written to the timelines and stages that still exist, which drop at once when a
-//!   branch is purged, and rise by what a measurement finds beyond the charged bytes;
-//! - the last measurement on storage nodes plus the bytes written since, less what purges have released
-//!   and storage nodes still hold. They also drop when history is collected.
 
 use pagefork_protocol::{
     quota::{Quota, StorageState, UsageCounters},
@@ -31,60 +24,6 @@ const DELTAS_PER_IMAGE: u64 = 128;
 const MIN_HEAD_INDEX_LIMIT_BYTES: u64 = 64 << 20;
 const STORAGE_BYTES_PER_HEAD_INDEX_BYTE: u64 = 1 << 16;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct StorageAccount {
-    existing_bytes: u64,
-    measured_bytes: u64,
-    /// The writes since the last one that was within the quota.
-    used_reserve_bytes: u64,
-    /// The part of `measured_bytes` that belongs to removed timelines and aborted stages.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    released_bytes: u64,
-    /// The sum of all decreases of `measured_bytes` that `released_bytes` did not explain.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    pub collected_bytes: u64,
-}
-
-impl StorageAccount {
-    pub fn get_existing_bytes(&self) -> u64 {
-        self.existing_bytes
-    }
-
-    /// Accounts for a removed timeline or an aborted stage. Any growth of `collected_bytes` since
-    /// `initial_collected_bytes` may have been its history, which must not be subtracted twice.
-    pub fn release_bytes(
-        &mut self,
-        written_bytes: u64,
-        initial_collected_bytes: u64,
-        rules_version: RulesVersion,
-    ) {
-        self.existing_bytes -= written_bytes;
-        if rules_version >= RulesVersion::V4 {
-            let stored_bytes =
-                written_bytes.saturating_sub(self.collected_bytes - initial_collected_bytes);
-            self.released_bytes = (self.released_bytes + stored_bytes).min(self.measured_bytes);
-        }
-    }
-
-    /// Accounts for the history that was collected under the rules before V4.
-    pub fn initialize_collected_bytes(&mut self) {
-        self.collected_bytes = self.existing_bytes.saturating_sub(self.measured_bytes);
-    }
-
-    fn apply_measurement(&mut self, measured_bytes: u64, rules_version: RulesVersion) {
-        let expected_bytes = std::mem::replace(&mut self.measured_bytes, measured_bytes);
-        if rules_version >= RulesVersion::V4 {
-            let freed_bytes = expected_bytes.saturating_sub(measured_bytes);
-            self.existing_bytes =
-                self.existing_bytes.saturating_add(measured_bytes.saturating_sub(expected_bytes));
-            self.collected_bytes = self
-                .collected_bytes
-                .saturating_add(freed_bytes.saturating_sub(self.released_bytes));
-            self.released_bytes = self.released_bytes.saturating_sub(freed_bytes);
-        }
-    }
-}
-
 /// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum UsageUpdate {
@@ -105,14 +44,12 @@ impl Tenant {
 
     /// Returns what counts against `max_storage_bytes`.
     pub fn get_storage_bytes(&self) -> u64 {
-        self.storage
-            .existing_bytes
-            .min(self.storage.measured_bytes.saturating_sub(self.storage.released_bytes))
+        self.storage.get_counted_bytes()
     }
 
     /// Returns the last measurement plus the charges since.
     pub fn get_measured_bytes(&self) -> u64 {
-        self.storage.measured_bytes
+        self.storage.get_measured_bytes()
     }
 
     /// Returns what the current rules charge for the pages of `record`.
@@ -205,8 +142,7 @@ impl Tenant {
             }
             UsageUpdate::Storage { physical_bytes, written_bytes } => {
                 let later_bytes = self.usage.written_bytes.saturating_sub(written_bytes);
-                self.storage
-                    .apply_measurement(physical_bytes.saturating_add(later_bytes), rules_version);
+                self.apply_measurement(physical_bytes.saturating_add(later_bytes), rules_version);
             }
         }
     }
@@ -331,8 +267,7 @@ impl Tenant {
             );
             account.used_reserve_bytes += bytes;
         }
-        account.existing_bytes += bytes;
-        account.measured_bytes += bytes;
+        account.charge_bytes(bytes);
         self.usage.written_bytes += pages.as_bytes().len() as u64;
         Ok(bytes)
     }

@@ -14,7 +14,7 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Tenant, deadlines::Deadline, tenant::ApplyContext};
+use crate::{Tenant, deadlines::Deadline, storage_account::ReleasedCharge, tenant::ApplyContext};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stage {
@@ -136,11 +136,12 @@ impl Tenant {
         if let Some(stage) = self.remove_stage(stage_id) {
             self.allocate_lsn();
             // Storage nodes collect no staged page.
-            self.storage.release_bytes(
-                stage.written_bytes,
-                self.storage.collected_bytes,
-                context.rules_version,
-            );
+            let charge = ReleasedCharge {
+                written_bytes: stage.written_bytes,
+                initial_collected_bytes: self.storage.collected_bytes,
+                has_expired_history: false,
+            };
+            self.release_storage(charge, context);
             for index in stage.segment_indexes {
                 self.append_segment_record(index, SegmentChange::AbortStage { stage_id }, context);
             }

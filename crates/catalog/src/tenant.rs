@@ -24,12 +24,12 @@ use crate::{
     nested_names::NameRule,
     packed_timelines::PackedTimelines,
     pins::Pin,
-    quotas::StorageAccount,
     recovery_stages::StagedCommit,
     restorable_index::RestorableIndex,
     retention::RetentionState,
     segments::Segments,
     stages::Stage,
+    storage_account::StorageAccount,
     time_index::TimeIndex,
     timelines::{BranchState, Timeline},
 };

@@ -23,6 +23,7 @@ use crate::{
     deadlines::Deadline,
     name_history::AmbiguousRange,
     optional_id::OptionalId,
+    storage_account::ReleasedCharge,
     tenant::ApplyContext,
 };
 
@@ -385,15 +386,16 @@ impl Tenant {
                 return;
             };
             let parent_id = link.parent_id;
-            if let Some(commits) = commits {
-                self.storage.release_bytes(
-                    commits.written_bytes,
-                    commits.initial_collected_bytes,
-                    context.rules_version,
-                );
-            }
+            let charge = commits.as_ref().map(|commits| ReleasedCharge {
+                written_bytes: commits.written_bytes,
+                initial_collected_bytes: commits.initial_collected_bytes,
+                has_expired_history: commits.retained_from > link.fork_lsn,
+            });
             let page_count = commits.as_deref().map_or(0, CommitState::count_charged_pages);
             self.charged_page_count = self.charged_page_count.saturating_sub(page_count);
+            if let Some(charge) = charge {
+                self.release_storage(charge, context);
+            }
             self.timelines.remove(&timeline_id);
             self.record_retention_change(timeline_id);
             context.effects.events.push((self.id, lsn, TimelineEvent::Removed(timeline_id)));

@@ -8,7 +8,7 @@ use pagefork_protocol::{
 };
 use pagefork_types::{ErrorCode, Lsn, PageBatchBuilder, TenantId, TenantLayout, TokenId};
 
-use crate::fixture::{Fixture, create_fork, create_pages, get_error_code};
+use crate::fixture::{Fixture, RETENTION, create_fork, create_pages, get_error_code};
 
 pub fn set_quota(fixture: &mut Fixture, name: &str, value: u64) {
     let quota = Quota::NAMES.map(|other_name| (other_name == name).then_some(value)).into();
@@ -182,6 +182,14 @@ fn apply_measurement(fixture: &mut Fixture, physical_bytes: u64) -> u64 {
     fixture.get_tenant().get_storage_bytes()
 }
 
+/// Returns the charge of one commit, after 20 of them on `main` and 5 on its fork `job`.
+fn write_main_and_job(fixture: &mut Fixture) -> u64 {
+    (0..20).for_each(|_| assert!(fixture.write_branch("main", 1).is_ok()));
+    fixture.fork_branch("job", "main").unwrap();
+    (0..5).for_each(|_| assert!(fixture.write_branch("job", 1).is_ok()));
+    create_pages([0]).as_bytes().len() as u64
+}
+
 #[test]
 fn release_a_purged_branch_once_after_history_was_collected() {
     for is_fork_collected in [false, true] {
@@ -191,6 +199,9 @@ fn release_a_purged_branch_once_after_history_was_collected() {
         apply_measurement(&mut fixture, 10 * commit_bytes);
         fixture.fork_branch("job", "main").unwrap();
         (0..5).for_each(|_| assert!(fixture.write_branch("job", 1).is_ok()));
+        if is_fork_collected {
+            fixture.advance_time(2 * RETENTION);
+        }
         let physical_bytes = if is_fork_collected { 11 } else { 15 } * commit_bytes;
         apply_measurement(&mut fixture, physical_bytes);
         fixture.delete_branch("job", true).unwrap();
@@ -201,22 +212,44 @@ fn release_a_purged_branch_once_after_history_was_collected() {
     }
 }
 
-/// A known issue: a measurement does not tell whose history was collected.
 #[test]
-#[should_panic(expected = "the purged branch still counts")]
-fn expect_failure_collection_during_a_branch_delays_its_release() {
-    let mut fixture = Fixture::new();
-    let commit_bytes = create_pages([0]).as_bytes().len() as u64;
-    (0..20).for_each(|_| assert!(fixture.write_branch("main", 1).is_ok()));
-    fixture.fork_branch("job", "main").unwrap();
-    (0..5).for_each(|_| assert!(fixture.write_branch("job", 1).is_ok()));
-    apply_measurement(&mut fixture, 15 * commit_bytes);
-    fixture.delete_branch("job", true).unwrap();
-    assert_eq!(
-        fixture.get_tenant().get_storage_bytes(),
-        10 * commit_bytes,
-        "the purged branch still counts"
-    );
+fn release_a_purged_branch_although_other_history_was_collected_during_its_life() {
+    for (rules_version, expected_count) in [(RulesVersion::V4, 15), (RulesVersion::CURRENT, 10)] {
+        let mut fixture = Fixture::with_rules(rules_version);
+        let commit_bytes = write_main_and_job(&mut fixture);
+        apply_measurement(&mut fixture, 15 * commit_bytes);
+        fixture.delete_branch("job", true).unwrap();
+        assert_eq!(fixture.get_tenant().get_storage_bytes(), expected_count * commit_bytes);
+    }
+}
+
+#[test]
+fn expire_a_release_whose_collection_coincided_with_other_growth() {
+    for (rules_version, expected_count) in [(RulesVersion::V4, 10), (RulesVersion::CURRENT, 15)] {
+        let mut fixture = Fixture::with_rules(rules_version);
+        let commit_bytes = write_main_and_job(&mut fixture);
+        apply_measurement(&mut fixture, 10 * commit_bytes);
+        fixture.fork_branch("a", "main").unwrap();
+        (0..5).for_each(|_| assert!(fixture.write_branch("a", 1).is_ok()));
+        fixture.delete_branch("a", true).unwrap();
+        apply_measurement(&mut fixture, 15 * commit_bytes);
+        fixture.advance_time(Duration::from_secs(200));
+        assert_eq!(fixture.get_tenant().get_storage_bytes(), expected_count * commit_bytes);
+    }
+}
+
+#[test]
+fn count_growth_beyond_the_charges_that_coincided_with_a_collection() {
+    for (rules_version, expected_count) in [(RulesVersion::V4, 20), (RulesVersion::CURRENT, 24)] {
+        let mut fixture = Fixture::with_rules(rules_version);
+        let commit_bytes = write_main_and_job(&mut fixture);
+        fixture.delete_branch("job", true).unwrap();
+        fixture.advance_time(Duration::from_secs(200));
+        assert_eq!(
+            apply_measurement(&mut fixture, 24 * commit_bytes),
+            expected_count * commit_bytes
+        );
+    }
 }
 
 /// A known issue: a measurement does not tell whose small updates took more than their charge.

@@ -59,7 +59,7 @@ async fn refuse_a_deletion_that_cannot_be_undone() {
     let fixture = Fixture::start().await;
     let admin = &fixture.admins[0];
     let client = admin.with_precondition(&Precondition { restorable: true, ..Default::default() });
-    for name in ["expiring", "permanent", "restorable"] {
+    for name in ["permanent", "restorable"] {
         fixture.fork_branch(name, "main").await;
     }
     client.delete_branch(TENANT, "restorable", false).await.unwrap();
@@ -69,7 +69,11 @@ async fn refuse_a_deletion_that_cannot_be_undone() {
         400,
         "invalid_argument",
     );
-    admin.update_branch(TENANT, "expiring", &update).await.unwrap();
+    let request = CreateBranchRequest {
+        ttl_seconds: Some(3600),
+        ..CreateBranchRequest::new("expiring", "main")
+    };
+    admin.create_branch(TENANT, &request).await.unwrap();
     assert_rejected(
         client.delete_branch(TENANT, "expiring", false).await,
         412,

@@ -1,0 +1,141 @@
+//! The bytes that count against `max_storage_bytes`.
+//!
+//! They are the lower of two estimates, each of which counts branches and history, and counts shared data once:
+//! - the bytes ever written to the timelines and stages that still exist, which drop at once when a
+//!   branch is purged, and rise by what a measurement finds beyond the charged bytes;
+//! - the last measurement on storage nodes plus the bytes written since, less what recent purges have released.
+//!   They also drop when history is collected.
+//!
+//! A measurement does not tell which timeline its bytes belong to, so a release is only an estimate. It expires once
+//! storage nodes have had the time to find the purged pages, and measurements then decide alone.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{RulesVersion, Tenant, deadlines::Deadline, tenant::ApplyContext};
+
+/// A release lasts for one to two of these. An idle segment is collected after 60 s, and measured within 30 s.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(100);
+
+impl RulesVersion {
+    /// Returns whether a purge releases its timeline's whole charge, for a limited time.
+    fn expires_released_bytes(self) -> bool {
+        self >= Self::V5
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct StorageAccount {
+    existing_bytes: u64,
+    measured_bytes: u64,
+    /// The writes since the last one that was within the quota.
+    pub used_reserve_bytes: u64,
+    /// The part of `measured_bytes` that belongs to removed timelines and aborted stages.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    released_bytes: u64,
+    /// The sum of all decreases of `measured_bytes` that `released_bytes` did not explain.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    pub collected_bytes: u64,
+    /// The releases since the pending `Deadline::ExpireReleasedBytes` was scheduled. `None` without that deadline.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    recently_released_bytes: Option<u64>,
+}
+
+/// What a removed timeline or an aborted stage was charged.
+pub(crate) struct ReleasedCharge {
+    pub written_bytes: u64,
+    /// Any growth of `collected_bytes` since this value may have been its own history or compression.
+    pub initial_collected_bytes: u64,
+    /// Whether one of its commits has left the retention window.
+    pub has_expired_history: bool,
+}
+
+impl StorageAccount {
+    pub fn get_existing_bytes(&self) -> u64 {
+        self.existing_bytes
+    }
+
+    pub fn get_measured_bytes(&self) -> u64 {
+        self.measured_bytes
+    }
+
+    pub fn get_counted_bytes(&self) -> u64 {
+        self.existing_bytes.min(self.measured_bytes.saturating_sub(self.released_bytes))
+    }
+
+    pub fn charge_bytes(&mut self, bytes: u64) {
+        self.existing_bytes += bytes;
+        self.measured_bytes += bytes;
+    }
+
+    /// Accounts for the history that was collected under the rules before V4.
+    pub fn initialize_collected_bytes(&mut self) {
+        self.collected_bytes = self.existing_bytes.saturating_sub(self.measured_bytes);
+    }
+}
+
+impl Tenant {
+    pub(crate) fn release_storage(&mut self, charge: ReleasedCharge, context: &ApplyContext) {
+        let ReleasedCharge { written_bytes, initial_collected_bytes, has_expired_history } = charge;
+        let account = &mut self.storage;
+        account.existing_bytes -= written_bytes;
+        if context.rules_version < RulesVersion::V4 {
+            return;
+        }
+        let mut stored_bytes =
+            written_bytes.saturating_sub(account.collected_bytes - initial_collected_bytes);
+        if context.rules_version.expires_released_bytes() && !has_expired_history {
+            // Compression can make this too much. The limit keeps the tenant below twice its quota.
+            let max_bytes =
+                self.settings.quota.max_storage_bytes.saturating_sub(account.released_bytes);
+            stored_bytes = stored_bytes.max(written_bytes.min(max_bytes));
+        }
+        account.released_bytes =
+            (account.released_bytes + stored_bytes).min(account.measured_bytes);
+        if let Some(recent_bytes) = &mut account.recently_released_bytes {
+            *recent_bytes += stored_bytes;
+        }
+        self.schedule_release_expiry(context);
+    }
+
+    pub(crate) fn apply_measurement(&mut self, measured_bytes: u64, rules_version: RulesVersion) {
+        let account = &mut self.storage;
+        let expected_bytes = std::mem::replace(&mut account.measured_bytes, measured_bytes);
+        if rules_version >= RulesVersion::V4 {
+            let freed_bytes = expected_bytes.saturating_sub(measured_bytes);
+            account.existing_bytes = account
+                .existing_bytes
+                .saturating_add(measured_bytes.saturating_sub(expected_bytes));
+            account.collected_bytes = account
+                .collected_bytes
+                .saturating_add(freed_bytes.saturating_sub(account.released_bytes));
+            account.released_bytes = account.released_bytes.saturating_sub(freed_bytes);
+        }
+        if rules_version.expires_released_bytes() {
+            if account.recently_released_bytes.is_none() {
+                // The releases under earlier rules have no deadline.
+                account.released_bytes = 0;
+            }
+            // A collection in the same interval can hide growth from the comparison with `expected_bytes`.
+            account.existing_bytes =
+                account.existing_bytes.max(measured_bytes.saturating_sub(account.released_bytes));
+        }
+    }
+
+    pub(crate) fn expire_released_bytes(&mut self, context: &ApplyContext) {
+        let recent_bytes = self.storage.recently_released_bytes.take().unwrap_or(0);
+        self.storage.released_bytes = self.storage.released_bytes.min(recent_bytes);
+        self.schedule_release_expiry(context);
+    }
+
+    fn schedule_release_expiry(&mut self, context: &ApplyContext) {
+        if context.rules_version.expires_released_bytes()
+            && self.storage.released_bytes > 0
+            && self.storage.recently_released_bytes.is_none()
+        {
+            self.storage.recently_released_bytes = Some(0);
+            self.deadlines.insert((context.now + RELEASE_INTERVAL, Deadline::ExpireReleasedBytes));
+        }
+    }
+}
