@@ -12,11 +12,7 @@
 //! - A request key has one outcome, success or error, for [`OUTCOME_RETENTION`]. That covers a client's
 //!   retries, each of which has a ticket of its own.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-    time::Duration,
-};
+use std::{collections::BTreeSet, ops::Bound, time::Duration};
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
