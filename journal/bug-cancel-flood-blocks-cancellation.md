@@ -31,3 +31,8 @@ session's. `tests/known_issues/cancel_flood_blocks_cancellation.py` shows it.
 
 A real request differs from a guess only in its 32-bit secret. Any bound on the secrets that are checked for a session therefore lets a flood displace it.
 Longer secrets need protocol 3.2, which clients before PostgreSQL 18 do not have.
+
+## The test was flaky
+
+Its flood bound 10,000 sockets to `127.0.0.2`. Each keeps its port for about a minute after its close, so repeated or parallel runs used up the
+ephemeral ports: six parallel runs all failed with `AddrInUse`. The session now has the other address, and the flood's sockets are not bound.

@@ -106,11 +106,25 @@ pub async fn cancel_after_many_wrong_keys(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let observer = fixture.connect(0, "main").await;
     for node_index in [0, 1] {
-        let session = fixture.connect(node_index, "main").await;
+        let connect_from_other_address = async || {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind((Ipv4Addr::new(127, 0, 0, 2), 0).into()).unwrap();
+            socket.connect(fixture.get_address(node_index).parse().unwrap()).await.unwrap()
+        };
+        let mut config: tokio_postgres::Config =
+            fixture.format_url(node_index, "main").parse().unwrap();
+        let login =
+            config.password(&fixture.token).connect_raw(connect_from_other_address().await, NoTls);
+        let (session, connection) = login.await.unwrap();
+        tokio::spawn(connection);
         let (result, ()) = tokio::join!(try_query(&session, "SELECT pg_sleep(25)"), async {
             wait_for_row_count(&observer, "pg_stat_activity WHERE wait_event = 'PgSleep'", 1).await;
-            send_wrong_keys(&fixture, node_index, Ipv4Addr::new(127, 0, 0, 2), 5000).await;
-            session.cancel_token().cancel_query(NoTls).await.unwrap();
+            send_wrong_keys(&fixture, node_index, 5000).await;
+            session
+                .cancel_token()
+                .cancel_query_raw(connect_from_other_address().await, NoTls)
+                .await
+                .unwrap();
         });
         assert_contains(&describe_error(result), "57014");
     }
@@ -124,7 +138,7 @@ pub async fn limit_wrong_keys_from_the_session_address(major_version: u8) -> Tes
     let (_, start_time) = tokio::join!(try_query(&session, "SELECT pg_sleep(25)"), async {
         wait_for_row_count(&observer, "pg_stat_activity WHERE wait_event = 'PgSleep'", 1).await;
         let start_time = Instant::now();
-        send_wrong_keys(&fixture, 0, Ipv4Addr::LOCALHOST, 1000).await;
+        send_wrong_keys(&fixture, 0, 1000).await;
         session.cancel_token().cancel_query(NoTls).await.unwrap();
         start_time
     });
@@ -133,18 +147,13 @@ pub async fn limit_wrong_keys_from_the_session_address(major_version: u8) -> Tes
     Ok(())
 }
 
-async fn send_wrong_keys(
-    fixture: &Fixture,
-    node_index: usize,
-    source_ip: Ipv4Addr,
-    key_count: u32,
-) {
+/// The sockets are not bound. A bound one reserves its port for all destinations until a minute after its close,
+/// so a few runs would use up the machine's ephemeral ports.
+async fn send_wrong_keys(fixture: &Fixture, node_index: usize, key_count: u32) {
     const CANCEL_REQUEST_CODE: u32 = 80877102;
-    let address = fixture.get_address(node_index).parse().unwrap();
+    let address = fixture.get_address(node_index);
     for key in 0..key_count {
         let packet = [16, CANCEL_REQUEST_CODE, 0, key].map(u32::to_be_bytes).concat();
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind((source_ip, 0).into()).unwrap();
-        socket.connect(address).await.unwrap().write_all(&packet).await.unwrap();
+        TcpStream::connect(&address).await.unwrap().write_all(&packet).await.unwrap();
     }
 }
