@@ -17,5 +17,5 @@ In a domain's constraint, `VALUE` has the collation of the base type, not the do
 
 **Cost and limits.** More tables are scanned. A row that violates a checked constraint for another reason, such as a replaced function, a
 third `search_path` or `lower()` of a renamed label, is still refused until it is corrected with the former versions.
-`tests/known_issues/icu_check_refuses_unchanged_constraints.py` shows it. Some constraints of domains [are skipped](bug-domain-check-locks-out-valid-branch.md).
+[A later change](collation-checks-invalidate.md) ended that. Some constraints of domains [are skipped](bug-domain-check-locks-out-valid-branch.md).
 Only the former libraries could tell such a row from one that the change has made invalid, and the node does not have them. Accepting both would let the planner skip rows.

@@ -248,7 +248,7 @@ pub async fn keep_unlogged_tables_of_a_stopped_node(major_version: u8) -> TestRe
 pub fn find_versions_file(fixture: &Fixture) -> PathBuf {
     let create_path =
         |number| get_mount_point(fixture).join(format!("{number}/pagefork.collations"));
-    (1..40).rev().map(create_path).find(|path| path.exists()).unwrap()
+    (1..100).rev().map(create_path).find(|path| path.exists()).unwrap()
 }
 
 /// A redefined function stands in for another sort order, as below.
