@@ -15,8 +15,8 @@ cost the log nothing. The alternatives here were reasoned about, not built.
 | The advisory branch lock | It lives in the leader's memory, so a leader change would forget every owner |
 
 Taking ownership is instead a commit without pages that names the previous epoch. It moves the head, so every
-commit that the old owner has built or will build is rejected. It is safe at any time, so a node takes over as
-soon as it cannot reach the owner. Of two nodes that try at once, one fails and forwards to the other.
+commit that the old owner has built or will build is rejected. It is safe at any time, and a
+[node lease](node-leases.md) decides when. Of two nodes that try at once, one fails and forwards to the other.
 
 ## Reads
 

@@ -8,5 +8,5 @@ The two refusals of an owner without the log are also counted for each login.
 **Attempt.** The node remembered its first successful probe for 120 s, and a refusal for 60 s. That
 [took branches from owners that had recovered](bug-second-outage-deposes-healthy-owner.md), so it was undone.
 
-**Open.** `tests/known_issues/short_logins_keep_cut_off_owner.py` shows both cases. Continuing a login without its client lost, because it would hold one
+**Fixed later** by [node leases](node-leases.md). Continuing a login without its client lost, because it would hold one
 of the tenant's connections. An owner that reports the duration of its current failure was not tried.

@@ -15,4 +15,4 @@ The search counts towards the 2 s after which an owner is replaced.
 
 A model tester also saw a takeover with a round trip of 250 ms to the log, and none at 190 ms. A relayed connection then misses its timeout, so the owner looks paused.
 The takeover empties unlogged tables, as a crash does. A longer timeout would only move that limit, and delay every failover.
-`tests/known_issues/slow_relay_empties_unlogged_tables.py` shows it.
+[Node leases](node-leases.md) ended that.

@@ -10,7 +10,7 @@
 
 **Cost.** A transaction whose read takes over 2 s can get `SQLITE_BUSY` at its commit.
 
-**Open.** Several writers on the cut node each take a turn, and the delays add up: `storage_cut_queue_blocks_writers`. Refusing
+**Fixed later** by [pings to storage](node-leases.md#storage). Several writers on the cut node each took a turn, and the delays added up. Refusing
 locks on that node after one stall would let one unavailable segment stop writers that do not need it.
 
 **Test.** `release_the_lock_while_a_storage_read_stalls` in the engine tests.

@@ -4,7 +4,7 @@
 
 use pagefork_protocol::{
     lookup::OpenSnapshot,
-    ownership::{BranchOwner, FindOwner, OwnerInfo, OwnershipClaim},
+    ownership::{BranchOwner, FindOwner, NodeLeaseState, OwnerInfo, OwnershipClaim},
     record::{Commit, RecordOutcome},
     tenant::{Position, Principal},
 };
@@ -66,6 +66,7 @@ impl Tenant {
 }
 
 impl Catalog {
+    /// The catalog has no node leases, so the leader replaces `owner_lease`.
     pub fn find_owner(&self, request: FindOwner) -> Result<OwnerInfo> {
         let FindOwner { tenant_id, principal, branch } = request;
         let tenant = self.find_tenant(tenant_id, principal)?;
@@ -74,7 +75,14 @@ impl Catalog {
             OpenSnapshot { tenant_id, principal, branch, position, lock: None, known_lsn };
         let snapshot = tenant.open_snapshot(&request, self.get_time())?;
         let owner = tenant.timelines[&snapshot.timeline.id].get_owner().cloned();
-        Ok(OwnerInfo { snapshot, owner })
+        Ok(OwnerInfo { snapshot, owner, owner_lease: NodeLeaseState::Expired })
+    }
+
+    /// Returns the address of the timeline's owner, if that has the epoch of `claim`.
+    pub fn find_owner_address(&self, claim: OwnershipClaim) -> Option<&str> {
+        let owner =
+            self.get_tenant(claim.tenant_id)?.timelines.get(&claim.timeline_id)?.get_owner()?;
+        (owner.epoch == claim.epoch).then_some(&owner.address)
     }
 
     /// Returns `None` if the claim is invalid.

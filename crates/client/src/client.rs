@@ -4,6 +4,7 @@ use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
     lookup::{LockAndAppend, LockRequest, OpenSnapshot, SnapshotInfo, SnapshotResponse},
+    ownership::TakeOwnership,
     quota::Rate,
     record::{
         AppendRecord, AppendResponse, GetSessionGeneration, IdempotencyKey, Record, RecordOutcome,
@@ -20,12 +21,14 @@ use crate::{
     BranchLock, Snapshot,
     head_lookups::HeadLookups,
     metrics::ClientMetrics,
+    node_lease::NodeLeases,
     page_cache::{PageCache, create_page_cache},
     quota::{Quotas, TenantQuota},
     recent_heads::RecentHeads,
     renewal::{Renewals, SnapshotLease},
     request_ids::RequestIds,
     snapshot::SnapshotState,
+    storage_monitor::StorageMonitor,
     storage_reader::StorageReader,
     tenant_view::{SharedTenantView, TenantViews},
 };
@@ -56,6 +59,8 @@ pub(crate) struct ClientState {
     pub cache: PageCache,
     pub views: TenantViews,
     pub storage_reader: StorageReader,
+    pub storage_monitor: Arc<StorageMonitor>,
+    pub node_leases: NodeLeases,
     pub recent_heads: RecentHeads,
     pub head_lookups: HeadLookups,
     pub renewals: Arc<Renewals>,
@@ -91,6 +96,8 @@ impl Client {
         let paced_rpc = cluster.get_rpc_client().create_paced_client();
         let cluster = cluster.with_rpc_client(paced_rpc);
         Self(Arc::new(ClientState {
+            storage_monitor: StorageMonitor::new(&cluster),
+            node_leases: NodeLeases::default(),
             head_lookups: HeadLookups::new(&cluster),
             bulk_cluster: bulk_cluster.clone(),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
@@ -159,12 +166,23 @@ impl Client {
         branch: &BranchAddress,
         timeout: Duration,
     ) -> Result<(Snapshot, BranchLock)> {
+        // This writer will probably stall in its first read, and must not delay those of other nodes meanwhile.
+        if !self.is_storage_reachable() {
+            let snapshot = Box::pin(self.look_up_head(branch, None)).await?;
+            if snapshot.get_info().is_writable {
+                return Ok((snapshot, BranchLock::new(self.clone(), branch.clone(), true)));
+            }
+        }
         let lock = BranchLock::new(self.clone(), branch.clone(), false);
         self.0.renewals.add_lock(&lock.0);
         let snapshot = match self.look_up_head(branch, Some(lock.0.clone())).await {
             Err(error) if error.code == ErrorCode::LockTimeout && !timeout.is_zero() => {
                 let request = LockRequest { owner: lock.0.owner, timeout };
-                Box::pin(self.request_snapshot(branch, Position::Head, Some(request))).await?
+                tokio::select! {
+                    biased;
+                    result = Box::pin(self.request_snapshot(branch, Position::Head, Some(request))) => result?,
+                    error = Box::pin(self.0.storage_monitor.wait_until_unreachable()) => return Err(error),
+                }
             }
             result => result?,
         };
@@ -314,6 +332,9 @@ impl Client {
         let (tenant_id, is_branch_operation) =
             (request.tenant_id, request.record.is_branch_operation());
         let response = match (deferred_lock, resend_deadline) {
+            _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
+                Box::pin(cluster.submit_to_partition(partition_id, &TakeOwnership(request))).await
+            }
             (None, None) => cluster.submit_to_partition(partition_id, &request).await,
             (None, Some(deadline)) => {
                 let submit = || cluster.submit_to_partition(partition_id, &request);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagefork_protocol::{retention::ListReplicas, storage::ReadPages};
-use pagefork_types::{NodeId, Result, SegmentKey};
+use pagefork_types::{ErrorCode, NodeId, Result, SegmentKey};
 use smallvec::SmallVec;
 use tokio::time;
 
@@ -35,7 +35,13 @@ impl Snapshot {
             };
             replicas = tokio::select! {
                 biased;
-                result = reader.read_pages(request, decoder, &mut replicas) => return result,
+                result = reader.read_pages(request, decoder, &mut replicas) => {
+                    if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
+                        let partition_id = request.segment.tenant_id.get_partition_id();
+                        self.0.client.0.node_leases.record_failed_read(partition_id, &known_replicas);
+                    }
+                    return result;
+                }
                 replicas = wait_for_move => replicas,
             };
         }

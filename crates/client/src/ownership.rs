@@ -19,13 +19,16 @@ impl Client {
     }
 
     /// Makes the node at `address` the owner, and returns the head, whose LSN is the new epoch. Fails with
-    /// `HeadMoved` if the owner is no longer the one in `info`.
+    /// `HeadMoved` if the owner is no longer the one in `info`, or its lease has not expired. The caller holds
+    /// a [`crate::NodeLease`] for as long as it is the owner.
     pub async fn acquire_ownership(
         &self,
         tenant_id: TenantId,
         info: &OwnerInfo,
         address: String,
     ) -> Result<Snapshot> {
+        // As the owner, a node without storage would make the logins through every other node wait.
+        self.0.storage_monitor.wait_until_reachable().await?;
         let view = self.0.views.get_view(tenant_id);
         let known_lsn = view.read().known_lsn;
         let request = AppendRecord {

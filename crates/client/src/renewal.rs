@@ -66,7 +66,7 @@ async fn renew_lock(lock: Weak<LockState>) {
         lock.is_renewed.store(true, Ordering::Relaxed);
         let (tenant_id, owner) = (lock.branch.tenant_id, lock.owner);
         let (cluster, partition_id) = (&lock.client.0.cluster, tenant_id.get_partition_id());
-        let is_stalled = lock.stall_check.lock()();
+        let is_stalled = lock.stall_check.lock()() || !lock.client.is_storage_reachable();
         // The first renewal after a stall takes the lock again if it is free.
         let result = if is_stalled {
             cluster.submit_to_partition(partition_id, &ReleaseLock { tenant_id, owner }).await

@@ -3,6 +3,8 @@
 //! Invariant: a waiter has a lease too, and a grant does not extend it. However many waiters a failed
 //! client leaves, they delay other writers for at most one `LOCK_LEASE_DURATION` after its failure.
 
+mod node_leases;
+
 use std::collections::{VecDeque, hash_map::Entry};
 
 use pagefork_protocol::lookup::{LOCK_LEASE_DURATION, LockOwner};
@@ -14,12 +16,18 @@ use tokio::{
     time::{self, Instant},
 };
 
+use self::node_leases::NodeLeaseTable;
+
 const MAX_WAITER_COUNT: usize = 10_000;
 
 pub(crate) type LockKey = (TenantId, TimelineId);
 
+/// What the query nodes hold in one term of a partition's leader.
 #[derive(Default)]
-pub(crate) struct LockTable(Mutex<Locks>);
+pub(crate) struct LockTable {
+    locks: Mutex<Locks>,
+    pub node_leases: NodeLeaseTable,
+}
 
 #[derive(Default)]
 struct Locks {
@@ -58,7 +66,7 @@ impl LockTable {
         owner: LockOwner,
         deadline: Instant,
     ) -> Result<()> {
-        let Some(grant) = self.0.lock().request_lock(key, owner)? else { return Ok(()) };
+        let Some(grant) = self.locks.lock().request_lock(key, owner)? else { return Ok(()) };
         match time::timeout_at(deadline, grant).await {
             Ok(Ok(())) => Ok(()),
             Ok(Err(_)) => Err(error!(Unavailable, "the wait for the branch lock was cancelled")),
@@ -71,12 +79,12 @@ impl LockTable {
 
     /// Takes or renews the lock. Fails with `LockTimeout` if another owner holds it.
     pub fn try_lock(&self, key: LockKey, owner: LockOwner) -> Result<()> {
-        self.0.lock().try_lock(key, owner).then_some(()).ok_or_else(create_timeout_error)
+        self.locks.lock().try_lock(key, owner).then_some(()).ok_or_else(create_timeout_error)
     }
 
     /// Extends the lease of a waiter, which may have been granted the lock meanwhile.
     pub fn renew_wait(&self, owner: LockOwner) -> Result<()> {
-        let Locks { by_key, keys } = &mut *self.0.lock();
+        let Locks { by_key, keys } = &mut *self.locks.lock();
         let lock = (keys.get(&owner).and_then(|key| by_key.get_mut(key)))
             .ok_or_else(|| error!(LockTimeout, "owner={owner} does not wait for a branch lock"))?;
         let expires_at = Instant::now() + LOCK_LEASE_DURATION;
@@ -91,11 +99,11 @@ impl LockTable {
 
     /// Releases the lock that `owner` holds, or cancels its wait.
     pub fn release_lock(&self, owner: LockOwner) {
-        self.0.lock().release_lock(owner);
+        self.locks.lock().release_lock(owner);
     }
 
     pub fn release_expired_locks(&self) {
-        let (mut locks, now) = (self.0.lock(), Instant::now());
+        let (mut locks, now) = (self.locks.lock(), Instant::now());
         let holders: Vec<_> = locks
             .by_key
             .values()
@@ -105,9 +113,10 @@ impl LockTable {
         holders.into_iter().for_each(|holder| locks.release_lock(holder));
     }
 
-    /// Drops every lock and cancels every wait.
+    /// Drops every lock and node lease, and cancels every wait.
     pub fn clear(&self) {
-        *self.0.lock() = Locks::default();
+        *self.locks.lock() = Locks::default();
+        self.node_leases.clear();
     }
 }
 
@@ -195,7 +204,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn grant_in_arrival_order_and_expire_abandoned_locks() {
         let table = LockTable::default();
-        let request_lock = |owner| table.0.lock().request_lock(KEY, owner).unwrap();
+        let request_lock = |owner| table.locks.lock().request_lock(KEY, owner).unwrap();
         assert!(request_lock(1).is_none());
         let [mut second, mut third, mut fourth] =
             [2, 3, 4].map(|owner| request_lock(owner).unwrap());
@@ -220,7 +229,7 @@ mod tests {
             table.acquire_lock(KEY, 5, Instant::now() + Duration::from_secs(1)).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::LockTimeout);
         table.release_lock(4);
-        let locks = table.0.lock();
+        let locks = table.locks.lock();
         assert!(locks.by_key.is_empty() && locks.keys.is_empty());
     }
 }

@@ -2,21 +2,36 @@
 
 use std::sync::Arc;
 
-use pagefork_protocol::ownership::{CheckOwnership, FindOwner, OwnerInfo};
+use pagefork_protocol::{
+    ownership::{
+        CheckOwnership, FindOwner, NodeCondition, NodeLeaseState, OwnerInfo, OwnershipClaim,
+        RenewNodeLease, TakeOwnership,
+    },
+    record::{AppendResponse, Record},
+};
 use pagefork_rpc::Router;
-use pagefork_types::Result;
+use pagefork_types::{Result, ensure, error};
 
-use crate::node::LogNode;
+use crate::{
+    handlers::{append_record, find_led_partition},
+    node::LogNode,
+};
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), find_owner);
     router.add_route(node.clone(), check_ownership);
+    router.add_route(node.clone(), renew_node_lease);
+    router.add_route(node.clone(), take_ownership);
 }
 
 async fn find_owner(node: Arc<LogNode>, request: FindOwner) -> Result<OwnerInfo> {
     let partition = node.find_partition(request.tenant_id.get_partition_id())?;
     partition.group.confirm_leadership().await?;
-    partition.machine.0.read().catalog.find_owner(request)
+    let mut info = partition.machine.0.read().catalog.find_owner(request)?;
+    if let Some(owner) = &info.owner {
+        info.owner_lease = partition.locks.node_leases.get_lease_state(&owner.address);
+    }
+    Ok(info)
 }
 
 async fn check_ownership(node: Arc<LogNode>, request: CheckOwnership) -> Result<Vec<bool>> {
@@ -25,4 +40,45 @@ async fn check_ownership(node: Arc<LogNode>, request: CheckOwnership) -> Result<
     partition.group.confirm_leadership().await?;
     let catalog = &partition.machine.0.read().catalog;
     Ok(request.claims.into_iter().map(|claim| catalog.find_claimed_head(claim).is_some()).collect())
+}
+
+async fn renew_node_lease(node: Arc<LogNode>, request: RenewNodeLease) -> Result<Vec<String>> {
+    let RenewNodeLease { partition_id, address, condition, mut watched_addresses } = request;
+    let partition = node.find_partition(partition_id)?;
+    partition.group.check_leadership()?;
+    let leases = &partition.locks.node_leases;
+    leases.renew_lease(&address, condition);
+    watched_addresses.retain(|address| leases.get_lease_state(address) == NodeLeaseState::Expired);
+    Ok(watched_addresses)
+}
+
+/// A refusal can follow an earlier attempt that is still applied. The caller's next lookup then names it as the owner.
+async fn take_ownership(
+    node: Arc<LogNode>,
+    TakeOwnership(append): TakeOwnership,
+) -> Result<AppendResponse> {
+    let Record::AcquireOwnership { timeline_id, previous_epoch, ref address } = append.record
+    else {
+        return Err(error!(InvalidArgument, "TakeOwnership requires an AcquireOwnership record"));
+    };
+    let partition = find_led_partition(&node, append.tenant_id)?;
+    let leases = &partition.locks.node_leases;
+    let claim = previous_epoch.map(|epoch| OwnershipClaim {
+        tenant_id: append.tenant_id,
+        timeline_id,
+        epoch,
+    });
+    if let Some(claim) = claim
+        && let Some(owner_address) = partition.machine.0.read().catalog.find_owner_address(claim)
+    {
+        ensure!(
+            owner_address == address
+                || leases.get_lease_state(owner_address) == NodeLeaseState::Expired,
+            HeadMoved,
+            "the lease of the branch's owner {owner_address} has not expired"
+        );
+    }
+    // The new owner's first renewal may arrive after another node's lookup.
+    leases.renew_lease(address, NodeCondition::Recovering);
+    append_record(node, append).await
 }

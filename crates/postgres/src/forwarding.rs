@@ -4,13 +4,14 @@
 //! session whose RPC connection closes or that is no longer renewed, so a dead forwarding node holds no
 //! locks for long.
 
-use std::{convert::Infallible, future, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, future, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use pagefork_client::NodeLease;
 use pagefork_platform::Stream;
-use pagefork_protocol::{Request, define_request, ownership::OwnershipClaim};
-use pagefork_rpc::{Router, RpcClient};
-use pagefork_types::{Result, error};
+use pagefork_protocol::{Request, define_request};
+use pagefork_rpc::{Router, RpcClient, format_relayed_address};
+use pagefork_types::{Error, Result, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -26,10 +27,9 @@ use crate::{
     protocol_state::ProtocolState,
     relay::{PROBE_INTERVAL, RelayBuffer},
     session::{SessionRequest, serve_session},
-    storage_probe::{self, check_owner_reads},
 };
 
-/// An owner that does not accept a session within this time loses the branch.
+/// If the owner does not accept a session within this time, the login tries another route.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(8);
@@ -167,51 +167,55 @@ fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest)
 /// A session that this node forwards to the branch's owner. Dropping it closes it.
 pub struct RemoteSession {
     rpc_client: RpcClient,
+    /// The address that the owner advertises.
     owner_address: String,
+    /// `owner_address`, or its relayed form.
+    route_address: String,
+    node_lease: NodeLease,
     id: SessionId,
     login_response: Bytes,
 }
 
+fn create_unreachable_owner_error() -> Error {
+    error!(Unavailable, "the query node that runs the branch is unreachable; reconnect")
+}
+
 impl RemoteSession {
     /// Returns once the owner has answered the login. Until then the client has seen nothing of it, so
-    /// the caller can still take the branch over. `None` means that the owner is stopping or cannot reach the log.
+    /// the caller can repeat the call. `failure_count` is the number of earlier calls for this login.
     pub async fn open(
         service: &Service,
-        address: &str,
-        claim: OwnershipClaim,
+        owner_address: &str,
         request: &SessionRequest,
-    ) -> Result<Option<Self>> {
-        let (start_time, partition_id) = (time::Instant::now(), claim.tenant_id.get_partition_id());
-        let address = &service.cluster.find_node_route(address.to_owned(), partition_id).await;
-        let open_timeout = OPEN_TIMEOUT.saturating_sub(start_time.elapsed()).max(OPEN_TIMEOUT / 2);
-        let check_reads = || check_owner_reads(service, address, &request.branch, claim);
-        let rpc_client = service.cluster.get_rpc_client().clone();
+        failure_count: usize,
+    ) -> Result<Self> {
+        let partition_id = request.branch.tenant_id.get_partition_id();
+        let relays = service.cluster.get_map().list_replica_addresses(partition_id);
+        // A route search misses a relay whose link is slow, so every second attempt uses one without a search.
+        let route_address = match relays.iter().cycle().nth(failure_count / 2) {
+            Some(relay) if failure_count % 2 == 1 => format_relayed_address(owner_address, relay),
+            _ => service.cluster.find_node_route(owner_address.to_owned(), partition_id).await,
+        };
         let mut session = Self {
-            rpc_client,
-            owner_address: address.to_owned(),
+            rpc_client: service.cluster.get_rpc_client().clone(),
+            owner_address: owner_address.to_owned(),
+            route_address,
+            node_lease: service.client.hold_node_lease(partition_id, &service.address),
             id: rand::random(),
             login_response: Bytes::new(),
         };
         let request =
             SessionRequest { forward_count: request.forward_count + 1, ..request.clone() };
-        session.rpc_client.call(address, &OpenSession(session.id, request), open_timeout).await?;
+        let address = &session.route_address;
+        session.rpc_client.call(address, &OpenSession(session.id, request), OPEN_TIMEOUT).await?;
         // The request is queued at once, and its response has no meaning.
         drop(session.rpc_client.send_request(address, &WatchSession(session.id)));
-        let receive_login_response = async {
-            let mut response = pin!(session.call_owner(ReceiveResponseBytes(session.id)));
-            loop {
-                check_reads().await?;
-                if let Ok(result) = time::timeout(storage_probe::POLL_INTERVAL, &mut response).await
-                {
-                    return result;
-                }
-            }
-        };
         session.login_response = tokio::select! {
-            bytes = receive_login_response => bytes?,
+            bytes = session.call_owner(ReceiveResponseBytes(session.id)) => bytes?,
             Err(error) = session.renew_session() => return Err(error),
         };
-        Ok((!session.login_response.is_empty()).then_some(session))
+        ensure!(!session.login_response.is_empty(), Unavailable, "the owner is stopping");
+        Ok(session)
     }
 
     pub async fn forward_client(
@@ -240,6 +244,7 @@ impl RemoteSession {
             result = forward_requests => result,
             result = forward_responses => result,
             Err(error) = self.renew_session() => Err(error),
+            () = self.node_lease.wait_for_peer_expiry(&self.owner_address) => Err(create_unreachable_owner_error()),
         }
     }
 
@@ -251,9 +256,9 @@ impl RemoteSession {
     }
 
     async fn call_owner<R: Request>(&self, request: R) -> Result<R::Response> {
-        self.rpc_client.send_request(&self.owner_address, &request).await.map_err(|cause| {
+        self.rpc_client.send_request(&self.route_address, &request).await.map_err(|cause| {
             tracing::debug!(%cause, "lost a forwarded session");
-            error!(Unavailable, "the query node that runs the branch is unreachable; reconnect")
+            create_unreachable_owner_error()
         })
     }
 }
@@ -262,7 +267,7 @@ impl Drop for RemoteSession {
     fn drop(&mut self) {
         // The request is queued at once. If it is lost, the session expires.
         let request = SendRequestBytes(self.id, Bytes::new());
-        drop(self.rpc_client.send_request(&self.owner_address, &request));
+        drop(self.rpc_client.send_request(&self.route_address, &request));
     }
 }
 
@@ -282,6 +287,6 @@ mod tests {
         fuzz_request::<PrepareFork>();
         fuzz_request::<CancelStatements>();
         fuzz_request::<WatchSession>();
-        fuzz_request::<storage_probe::FindFailedRead>();
+        fuzz_request::<pagefork_protocol::ownership::RenewNodeLease>();
     }
 }

@@ -78,9 +78,9 @@ async fn try_run_instance(
     let paced_processes =
         runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
     let (user_id, group_id) = sandbox.get_owner_ids();
-    let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await;
-    service.probe_history.record_attachment((tenant.id, info.snapshot.timeline.id), &volume);
-    let volume = volume?;
+    let _node_lease =
+        service.client.hold_node_lease(tenant.id.get_partition_id(), &service.address);
+    let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
 
     let extra_memory_bytes = AtomicU64::new(EXTRA_RECOVERY_BYTES);
     let serve = async {

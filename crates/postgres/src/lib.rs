@@ -29,7 +29,6 @@ mod sandbox;
 mod server;
 mod session;
 mod start_queue;
-mod storage_probe;
 mod tenant;
 mod token_lease;
 mod user_name;
@@ -53,8 +52,8 @@ use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    cancellation::CancelKeys, forwarding::ForwardedSessions, metrics::Metrics, registry::Registry,
-    runtime::Runtime, start_queue::StartQueue, storage_probe::ProbeHistory,
+    cancellation::CancelKeys, fork_preparation::SilentOwners, forwarding::ForwardedSessions,
+    metrics::Metrics, registry::Registry, runtime::Runtime, start_queue::StartQueue,
 };
 pub use crate::{
     installation::{Installation, find_installations, select_installation},
@@ -105,7 +104,7 @@ struct Service {
     registry: Registry,
     cancel_keys: CancelKeys,
     forwarded_sessions: ForwardedSessions,
-    probe_history: ProbeHistory,
+    silent_owners: SilentOwners,
     /// Their forks need no preparation. A tenant's engine never changes.
     sqlite_tenants: Cache<TenantId, ()>,
     metrics: Metrics,
@@ -123,6 +122,7 @@ impl PostgresService {
         router: &mut Router,
         registry: &mut prometheus_client::registry::Registry,
     ) -> Self {
+        config.client.start_storage_monitor(config.address.clone());
         let max_instance_count = config.options.get_max_instances();
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u64);
         let service = Arc::new(Service {
@@ -142,14 +142,13 @@ impl PostgresService {
             registry: Registry::default(),
             cancel_keys: CancelKeys::new(),
             forwarded_sessions: ForwardedSessions::default(),
-            probe_history: ProbeHistory::new(),
+            silent_owners: SilentOwners::default(),
             sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
             metrics: Metrics::register(registry),
         });
         cancellation::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
-        storage_probe::add_routes(&service, router);
         Self(service)
     }
 

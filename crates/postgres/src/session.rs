@@ -10,10 +10,7 @@ use std::{
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, ConnectionPermit};
 use pagefork_platform::Stream;
-use pagefork_protocol::{
-    ownership::{OwnerInfo, OwnershipClaim},
-    tenant::Principal,
-};
+use pagefork_protocol::{ownership::NodeLeaseState, tenant::Principal};
 use pagefork_types::{Error, ErrorCode, Result, TenantId, ensure, error};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -28,7 +25,6 @@ use crate::{
     registry::{InstanceLease, acquire_instance, create_stopping_error},
     relay::relay_session,
     server::{Login, Role},
-    storage_probe::check_own_reads,
     token_lease::TokenLease,
     wire::{Parameters, close_stream},
 };
@@ -36,8 +32,9 @@ use crate::{
 /// Bounds the attempts to find an owner while the ownership keeps changing.
 const MAX_ROUTING_ATTEMPTS: usize = 8;
 const MAX_FORWARD_COUNT: u8 = 3;
-/// A node that cannot reach the log for this long declines a forwarded session.
-const FORWARDED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the attempts to reach an owner whose lease does not expire. After an outage, an expiry takes 10 s.
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(30);
+const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Its buffer has one byte, which suffices to notice the end of the connection.
 type ClientStream = BufReader<Box<dyn Stream>>;
@@ -83,11 +80,11 @@ pub async fn serve_session(
         result = run_session(service, &mut client, &request, &token, &protocol) => result,
     };
     match result {
-        // Without a response to the login, the forwarding node takes the branch over.
+        // Without a response to the login, the forwarding node looks the owner up again.
         Err(error)
             if request.forward_count > 0
                 && !protocol.is_logged_in()
-                && [create_stopping_error(), create_unreachable_log_error()].contains(&error) => {}
+                && error == create_stopping_error() => {}
         Err(error) => protocol.send_fatal_error(&mut client, error).await,
         Ok(()) => close_stream(&mut client).await,
     }
@@ -142,55 +139,48 @@ async fn run_until_disconnect<T>(
     }
 }
 
-fn create_unreachable_log_error() -> Error {
-    error!(Unavailable, "the query node that runs the branch cannot reach the log")
-}
-
-async fn find_owner(service: &Service, request: &SessionRequest) -> Result<OwnerInfo> {
-    let lookup = service.client.find_owner(&request.branch);
-    if request.forward_count == 0 {
-        return lookup.await;
-    }
-    match time::timeout(FORWARDED_LOOKUP_TIMEOUT, lookup).await {
-        Err(_) | Ok(Err(Error { code: ErrorCode::Unavailable, .. })) => {
-            Err(create_unreachable_log_error())
-        }
-        Ok(result) => result,
-    }
-}
-
-/// Checks the token's scope. Takes the branch over from an owner that does not respond, which is
-/// always safe because the catalog fences that owner.
+/// Checks the token's scope. Takes the branch over from an owner whose lease has expired. That is safe
+/// even if the owner still runs, because the catalog fences it.
 pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> Result<Route> {
     ensure!(
         request.forward_count <= MAX_FORWARD_COUNT,
         Unavailable,
         "the branch's owner changed {MAX_FORWARD_COUNT} times during the connection attempt"
     );
-    let (tenant_id, mut declining_epoch) = (request.branch.tenant_id, None);
-    for _ in 0..MAX_ROUTING_ATTEMPTS {
-        let info = find_owner(service, request).await?;
+    let tenant_id = request.branch.tenant_id;
+    let (mut attempt_count, mut failure_count, mut first_failure_time) = (0, 0, None);
+    while attempt_count < MAX_ROUTING_ATTEMPTS {
+        let info = service.client.find_owner(&request.branch).await?;
         crate::get_major_version(info.snapshot.engine)?;
-        if let Some(owner) = info.owner.as_ref().filter(|owner| owner.address != service.address) {
-            let timeline_id = info.snapshot.timeline.id;
-            let claim = OwnershipClaim { tenant_id, timeline_id, epoch: owner.epoch };
-            match RemoteSession::open(service, &owner.address, claim, request).await {
-                Ok(Some(session)) => return Ok(Route::Remote(session)),
-                // The log may have failed for every node. The next lookup shows whether this one reaches it.
-                Ok(None) if declining_epoch != Some(owner.epoch) => {
-                    declining_epoch = Some(owner.epoch);
-                    continue;
+        match info.owner.as_ref().filter(|owner| owner.address != service.address) {
+            Some(owner) if info.owner_lease != NodeLeaseState::Expired => {
+                let node_lease =
+                    service.client.hold_node_lease(tenant_id.get_partition_id(), &service.address);
+                let result = tokio::select! {
+                    result = RemoteSession::open(service, &owner.address, request, failure_count) => result,
+                    () = node_lease.wait_for_peer_expiry(&owner.address) => continue,
+                };
+                match result {
+                    Ok(session) => return Ok(Route::Remote(session)),
+                    Err(error) => tracing::debug!(owner.address, %error, "cannot forward a login"),
                 }
-                Ok(None) => {
-                    tracing::info!(owner.address, "taking over a branch that its owner declines")
-                }
-                Err(error) => tracing::info!(owner.address, %error, "taking over a branch"),
+                ensure!(
+                    first_failure_time.get_or_insert_with(Instant::now).elapsed()
+                        < FORWARDING_TIMEOUT,
+                    Unavailable,
+                    "the query node that runs the branch has accepted no login within {FORWARDING_TIMEOUT:?}"
+                );
+                failure_count += 1;
+                time::sleep(FORWARDING_RETRY_DELAY).await;
+                continue;
             }
+            Some(owner) => tracing::info!(
+                owner.address,
+                "taking over a branch whose owner's lease has expired"
+            ),
+            None => {}
         }
-        // Only another attachment releases a claim that still names this node.
-        if info.owner.as_ref().is_none_or(|owner| owner.address != service.address) {
-            check_own_reads(service, &request.branch, info.snapshot.timeline.id).await?;
-        }
+        attempt_count += 1;
         let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
         match acquire_instance(service, tenant_id, info).await {

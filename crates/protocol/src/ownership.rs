@@ -1,12 +1,26 @@
 //! Branch ownership: at most one query node runs a PostgreSQL branch.
 //!
 //! Taking ownership is a commit without pages. It moves the head, so the catalog rejects every later
-//! commit of the previous owner. Ownership never expires: a node that cannot reach the owner takes over.
+//! commit of the previous owner. A node may take over once the owner's node lease has expired. That lease
+//! only decides when: it is in the memory of the partition's leader, and no read or commit relies on it.
 
-use pagefork_types::{Lsn, TenantId, TimelineId};
+use std::time::Duration;
+
+use pagefork_types::{Lsn, PartitionId, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
-use crate::{define_request, lookup::SnapshotInfo, tenant::Principal};
+use crate::{
+    define_request,
+    lookup::SnapshotInfo,
+    record::{AppendRecord, AppendResponse},
+    tenant::Principal,
+};
+
+/// A query node's lease expires once another node has renewed its own for this long, and it has not.
+pub const NODE_LEASE_DURATION: Duration = Duration::from_secs(3);
+pub const NODE_LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
+/// A node whose renewals are further apart has been paused or cut off, or the log or storage has failed.
+pub const MAX_RENEWAL_GAP: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchOwner {
@@ -30,6 +44,17 @@ pub struct OwnerInfo {
     /// The branch's head.
     pub snapshot: SnapshotInfo,
     pub owner: Option<BranchOwner>,
+    /// `Expired` if there is no owner.
+    pub owner_lease: NodeLeaseState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeLeaseState {
+    /// It was renewed within [`MAX_RENEWAL_GAP`].
+    Current,
+    /// The node has probably failed, but keeps its branches.
+    Overdue,
+    Expired,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,3 +71,30 @@ pub struct CheckOwnership {
     pub claims: Vec<OwnershipClaim>,
 }
 define_request!(271, CheckOwnership => Vec<bool>);
+
+/// Appends a `Record::AcquireOwnership`. Fails with `HeadMoved` if another node owns the branch, and its lease
+/// has not expired.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeOwnership(pub AppendRecord);
+define_request!(273, TakeOwnership => AppendResponse);
+
+/// Renews a query node's one lease for all its branches in a partition. The response has those of
+/// `watched_addresses` whose leases have expired.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewNodeLease {
+    pub partition_id: PartitionId,
+    pub address: String,
+    pub condition: NodeCondition,
+    pub watched_addresses: Vec<String>,
+}
+define_request!(272, RenewNodeLease => Vec<String>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeCondition {
+    /// The lease is not renewed.
+    StorageUnreachable,
+    /// The node has recently reached the log or storage again. Other nodes may still be reconnecting, so
+    /// this renewal expires no lease.
+    Recovering,
+    Healthy,
+}

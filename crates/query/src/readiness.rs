@@ -1,13 +1,19 @@
 //! Whether a load balancer should send clients to the node.
 //!
-//! Readiness reverts only when the node drains, stops or is removed, or its cluster has been rebuilt: an outage of a log
-//! partition affects many query nodes alike, and must not make a load balancer remove them all.
+//! Readiness reverts only when the node drains, stops, is removed or is cut off from storage, or its cluster has been
+//! rebuilt. An outage of a log partition or of storage affects many query nodes alike, and must not make a load
+//! balancer remove them all.
 
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use pagefork_client::Client;
 use pagefork_membership::{Cluster, list_cell_partitions};
-use pagefork_protocol::{cluster::NodeRole, lookup::GetTenant, tenant::Principal};
+use pagefork_protocol::{
+    cluster::{NodeRole, NodeState},
+    lookup::GetTenant,
+    tenant::Principal,
+};
 use pagefork_types::{ErrorCode, PartitionId, Result, TenantId, ensure, error};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -49,13 +55,20 @@ impl Readiness {
     }
 
     /// Fails with the reason why the node should receive no clients.
-    pub async fn check_is_ready(&self) -> Result<()> {
+    pub async fn check_is_ready(&self, client: &Client) -> Result<()> {
         ensure!(
             !self.cluster.is_superseded(),
             Unavailable,
             "the node belongs to a former cluster; restart it on an empty data directory"
         );
         self.check_is_in_service()?;
+        ensure!(
+            client.is_storage_reachable()
+                || (self.cluster.get_map().list_nodes(NodeRole::Storage))
+                    .all(|node| node.state != NodeState::Healthy),
+            Unavailable,
+            "the node reaches no storage node, although the controller does"
+        );
         let mut probe_result = self.probe_result.clone();
         let _ =
             tokio::time::timeout(PROBE_WAIT_TIMEOUT, probe_result.wait_for(Result::is_ok)).await;

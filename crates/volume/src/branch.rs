@@ -1,7 +1,6 @@
 //! An attached branch: its file system, and the committed pages under it.
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -41,8 +40,6 @@ pub(crate) struct Branch {
     pub state: Mutex<BranchState>,
     pub commits: Commits,
     pub backends: ClientBackends,
-    /// The pages of each read that has failed and is being repeated.
-    pub failed_reads: Mutex<BTreeSet<Vec<PageNumber>>>,
     /// Held during an ownership check, so that concurrent callers share the next one.
     pub check_lock: tokio::sync::Mutex<()>,
     pub fenced: CancellationToken,
@@ -161,7 +158,6 @@ impl Branch {
             state: Mutex::new(state),
             commits: Commits::default(),
             backends: ClientBackends::default(),
-            failed_reads: Mutex::default(),
             check_lock: tokio::sync::Mutex::new(()),
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),
@@ -294,12 +290,8 @@ impl Branch {
 
     async fn fetch_pages(&self, page_numbers: &[PageNumber]) -> Result<(Snapshot, Vec<Bytes>)> {
         let snapshot = self.get_snapshot();
-        let result = snapshot.read_pages(page_numbers.iter().copied()).await;
-        match result {
-            Ok(_) => self.failed_reads.lock().remove(page_numbers),
-            Err(_) => self.failed_reads.lock().insert(page_numbers.to_vec()),
-        };
-        Ok((snapshot, result?))
+        let pages = snapshot.read_pages(page_numbers.iter().copied()).await?;
+        Ok((snapshot, pages))
     }
 
     /// Returns the pages that a scan needs soon after this read. There are some once in each window.

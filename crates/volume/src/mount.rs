@@ -17,7 +17,7 @@ use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL};
 use pagefork_client::Client;
 use pagefork_pagefs::MemoryBudget;
 use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
-use pagefork_types::{PageNumber, Result, TenantId, error};
+use pagefork_types::{Result, TenantId, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -206,12 +206,6 @@ impl Mount {
         branch.discard_inherited_shutdown().await?;
         branch.start_commit_tasks();
         Ok(volume)
-    }
-
-    /// Returns the pages of one read that the volume of `claim` is repeating after a failure.
-    pub fn find_failed_read(&self, claim: OwnershipClaim) -> Option<Vec<PageNumber>> {
-        let table = self.0.table.0.read();
-        table.values().find(|branch| branch.claim == claim)?.failed_reads.lock().first().cloned()
     }
 
     pub(crate) async fn detach_branch(&self, volume_id: u64, branch: &Branch) {

@@ -3,6 +3,8 @@
 #[path = "../shared/process_sockets.rs"]
 mod process_sockets;
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use tokio::{
@@ -10,6 +12,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
     task::{JoinSet, block_in_place},
+    time,
 };
 use tokio_postgres::NoTls;
 
@@ -74,6 +77,14 @@ pub async fn commit_while_the_owner_cannot_reach_the_log(major_version: u8) -> T
     let owner_session = fixture.connect(0, "main").await;
     run_query(&owner_session, "CREATE TABLE items AS SELECT 1 AS id").await;
     cut_target.send_replace(targets[0].1.clone());
+    // No single login outlasts the owner's lease.
+    let admin = fixture.cluster.create_client(1, &fixture.cluster.get_description().admin_token);
+    let has_taken_over = async || {
+        let url = fixture.format_url(1, "main");
+        let _ = time::timeout(Duration::from_secs(2), connect_url(&url, &fixture.token)).await;
+        admin.get_metrics().await.unwrap().contains("pagefork_postgres_instances 1")
+    };
+    wait_until(has_taken_over, TEST_TIMEOUT).await;
     let sql = "INSERT INTO items VALUES (2); SELECT count(*) FROM items";
     assert_eq!(run_query(&fixture.connect(1, "main").await, sql).await, "2");
     Ok(())
@@ -118,16 +129,16 @@ pub async fn take_no_ownership_while_storage_is_unreachable(major_version: u8) -
     create_uncached_fork(&fixture).await;
     cut_target.send_replace(targets[0].1.clone());
     let get_head_lsn = async || fixture.admin.get_branch(TENANT, "dev").await.unwrap().head_lsn;
-    let mut head_lsns = vec![get_head_lsn().await];
-    for _ in 0..2 {
-        assert!(connect_url(&fixture.format_url(0, "dev"), &fixture.token).await.is_err());
-        head_lsns.push(get_head_lsn().await);
-    }
-    assert!(head_lsns[0] < head_lsns[1] && head_lsns[1] == head_lsns[2], "{head_lsns:?}");
+    wait_until(async || fixture.admin.check_health().await.is_err(), TEST_TIMEOUT).await;
+    let expected_lsn = get_head_lsn().await;
+    let result = connect_url(&fixture.format_url(0, "dev"), &fixture.token).await;
+    assert_contains(&describe_error(result), "no storage node");
+    assert_eq!(get_head_lsn().await, expected_lsn);
     cut_target.send_replace(String::new());
     let can_connect =
         async || connect_url(&fixture.format_url(0, "dev"), &fixture.token).await.is_ok();
     wait_until(can_connect, TEST_TIMEOUT).await;
+    fixture.admin.check_health().await.unwrap();
     Ok(())
 }
 

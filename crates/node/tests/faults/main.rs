@@ -13,6 +13,7 @@ mod founding;
 mod late_changes;
 mod log_disk_use;
 mod moves;
+mod node_leases;
 mod partitions;
 mod quotas;
 mod revivals;

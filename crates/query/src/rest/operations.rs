@@ -33,6 +33,6 @@ pub(super) fn encode_metrics(registry: &Registry) -> impl IntoResponse + use<> {
 pub(super) async fn check_health(
     State(state): State<Arc<RestState>>,
 ) -> RestResult<Json<serde_json::Value>> {
-    state.readiness.check_is_ready().await?;
+    state.readiness.check_is_ready(&state.client).await?;
     Ok(Json(serde_json::json!({ "status": "ok" })))
 }

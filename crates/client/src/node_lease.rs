@@ -1,0 +1,144 @@
+//! Renews this query node's lease with the leader of each partition in which it runs or forwards to a branch.
+//! One request covers all of the partition's branches and sessions. Other partitions get none.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use pagefork_protocol::ownership::{
+    MAX_RENEWAL_GAP, NODE_LEASE_RENEWAL_INTERVAL, NodeCondition, RenewNodeLease,
+};
+use pagefork_types::{NodeId, PartitionId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::watch,
+    time::{self, Instant},
+};
+
+use crate::Client;
+
+/// Renewals continue this long after the last use. They expire a failed owner's lease even if every
+/// login has a shorter timeout than that lease.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// After an outage, the other nodes have this long to reconnect before this node's renewals expire their leases.
+const RECOVERY_DURATION: Duration = Duration::from_secs(10);
+/// An owner repeats a failed read at once, and the next timeout follows within this time.
+const FAILED_READ_TTL: Duration = Duration::from_secs(11);
+
+#[derive(Default)]
+pub(crate) struct NodeLeases(Mutex<FxHashMap<PartitionId, Weak<LeaseState>>>);
+
+/// The lease is renewed while a handle exists.
+pub struct NodeLease(Arc<LeaseState>);
+
+struct LeaseState {
+    partition_id: PartitionId,
+    address: String,
+    last_use_time: Mutex<Instant>,
+    /// For each watched address, the start of the last request that found its lease expired.
+    expiry_times: Mutex<BTreeMap<String, watch::Sender<Option<Instant>>>>,
+    /// When the partition's last read timed out, and its segment's replicas.
+    failed_read: Mutex<Option<(Instant, Vec<NodeId>)>>,
+}
+
+impl Client {
+    /// `node_address` is this node's RPC address, and must be the same in all calls.
+    pub fn hold_node_lease(&self, partition_id: PartitionId, node_address: &str) -> NodeLease {
+        let mut leases = self.0.node_leases.0.lock();
+        let entry = leases.entry(partition_id).or_default();
+        NodeLease(entry.upgrade().unwrap_or_else(|| {
+            let state = Arc::new(LeaseState {
+                partition_id,
+                address: node_address.to_owned(),
+                last_use_time: Instant::now().into(),
+                expiry_times: Mutex::default(),
+                failed_read: Mutex::default(),
+            });
+            *entry = Arc::downgrade(&state);
+            self.0.runtime.spawn(run_renewals(self.clone(), state.clone()));
+            state
+        }))
+    }
+}
+
+impl NodeLeases {
+    pub fn record_failed_read(&self, partition_id: PartitionId, replica_ids: &[NodeId]) {
+        if let Some(state) = self.0.lock().get(&partition_id).and_then(Weak::upgrade) {
+            *state.failed_read.lock() = Some((Instant::now(), replica_ids.to_vec()));
+        }
+    }
+
+    fn remove_if_idle(&self, state: &Arc<LeaseState>) -> bool {
+        let mut leases = self.0.lock();
+        Arc::strong_count(state) == 1
+            && state.last_use_time.lock().elapsed() >= IDLE_TIMEOUT
+            && leases.remove(&state.partition_id).is_some()
+    }
+}
+
+impl NodeLease {
+    /// Returns once the leader has found the lease of the node at `address` expired, after this call.
+    pub async fn wait_for_peer_expiry(&self, address: &str) {
+        let start_time = Some(Instant::now());
+        let mut times =
+            self.0.expiry_times.lock().entry(address.to_owned()).or_default().subscribe();
+        times.wait_for(|&time| time >= start_time).await.expect("a sender with a receiver is kept");
+    }
+}
+
+impl Drop for NodeLease {
+    fn drop(&mut self) {
+        *self.0.last_use_time.lock() = Instant::now();
+    }
+}
+
+async fn run_renewals(client: Client, state: Arc<LeaseState>) {
+    let (mut response_time, mut failure_time) = (Instant::now(), None);
+    while !client.0.node_leases.remove_if_idle(&state) {
+        let storage = client.0.storage_monitor.get_reachability();
+        let is_unreachable = storage.is_unreachable || state.is_cut_off_from_segment(&client).await;
+        failure_time =
+            failure_time.max(storage.last_failure_time).max(is_unreachable.then(Instant::now));
+        let condition = match failure_time {
+            _ if is_unreachable => NodeCondition::StorageUnreachable,
+            Some(time) if time.elapsed() < RECOVERY_DURATION => NodeCondition::Recovering,
+            _ => NodeCondition::Healthy,
+        };
+        let has_response = state.send_renewal(&client, condition).await;
+        if !has_response || response_time.elapsed() > MAX_RENEWAL_GAP {
+            failure_time = Some(Instant::now());
+        }
+        response_time = Instant::now();
+        time::sleep(NODE_LEASE_RENEWAL_INTERVAL).await;
+    }
+}
+
+impl LeaseState {
+    async fn is_cut_off_from_segment(&self, client: &Client) -> bool {
+        let Some((time, replica_ids)) = self.failed_read.lock().clone() else { return false };
+        time.elapsed() < FAILED_READ_TTL
+            && client.0.storage_monitor.is_cut_off_from_any(&replica_ids).await
+    }
+
+    /// Returns whether the leader has responded.
+    async fn send_renewal(&self, client: &Client, condition: NodeCondition) -> bool {
+        let (partition_id, start_time) = (self.partition_id, Instant::now());
+        self.expiry_times.lock().retain(|_, sender| !sender.is_closed());
+        let watched_addresses = self.expiry_times.lock().keys().cloned().collect();
+        let request = RenewNodeLease {
+            partition_id,
+            address: self.address.clone(),
+            condition,
+            watched_addresses,
+        };
+        let response = client.0.cluster.query_partition(partition_id, &request).await;
+        let expiry_times = self.expiry_times.lock();
+        for sender in response.iter().flatten().filter_map(|address| expiry_times.get(address)) {
+            sender.send_replace(Some(start_time));
+        }
+        response.inspect_err(|error| tracing::debug!(%error, "cannot renew the node lease")).is_ok()
+    }
+}

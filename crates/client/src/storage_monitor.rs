@@ -1,0 +1,133 @@
+//! Whether this query node reaches storage. It pings one storage node, and others only if that one is silent.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use pagefork_membership::Cluster;
+use pagefork_protocol::cluster::{ClusterMap, NodeRole, NodeState, Ping};
+use pagefork_types::{Error, NodeId, Result, error};
+use tokio::{
+    sync::watch,
+    time::{self, Instant},
+};
+
+use crate::Client;
+
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+const SEARCH_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_SEARCHED_NODES: usize = 16;
+/// Equals the timeout of a page read.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct StorageMonitor {
+    /// Has its own connections, so that a busy link is not taken for a cut one.
+    cluster: Cluster,
+    state: watch::Sender<Reachability>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reachability {
+    pub is_unreachable: bool,
+    pub last_failure_time: Option<Instant>,
+}
+
+impl Client {
+    /// Without this call, storage always counts as reachable. `node_address` is this node's RPC address.
+    pub fn start_storage_monitor(&self, node_address: String) {
+        tokio::spawn(run_pings(Arc::downgrade(&self.0.storage_monitor), node_address));
+    }
+
+    /// Returns whether some storage node has answered the last round of pings.
+    pub fn is_storage_reachable(&self) -> bool {
+        !self.0.storage_monitor.get_reachability().is_unreachable
+    }
+}
+
+impl StorageMonitor {
+    pub fn new(cluster: &Cluster) -> Arc<Self> {
+        let cluster = cluster.with_rpc_client(cluster.get_rpc_client().create_separate_client());
+        Arc::new(Self { cluster, state: watch::Sender::default() })
+    }
+
+    pub fn get_reachability(&self) -> Reachability {
+        *self.state.borrow()
+    }
+
+    pub async fn wait_until_reachable(&self) -> Result<()> {
+        let mut states = self.state.subscribe();
+        let result =
+            time::timeout(WAIT_TIMEOUT, states.wait_for(|state| !state.is_unreachable)).await;
+        result.map(drop).map_err(|_| {
+            error!(
+                Unavailable,
+                "this query node has reached no storage node within {WAIT_TIMEOUT:?}"
+            )
+        })
+    }
+
+    pub async fn wait_until_unreachable(&self) -> Error {
+        let _ = self.state.subscribe().wait_for(|state| state.is_unreachable).await;
+        error!(Unavailable, "this query node reaches no storage node")
+    }
+
+    /// Returns whether one of `node_ids` is silent, although the controller lists it as healthy.
+    pub async fn is_cut_off_from_any(&self, node_ids: &[NodeId]) -> bool {
+        let map = self.cluster.get_map();
+        for &node_id in node_ids {
+            if map.get_node(node_id).is_some_and(|node| node.state == NodeState::Healthy)
+                && self.find_responding_node(&[node_id], SEARCH_TIMEOUT).await.is_none()
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn find_responding_node(&self, node_ids: &[NodeId], timeout: Duration) -> Option<NodeId> {
+        let deadline = Instant::now() + timeout;
+        let mut pings = FuturesUnordered::new();
+        for &node_id in node_ids {
+            let response = self.cluster.send_to_node(node_id, &Ping);
+            pings.push(async move { response.await.map(|()| node_id) });
+        }
+        loop {
+            if let Ok(node_id) = time::timeout_at(deadline, pings.next()).await.ok()?? {
+                return Some(node_id);
+            }
+        }
+    }
+}
+
+async fn run_pings(monitor: Weak<StorageMonitor>, node_address: String) {
+    let mut node_id = None;
+    while let Some(monitor) = monitor.upgrade() {
+        node_id = monitor.find_responding_node(node_id.as_slice(), PING_INTERVAL).await;
+        if node_id.is_none() {
+            let node_ids = list_nearest_nodes(&monitor.cluster.get_map(), &node_address);
+            node_id = monitor.find_responding_node(&node_ids, SEARCH_TIMEOUT).await;
+            let is_unreachable = node_id.is_none() && !node_ids.is_empty();
+            monitor.state.send_modify(|state| {
+                if is_unreachable && !state.is_unreachable {
+                    tracing::warn!("this query node reaches no storage node");
+                }
+                state.is_unreachable = is_unreachable;
+                state.last_failure_time =
+                    is_unreachable.then(Instant::now).or(state.last_failure_time);
+            });
+        }
+        time::sleep(if node_id.is_some() { PING_INTERVAL } else { PING_INTERVAL / 5 }).await;
+    }
+}
+
+/// Prefers healthy storage nodes, and among them those in the cell of the node at `node_address`.
+fn list_nearest_nodes(map: &ClusterMap, node_address: &str) -> Vec<NodeId> {
+    let cell_id = map.find_node(node_address).map(|node| node.assignment.cell_id);
+    let mut nodes = Vec::from_iter(map.list_nodes(NodeRole::Storage));
+    nodes.sort_by_key(|node| {
+        (node.state != NodeState::Healthy, Some(node.assignment.cell_id) != cell_id)
+    });
+    nodes.iter().take(MAX_SEARCHED_NODES).map(|node| node.id).collect()
+}
