@@ -33,6 +33,8 @@ use utoipa::{IntoParams, ToSchema};
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The request header that holds a [`Precondition`], encoded like a query string.
 pub const PRECONDITION_HEADER: &str = "pagefork-if";
+/// The error code of a fork that a query node has refused because of its load. The status is 429.
+pub const OVERLOADED_CODE: &str = "overloaded";
 /// The response header that holds the position that a request committed or read.
 pub const LSN_HEADER: &str = "pagefork-lsn";
 /// The default `limit` of a list, and its maximum except in lists of tenants and branches.

@@ -28,6 +28,7 @@ use crate::{
     branch_jobs::{
         BranchJobsOptions,
         failover::{FailoverOptions, run_failover},
+        overload::{OverloadOptions, run_overload},
         run_branch_jobs,
     },
     harness::{print_json_line, run_and_print, run_benchmark},
@@ -50,6 +51,8 @@ pub use demo::DemoCommand;
 pub enum BenchCommand {
     /// Run the main job: fork, read, migrate, commit, wait, read again, delete.
     BranchJobs(Box<BranchJobsOptions>),
+    /// Run the main job at multiples of the cluster's capacity.
+    Overload(Box<OverloadOptions>),
     /// Create and delete branches, and measure the cost of an idle one.
     Fork(ForkOptions),
     /// Read pages through deep, wide and long ancestries.
@@ -87,6 +90,9 @@ impl BenchCommand {
                 let generator = options.generator.clone();
                 let run = |interrupt| run_noisy_neighbor(*options, interrupt);
                 print_json_line(&run_benchmark(&generator, run).await?)
+            }
+            Self::Overload(options) => {
+                run_and_print(options.generator.clone(), run_overload(*options)).await
             }
             Self::Fork(options) => {
                 run_and_print(options.generator.clone(), run_fork(options)).await

@@ -87,6 +87,16 @@ impl ClusterOptions {
         Ok(rustix::fs::statfs(self.get_parent_directory())?.f_type == TMPFS_MAGIC)
     }
 
+    /// Returns `None` if the role's nodes have their default budget.
+    pub fn get_memory_megabytes(&self, role: NodeRole) -> Option<u64> {
+        match role {
+            NodeRole::Controller => None,
+            NodeRole::Log => Some(self.log_memory_megabytes),
+            NodeRole::Storage => self.storage_memory_megabytes,
+            NodeRole::Query => self.query_memory_megabytes,
+        }
+    }
+
     fn create_config(&self, directory: &TempDir) -> Result<LocalClusterConfig> {
         let mut config = LocalClusterConfig::new(std::env::current_exe()?, directory.path());
         let create_role =

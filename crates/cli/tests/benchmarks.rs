@@ -235,3 +235,14 @@ async fn verify_import_and_export() {
     let report = run_benchmark("bench transfer --data-megabytes 3").await;
     assert!(report["verified_pages"].as_u64().unwrap() > 600, "{report}");
 }
+
+#[tokio::test]
+async fn run_overload_benchmark() {
+    let report = run_benchmark(
+        "bench overload --tenants 3 --data-megabytes 4 --depth 3 --factors 2 --warm-up 1 --duration 2 \
+         --lifetime-scale 0.2",
+    )
+    .await;
+    assert!(report["capacity"].as_f64() > Some(0.0), "{report}");
+    assert!(report["phases"][0]["verified_jobs"].as_u64() > Some(0), "{report}");
+}

@@ -80,9 +80,12 @@ impl BranchRef<'_> {
 
 #[derive(Debug, thiserror::Error)]
 pub enum JobError {
-    /// An error, a refusal or a timeout.
+    /// An error or a timeout.
     #[error("failure: {0}")]
     Failure(String),
+    /// A query node has refused the fork because of overload.
+    #[error("overloaded: {0}")]
+    Overloaded(String),
     #[error("branch not found: {0}")]
     BranchNotFound(String),
     #[error("WRONG ANSWER: {0}")]
@@ -91,8 +94,10 @@ pub enum JobError {
 
 impl JobError {
     pub fn add_context(mut self, context: impl fmt::Display) -> Self {
-        let (Self::Failure(message) | Self::BranchNotFound(message) | Self::WrongAnswer(message)) =
-            &mut self;
+        let (Self::Failure(message)
+        | Self::Overloaded(message)
+        | Self::BranchNotFound(message)
+        | Self::WrongAnswer(message)) = &mut self;
         *message = format!("{context}: {message}");
         self
     }

@@ -410,6 +410,7 @@ impl From<ApiError> for JobError {
             {
                 Self::BranchNotFound(error.to_string())
             }
+            Some(pagefork_sdk::OVERLOADED_CODE) => Self::Overloaded(error.to_string()),
             Some(code) if is_data_error(&error) => Self::WrongAnswer(format!("{code}: {error}")),
             _ => Self::Failure(error.to_string()),
         }

@@ -144,6 +144,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
         tenants,
         lifetime_scale: options.lifetime_scale,
         active_jobs: Arc::new(Semaphore::new(max_active_jobs)),
+        accesses_parent_after_fork: false,
         early_end,
     };
     let generator = LoadGenerator::new(Arc::new(context), &options.generator)?;

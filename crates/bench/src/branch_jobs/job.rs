@@ -11,7 +11,7 @@ use std::{
 use rand::{RngExt, seq::IndexedRandom};
 use rand_distr::{Distribution, LogNormal};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::{self, Instant},
 };
 use tokio_util::sync::CancellationToken;
@@ -52,6 +52,9 @@ pub struct JobContext {
     pub lifetime_scale: f64,
     /// One permit for each job that is sending requests, as opposed to waiting out its lifetime.
     pub active_jobs: Arc<Semaphore>,
+    /// Makes the first access of the parent race the first read instead of the fork, so that a refused job sends
+    /// no SQL.
+    pub accesses_parent_after_fork: bool,
     /// Ends the remaining lifetimes early, and skips the remaining expiry checks.
     pub early_end: CancellationToken,
 }
@@ -130,8 +133,15 @@ impl<'a> Job<'a> {
             true => self.commit_to_parent(written_key).await,
             false => self.read_parent(read_key).await,
         };
+        let (fork_sender, fork_receiver) = oneshot::channel();
+        let first_access = async {
+            match self.context.accesses_parent_after_fork && fork_receiver.await.is_err() {
+                true => Ok(()),
+                false => access_parent(commit_races_fork).await,
+            }
+        };
         let (fork, parent_result) =
-            tokio::join!(self.create_fork(arrival), access_parent(commit_races_fork));
+            tokio::join!(self.create_fork(arrival, fork_sender), first_access);
         let mut fork = JobError::join_results(fork, parent_result)?;
         let (result, parent_result) =
             tokio::join!(self.use_fork(&mut fork, random), access_parent(!commit_races_fork));
@@ -174,8 +184,12 @@ impl<'a> Job<'a> {
         Ok(BranchModel::open(self.tenant, self.parent, position).await)
     }
 
-    /// Forks, and reads the row of the last commit that the parent acknowledged.
-    async fn create_fork(&self, arrival: Instant) -> Result<Fork<'a>, JobError> {
+    /// Forks, notifies `fork_sender`, and reads the row of the last commit that the parent acknowledged.
+    async fn create_fork(
+        &self,
+        arrival: Instant,
+        fork_sender: oneshot::Sender<()>,
+    ) -> Result<Fork<'a>, JobError> {
         let (min_position, key) = self.parent.get_last_commit();
         let ttl = Duration::from_secs((TTL_SECONDS * self.context.lifetime_scale).ceil() as u64);
         let start = Instant::now();
@@ -185,6 +199,7 @@ impl<'a> Job<'a> {
         let ForkAnswer { position, node_index } =
             self.measure_request(Step::Fork, request, |_| None).await?;
         self.fork_node_index.set(node_index).expect("a job forks once");
+        let _ = fork_sender.send(());
         let queries = [Query::Point(key)];
         let answer = self.send_queries(self.get_branch(), Step::Read, &queries, None).await?;
         self.statistics.lock().record_latency(Step::FirstRow, arrival.elapsed());
@@ -401,6 +416,8 @@ impl<'a> Job<'a> {
             self.statistics.lock().record_latency(Step::Connect, connect_duration);
             duration -= connect_duration;
         }
+        let step =
+            if matches!(result, Err(JobError::Overloaded(_))) { Step::Refusal } else { step };
         self.statistics.lock().record_latency(step, duration);
         result.map_err(|error| error.add_context(format_args!("{step:?}")))
     }

@@ -14,6 +14,7 @@ mod load_generator;
 mod loader;
 mod model;
 mod options;
+pub mod overload;
 mod postgres_backend;
 mod queries;
 mod rate_search;
@@ -162,6 +163,7 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         tenants,
         lifetime_scale: options.get_lifetime_scale(),
         active_jobs: Arc::new(Semaphore::new(options.max_active_jobs as usize)),
+        accesses_parent_after_fork: false,
         early_end: early_end.clone(),
     };
     let generator = LoadGenerator::new(Arc::new(context), &options.generator)?;

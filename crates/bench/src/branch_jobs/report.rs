@@ -68,7 +68,7 @@ pub struct Measurement {
     pub arrived_jobs: u64,
     pub verified_jobs: u64,
     pub failed_jobs: u64,
-    /// The part of `failed_jobs` that did not start because of `--max-active-jobs`.
+    /// The part of `failed_jobs` that did not start because of `--max-active-jobs` or an overloaded query node.
     pub refused_jobs: u64,
     pub checked_deletions: u64,
     pub checked_expiries: u64,

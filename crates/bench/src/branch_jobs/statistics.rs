@@ -20,6 +20,8 @@ pub enum Step {
     /// From the scheduled arrival to the fork request: the load generator's own delay.
     Dispatch,
     Fork,
+    /// A fork request that was refused because of overload.
+    Refusal,
     /// Opening a PostgreSQL session, which starts the branch's instance if none runs. It counts
     /// towards `FirstRow`, and towards no other step.
     Connect,
@@ -46,7 +48,7 @@ pub struct Statistics {
     pub verified_count: u64,
     /// The jobs that ended with an error or a timeout.
     pub failure_count: u64,
-    /// The jobs that did not start because too many were active.
+    /// The jobs that did not start because too many were active, or their query node was overloaded.
     pub refusal_count: u64,
     pub wrong_answer_count: u64,
     pub checked_deletion_count: u64,
@@ -83,6 +85,7 @@ impl Statistics {
                 self.first_wrong_answer.get_or_insert_with(|| message.clone());
                 &mut self.wrong_answer_count
             }
+            JobError::Overloaded(_) => return self.refusal_count += 1,
             JobError::Failure(_) | JobError::BranchNotFound(_) => &mut self.failure_count,
         };
         *count += 1;
