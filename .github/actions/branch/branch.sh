@@ -9,6 +9,7 @@ set -euo pipefail
 : "${PAGEFORK_TOKEN:?the input token is empty; pull requests from forks get no secrets}"
 : "${PAGEFORK_BRANCH:?the input branch is empty}"
 
+overload_timeout_seconds=300
 response_file=$(mktemp)
 trap 'rm -f "$response_file"' EXIT
 
@@ -37,15 +38,20 @@ read_field() {
 # Takes a method, a path below the tenant, a body and a precondition. Returns 1 if the branch or parent
 # is missing.
 send_request() {
-  local status url
+  local status url key deadline=$((SECONDS + overload_timeout_seconds))
   url="${PAGEFORK_URL%/}/v1/tenants/$(encode_segment "$PAGEFORK_TENANT")/$2"
-  # The token passes through standard input, because other users can read a process's arguments.
-  status=$(curl --silent --show-error --path-as-is --max-time 30 --retry 5 --request "$1" \
-    --header @- --header "Idempotency-Key: $(od -An -N16 -tx8 /dev/urandom | tr -d ' ')" \
-    --header "Pagefork-If: ${4:-}" \
-    --data-raw "${3:-}" --output "$response_file" --write-out '%{http_code}' \
-    --url "$url" <<<"Authorization: Bearer ${PAGEFORK_TOKEN//[[:space:]]/}") ||
-    exit_with_error "cannot reach Pagefork; check the input url"
+  key=$(od -An -N16 -tx8 /dev/urandom | tr -d ' ')
+  while true; do
+    # The token passes through standard input, because other users can read a process's arguments.
+    status=$(curl --silent --show-error --path-as-is --max-time 30 --retry 5 --request "$1" \
+      --header @- --header "Idempotency-Key: $key" \
+      --header "Pagefork-If: ${4:-}" \
+      --data-raw "${3:-}" --output "$response_file" --write-out '%{http_code}' \
+      --url "$url" <<<"Authorization: Bearer ${PAGEFORK_TOKEN//[[:space:]]/}") ||
+      exit_with_error "cannot reach Pagefork; check the input url"
+    [[ $status == 429 && $(read_field code) == overloaded && $SECONDS -lt $deadline ]] || break
+    sleep 1
+  done
   [[ $status == 2* ]] && return 0
   [[ $(read_field code) == branch_not_found ]] && return 1
   exit_with_error "$(read_field message) (HTTP $status)"

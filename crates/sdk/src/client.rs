@@ -8,7 +8,8 @@ use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, header, response::Parts};
 use http_body_util::{Either, Full};
 use pagefork_api::{
-    ErrorBody, IDEMPOTENCY_KEY_HEADER, LSN_HEADER, PRECONDITION_HEADER, Precondition,
+    ErrorBody, IDEMPOTENCY_KEY_HEADER, LSN_HEADER, OVERLOADED_CODE, PRECONDITION_HEADER,
+    Precondition,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -61,6 +62,13 @@ impl RawResponse {
 
     pub fn parse_json<T: DeserializeOwned>(&self) -> Result<T> {
         parse_json_body(self.status, &self.body)
+    }
+
+    /// Returns `Retry-After` if the query node has refused the request because of overload.
+    fn get_overload_delay(&self) -> Option<Duration> {
+        let seconds: u32 = self.headers.get(header::RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
+        let ErrorBody { code, .. } = self.parse_json().ok()?;
+        (code == OVERLOADED_CODE).then(|| Duration::from_secs(seconds.into()))
     }
 
     /// Returns the `Pagefork-Lsn` header.
@@ -229,6 +237,24 @@ impl ApiClient {
 
     pub(crate) async fn send_request(&self, request: Request<RequestBody>) -> Result<RawResponse> {
         self.run_with_timeout(self.send_without_timeout(request)).await
+    }
+
+    /// Repeats the request while its query node is overloaded, and returns the last refusal at the client's timeout.
+    pub(crate) async fn send_until_admitted(
+        &self,
+        create_request: impl Fn() -> Request<RequestBody>,
+    ) -> Result<RawResponse> {
+        let start_time = tokio::time::Instant::now();
+        loop {
+            let response = self.send_request(create_request()).await?;
+            // The random factor separates the clients that were refused together.
+            match response.get_overload_delay().map(|it| it.mul_f64(rand::random_range(1.0..2.0))) {
+                Some(delay) if start_time.elapsed() + delay < self.0.timeout => {
+                    tokio::time::sleep(delay).await
+                }
+                _ => return Ok(response),
+            }
+        }
     }
 
     pub(crate) async fn send_without_timeout(

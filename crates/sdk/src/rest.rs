@@ -74,12 +74,15 @@ impl ApiClient {
         self.send_delete(&format_tenant_path(tenant, &suffix)).await
     }
 
+    /// Repeats the request while the query node is overloaded, for up to the client's timeout.
     pub async fn create_branch(
         &self,
         tenant: &str,
         request: &CreateBranchRequest,
     ) -> Result<Branch> {
-        self.send_json(Method::POST, &format_tenant_path(tenant, "/branches"), request).await
+        let uri = self.create_uri(&format_tenant_path(tenant, "/branches"))?;
+        let create_request = || self.create_json_request(Method::POST, &uri, request);
+        self.send_until_admitted(create_request).await?.check_status()?.parse_json()
     }
 
     pub async fn list_branches(&self, tenant: &str, options: &ListOptions) -> Result<BranchList> {

@@ -214,3 +214,12 @@ async fn recreate_a_branch_at_max_branches() {
     former_client.get_branch("acme", "pr-1").await.unwrap_err();
     assert_eq!(fixture.list_branch_names(false).await, ["main", "pr-1"]);
 }
+
+#[tokio::test]
+async fn repeat_a_fork_until_the_overload_ends() {
+    let fixture = &Fixture::start().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // curl itself makes six attempts.
+    let (url, _server) = start_proxy(fixture, ProxyFault::RefuseForks(7), listener);
+    run_action_with_inputs(fixture, &[("url", &url)]).await.unwrap();
+}

@@ -2,13 +2,14 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering},
+    atomic::{AtomicBool, AtomicU32, Ordering},
 };
 
 use axum::{
     Router,
     body::{Body, Bytes},
     http::{HeaderMap, Method, StatusCode, Uri},
+    response::IntoResponse,
 };
 use pagefork_sdk::{CreateBranchRequest, CreateTenantRequest};
 use pagefork_test_support::{assert_contains, capture_output, create_client_command};
@@ -25,6 +26,8 @@ pub enum ProxyFault {
     ReplaceResponse(&'static str, StatusCode),
     /// Replaces the branch `pr-1` by a permanent one before the first change whose path has this suffix.
     ReplaceBranch(&'static str),
+    /// Answers this many forks as an overloaded query node does.
+    RefuseForks(u32),
 }
 
 /// Returns the URL and the task of a proxy that has `fault`.
@@ -34,10 +37,18 @@ pub fn start_proxy(
     listener: TcpListener,
 ) -> (String, AbortOnDropHandle<std::io::Result<()>>) {
     let is_fault_pending = Arc::new(AtomicBool::new(true));
+    let fork_count = Arc::new(AtomicU32::new(0));
     let client = fixture.admin.clone();
     let forward_request = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
         let headers = headers.iter().map(|(name, value)| (name.as_str(), value.to_str().unwrap()));
         let (headers, path) = (Vec::from_iter(headers), uri.to_string());
+        if let ProxyFault::RefuseForks(count) = fault
+            && path.ends_with("/branches")
+            && fork_count.fetch_add(1, Ordering::SeqCst) < count
+        {
+            let body = r#"{"code": "overloaded", "message": "repeat the request"}"#;
+            return (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")], body).into_response();
+        }
         if fault == ProxyFault::RepeatRequests {
             client.send_raw(method.clone(), &path, &headers, body.clone()).await.unwrap();
         }
@@ -53,13 +64,13 @@ pub fn start_proxy(
         if let ProxyFault::ReplaceResponse(suffix, status) = fault
             && take_fault(suffix)
         {
-            return (status, Body::from("<h1>Error</h1>"));
+            return (status, Body::from("<h1>Error</h1>")).into_response();
         }
         let chunk = match fault == ProxyFault::LoseCommitResponse && has_commit {
             true => Err("the response is lost"),
             false => Ok(response.body),
         };
-        (response.status, Body::from_stream(futures_util::stream::iter([chunk])))
+        (response.status, Body::from_stream(futures_util::stream::iter([chunk]))).into_response()
     };
     let url = format!("http://{}", listener.local_addr().unwrap());
     let server = axum::serve(listener, Router::new().fallback(forward_request));
@@ -134,4 +145,12 @@ async fn report_a_committed_script_as_successful_when_closing_fails() {
         assert_contains(&run_sql(sql).await.unwrap_err(), "may have been applied");
     }
     assert_eq!(fixture.count_users("main").await, 3);
+}
+
+#[tokio::test]
+async fn repeat_a_fork_that_an_overloaded_node_refuses() {
+    let fixture = Fixture::start().await;
+    let arguments = ["branch", "create", "acme", "pr-1"];
+    run_behind_proxy(&fixture, ProxyFault::RefuseForks(2), &arguments).await.unwrap();
+    assert_eq!(fixture.list_branch_names(false).await, ["main", "pr-1"]);
 }
