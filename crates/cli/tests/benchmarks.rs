@@ -239,7 +239,7 @@ async fn verify_import_and_export() {
 #[tokio::test]
 async fn run_overload_benchmark() {
     let report = run_benchmark(
-        "bench overload --tenants 3 --data-megabytes 4 --depth 3 --factors 2 --warm-up 1 --duration 2 \
+        "bench overload --tenants 3 --data-megabytes 4 --depth 3 --factors 2 --warm-up 1 --duration 16 \
          --lifetime-scale 0.2",
     )
     .await;

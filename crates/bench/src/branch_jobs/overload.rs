@@ -29,6 +29,8 @@ use crate::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_ACTIVE_JOB_LIMIT: usize = 16;
 const FIRST_TRIAL_RATE: f64 = 1000.0;
+/// A short trial on a slow cluster can start no job.
+const MIN_TRIAL_THROUGHPUT: f64 = 4.0;
 /// The search for the capacity ends when twice as many active jobs gain less than this factor.
 const MIN_TRIAL_GAIN: f64 = 1.03;
 /// The multiple of the best throughput so far that keeps the active jobs at their limit.
@@ -118,6 +120,7 @@ pub async fn run_overload(options: OverloadOptions) -> Result<TargetReport<Overl
         Some(capacity) => capacity,
         None => measure_capacity(&mut generator, &active_jobs, &options).await?,
     };
+    ensure!(capacity > 0.0, "no job succeeded within --duration");
     eprintln!("The capacity is {capacity:.1} jobs/s");
     active_jobs.add_permits(Semaphore::MAX_PERMITS / 2);
     let phases: Vec<_> = (options.factors.iter())
@@ -158,18 +161,15 @@ async fn measure_capacity(
             generator.run_phases(&durations.map(|duration| Phase { rate, duration })).await?;
         let statistics = windows[1].statistics.lock();
         let unsuccessful_count = statistics.refusal_count + statistics.failure_count;
-        ensure!(
-            statistics.arrival_count > unsuccessful_count,
-            "no job succeeded at rate={rate:.1}"
-        );
-        Ok((statistics.arrival_count - unsuccessful_count) as f64 / durations[1].as_secs_f64())
+        Ok(statistics.arrival_count.saturating_sub(unsuccessful_count) as f64
+            / durations[1].as_secs_f64())
     };
     let durations = [options.warm_up, options.duration];
     let trial_durations = durations.map(|duration| duration / 8);
     let mut best_limit = FIRST_ACTIVE_JOB_LIMIT;
     let mut best_throughput = measure_throughput(FIRST_TRIAL_RATE, trial_durations).await?;
     loop {
-        let rate = best_throughput * TRIAL_RATE_FACTOR;
+        let rate = best_throughput.max(MIN_TRIAL_THROUGHPUT) * TRIAL_RATE_FACTOR;
         active_jobs.add_permits(best_limit);
         let throughput = measure_throughput(rate, trial_durations).await?;
         if throughput < best_throughput * MIN_TRIAL_GAIN {
