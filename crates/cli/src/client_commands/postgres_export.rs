@@ -21,8 +21,9 @@ use super::{
     branch::PositionOptions,
     confirmation::restrict_to_temporary_fork,
     output::escape_text,
-    postgres_properties::{EXPORT_HEADER, dump_properties, mark_archive},
-    postgres_sql::convert_error,
+    postgres_properties::{
+        connect_for_catalog_queries, dump_properties, dump_script_header, mark_archive,
+    },
 };
 
 /// Removes the temporary fork of an export that was killed.
@@ -55,16 +56,24 @@ pub fn select_database(url: &str, database: Option<&str>) -> String {
     }
 }
 
-/// Returns the command of a client program: that of `major_version` if it is installed, else the
-/// newest, else the one on `PATH`.
+/// Returns the command of a client program, from a server's installation or from `PATH`: that of
+/// `major_version` if there is one, else the newest.
 pub fn create_tool_command(name: &str, major_version: Option<u8>) -> Command {
     let installations = find_installations(&[]).unwrap_or_default().into_iter();
-    let installation =
-        installations.max_by_key(|it| (Some(it.major_version) == major_version, it.major_version));
-    let directory = installation.map_or_else(PathBuf::new, |it| it.bin_directory);
-    let mut command = Command::new(directory.join(name));
+    let installed_tools = installations.map(|it| (it.major_version, it.bin_directory.join(name)));
+    let path_tool = read_tool_version(name).map(|version| (version, PathBuf::from(name)));
+    let tool = (path_tool.into_iter().chain(installed_tools))
+        .max_by_key(|&(version, _)| (Some(version) == major_version, version));
+    let mut command = Command::new(tool.map_or_else(|| name.into(), |(_, path)| path));
     command.stdin(Stdio::null()).kill_on_drop(true);
     command
+}
+
+/// Returns the major version in an output such as `pg_dump (PostgreSQL) 18.1`.
+fn read_tool_version(name: &str) -> Option<u8> {
+    let output = std::process::Command::new(name).arg("--version").output().ok()?;
+    let version = str::from_utf8(&output.stdout).ok()?.split_whitespace().nth(2)?;
+    version.split(|character: char| !character.is_ascii_digit()).next()?.parse().ok()
 }
 
 /// Runs `export` on a temporary fork at `position`, or without a position on `branch`.
@@ -98,9 +107,7 @@ pub async fn export_dump(
     may_overwrite: bool,
 ) -> Result<()> {
     let url = &select_database(source.url, database);
-    let connection = client.connect_postgres(url).await.map_err(convert_error)?;
-    // The queries below must not resolve to the functions or operators of a less privileged role.
-    connection.batch_execute("SET search_path = pg_catalog").await?;
+    let connection = connect_for_catalog_queries(client, url).await?;
     let list_names = async |sql| connection.query_one_scalar::<Option<String>, _>(sql, &[]).await;
     if database.is_none()
         && let Some(names) = list_names(LIST_OTHER_DATABASES).await?
@@ -134,9 +141,8 @@ pub async fn export_dump(
     let is_script =
         path.is_none_or(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("sql")));
     let properties = dump_properties(&connection, !is_script).await?;
+    let header = if is_script { dump_script_header(&connection).await? } else { Vec::new() };
     drop(connection);
-    let has_header = is_script && !properties.is_empty();
-    let header = if has_header { [EXPORT_HEADER, b"\n"].concat() } else { Vec::new() };
     let mut command = create_tool_command("pg_dump", major_version.try_into().ok());
     command.args(["--no-password", if is_script { "--format=plain" } else { "--format=custom" }]);
     // pg_dump appends to its standard output, and so could not write an archive's offsets.

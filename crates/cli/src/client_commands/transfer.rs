@@ -20,8 +20,8 @@ use super::{
     branch::PositionOptions,
     directory_import::import_directory,
     output::Output,
-    postgres_export::{ExportSource, export_dump, run_at_position, select_database},
-    postgres_import::{ImportConnection, analyze_tables, load_dump},
+    postgres_export::{ExportSource, export_dump, run_at_position},
+    postgres_import::{PostgresImportOptions, import_dump},
 };
 
 pub const IMPORT_EXAMPLES: &str = "\
@@ -60,9 +60,8 @@ pub struct ImportCommand {
     /// Do not run SQLite's integrity_check on the file first.
     #[arg(long)]
     skip_integrity_check: bool,
-    /// PostgreSQL: the existing database to import into [default: postgres].
-    #[arg(long, value_name = "NAME", conflicts_with = "directory")]
-    database: Option<String>,
+    #[command(flatten)]
+    postgres_options: PostgresImportOptions,
 }
 
 #[derive(Args)]
@@ -94,21 +93,17 @@ impl ImportCommand {
             self.tenant.zip(self.branch).zip(self.file).expect("clap requires the arguments");
         let Branch { url, logical_bytes, .. } = client.get_branch(&tenant, &branch).await?;
         if is_postgres_url(&url) {
-            let url = select_database(&url, self.database.as_deref());
-            let connection = ImportConnection::connect(client, &url).await?;
-            let import = async {
-                let load = load_dump(&connection, (!is_standard_stream(&file)).then_some(&file));
-                run_until_signal(load).await?.commit().await
-            };
+            let path = (!is_standard_stream(&file)).then_some(file.as_path());
+            let import = import_dump(client, &url, path, &self.postgres_options);
             let lsn = import.await.with_context(|| format!("cannot import {file:?}"))?;
-            if let Err(error) = run_until_signal(analyze_tables(&connection.client)).await {
-                eprintln!("warning: the import was committed, but ANALYZE failed: {error:#}");
-            }
             return Ok(
                 output.print_message(&json!({ "lsn": lsn }), &format!("Imported at lsn={lsn}."))?
             );
         }
-        ensure!(self.database.is_none(), "--database applies only to a PostgreSQL tenant");
+        ensure!(
+            self.postgres_options == PostgresImportOptions::default(),
+            "--database, --skip-locale and --skip-setting apply only to a PostgreSQL tenant"
+        );
 
         // The server refuses this too, but only after the source has been read, which can take long.
         if logical_bytes > 0 {
@@ -182,7 +177,7 @@ fn print_summary(verb: &str, summary: &TransferSummary, output: &mut Output) -> 
 }
 
 /// Drops `task` on SIGINT or SIGTERM, so that it removes its temporary files.
-async fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     tokio::select! {

@@ -16,6 +16,7 @@ mod database_copies;
 mod directories;
 mod failover;
 mod fixture;
+mod import_properties;
 mod imports;
 mod local_server;
 mod regression;
@@ -124,6 +125,11 @@ fn main() -> ExitCode {
         failover::fence_paused_owner: [15, 18],
         failover::release_locks_of_killed_forwarder: [15],
         failover::recover_record_above_half_of_the_memory_limit: [15, 18],
+        import_properties::keep_locale_and_settings: [15, 18],
+        import_properties::skip_only_named_properties: [15, 18],
+        import_properties::call_no_function_on_search_path: [15, 18],
+        import_properties::name_unsupported_formats: [15],
+        import_properties::prefer_newer_program_on_path: [15],
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],

@@ -55,8 +55,8 @@ impl ImportConnection {
     async fn is_grant_redundant(&self, warning: &DbError) -> Result<bool> {
         const SQL: &str = "SELECT pg_catalog.bool_and(
                 rolsuper AND pg_catalog.has_function_privilege('public', pg_proc.oid, 'EXECUTE')) IS TRUE
-            FROM pg_catalog.pg_proc JOIN pg_catalog.pg_roles ON pg_roles.oid = proowner
-            WHERE proname = pg_catalog.split_part($1, '\"', 2)::pg_catalog.name
+            FROM pg_catalog.pg_proc JOIN pg_catalog.pg_roles ON pg_roles.oid OPERATOR(pg_catalog.=) proowner
+            WHERE proname OPERATOR(pg_catalog.=) pg_catalog.split_part($1, '\"', 2)::pg_catalog.name
                 AND NOT pg_catalog.has_function_privilege(pg_proc.oid, 'EXECUTE WITH GRANT OPTION')";
         let row = self.client.query_typed_one(SQL, &[(&warning.message(), Type::TEXT)]).await;
         Ok(row.map_err(convert_error)?.try_get(0)?)

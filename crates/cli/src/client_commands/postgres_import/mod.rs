@@ -3,94 +3,186 @@
 //! `pg_restore` converts an archive to a script, and this module runs the script. Unlike `psql`, it
 //! executes no shell command that a script contains.
 //!
-//! Invariant: the import is one transaction, which commits only if the whole dump has been read.
+//! Invariants:
+//! - The import is one transaction, which commits only if the whole dump has been read.
+//! - The dump's locale and settings apply before its first statement.
+//! - The import's own queries resolve functions, operators and types only in `pg_catalog`, because a
+//!   less privileged role may own others on the search path.
 
+mod archive_definition;
 mod connection;
 mod grantor;
 mod roles;
+mod source;
+mod target_database;
 mod transaction;
 
 use std::{path::Path, pin::pin, process::Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use clap::Args;
 use futures_util::{SinkExt, future::join3};
+use pagefork_sdk::ApiClient;
 use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, UNTERMINATED_STATEMENT_MESSAGE};
-use tokio::{
-    fs::File,
-    io::{self, AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
-};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 use tokio_postgres::{Client, Statement, error::SqlState, types::Type};
 
-pub use self::connection::ImportConnection;
-use self::transaction::ImportTransaction;
+use self::{
+    archive_definition::StoredSetting,
+    connection::ImportConnection,
+    source::{Archive, DumpSource},
+    target_database::TargetDatabase,
+    transaction::ImportTransaction,
+};
 use super::{
-    postgres_export::create_tool_command,
-    postgres_properties::{ARCHIVE_MAGIC, EXPORT_HEADER, EXPORT_TRAILER, read_archive_properties},
+    postgres_export::{create_tool_command, select_database},
+    postgres_properties::{
+        EXPORT_HEADER, EXPORT_TRAILER, list_session_statements, read_archive_properties,
+    },
     postgres_splitter::{EncodedStatement, PostgresSplitter, list_tokens},
     postgres_sql::{convert_error, read_setting, take_statement},
     sql::INPUT_CHUNK_BYTES,
+    transfer::run_until_signal,
 };
 
-const TAR_MAGIC_OFFSET: usize = 257;
 const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";
 const DUMP_TRAILER: &[u8] = b"-- PostgreSQL database dump complete";
+const SKIP_SETTING_MESSAGE: &str = "--skip-setting applies only to an archive of pg_dump";
 
-/// `path` is `None` for standard input. The caller commits the result.
-pub async fn load_dump<'a>(
-    connection: &'a ImportConnection,
+#[derive(Args, Default, PartialEq)]
+pub struct PostgresImportOptions {
+    /// PostgreSQL: the existing database to import into [default: postgres].
+    #[arg(long, value_name = "NAME", conflicts_with = "directory")]
+    database: Option<String>,
+    /// PostgreSQL: do not apply the dump's locale and encoding. Text can then sort differently.
+    #[arg(long, conflicts_with = "directory")]
+    skip_locale: bool,
+    /// PostgreSQL: do not apply this database setting of an archive of pg_dump. Can be repeated.
+    #[arg(long = "skip-setting", value_name = "NAME", conflicts_with = "directory")]
+    skipped_settings: Vec<String>,
+}
+
+/// `path` is `None` for standard input. Returns a position that contains the import.
+pub async fn import_dump(
+    api_client: &ApiClient,
+    branch_url: &str,
     path: Option<&Path>,
+    options: &PostgresImportOptions,
+) -> Result<u64> {
+    let url = &select_database(branch_url, options.database.as_deref());
+    let source = run_until_signal(DumpSource::open_path(path)).await?;
+    let target = run_until_signal(TargetDatabase::read_state(api_client, url)).await?;
+    let new_locale = (source.get_locale())
+        .filter(|locale| !options.skip_locale && !locale.is_equivalent(&target.locale));
+    if let Some(locale) = new_locale {
+        run_until_signal(target.replace_locale(locale)).await.map_err(|cause| {
+            anyhow::anyhow!(
+                "the dump's locale is {locale}, and database {:?} cannot change to it from {}: \
+                 {cause:#}\nhint: this needs an empty database without sessions, and query nodes that \
+                 have the locale. With --skip-locale, text can sort and compare differently",
+                target.name,
+                target.locale
+            )
+        })?;
+    }
+    let has_new_locale = new_locale.is_some();
+    let import = async {
+        let connection = run_until_signal(ImportConnection::connect(api_client, url)).await?;
+        let transaction = run_until_signal(load_dump(&connection, source, &target, options));
+        let lsn = transaction.await?.commit().await?;
+        if let Err(error) = run_until_signal(analyze_tables(&connection.client)).await {
+            eprintln!("warning: the import was committed, but ANALYZE failed: {error:#}");
+        }
+        Ok(lsn)
+    };
+    let result = import.await;
+    if result.is_err()
+        && has_new_locale
+        && let Err(error) = run_until_signal(target.replace_locale(&target.locale)).await
+    {
+        eprintln!("warning: database {:?} keeps the dump's locale: {error:#}", target.name);
+    }
+    result
+}
+
+/// The caller commits the result.
+async fn load_dump<'a>(
+    connection: &'a ImportConnection,
+    source: DumpSource,
+    target: &TargetDatabase<'_>,
+    options: &PostgresImportOptions,
 ) -> Result<ImportTransaction<'a>> {
     let mut transaction = ImportTransaction::begin(connection).await?;
-    match path {
-        Some(path) if path.is_dir() => run_archive(&mut transaction, path).await?,
-        Some(path) => {
-            let file_path = path.is_file().then_some(path);
-            run_stream(&mut transaction, File::open(path).await?, file_path).await?
+    match source {
+        DumpSource::Script { input, .. } => {
+            ensure!(options.skipped_settings.is_empty(), SKIP_SETTING_MESSAGE);
+            run_script(&mut transaction, input).await?;
         }
-        None => run_stream(&mut transaction, io::stdin(), None).await?,
+        DumpSource::Archive(archive) => {
+            run_archive(&mut transaction, &archive, target, &options.skipped_settings).await?;
+        }
     }
     Ok(transaction)
 }
 
 /// A dump has no planner statistics before version 18.
-pub async fn analyze_tables(client: &Client) -> Result<()> {
+async fn analyze_tables(client: &Client) -> Result<()> {
     client.batch_execute("ANALYZE").await.map_err(convert_error)
 }
 
-/// `file_path` names the input if it can be opened again.
-async fn run_stream(
+async fn run_archive(
     transaction: &mut ImportTransaction<'_>,
-    mut input: impl AsyncRead + Unpin,
-    file_path: Option<&Path>,
+    Archive { path, definition, .. }: &Archive,
+    target: &TargetDatabase<'_>,
+    skipped_settings: &[String],
 ) -> Result<()> {
-    let mut prefix = Vec::new();
-    (&mut input).take(512).read_to_end(&mut prefix).await?;
-    let is_tar = prefix.get(TAR_MAGIC_OFFSET..).is_some_and(|bytes| bytes.starts_with(b"ustar"));
-    let mut input = prefix.as_slice().chain(input);
-    match (&prefix[..], file_path) {
-        ([], _) => bail!("it is empty"),
-        ([0x1f, 0x8b, ..], _) => bail!("it is compressed; pipe it through gunzip, and import -"),
-        _ if prefix.starts_with(b"SQLite format") => bail!("it is a SQLite database, not a dump"),
-        _ if !is_tar && !prefix.starts_with(ARCHIVE_MAGIC) => run_script(transaction, input).await,
-        (_, Some(path)) => run_archive(transaction, path).await,
-        (_, None) => {
-            let (file, path) = tempfile::NamedTempFile::new()?.into_parts();
-            // `copy` also flushes.
-            io::copy(&mut input, &mut File::from_std(file)).await?;
-            run_archive(transaction, &path).await
+    let properties = read_archive_properties(path)?;
+    ensure!(properties.is_empty() || skipped_settings.is_empty(), SKIP_SETTING_MESSAGE);
+    // Unlike an export, an archive of pg_dump can hold one table for a database that is in use.
+    let may_change_settings = !target.has_objects || !properties.is_empty();
+    run_script(transaction, &definition.preamble[..]).await?;
+    for setting in &definition.settings {
+        let name = setting.get_name();
+        if !skipped_settings.iter().any(|skipped_name| skipped_name.eq_ignore_ascii_case(&name)) {
+            let result = store_setting(transaction, setting, &target.name, may_change_settings);
+            result.await.with_context(|| {
+                format!("cannot apply a setting of its database; --skip-setting={name:?} omits it")
+            })?;
         }
     }
-}
+    run_script(transaction, &b"SET client_encoding = 'UTF8';\n"[..]).await?;
+    let session_statements = list_session_statements(transaction.client).await?;
+    run_script(transaction, session_statements.as_bytes()).await?;
 
-async fn run_archive(transaction: &mut ImportTransaction<'_>, path: &Path) -> Result<()> {
     let mut command = create_tool_command("pg_restore", None);
     command.args(["--file=-", "--"]).arg(path).stdout(Stdio::piped());
     let mut child = command.spawn().context("cannot run pg_restore; install postgresql-client")?;
     run_script(transaction, child.stdout.take().expect("it is piped")).await?;
     ensure!(child.wait().await?.success(), "pg_restore cannot read it");
-    let properties = read_archive_properties(path)?;
     run_script(transaction, &properties[..]).await.context("in the database's settings and grants")
+}
+
+async fn store_setting(
+    transaction: &mut ImportTransaction<'_>,
+    setting: &StoredSetting,
+    database_name: &str,
+    may_change_value: bool,
+) -> Result<()> {
+    const HASH_SETTINGS: &str = "SELECT pg_catalog.md5(ARRAY(
+        SELECT entry FROM pg_catalog.pg_db_role_setting AS entry ORDER BY setdatabase, setrole
+    )::pg_catalog.text)";
+    let client = transaction.client;
+    let hash_settings = async || -> Result<String> {
+        Ok(client.query_typed_one(HASH_SETTINGS, &[]).await.map_err(convert_error)?.try_get(0)?)
+    };
+    let previous_hash = hash_settings().await?;
+    run_script(transaction, &setting.format_statement(database_name)[..]).await?;
+    ensure!(
+        may_change_value || hash_settings().await? == previous_hash,
+        "database {database_name:?} is not empty and has another value; change it with ALTER DATABASE"
+    );
+    Ok(())
 }
 
 /// Returns a long line in parts, and nothing at the end of the input.
@@ -119,7 +211,7 @@ async fn run_script(
                     line = b"\n".into();
                 }
                 text @ [b'\\', ..] => bail!(
-                    "psql's command {:.40} is not supported; use pg_dump without --create",
+                    "psql's command {:.40} is not supported; use pg_dump with --format=custom",
                     String::from_utf8_lossy(text)
                 ),
                 _ => {}

@@ -12,21 +12,24 @@ use tokio_postgres::{
 };
 
 use super::grantor::find_grantor;
-use crate::client_commands::postgres_sql::convert_error;
+use crate::client_commands::{postgres_properties::quote_identifier, postgres_sql::convert_error};
 
 /// `SET ROLE` stands in for `SET SESSION AUTHORIZATION`, so `RESET ROLE` must return to that role.
 const RECORD_SESSION_ROLE: &str = "SELECT pg_catalog.set_config(
     'pagefork.session_role', pg_catalog.current_setting('role'), false)";
 const RESTORE_SESSION_ROLE: &str = "SELECT pg_catalog.set_config('role',
-    coalesce(nullif(pg_catalog.current_setting('pagefork.session_role', true), ''), 'none'), false)";
+        CASE WHEN role_name OPERATOR(pg_catalog.<>) '' THEN role_name ELSE 'none' END, false)
+    FROM pg_catalog.current_setting('pagefork.session_role', true) AS role_name";
 const RESET_OTHER_SETTINGS: &str = "DO $$
     DECLARE role_name pg_catalog.text := pg_catalog.current_setting('pagefork.session_role', true);
     BEGIN RESET ALL; PERFORM pg_catalog.set_config('pagefork.session_role', role_name, false); END $$";
 /// Also returns whether the session user's default privileges omit those of `PUBLIC` on functions or types.
 const COUNT_EXTENSIONS: &str = "SELECT pg_catalog.count(*), EXISTS (
     SELECT FROM pg_catalog.pg_default_acl
-    WHERE pg_catalog.pg_get_userbyid(defaclrole) = SESSION_USER AND defaclnamespace = 0 AND defaclobjtype IN ('f', 'T')
-        AND NOT EXISTS (SELECT FROM pg_catalog.unnest(defaclacl) AS item WHERE item::pg_catalog.text LIKE '=%'))
+    WHERE pg_catalog.pg_get_userbyid(defaclrole) OPERATOR(pg_catalog.=) SESSION_USER
+        AND defaclnamespace OPERATOR(pg_catalog.=) 0 AND defaclobjtype OPERATOR(pg_catalog.=) ANY ('{f,T}')
+        AND NOT EXISTS (SELECT FROM pg_catalog.unnest(defaclacl) AS item
+            WHERE pg_catalog.starts_with(item::pg_catalog.text, '=')))
     FROM pg_catalog.pg_extension";
 /// The server's messages, in versions 15 to 18, up to the quoted name of the role.
 const MISSING_MEMBERSHIP_MESSAGES: [&str; 3] =
@@ -188,8 +191,4 @@ fn find_prerequisite(error: &DbError, tokens: &[&str]) -> Option<Prerequisite> {
             cleanup_sql: Some(format!("REVOKE CREATE ON {kind} {name} FROM PUBLIC")),
         })
     })
-}
-
-fn quote_identifier(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }

@@ -30,13 +30,15 @@ const FIND_DEFERRED_TRIGGER: &str =
 /// The counters include the import's earlier statements. 4, 8 and 16 are the event bits of `tgtype`.
 const FIND_PENDING_TRIGGER: &str = "SELECT EXISTS (
     SELECT FROM pg_catalog.pg_trigger WHERE tginitdeferred AND NOT tgisinternal AND (
-        pg_catalog.current_setting('track_counts') = 'off'
-        OR tgtype & 4 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_inserted(tgrelid) > 0
-        OR tgtype & 8 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_deleted(tgrelid) > 0
-        OR tgtype & 16 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_updated(tgrelid) > 0))";
+        NOT pg_catalog.current_setting('track_counts')::boolean OR EXISTS (
+            SELECT FROM (VALUES
+                (4, pg_catalog.pg_stat_get_xact_tuples_inserted(tgrelid)),
+                (8, pg_catalog.pg_stat_get_xact_tuples_deleted(tgrelid)),
+                (16, pg_catalog.pg_stat_get_xact_tuples_updated(tgrelid))) AS events (mask, row_count)
+            WHERE (tgtype OPERATOR(pg_catalog.&) mask)::boolean AND row_count OPERATOR(pg_catalog.>) 0)))";
 const ENABLE_WRITES: &str = "RESET pagefork_read_only";
 const RESTORE_BLOCK_MODE: &str = "RESET pagefork_block_mode";
-const IS_READ_ONLY: &str = "SELECT pg_catalog.current_setting('transaction_read_only') = 'on'";
+const IS_READ_ONLY: &str = "SELECT pg_catalog.current_setting('transaction_read_only')::boolean";
 /// The server restores the mode when the block's savepoint ends.
 const SET_READ_ONLY: &str = "SET TRANSACTION READ ONLY";
 const ENABLE_WARNINGS: &str = "SET client_min_messages = warning";
@@ -64,16 +66,19 @@ struct DataSeries {
 impl<'a> ImportTransaction<'a> {
     pub async fn begin(connection: &'a ImportConnection) -> Result<Self> {
         let client = &connection.client;
-        let sql = concat!("BEGIN;", include_str!("lock_sequences.sql"));
+        let sql =
+            concat!("BEGIN; SET search_path = pg_catalog;", include_str!("lock_sequences.sql"));
         let result = client.batch_execute(sql).await.map_err(convert_error);
         result.context("cannot begin the import's transaction")?;
+        let has_session_user =
+            query_condition(client, include_str!("find_session_user.sql")).await?;
+        client.batch_execute("RESET search_path").await.map_err(convert_error)?;
         client.batch_execute(BEGIN_IMPORT).await.map_err(convert_error)?;
         client.batch_execute(ENABLE_WARNINGS).await.map_err(convert_error)?;
         Ok(Self {
             client,
             connection,
-            has_session_user: query_condition(client, include_str!("find_session_user.sql"))
-                .await?,
+            has_session_user,
             has_session_role: false,
             is_in_block: false,
             is_at_block_start: false,
@@ -164,7 +169,8 @@ impl<'a> ImportTransaction<'a> {
         }
         if let ["set" | "reset", "session", "authorization", ..] = tokens[..] {
             self.has_session_role =
-                query_condition(client, "SELECT current_user <> session_user").await?;
+                query_condition(client, "SELECT current_user OPERATOR(pg_catalog.<>) session_user")
+                    .await?;
         }
         if let ["begin" | "start", ..] | ["set", "transaction", ..] = tokens[..]
             && self.is_in_block

@@ -1,20 +1,24 @@
-//! The settings and grants of a PostgreSQL database itself, which `pg_dump` and `pg_restore` apply only to
+//! The locale, settings and grants of a PostgreSQL database itself, which `pg_dump` and `pg_restore` apply only to
 //! a database that they create.
 //!
-//! If there are any, an export appends a script for them. After an archive, which `pg_restore` does not read
+//! An export appends a script for the settings and grants. After an archive, which `pg_restore` does not read
 //! beyond its last block, the script is followed by its length as a big-endian `u64`, and `FOOTER_MAGIC`.
 //!
 //! Invariant: the start of such an export declares the script, so that an import detects every truncation.
 
+mod locale;
+
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use pagefork_sdk::ApiClient;
 use rustix::fs::{OFlags, fcntl_setfl};
 use tokio_postgres::Client;
 
+pub use self::locale::DatabaseLocale;
 use super::postgres_sql::convert_error;
 
-/// The first and the last line of a plain export that has properties.
+/// The first and the last line of a plain export.
 pub const EXPORT_HEADER: &[u8] = b"-- Pagefork export";
 pub const EXPORT_TRAILER: &[u8] = b"-- Pagefork export complete";
 pub const ARCHIVE_MAGIC: &[u8] = b"PGDMP";
@@ -26,16 +30,48 @@ const SCRIPT_HEADER: &str =
 const FOOTER_MAGIC: &[u8] = b"pagefork database properties 1\n";
 const FOOTER_BYTES: usize = size_of::<u64>() + FOOTER_MAGIC.len();
 
-/// Returns the bytes that follow the output of `pg_dump`.
-pub async fn dump_properties(client: &Client, is_archive: bool) -> Result<Vec<u8>> {
+/// Opens a session whose queries cannot resolve to the functions or operators of a less privileged role.
+pub async fn connect_for_catalog_queries(api_client: &ApiClient, url: &str) -> Result<Client> {
+    let client = api_client.connect_postgres(url).await.map_err(convert_error)?;
     let settings = "SET search_path = pg_catalog; SET standard_conforming_strings = on";
     client.batch_execute(settings).await.map_err(convert_error)?;
-    let statements = client.query_scalar(include_str!("list_statements.sql"), &[]).await;
-    let statements: Vec<String> = statements.map_err(convert_error)?;
-    if statements.is_empty() {
+    Ok(client)
+}
+
+pub fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// `client` must come from [`connect_for_catalog_queries`].
+pub async fn list_property_statements(client: &Client) -> Result<String> {
+    query_script(client, include_str!("list_statements.sql")).await
+}
+
+/// A dump computes its materialized views again, so these must precede it.
+pub async fn list_session_statements(client: &Client) -> Result<String> {
+    query_script(client, include_str!("list_session_statements.sql")).await
+}
+
+async fn query_script(client: &Client, sql: &str) -> Result<String> {
+    let rows = client.query_typed(sql, &[]).await.map_err(convert_error)?;
+    rows.iter().map(|row| Ok(row.try_get::<_, &str>(0)?)).collect()
+}
+
+/// Returns the bytes that precede a script of `pg_dump`.
+pub async fn dump_script_header(client: &Client) -> Result<Vec<u8>> {
+    let comment = DatabaseLocale::read_current(client).await?.format_comment()?;
+    let statements = list_session_statements(client).await?;
+    let text = format!("\n{comment}SET client_encoding = 'UTF8';\n{statements}");
+    Ok([EXPORT_HEADER, text.as_bytes()].concat())
+}
+
+/// Returns the bytes that follow the output of `pg_dump`.
+pub async fn dump_properties(client: &Client, is_archive: bool) -> Result<Vec<u8>> {
+    let statements = list_property_statements(client).await?;
+    if is_archive && statements.is_empty() {
         return Ok(Vec::new());
     }
-    let mut bytes = format!("{SCRIPT_HEADER}{}", statements.concat()).into_bytes();
+    let mut bytes = format!("{SCRIPT_HEADER}{statements}").into_bytes();
     if is_archive {
         bytes.extend((bytes.len() as u64).to_be_bytes());
         bytes.extend(FOOTER_MAGIC);

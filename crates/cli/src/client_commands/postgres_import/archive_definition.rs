@@ -1,0 +1,89 @@
+//! The locale and the settings of an archive's database, which `pg_restore` emits only with `--create`.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::client_commands::{
+    postgres_export::create_tool_command,
+    postgres_properties::DatabaseLocale,
+    postgres_splitter::{EncodedStatement, PostgresSplitter},
+};
+
+/// Its SQL is in the archive's encoding.
+#[derive(Default)]
+pub struct ArchiveDefinition {
+    pub locale: Option<DatabaseLocale>,
+    /// The `SET` statements that select the encoding and the syntax of `settings`.
+    pub preamble: Vec<u8>,
+    pub settings: Vec<StoredSetting>,
+}
+
+/// An `ALTER DATABASE ... SET` or an `ALTER ROLE ... IN DATABASE ... SET`.
+pub struct StoredSetting {
+    /// Precedes the keyword `DATABASE`.
+    command: Vec<u8>,
+    /// Follows the keyword `SET`.
+    assignment: Vec<u8>,
+}
+
+impl ArchiveDefinition {
+    pub async fn read_archive(path: &Path) -> Result<Self> {
+        let mut command = create_tool_command("pg_restore", None);
+        // An empty list selects no object in the database.
+        command.args(["--create", "--use-list=/dev/null", "--file=-", "--"]).arg(path);
+        let output =
+            command.output().await.context("cannot run pg_restore; install postgresql-client")?;
+        let message = String::from_utf8_lossy(output.stderr.trim_ascii());
+        ensure!(output.status.success(), "pg_restore cannot read it: {message}");
+        Self::parse_script(&output.stdout)
+    }
+
+    fn parse_script(script: &[u8]) -> Result<Self> {
+        let (mut definition, mut splitter) = (Self::default(), PostgresSplitter::default());
+        let mut setting_separator = None;
+        for line in script.split_inclusive(|&byte| byte == b'\n') {
+            if splitter.is_between_statements() && line.starts_with(b"\\") {
+                continue;
+            }
+            splitter.add_input(line);
+            while let Some(EncodedStatement { bytes, .. }) = splitter.take_statement()? {
+                if let Some(arguments) = bytes.strip_prefix(b"CREATE DATABASE ") {
+                    let (name, options) = split_bytes(arguments, b" WITH TEMPLATE = template0")
+                        .context("its CREATE DATABASE names no template")?;
+                    let options = str::from_utf8(options).context("its locale is not UTF-8")?;
+                    definition.locale = Some(DatabaseLocale::parse_options(options)?);
+                    setting_separator = Some([b" DATABASE ", name, b" SET "].concat());
+                } else if let Some(separator) = &setting_separator {
+                    let parts = split_bytes(&bytes, separator);
+                    definition.settings.extend(parts.map(|(command, assignment)| StoredSetting {
+                        command: command.into(),
+                        assignment: assignment.into(),
+                    }));
+                } else if bytes.starts_with(b"SET ") {
+                    definition.preamble.extend([&bytes[..], b"\n"].concat());
+                }
+            }
+        }
+        Ok(definition)
+    }
+}
+
+impl StoredSetting {
+    pub fn get_name(&self) -> String {
+        let (name, _) = split_bytes(&self.assignment, b" TO ").unwrap_or_default();
+        String::from_utf8_lossy(name).replace('"', "")
+    }
+
+    /// Escapes each character of `database_name`, so that the name is valid in every encoding.
+    pub fn format_statement(&self, database_name: &str) -> Vec<u8> {
+        let escapes = database_name.chars().map(|it| format!("\\+{:06X}", u32::from(it)));
+        let target = format!(" DATABASE U&\"{}\" SET ", String::from_iter(escapes));
+        [&self.command, target.as_bytes(), &self.assignment, b"\n"].concat()
+    }
+}
+
+fn split_bytes<'a>(bytes: &'a [u8], separator: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let index = bytes.windows(separator.len()).position(|window| window == separator)?;
+    Some((&bytes[..index], &bytes[index + separator.len()..]))
+}

@@ -1,0 +1,15 @@
+-- Returns statements that give a session the stored settings that a login of "postgres" gets in this database.
+-- It omits those that select the role, limit transactions, or change how a script is parsed.
+SELECT pg_catalog.format(E'SELECT FROM pg_catalog.set_config(%L, %L, false);\n', name, value)
+FROM pg_catalog.pg_db_role_setting
+    LEFT JOIN pg_catalog.pg_database ON pg_database.oid OPERATOR(pg_catalog.=) setdatabase
+    LEFT JOIN pg_catalog.pg_roles ON pg_roles.oid OPERATOR(pg_catalog.=) setrole,
+    pg_catalog.unnest(setconfig) AS assignment,
+    pg_catalog.split_part(assignment, '=', 1) AS name,
+    pg_catalog.regexp_replace(assignment, '^[^=]*=', '') AS value
+WHERE (datname OPERATOR(pg_catalog.=) pg_catalog.current_database()) IS NOT FALSE
+    AND (rolname OPERATOR(pg_catalog.=) 'postgres') IS NOT FALSE
+    AND name OPERATOR(pg_catalog.!~)
+        '^(role|session_authorization|(default_)?transaction_\w+|\w+_timeout|client_encoding|standard_conforming_strings)$'
+-- A later statement has precedence.
+ORDER BY rolname IS NOT NULL, datname IS NOT NULL, name
