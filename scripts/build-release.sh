@@ -26,6 +26,7 @@ root=$staging_directory/$name
 
 install -D --strip "$binary" "$root/bin/pagefork"
 install -D --strip --mode=644 "$extension" "$root/lib/libpagefork.so"
+"$repository/scripts/build-sqlite-library.sh" "$root/lib"
 mkdir -p "$root/completions" "$output_directory"
 "$binary" completions bash >"$root/completions/pagefork.bash"
 "$binary" completions zsh >"$root/completions/_pagefork"

@@ -84,7 +84,7 @@ def generate_statement(generator: random.Random) -> str:
         + [create, insert] * 3
         + [f"SELECT count(*), sum(a), sum(length(b)), sum(b + 0) FROM {table}"] * 4
         + [
-            f"CREATE INDEX {table}_{divisor} ON {table}(a % {divisor})",
+            f"CREATE INDEX {table}_{divisor} ON {table}(a > {divisor})",
             f"{series} INSERT INTO {table}(id, a) SELECT {key} - i, i FROM n",
             f"UPDATE {table} SET a = a + 1, b = zeroblob({length}) WHERE id % {divisor} = 0",
             f"UPDATE {table} SET a = a + 1 WHERE id = {key}",
@@ -506,93 +506,8 @@ def survive_restart() -> None:
     assert writer.execute("SELECT a FROM t").fetchall() == [(1,), (2,)]
 
 
-def use_expression_indexes() -> None:
-    """Another version of SQLite than the query nodes' cannot use an index that formats a real."""
-    is_same_version = query_hrana("SELECT sqlite_version()") == [[sqlite3.sqlite_version]]
-    connection = connect()
-    connection.execute("""
-        CREATE TABLE t(name TEXT UNIQUE, "price" DECIMAL(9, 2), label AS (rounded + 1),
-                       rounded AS (round(price, 2)), stored_price AS (round(price, 2)) STORED,
-                       price_text VARCHAR(20) AS (price), is_free TEXT AS (price = 0))
-    """)
-    dependent_keys = [
-        "(round(price, 2))",
-        "(CAST([Price] AS TEXT))",
-        "(price || '')",
-        "(printf('%.2f', name))",
-        "(label)",
-        "(price_text)",
-        "(name || CASE WHEN name = 'a' THEN price END)",
-        "(CAST((price + 1) * 2 AS TEXT))",
-        "(name || coalesce(price, 0))",
-        "(printf('%d %s', name, price))",
-        "(substr(price, 2))",
-        "('EUR ' || -price)",
-        "('EUR ' || +(-abs(price)))",
-        "(printf('%*s', 30, price))",
-        "(printf('%*.*s', 30, 20, price))",
-        "(price COLLATE NOCASE || ' EUR')",
-        "(CAST(price * '[2]' ->> 0 AS TEXT))",
-        "(CAST(price * '[2]' -> 0 AS TEXT))",
-        "(CAST(price + 3 % 2 AS TEXT))",
-        "(name || (length(name) / 7.0))",
-        "(name || (length(name) * 1e-3))",
-        "(CAST(CAST(length(name) AS REAL) / 7 AS TEXT))",
-        "(CAST(iif(price > 0, price, 0) AS TEXT))",
-        "(name || iif(name = 'a', 0, unlikely(price)))",
-        "(name || likelihood(price, 0.5))",
-        "(sqrt(length(name)) || '')",
-        "(lower(julianday(name)))",
-        "(name || pi())",
-        "(CAST(round(price) / 7 AS TEXT))",
-        "(name || (1 / abs(floor(price) + 1)))",
-        "(lower((ceil(price * 100) - 1) / 100))",
-        "((mod(length(name), 5) / 7) || '')",
-        "(name) WHERE (price NOT LIKE '2%')",
-        "(name) WHERE round(price, 1) > 0",
-    ]
-    other_keys = [
-        "(lower(name), price)",
-        "(name || 'price') WHERE price > 0 AND name LIKE 'a%'",
-        "(json_extract('{}', '$.price'), date(name), price * 2, round(price))",
-        "(printf('%05d', name))",
-        "(stored_price)",
-        "(is_free)",
-        "(lower(CASE price WHEN 0 THEN 'free' WHEN price THEN name END))",
-        r"""(name) WHERE ("price" > '0' AND "name" LIKE 'A%' ESCAPE '\')""",
-        "(CASE WHEN lower(name) = 'paid' THEN price END)",
-        "(coalesce(json_extract(name, '$.p'), price))",
-        "(name || (price > 0), name || CAST(price AS INTEGER))",
-        "(printf('%s %d', name, price), substr(name, price))",
-        "(printf('%*s', price, name), name || -length(name), length(name || 'a') - price)",
-        "(price COLLATE NOCASE, name || (price -1 > 0.5), name || 0x1e)",
-        "(name || iif(price, 'paid', 'free'), name || likelihood(name, 0.5))",
-        "(sqrt(price), iif(name LIKE 'a%', price, 0), name || floor(sqrt(price)))",
-        "(round(price) / 7, name || floor(price / 7), name || (round(price) * 7))",
-        "(name || (CAST(round(price) AS INTEGER) / 7), name || ((round(price) > 1) / 7))",
-        "(name) WHERE price > 0.5 AND t.name LIKE 'a%'",
-    ]
-    insert = "INSERT INTO t(price) VALUES (1.005)"
-    for key in dependent_keys + other_keys:
-        create = f"CREATE INDEX computed ON t{key}"
-        if is_same_version or key in other_keys:
-            connection.executescript(f"{create}; {insert}")
-            assert query_hrana("PRAGMA integrity_check") == [["ok"]], key
-        else:
-            assert get_error_name(partial(connection.execute, create)) == "SQLITE_IOERR", key
-            query_hrana(create)
-            condition = key.partition("WHERE")[2] or "1"
-            for sql in [insert, f"SELECT price FROM t INDEXED BY computed WHERE {condition}"]:
-                assert get_error_name(partial(connection.execute, sql)) == "SQLITE_IOERR_READ", key
-                assert 'index "computed"' in get_error_text(connection)
-            connection.execute("SELECT * FROM t NOT INDEXED").fetchall()
-            connection.executescript("CREATE TABLE other(a); DROP TABLE other")
-        query_hrana("DROP INDEX computed")
-        connection.execute(insert)
-
-
 def look_up_stored_columns() -> None:
-    """The index that the refusal advises finds the rows of both connectors through both."""
+    """An index on a stored column finds the rows of both connectors through both."""
     connection = connect()
     connection.executescript("""
         CREATE TABLE t(price REAL, rounded AS (round(price, 2)) STORED,

@@ -1,4 +1,4 @@
-//! `pagefork bench transfer`: times the commands `pagefork import` and `pagefork export`.
+//! `pagefork bench transfer`: times the commands `pagefork import` and `pagefork export --raw`.
 
 use std::{
     collections::BTreeMap,
@@ -91,7 +91,9 @@ pub async fn run_transfer(mut options: TransferOptions) -> Result<TargetReport<T
     cluster.flush_everything().await?;
     cluster.drop_caches().await?;
     eprintln!("Exporting");
-    let export = measure_command(create_command("export", &copy)?, &cluster, size_bytes).await?;
+    let mut export_command = create_command("export", &copy)?;
+    export_command.arg("--raw");
+    let export = measure_command(export_command, &cluster, size_bytes).await?;
 
     eprintln!("Verifying");
     block_in_place(|| compare_files(&source, &copy))?;

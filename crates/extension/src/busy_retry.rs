@@ -30,10 +30,10 @@ impl BlockedStatements {
         // SAFETY: by this function's contract.
         unsafe {
             for statement in host.list_active_statements(database) {
-                host.get_statement_status?(statement, ffi::SQLITE_STMTSTATUS_RUN, 1);
+                (host.get_statement_status)(statement, ffi::SQLITE_STMTSTATUS_RUN, 1);
                 has_running_statement |= (host.get_data_count)(statement) == 0;
             }
-            list_states(database).filter(|_| has_running_statement).map(Self)
+            has_running_statement.then(|| Self(list_states(database)))
         }
     }
 
@@ -42,13 +42,13 @@ impl BlockedStatements {
     /// `database` must be open.
     pub unsafe fn is_retry(&self, database: *mut sqlite3) -> bool {
         // SAFETY: by this function's contract.
-        unsafe { list_states(database) }.is_some_and(|states| states == self.0)
+        unsafe { list_states(database) == self.0 }
     }
 }
 
 /// `database` must be open.
-unsafe fn list_states(database: *mut sqlite3) -> Option<Vec<StatementState>> {
-    let get_status = get_host().get_statement_status?;
+unsafe fn list_states(database: *mut sqlite3) -> Vec<StatementState> {
+    let get_status = get_host().get_statement_status;
     // SAFETY: by this function's contract.
     unsafe {
         let get_state = |statement| StatementState {
@@ -56,6 +56,6 @@ unsafe fn list_states(database: *mut sqlite3) -> Option<Vec<StatementState>> {
             run_count: get_status(statement, ffi::SQLITE_STMTSTATUS_RUN, 0),
             step_count: get_status(statement, ffi::SQLITE_STMTSTATUS_VM_STEP, 0),
         };
-        Some(get_host().list_active_statements(database).into_iter().map(get_state).collect())
+        get_host().list_active_statements(database).into_iter().map(get_state).collect()
     }
 }

@@ -39,7 +39,7 @@ pub unsafe fn select_commit_phase(
         for name in host.list_database_names(database) {
             let file = host.get_file(database, &name);
             is_after_branch |= file == branch;
-            if file == branch || !host.may_be_writing(database, Some(&name)) {
+            if file == branch || !host.is_writing(database, Some(&name)) {
                 continue;
             }
             // A temporary database performs no I/O until it spills, which opens its file.
@@ -89,12 +89,12 @@ unsafe fn check_attached_writers(database: *mut sqlite3) -> Result<()> {
     let host = get_host();
     // SAFETY: by this function's contract.
     unsafe {
-        if !host.may_be_writing(database, None) {
+        if !host.is_writing(database, None) {
             return Ok(());
         }
         for name in host.list_database_names(database) {
             let file = host.get_file(database, &name);
-            if has_branch_methods(file) && host.may_be_writing(database, Some(&name)) {
+            if has_branch_methods(file) && host.is_writing(database, Some(&name)) {
                 select_commit_phase(database, file, false)?;
             }
         }

@@ -120,7 +120,7 @@ unsafe fn roll_back_to(database: *mut sqlite3, name: &str) -> bool {
     unsafe {
         let run_command =
             |command| host.query_text(database, &format!("{command} {name}")).is_some();
-        if host.may_be_writing(database, None)
+        if host.is_writing(database, None)
             || !(run_command("ROLLBACK TO SAVEPOINT") && run_command("RELEASE SAVEPOINT"))
         {
             return false;

@@ -9,7 +9,7 @@ use std::{
 
 use rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt, sqlite3_vfs};
 
-// Indexes in `sqlite3_api_routines`, which only ever grows. Those up to 192 exist in SQLite 3.8.7.
+// Indexes in `sqlite3_api_routines`, which only ever grows.
 const COMMIT_HOOK_INDEX: usize = 40;
 const DATA_COUNT_INDEX: usize = 48;
 const EXEC_INDEX: usize = 55;
@@ -33,8 +33,8 @@ const AUTO_EXTENSION_INDEX: usize = 192;
 const TRACE_INDEX: usize = 214;
 const TRANSACTION_STATE_INDEX: usize = 252;
 const DATABASE_NAME_INDEX: usize = 264;
-/// The first version that has all of these.
-const MIN_ATTACH_VERSION: c_int = 3_039_000;
+/// An earlier SQLite completes a `COMMIT` that `failed_release` interrupts.
+const MIN_VERSION_NUMBER: c_int = 3_040_001;
 
 type RowCallback = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_char, *mut c_void) -> c_int;
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut c_void, *const c_void) -> c_int;
@@ -54,8 +54,7 @@ pub struct Host {
     pub auto_extension: unsafe extern "C" fn(EntryPoint) -> c_int,
     pub next_statement: unsafe extern "C" fn(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt,
     pub get_data_count: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
-    pub get_statement_status:
-        Option<unsafe extern "C" fn(*mut sqlite3_stmt, c_int, c_int) -> c_int>,
+    pub get_statement_status: unsafe extern "C" fn(*mut sqlite3_stmt, c_int, c_int) -> c_int,
     is_statement_busy: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     pub get_statement_sql: unsafe extern "C" fn(*mut sqlite3_stmt) -> *const c_char,
     pub get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
@@ -75,10 +74,11 @@ pub struct Host {
     /// Absent from a build with `SQLITE_OMIT_PROGRESS_CALLBACK`.
     pub progress_handler:
         Option<unsafe extern "C" fn(*mut sqlite3, c_int, ProgressCallback, *mut c_void)>,
+    /// Absent from a build with `SQLITE_OMIT_TRACE`.
     pub trace:
         Option<unsafe extern "C" fn(*mut sqlite3, c_uint, TraceCallback, *mut c_void) -> c_int>,
-    transaction_state: Option<unsafe extern "C" fn(*mut sqlite3, *const c_char) -> c_int>,
-    database_name: Option<unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char>,
+    transaction_state: unsafe extern "C" fn(*mut sqlite3, *const c_char) -> c_int,
+    database_name: unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char,
     file_name: unsafe extern "C" fn(*mut sqlite3, *const c_char) -> *const c_char,
     mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char,
     log: unsafe extern "C" fn(c_int, *const c_char, ...),
@@ -90,28 +90,42 @@ unsafe impl Send for Host {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for Host {}
 
-/// Returns `None`, and sets `error_message`, if another SQLite library has loaded the extension first.
+/// Returns `None`, and sets `error_message`, if the calling library cannot use the extension.
 pub unsafe fn initialize_host(
     api: *const *const c_void,
     error_message: *mut *mut c_char,
 ) -> Option<&'static Host> {
-    // SAFETY: the caller passes the API table, whose entries have these types.
+    // SAFETY: the caller passes the API table. The calling library frees the message, so it must allocate it.
+    unsafe {
+        let result = read_api_table(api);
+        if let (Err(message), Some(output)) = (result, error_message.as_mut()) {
+            let mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char =
+                transmute_copy(&*api.add(MPRINTF_INDEX));
+            *output = mprintf(message.as_ptr());
+        }
+        result.ok()
+    }
+}
+
+unsafe fn read_api_table(api: *const *const c_void) -> Result<&'static Host, &'static CStr> {
+    // SAFETY: the caller passes the API table, which has this entry in every version.
+    let version_number = unsafe {
+        transmute_copy::<_, unsafe extern "C" fn() -> c_int>(&*api.add(VERSION_NUMBER_INDEX))()
+    };
+    if version_number < MIN_VERSION_NUMBER {
+        return Err(c"the extension needs SQLite 3.40.1 or later; put the release archive's lib directory, which has libsqlite3.so.0, in LD_LIBRARY_PATH");
+    }
+    // SAFETY: the table of this version has these entries, with these types.
     let host = HOST.get_or_init(|| unsafe {
         let vfs_find: unsafe extern "C" fn(*const c_char) -> *mut sqlite3_vfs =
             transmute_copy(&*api.add(VFS_FIND_INDEX));
-        let version_number: unsafe extern "C" fn() -> c_int =
-            transmute_copy(&*api.add(VERSION_NUMBER_INDEX));
-        let get_recent_entry = |index| match version_number() >= MIN_ATTACH_VERSION {
-            true => *api.add(index),
-            false => ptr::null(),
-        };
         Host {
             api,
-            version_number: version_number(),
+            version_number,
             auto_extension: transmute_copy(&*api.add(AUTO_EXTENSION_INDEX)),
             next_statement: transmute_copy(&*api.add(NEXT_STATEMENT_INDEX)),
             get_data_count: transmute_copy(&*api.add(DATA_COUNT_INDEX)),
-            get_statement_status: transmute_copy(&get_recent_entry(STATEMENT_STATUS_INDEX)),
+            get_statement_status: transmute_copy(&*api.add(STATEMENT_STATUS_INDEX)),
             is_statement_busy: transmute_copy(&*api.add(STATEMENT_BUSY_INDEX)),
             get_statement_sql: transmute_copy(&*api.add(STATEMENT_SQL_INDEX)),
             get_autocommit: transmute_copy(&*api.add(GET_AUTOCOMMIT_INDEX)),
@@ -121,9 +135,9 @@ pub unsafe fn initialize_host(
             commit_hook: transmute_copy(&*api.add(COMMIT_HOOK_INDEX)),
             profile: transmute_copy(&*api.add(PROFILE_INDEX)),
             progress_handler: transmute_copy(&*api.add(PROGRESS_HANDLER_INDEX)),
-            trace: transmute_copy(&get_recent_entry(TRACE_INDEX)),
-            transaction_state: transmute_copy(&get_recent_entry(TRANSACTION_STATE_INDEX)),
-            database_name: transmute_copy(&get_recent_entry(DATABASE_NAME_INDEX)),
+            trace: transmute_copy(&*api.add(TRACE_INDEX)),
+            transaction_state: transmute_copy(&*api.add(TRANSACTION_STATE_INDEX)),
+            database_name: transmute_copy(&*api.add(DATABASE_NAME_INDEX)),
             default_vfs: vfs_find(ptr::null()),
             vfs_register: transmute_copy(&*api.add(VFS_REGISTER_INDEX)),
             file_name: transmute_copy(&*api.add(FILE_NAME_INDEX)),
@@ -132,16 +146,9 @@ pub unsafe fn initialize_host(
             uri_parameter: transmute_copy(&*api.add(URI_PARAMETER_INDEX)),
         }
     });
-    if host.api != api && !error_message.is_null() {
-        let message = c"another SQLite library of this process has loaded the extension; load a copy of its file";
-        // SAFETY: as above. The calling library frees the message, so it must allocate it.
-        unsafe {
-            let mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char =
-                transmute_copy(&*api.add(MPRINTF_INDEX));
-            *error_message = mprintf(message.as_ptr());
-        }
-    }
-    (host.api == api).then_some(host)
+    let message =
+        c"another SQLite library of this process has loaded the extension; load a copy of its file";
+    (host.api == api).then_some(host).ok_or(message)
 }
 
 pub fn get_host() -> &'static Host {
@@ -194,21 +201,20 @@ impl Host {
         }
     }
 
-    /// `database` must be open. An older SQLite lists only `main`.
+    /// `database` must be open.
     pub unsafe fn list_database_names(&self, database: *mut sqlite3) -> Vec<String> {
-        let Some(get_name) = self.database_name else { return vec!["main".to_owned()] };
         // SAFETY: by this function's contract. The result is null or a C string.
-        (0..).map_while(|index| unsafe { copy_text(get_name(database, index)) }).collect()
+        (0..)
+            .map_while(|index| unsafe { copy_text((self.database_name)(database, index)) })
+            .collect()
     }
 
-    /// `database` must be open. Without `name`, any of its files counts. An older SQLite cannot tell, and
-    /// gives `true`.
-    pub unsafe fn may_be_writing(&self, database: *mut sqlite3, name: Option<&str>) -> bool {
+    /// `database` must be open. Without `name`, any of its files counts.
+    pub unsafe fn is_writing(&self, database: *mut sqlite3, name: Option<&str>) -> bool {
         let name = name.map(convert_text);
         let name = name.as_deref().map_or(ptr::null(), CStr::as_ptr);
         // SAFETY: by this function's contract.
-        self.transaction_state
-            .is_none_or(|get_state| unsafe { get_state(database, name) == ffi::SQLITE_TXN_WRITE })
+        unsafe { (self.transaction_state)(database, name) == ffi::SQLITE_TXN_WRITE }
     }
 
     /// `database` must be open. A temporary or in-memory database has no file name.

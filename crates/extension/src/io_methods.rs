@@ -244,7 +244,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
                 Ok(())
             }
             Ok(database) if level == ffi::SQLITE_LOCK_SHARED => {
-                enable_secure_delete(database, file);
+                enable_secure_delete(database);
                 watch_statements(database, false);
                 restore_normal_locking(database)
             }

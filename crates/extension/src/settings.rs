@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 
-use rusqlite::ffi::{self, sqlite3, sqlite3_file};
+use rusqlite::ffi::{self, sqlite3};
 
 use crate::{
     commit_order::guard_commit,
@@ -35,12 +35,12 @@ pub unsafe extern "C" fn configure_connection(
 
 /// An attached database has the `secure_delete` of the main one. Without it, a new long row can end in
 /// the bytes of a deleted one, which the query node cannot tell from data.
-pub unsafe fn enable_secure_delete(database: *mut sqlite3, branch: *mut sqlite3_file) {
+pub unsafe fn enable_secure_delete(database: *mut sqlite3) {
     let host = get_host();
     // SAFETY: the caller passes an open connection. This pragma accesses no file.
     unsafe {
-        let mut names = host.list_database_names(database).into_iter();
-        if let Some(name) = names.find(|name| host.get_file(database, name) == branch) {
+        let names = host.list_database_names(database).into_iter();
+        for name in names.filter(|name| has_branch_methods(host.get_file(database, name))) {
             host.query_text(database, &format!("{} = on", format_pragma(&name, "secure_delete")));
         }
     }
@@ -51,18 +51,25 @@ fn format_pragma(database_name: &str, name: &str) -> String {
 }
 
 /// Calls [`restore_normal_locking`] at each statement that selects exclusive locking. Within a transaction
-/// no later lock would do so, and SQLite would not call the VFS again. Also calls [`guard_commit`].
+/// no later lock would do so, and SQLite would not call the VFS again. The same holds for
+/// [`enable_secure_delete`]. Also calls [`guard_commit`].
 ///
 /// The deprecated `sqlite3_profile` leaves the application's trace callback in place, but a new trace
 /// callback disables it, so each transaction registers it again.
 pub unsafe fn watch_statements(database: *mut sqlite3, is_attaching: bool) {
     unsafe extern "C" fn handle_profile(database: *mut c_void, sql: *const c_char, _nanos: u64) {
-        const KEYWORD: &[u8] = b"exclusive";
         // SAFETY: SQLite passes the text of a statement of the open connection `database`.
         unsafe {
-            let mut words = CStr::from_ptr(sql).to_bytes().windows(KEYWORD.len());
-            if words.any(|word| word.eq_ignore_ascii_case(KEYWORD)) {
+            let sql = CStr::from_ptr(sql).to_bytes();
+            let has_keyword = |keyword: &[u8]| {
+                sql.windows(keyword.len()).any(|word| word.eq_ignore_ascii_case(keyword))
+            };
+            if has_keyword(b"exclusive") {
                 let _ = restore_normal_locking(database.cast());
+            }
+            // The second condition excludes the statements of `enable_secure_delete` itself.
+            if has_keyword(b"secure_delete") && !sql.ends_with(b"\".secure_delete = on") {
+                enable_secure_delete(database.cast());
             }
             guard_commit(database.cast());
         }

@@ -83,14 +83,23 @@ pub struct VersionDependentIndex {
 
 impl VersionDependentIndex {
     pub fn format_refusal(&self, client_version_number: i32, node_version_number: i32) -> String {
-        format!(
-            "index {:?} rounds or formats real numbers, which this program's SQLite \
-             (version_number={client_version_number}) and the query nodes' \
-             (version_number={node_version_number}) can do differently; use it through Hrana, or \
-             drop it through Hrana and index a STORED generated column",
-            self.name
-        )
+        let subject = format!("index {:?}", self.name);
+        format_version_refusal(&subject, client_version_number, node_version_number)
     }
+}
+
+/// `subject` names an index or a full-text table.
+pub fn format_version_refusal(
+    subject: &str,
+    client_version_number: i32,
+    node_version_number: i32,
+) -> String {
+    format!(
+        "{subject} can have other entries in this program's SQLite \
+         (version_number={client_version_number}) than in the query nodes' \
+         (version_number={node_version_number}); put the release archive's lib directory, which has \
+         that version as libsqlite3.so.0, in LD_LIBRARY_PATH, or use Hrana"
+    )
 }
 
 #[derive(Debug, Serialize, Deserialize)]

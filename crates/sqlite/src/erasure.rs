@@ -207,6 +207,23 @@ fn find_possibly_live_pages(
     Ok(live_indexes)
 }
 
+/// Extends `base`, which has the first trunk of the snapshot's freelist, by each next one that the
+/// transaction has written. Their leaves are not newly freed pages.
+pub(crate) fn read_base_free_space(
+    transaction: &mut Transaction,
+    mut base: FreeSpace,
+) -> SqlResult<FreeSpace> {
+    let mut page = vec![0; base.get_page_size()];
+    while let Some(offset) = base.get_next_trunk_offset()
+        && is_written(transaction, offset)
+    {
+        coroutine::yield_if_due()?;
+        transaction.read_snapshot_at(&mut page, offset)?;
+        base.add_trunk(&page);
+    }
+    Ok(base)
+}
+
 /// Follows the freelist while `should_read_trunk` accepts the offset of its next trunk. Returns `None`
 /// if the file has no header.
 pub(crate) fn read_free_space(
@@ -219,7 +236,7 @@ pub(crate) fn read_free_space(
     Ok(Some(free_space))
 }
 
-fn read_trunks(
+pub(crate) fn read_trunks(
     transaction: &mut Transaction,
     free_space: &mut FreeSpace,
     mut should_read_trunk: impl FnMut(&Transaction, u64) -> bool,
@@ -227,6 +244,7 @@ fn read_trunks(
     while let Some(offset) = free_space.get_next_trunk_offset()
         && should_read_trunk(transaction, offset)
     {
+        coroutine::yield_if_due()?;
         let mut page = vec![0; free_space.get_page_size()];
         transaction.read_at(&mut page, offset)?;
         free_space.add_trunk(&page);

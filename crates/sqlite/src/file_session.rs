@@ -3,14 +3,11 @@
 //! The client is not trusted: it can write any bytes. Every commit therefore gets a new `engine_tag`,
 //! so no connection of a query node keeps a schema across it.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use pagefork_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_protocol::{
-    file::{
-        FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES,
-        VersionDependentIndex,
-    },
+    file::{FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES},
     lookup::SnapshotInfo,
     tenant::Position,
 };
@@ -25,18 +22,19 @@ use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Arguments, Interrupt, SqlError, SqlResult, SqliteEngine,
+    Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine,
     connection::Connection,
     context::ContextPointer,
     coroutine,
     database_file::{Transaction, WriteAccess},
     engine_tag::IMPORT_COUNTER,
-    erasure::{erase_free_space, read_free_space},
+    erasure::{erase_free_space, read_base_free_space, read_free_space},
+    full_text_writes::WrittenRanges,
     pragma::PragmaSettings,
     sandbox::SqlSource,
     scheduler::set_task_priority,
     transfer::check_engine,
-    version_dependent_indexes::IndexScan,
+    version_dependent_indexes::{IndexScan, VersionDependentIndexes, create_version_error},
 };
 
 /// SQLite's busy handler does not count this wait, and retries about twelve times a second.
@@ -73,7 +71,9 @@ pub struct FileSession {
     base_free_space: Option<FreeSpace>,
     /// Of the schema that `dependent_indexes` describes.
     schema_key: Option<SchemaKey>,
-    dependent_indexes: Vec<VersionDependentIndex>,
+    dependent_indexes: Arc<VersionDependentIndexes>,
+    /// Since the lock was taken.
+    written_ranges: WrittenRanges,
 }
 
 impl Drop for FileSession {
@@ -97,8 +97,20 @@ impl SqliteEngine {
             write_error: None,
             base_free_space: None,
             schema_key: None,
-            dependent_indexes: Vec::new(),
+            dependent_indexes: Arc::default(),
+            written_ranges: WrittenRanges::default(),
         }
+    }
+
+    /// Returns a session whose transaction on `snapshot` cannot commit.
+    pub(crate) fn open_scratch_file(
+        &self,
+        branch: BranchAddress,
+        snapshot: Snapshot,
+    ) -> FileSession {
+        let mut session = self.open_file_session(branch, Position::Head);
+        session.transaction = Some(Transaction::new(snapshot, None, self.0.scratch_space.clone()));
+        session
     }
 }
 
@@ -110,7 +122,8 @@ impl FileSession {
     ) -> Option<SqlResult<FileResponse>> {
         let FileRequest { writes, operation } = request;
         if !writes.is_empty() {
-            self.modify_file(move |transaction| {
+            let mut written_ranges = std::mem::take(&mut self.written_ranges);
+            self.modify_file(|transaction| {
                 writes.iter().try_for_each(|(offset, bytes)| {
                     coroutine::yield_if_due()?;
                     if *offset > transaction.get_size_bytes() {
@@ -118,10 +131,12 @@ impl FileSession {
                             error!(InvalidArgument, "offset={offset} is past the end").into()
                         );
                     }
+                    written_ranges.add_write(*offset, bytes.len());
                     transaction.write_at(bytes, *offset)
                 })
             })
             .await;
+            self.written_ranges = written_ranges;
         }
         match operation {
             FileOperation::Begin => return Some(self.begin_transaction().await),
@@ -197,11 +212,11 @@ impl FileSession {
         // The client gets no `changed_ranges` if this fails.
         (self.update_dependent_indexes(snapshot.file_id).await)
             .inspect_err(|_| (self.transaction, self.client_position) = (None, None))?;
-        if self.dependent_indexes.is_empty() {
+        if self.dependent_indexes.indexes.is_empty() {
             return Ok(FileResponse::Begun(snapshot));
         }
         let (version_number, indexes) =
-            (rusqlite::version_number(), self.dependent_indexes.clone());
+            (rusqlite::version_number(), self.dependent_indexes.indexes.clone());
         Ok(FileResponse::BegunWithIndexes { snapshot, version_number, indexes })
     }
 
@@ -221,67 +236,75 @@ impl FileSession {
     }
 
     /// Reads the schema with the transaction's writes. A corrupt one has no such index.
-    async fn list_dependent_indexes(&mut self) -> SqlResult<Vec<VersionDependentIndex>> {
+    async fn list_dependent_indexes(&mut self) -> SqlResult<Arc<VersionDependentIndexes>> {
+        let mut scan = IndexScan::default();
+        let query = time::timeout(SCHEMA_READ_TIMEOUT, self.run_query(IndexScan::QUERY, &mut scan));
+        let result = query.await.map_err(|_| {
+            error!(Unavailable, "the schema was not read within {SCHEMA_READ_TIMEOUT:?}")
+        })?;
+        match result {
+            Ok(())
+            | Err(SqlError::Sql {
+                code: "SQLITE_CORRUPT" | "SQLITE_NOTADB" | "SQLITE_ERROR" | "SQLITE_TOOBIG",
+                ..
+            }) => Ok(Arc::new(scan.result)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Runs `sql` on the file with the transaction's writes. Cancelling it ends the transaction.
+    pub(crate) async fn run_query(
+        &mut self,
+        sql: &str,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<()> {
         let engine = self.engine.clone();
         let runner = &mut engine.0.stacks.create_runner().await?;
         // This setting skips the objects that this version of SQLite cannot parse.
         let mut settings = PragmaSettings::default();
         settings.0.insert("writable_schema".into(), "on".into());
-        let transaction = self.transaction.take().expect("the caller has read the header");
+        let transaction = self.transaction.take().expect("the caller has read the file");
         let mut connection = Connection::open(&engine.0, runner, transaction, &settings).await?;
-        let mut scan = IndexScan::default();
         let query = async {
             let mut statement =
-                connection.prepare_statement(runner, IndexScan::QUERY, SqlSource::Engine).await?;
-            connection.run_statement(runner, &mut statement, Arguments::default(), &mut scan).await
+                connection.prepare_statement(runner, sql, SqlSource::Engine).await?;
+            connection.run_statement(runner, &mut statement, Arguments::default(), visitor).await
         };
-        let result = time::timeout(SCHEMA_READ_TIMEOUT, query).await.unwrap_or_else(|_| {
-            Err(error!(Unavailable, "the schema was not read within {SCHEMA_READ_TIMEOUT:?}")
-                .into())
-        });
+        let result = query.await;
         self.transaction = connection.get_context().file.take().transaction;
         self.get_transaction()?.read_ahead.finish_statement();
-        match result {
-            Err(SqlError::Sql {
-                code: "SQLITE_CORRUPT" | "SQLITE_NOTADB" | "SQLITE_ERROR" | "SQLITE_TOOBIG",
-                ..
-            }) => Ok(scan.indexes),
-            result => result.map(|()| scan.indexes),
-        }
+        result
     }
 
-    /// Fails if another version of SQLite has created a version-dependent index in the transaction.
-    /// Returns the key and the version-dependent indexes of the new schema, if it has read that schema.
-    async fn check_new_indexes(
+    /// Fails if another version of SQLite has created a version-dependent index in the transaction, or
+    /// written to a full-text table. It cannot read the root page of any other such index, and so cannot
+    /// write to it. Returns `schema_key` and `dependent_indexes` for after the commit.
+    async fn check_dependent_indexes(
         &mut self,
-    ) -> SqlResult<Option<(SchemaKey, Vec<VersionDependentIndex>)>> {
+    ) -> SqlResult<(Option<SchemaKey>, Arc<VersionDependentIndexes>)> {
         let cookie = self.read_header_field(SCHEMA_COOKIE.start).await?;
         let client_version =
             i32::from_be_bytes(self.read_header_field(VERSION_NUMBER_OFFSET).await?);
-        let node_version = rusqlite::version_number();
-        if client_version == node_version || self.schema_key.is_some_and(|key| key.1 == cookie) {
-            return Ok(None);
+        let mut indexes = self.dependent_indexes.clone();
+        if client_version == rusqlite::version_number() {
+            return Ok((self.schema_key, indexes));
         }
-        // Such a client cannot read the root page of one of these indexes, so it can neither move nor
-        // overwrite that page. The backup API can truncate it, and reuse the name with another root page.
-        let indexes = self.list_dependent_indexes().await?;
-        let old_indexes: HashSet<_> = self
-            .dependent_indexes
-            .iter()
-            .map(|index| (&index.name, index.root_page_number))
-            .collect();
-        match indexes
-            .iter()
-            .find(|index| !old_indexes.contains(&(&index.name, index.root_page_number)))
+        let schema_key = self.schema_key.map(|(file_id, _)| (file_id, cookie));
+        if schema_key != self.schema_key {
+            indexes = self.list_dependent_indexes().await?;
+            if let Some(subject) = indexes.find_new_index(&self.dependent_indexes) {
+                return Err(create_version_error(&subject, client_version));
+            }
+        }
+        let (ranges, tables) =
+            (std::mem::take(&mut self.written_ranges), &indexes.full_text_tables);
+        if !tables.is_empty()
+            && let Some(table) = self.run_call(|it| ranges.find_written_table(it, tables)).await?
         {
-            Some(index) => Err(error!(
-                InvalidArgument,
-                "{}",
-                index.format_refusal(client_version, node_version)
-            )
-            .into()),
-            None => Ok(self.schema_key.map(|(file_id, _)| ((file_id, cookie), indexes))),
+            let subject = format!("full-text table {:?}", table.name);
+            return Err(create_version_error(&subject, client_version));
         }
+        Ok((schema_key, indexes))
     }
 
     async fn read_at(&mut self, offset: u64, length: u32) -> SqlResult<FileResponse> {
@@ -314,6 +337,7 @@ impl FileSession {
             return Ok(FileResponse::Busy);
         }
         lock.set_stall_check(self.get_transaction()?.create_stall_check(Interrupt::default()));
+        self.written_ranges = WrittenRanges::default();
         let mut is_first_trunk = true;
         let should_read_trunk = move |_: &Transaction, _| std::mem::take(&mut is_first_trunk);
         self.base_free_space =
@@ -351,7 +375,8 @@ impl FileSession {
     }
 
     async fn commit(&mut self) -> SqlResult<FileResponse> {
-        let new_schema = self.check_new_indexes().await.inspect_err(|_| self.transaction = None)?;
+        let (schema_key, indexes) =
+            self.check_dependent_indexes().await.inspect_err(|_| self.transaction = None)?;
         let base_free_space = self.base_free_space.take().unwrap_or_default();
         let commit = self.run_call(|transaction| {
             if transaction.write_access.is_none() {
@@ -367,6 +392,7 @@ impl FileSession {
             let SnapshotInfo { attributes, layout, .. } = *transaction.get_info();
             let base_bytes = u64::from(attributes.page_count) * u64::from(layout.page_size);
             transaction.may_add_data = transaction.get_size_bytes() > base_bytes;
+            let base_free_space = read_base_free_space(transaction, base_free_space)?;
             erase_free_space(transaction, Some(&base_free_space))?;
             transaction.commit(true)?;
             transaction.write_access = None;
@@ -375,9 +401,7 @@ impl FileSession {
         // A failed commit has consumed some of the writes.
         let info = commit.await.inspect_err(|_| self.transaction = None)?;
         self.client_position = Some(info);
-        if let Some((schema_key, indexes)) = new_schema {
-            (self.schema_key, self.dependent_indexes) = (Some(schema_key), indexes);
-        }
+        (self.schema_key, self.dependent_indexes) = (schema_key, indexes);
         Ok(FileResponse::Committed { lsn: info.lsn.0 })
     }
 
@@ -390,7 +414,7 @@ impl FileSession {
     }
 
     /// Runs `function` on a coroutine, on which the transaction can wait for pages.
-    async fn run_call<T: Send>(
+    pub(crate) async fn run_call<T: Send>(
         &mut self,
         function: impl FnOnce(&mut Transaction) -> SqlResult<T> + Send,
     ) -> SqlResult<T> {

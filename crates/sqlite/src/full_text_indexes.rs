@@ -88,6 +88,12 @@ fn is_unindexed_column(module: FullTextModule, table_sql: &str, column: &str) ->
     })
 }
 
+/// `sql` creates a virtual table. The result is in lower case.
+pub fn parse_module_name(sql: &str) -> Option<String> {
+    let token = Tokens(sql).skip_while(|token| !is_any(token, &["using"])).nth(1)?;
+    Some(unquote_name(token.to_ascii_lowercase()))
+}
+
 /// Returns the value of `option` in `sql`, which creates a full-text table.
 pub fn parse_option(sql: &str, option: &str) -> Option<String> {
     let mut tokens = Tokens(sql);
@@ -96,7 +102,7 @@ pub fn parse_option(sql: &str, option: &str) -> Option<String> {
     Some(unquote_name(tokens.take_while(|token| !is_any(token, &[",", ")"])).collect()))
 }
 
-fn unquote_name(value: String) -> String {
+pub(crate) fn unquote_name(value: String) -> String {
     match value.as_bytes() {
         [b'\'', .., b'\''] | [b'"', .., b'"'] | [b'`', .., b'`'] | [b'[', .., b']'] => {
             let (name, quote) = value[1..].split_at(value.len() - 2);

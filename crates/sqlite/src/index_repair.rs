@@ -3,7 +3,7 @@
 use pagefork_types::{Lsn, error};
 
 use crate::{
-    Arguments, Session, SqlError, SqlResult, Value,
+    Arguments, Session, SqlError, SqlResult, TableDefinition, Value,
     full_text_indexes::{
         FTS4_TABLE_QUERY, FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries,
         quote_identifier,
@@ -22,7 +22,7 @@ pub(crate) async fn rebuild_stale_indexes(mut session: Session) -> SqlResult<Opt
     let session = &mut session;
     // The checks would report violations, which are no reason to keep a stale index.
     session.execute_sequence("PRAGMA ignore_check_constraints = ON").await?;
-    let mut script = String::new();
+    let (mut script, mut unverified_index) = (String::new(), None);
     let table_query = format!("SELECT DISTINCT quote(tbl_name) {INDEX_SOURCE}");
     for table in query_texts(session, &table_query).await? {
         // Only `integrity_check` compares an index with its table. If it cannot run, any index may be stale.
@@ -39,9 +39,11 @@ pub(crate) async fn rebuild_stale_indexes(mut session: Session) -> SqlResult<Opt
             }
         };
         for name in names {
-            // No query on a node can use an index that needs the application's collation or function.
+            // A node cannot rebuild an index that needs the application's collation or function.
             if can_reindex(session, &name).await? {
                 script.push_str(&format!("REINDEX main.{name};"));
+            } else if !is_portable_index(session, &name).await? {
+                unverified_index = Some(name);
             }
         }
     }
@@ -77,10 +79,25 @@ pub(crate) async fn rebuild_stale_indexes(mut session: Session) -> SqlResult<Opt
         session.execute_sequence(&format!("BEGIN IMMEDIATE; {script} COMMIT")).await?;
         lsn = session.take_lsn();
     }
+    if let Some(name) = unverified_index {
+        let message = "depends on the version of SQLite, and only the application can rebuild it";
+        return Err(error!(InvalidArgument, "the index {name:.128} {message}").into());
+    }
     external_table.map_or(Ok(lsn), |name| {
         let message = "has indexed real numbers with the digits of an earlier SQLite";
         Err(error!(InvalidArgument, "the full-text table {name:.128} {message}").into())
     })
+}
+
+/// `name` is an SQL literal.
+async fn is_portable_index(session: &mut Session, name: &str) -> SqlResult<bool> {
+    let query = format!(
+        "SELECT parent.sql, coalesce(entry.sql, '') FROM sqlite_schema AS entry
+        JOIN sqlite_schema AS parent ON parent.type = 'table' AND parent.name = entry.tbl_name
+        WHERE entry.type = 'index' AND entry.name = {name}"
+    );
+    let [table_sql, index_sql] = &query_texts(session, &query).await?[..] else { return Ok(false) };
+    Ok(TableDefinition::parse_sql(table_sql).is_portable_index(index_sql))
 }
 
 async fn has_stale_tokens(

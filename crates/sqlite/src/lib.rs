@@ -23,8 +23,10 @@ mod erasure;
 mod error;
 mod file_session;
 mod full_text_indexes;
+mod full_text_writes;
 mod functions;
 mod import_writer;
+mod index_allowlist;
 mod index_repair;
 mod interrupt;
 mod limiter;
@@ -44,6 +46,7 @@ mod sql_text;
 mod statement;
 mod temporary_file;
 mod transfer;
+mod upload_spool;
 mod value;
 mod version_dependent_indexes;
 mod vfs;
@@ -52,8 +55,10 @@ pub use engine::{EngineConfig, SqliteEngine};
 pub use error::{SqlError, SqlResult};
 pub use file_session::FileSession;
 pub use full_text_indexes::{
-    FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_option, quote_identifier,
+    FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_module_name, parse_option,
+    quote_identifier,
 };
+pub use index_allowlist::TableDefinition;
 pub use interrupt::Interrupt;
 pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};

@@ -79,10 +79,6 @@ impl OverflowScan {
         (self.rows.len() + self.other_links.len() + self.last_nonzero_offsets.len()) * ENTRY_BYTES
     }
 
-    pub(crate) fn has_long_rows(&self) -> bool {
-        !self.rows.is_empty()
-    }
-
     /// `offset` is the start of a page.
     pub fn add_pages(&mut self, offset: u64, pages: &[u8]) {
         let page_numbers = offset / self.page_size as u64 + 1..=self.page_count;

@@ -1,9 +1,8 @@
 //! Copies a whole database file into or out of a branch, with memory that depends only on its long rows.
 //!
 //! Invariants:
-//! - An import's data is one commit, which is sent only after the whole file has arrived. A second one
-//!   follows if the file's free space is not zeros, because a page can precede its freelist entry or its row.
-//!   Another follows if the file has a stale index.
+//! - An import's data is one commit, which is sent only after the whole file has arrived, and has zeros in
+//!   its free space. Another follows if the file has a stale index.
 //! - An export reads one snapshot, which holds a lease until the stream is dropped.
 
 use std::{sync::Arc, time::Duration};
@@ -18,18 +17,17 @@ use pagefork_protocol::{
 };
 use pagefork_types::{
     Lsn, PageNumber, Result, ensure, error,
-    sqlite_free_space::{FreeSpace, PageReferenceCheck, has_content},
-    sqlite_header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader, check_completeness},
+    sqlite_free_space::FreeSpace,
+    sqlite_header::{HEADER_BYTES, SqliteHeader, check_completeness},
 };
 use parking_lot::Mutex;
-use roaring::RoaringBitmap;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Arguments, LongRow, OverflowScan, Permit, SqlError, SqliteEngine,
-    engine_tag::generate_import_tag, import_writer::ImportWriter,
-    index_repair::rebuild_stale_indexes, yield_after_slice,
+    Arguments, OverflowScan, Permit, SqlError, SqliteEngine, engine_tag::generate_import_tag,
+    import_writer::ImportWriter, index_repair::rebuild_stale_indexes, upload_spool::UploadSpool,
+    yield_after_slice,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -81,19 +79,6 @@ impl SqliteEngine {
             Ok(is_empty) => Ok(is_empty),
             Err(SqlError::Store(error)) => Err(error),
             Err(SqlError::Sql { .. }) => Ok(false),
-        }
-    }
-
-    async fn check_page_references(
-        &self,
-        branch: BranchAddress,
-        mut check: PageReferenceCheck,
-    ) -> Result<()> {
-        let mut session = self.open_session(branch, Position::Head);
-        match session.execute(PageReferenceCheck::QUERY, Arguments::default(), &mut check).await {
-            Ok(_) => Ok(()),
-            Err(SqlError::Store(error)) => Err(error),
-            Err(cause) => Err(error!(InvalidArgument, "cannot list the pages in use: {cause}")),
         }
     }
 
@@ -196,8 +181,10 @@ impl DatabaseImport {
         let free_space = FreeSpace::new(&header, size_bytes);
         let mut writer = ImportWriter::new(self.base.clone(), self.branch.principal, free_space);
         let (mut unit, mut offset) = (Vec::new(), 0);
-        let mut nonzero_units = RoaringBitmap::new();
-        let mut scan = OverflowScan::new(&header, size_bytes);
+        let mut spool = (!is_inspected).then(|| {
+            let file = self.engine.open_scratch_file(self.branch.clone(), self.base.clone());
+            UploadSpool::new(file, OverflowScan::new(&header, size_bytes))
+        });
         while let Some(chunk) = chunks.try_next().await? {
             let mut remainder = &chunk[..chunk.len().min((size_bytes - offset) as usize)];
             while !remainder.is_empty() {
@@ -208,31 +195,26 @@ impl DatabaseImport {
                 offset += part.len() as u64;
                 if unit.len() == writer.unit_bytes || offset == size_bytes {
                     let start = offset - unit.len() as u64;
-                    if has_content(&unit) {
-                        nonzero_units.insert((start / writer.unit_bytes as u64) as u32);
-                    }
                     unit.resize(unit.len().next_multiple_of(page_size), 0);
-                    if !is_inspected {
+                    if let Some(spool) = &mut spool {
                         writer.free_space.erase_pages(start, &mut unit);
-                        scan.add_pages(start, &unit);
+                        spool.append_unit(&unit).await?;
+                    } else {
+                        writer.write_unit(start, &unit).await?;
                     }
-                    writer.write_unit(start, &unit).await?;
                     unit.clear();
                 }
             }
-            let memory_bytes = size_bytes.min(MAX_BUFFER_BYTES) as usize + scan.get_memory_bytes();
+            let scan_bytes = spool.as_ref().map_or(0, |spool| spool.scan.get_memory_bytes());
+            let memory_bytes = size_bytes.min(MAX_BUFFER_BYTES) as usize + scan_bytes;
             memory_permit.grow_to(memory_bytes).map_err(|cause| {
                 error!(TooLarge, "the file has too many long rows; use pagefork import: {cause}")
             })?;
             yield_after_slice().await;
         }
         check_completeness(offset, size_bytes)?;
-        if let Some(LongRow { size_bytes, .. }) = scan.find_oversized_row(&writer.free_space) {
-            return Err(error!(
-                TooLarge,
-                "the file has a row of {size_bytes} bytes, and SQL on a branch reads at most \
-                 {MAX_ROW_BYTES}; split the value, and run VACUUM"
-            ));
+        if let Some(spool) = spool {
+            spool.write_erased_file(&mut writer).await?;
         }
         let attributes = TimelineAttributes {
             page_count,
@@ -240,31 +222,11 @@ impl DatabaseImport {
         };
         writer.builder.set_idempotency_key(create_key());
         let Self { engine, branch, lock, .. } = self;
-        let (task_engine, tenant_id) = (engine.clone(), branch.tenant_id);
-        let session = engine.open_session(branch.clone(), Position::Head);
+        let tenant_id = branch.tenant_id;
+        let session = engine.open_session(branch, Position::Head);
         let commit = async move {
-            let _memory_permit = memory_permit;
-            let needs_erasure = !is_inspected
-                && (writer.free_space.get_next_trunk_offset().is_some() || scan.has_long_rows());
-            // The lock stays for the second commit.
-            let mut lock = Some(lock);
-            let snapshot =
-                writer.builder.commit(attributes, lock.take_if(|_| !needs_erasure)).await?;
-            let lsn = snapshot.get_info().lsn;
-            if !needs_erasure {
-                return Ok(lsn);
-            }
-            let writer = ImportWriter::new(snapshot, branch.principal, writer.free_space);
-            let check_references = |check| engine.check_page_references(branch, check);
-            let result =
-                writer.erase_free_pages(nonzero_units, &scan, lock, check_references).await;
-            result.map_err(|cause| {
-                let message = "its free pages may still hold deleted rows; run VACUUM";
-                error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
-            })
-        };
-        let commit = async move {
-            let lsn = commit.await?;
+            let lsn = writer.builder.commit(attributes, Some(lock)).await?.get_info().lsn;
+            drop(memory_permit);
             if is_inspected {
                 return Ok(lsn);
             }
@@ -274,10 +236,10 @@ impl DatabaseImport {
                 error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
             })
         };
-        // A detached task, so that a disconnect does not cancel the later commits.
+        // A detached task, so that a disconnect does not cancel the repair of indexes.
         let task = tokio::spawn(async move {
-            let quota = task_engine.get_tenant_quota(tenant_id);
-            task_engine.run_task(tenant_id, &quota, commit).await
+            let quota = engine.get_tenant_quota(tenant_id);
+            engine.run_task(tenant_id, &quota, commit).await
         });
         let lsn =
             task.await.map_err(|cause| error!(OutcomeUnknown, "the commit failed: {cause}"))??;

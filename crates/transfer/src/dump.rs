@@ -14,7 +14,7 @@ use rusqlite::{
 };
 
 use crate::{
-    full_text::find_renumbered_fts5_table,
+    full_text::find_index_of_implicit_rowids,
     integrity::rebuild_full_text_indexes,
     sql_splitter::{StatementSplitter, UNTERMINATED_STATEMENT_MESSAGE},
 };
@@ -29,6 +29,8 @@ const FOREIGN_DUMP_MARKERS: [&str; 3] = ["PostgreSQL database dump", "MySQL dump
 /// A dump creates a virtual table with one of these, and copies its shadow tables.
 const VIRTUAL_TABLE_PREFIXES: [&str; 2] =
     ["INSERT INTO sqlite_schema", "INSERT INTO sqlite_master"];
+/// `--preserve-rowids` names the rowid by its first alias that is not a column.
+const ROWID_COLUMN_LISTS: [&str; 3] = ["(rowid,", "(_rowid_,", "(oid,"];
 /// A dump has one of these even if the last `AUTOINCREMENT` table was dropped, so that nothing creates `sqlite_sequence`.
 const SEQUENCE_DELETIONS: [&str; 2] =
     ["DELETE FROM sqlite_sequence;", r#"DELETE FROM "sqlite_sequence";"#];
@@ -84,7 +86,9 @@ pub(crate) fn build_database(script: impl Read, path: &Path, checks_integrity: b
             statement_count += 1;
             copies_virtual_table |= VIRTUAL_TABLE_PREFIXES.iter().any(|it| sql.starts_with(it));
             preserves_rowids |= sql.starts_with("INSERT INTO ")
-                && sql.split_once(" VALUES(").is_some_and(|(target, _)| target.contains("(rowid,"));
+                && sql.split_once(" VALUES(").is_some_and(|(target, _)| {
+                    ROWID_COLUMN_LISTS.iter().any(|it| target.contains(it))
+                });
             ensure!(!chunk.is_empty() || statement_count == 1, UNTERMINATED_STATEMENT_MESSAGE);
             ensure!(
                 sql != "ROLLBACK;"
@@ -111,12 +115,12 @@ pub(crate) fn build_database(script: impl Read, path: &Path, checks_integrity: b
     if checks_integrity
         && copies_virtual_table
         && !preserves_rowids
-        && let Some(table) = find_renumbered_fts5_table(&mut connection)?
+        && let Some(table) = find_index_of_implicit_rowids(&mut connection)?
     {
         bail!(
-            "the full-text table {table:?} does not match its external content, whose rowids the dump omits; \
-             import the database file or the output of `.dump --preserve-rowids`, or run the table's \
-             'rebuild' command after an import with --skip-integrity-check"
+            "the full-text table {table:?} may refer to rows whose rowids the dump omits; \
+             import the database file or the output of `.dump --preserve-rowids`, or rebuild the \
+             index after an import with --skip-integrity-check"
         );
     }
     Ok(connection.close().map_err(|(_, error)| error)?)

@@ -1,27 +1,52 @@
-use std::path::Path;
+use std::{env, fs::Permissions, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use pagefork_sdk::{DatabaseChecksum, DatabaseExport};
+use rusqlite::{Connection, InterruptHandle};
 use tokio::{
     fs::File,
-    io::{AsyncWrite, AsyncWriteExt, BufWriter},
+    io::{AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
+    task::spawn_blocking,
 };
 
-use crate::{TransferSummary, progress::begin_phase, source::add_suffix};
+use crate::{
+    TransferSummary, deleted_values::copy_without_deleted_values, progress::begin_phase,
+    source::add_suffix,
+};
 
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
+const TEMPORARY_PREFIX: &str = ".pagefork-export-";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ExportFormat {
+    /// A new file without deleted values.
+    Vacuumed,
+    /// The branch's pages as they are stored.
+    Raw,
+}
+
+/// Stops the connection's statement when the export is cancelled.
+struct InterruptOnDrop(InterruptHandle);
+
+impl Drop for InterruptOnDrop {
+    fn drop(&mut self) {
+        self.0.interrupt();
+    }
+}
 
 pub async fn export_to_file(
     export: DatabaseExport,
+    format: ExportFormat,
     path: &Path,
     may_overwrite: bool,
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
     check_no_journal(path)?;
     let write = async |file: &mut File| {
-        let summary = export_to_writer(export, file, progress).await?;
+        let directory = std::path::absolute(path)?.with_file_name("");
+        let summary = write_export(export, format, &directory, file, progress).await?;
         // An application may have opened `path` meanwhile. The sync can be slow, so it comes first.
         file.sync_all().await?;
         check_no_journal(path).map(|()| summary)
@@ -50,7 +75,7 @@ pub async fn write_output_file<T>(
     let directory = absolute_path.parent().context("it has no directory")?;
     let mut builder = tempfile::Builder::new();
     let (file, temporary_path) =
-        builder.prefix(".pagefork-export-").tempfile_in(directory)?.into_parts();
+        builder.prefix(TEMPORARY_PREFIX).tempfile_in(directory)?.into_parts();
     let mut file = File::from_std(file);
     let result = write(&mut file).await?;
     file.sync_all().await?;
@@ -64,11 +89,56 @@ pub async fn write_output_file<T>(
 
 pub async fn export_to_writer(
     export: DatabaseExport,
+    format: ExportFormat,
+    writer: &mut (impl AsyncWrite + Unpin),
+    progress: &ProgressBar,
+) -> Result<TransferSummary> {
+    write_export(export, format, &env::temp_dir(), writer, progress).await
+}
+
+/// [`ExportFormat::Vacuumed`] needs space for two copies in `temporary_directory`, and then for one.
+async fn write_export(
+    export: DatabaseExport,
+    format: ExportFormat,
+    temporary_directory: &Path,
     writer: &mut (impl AsyncWrite + Unpin),
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
     begin_phase(progress, "Exporting", Some(export.size_bytes));
-    copy_export(export, &mut BufWriter::with_capacity(WRITE_BUFFER_BYTES, writer), progress).await
+    if format == ExportFormat::Raw || export.size_bytes == 0 {
+        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, writer);
+        return copy_export(export, &mut writer, progress).await;
+    }
+    let directory = tempfile::Builder::new()
+        .prefix(TEMPORARY_PREFIX)
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir_in(temporary_directory)?;
+    let [raw_path, vacuumed_path] = ["raw", "vacuumed"].map(|name| directory.path().join(name));
+    let mut raw_file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create(&raw_path).await?);
+    let summary = copy_export(export, &mut raw_file, progress).await?;
+    drop(raw_file);
+
+    begin_phase(progress, "Vacuuming", None);
+    let (connection, output_path) = (Connection::open(&raw_path)?, vacuumed_path.clone());
+    let _interrupt = InterruptOnDrop(connection.get_interrupt_handle());
+    let result = spawn_blocking(move || {
+        copy_without_deleted_values(&connection, &raw_path, &output_path)?;
+        anyhow::Ok(std::fs::remove_file(raw_path)?)
+    });
+    result.await?.context("cannot remove deleted values; --raw exports the pages as they are")?;
+
+    let mut input = BufReader::with_capacity(WRITE_BUFFER_BYTES, File::open(vacuumed_path).await?);
+    let (mut checksum, mut size_bytes) = (DatabaseChecksum::default(), 0);
+    while let chunk @ [_, ..] = input.fill_buf().await? {
+        checksum.add_bytes(chunk);
+        writer.write_all(chunk).await?;
+        let length = chunk.len();
+        input.consume(length);
+        size_bytes += length as u64;
+        progress.inc(length as u64);
+    }
+    writer.flush().await?;
+    Ok(TransferSummary { size_bytes, checksum: checksum.format_value(), ..summary })
 }
 
 pub(crate) async fn copy_export(

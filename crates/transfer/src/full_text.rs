@@ -3,7 +3,8 @@
 use std::sync::mpsc;
 
 use pagefork_sqlite::{
-    FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_option, quote_identifier,
+    FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_module_name, parse_option,
+    quote_identifier,
 };
 use rusqlite::{
     Connection, Params, Result,
@@ -11,17 +12,6 @@ use rusqlite::{
 };
 
 use crate::integrity::{is_corruption, is_sql_error};
-
-/// Selects a row if the terms of an indexed document are not all in its own row, but all in another one. A gap shifts
-/// every later rowid, so the last 100 such documents suffice.
-const MOVED_DOCUMENT_QUERY: &str = "SELECT '' FROM (
-        SELECT doc, max(term) AS term FROM temp.pagefork_dumped AS dumped
-        WHERE NOT EXISTS (SELECT 1 FROM temp.pagefork_rebuilt WHERE term = dumped.term AND doc = dumped.doc)
-        GROUP BY doc ORDER BY doc DESC LIMIT 100
-    ) AS mismatch CROSS JOIN temp.pagefork_rebuilt AS candidate USING (term)
-    WHERE NOT EXISTS (SELECT 1 FROM temp.pagefork_dumped AS dumped WHERE doc = mismatch.doc
-        AND NOT EXISTS (SELECT 1 FROM temp.pagefork_rebuilt WHERE term = dumped.term AND doc = candidate.doc))
-    LIMIT 1";
 
 /// Returns an FTS5 table that has an earlier SQLite's tokens for a real number. Skips a table that needs a
 /// tokenizer or a function of the application.
@@ -43,25 +33,48 @@ pub(crate) fn find_stale_fts5_table(connection: &Connection) -> Result<Option<St
     Ok(None)
 }
 
-/// Returns an FTS5 table whose content has implicit rowids, and whose index refers to a missing or a different row.
-pub(crate) fn find_renumbered_fts5_table(connection: &mut Connection) -> Result<Option<String>> {
-    for table in query_texts(connection, FTS5_TABLE_QUERY, [])? {
+/// Returns a full-text table that may refer to implicit rowids: those of its external content, or, if it
+/// is contentless, those of any table.
+pub(crate) fn find_index_of_implicit_rowids(connection: &mut Connection) -> Result<Option<String>> {
+    const ORDINARY_TABLE_QUERY: &str = "SELECT name FROM pragma_table_list
+        WHERE schema = 'main' AND type = 'table' AND NOT wr AND name NOT GLOB 'sqlite_*'";
+    for table in list_virtual_tables(connection, &["fts4", "fts5"])? {
         let sql = read_table_sql(connection, &table)?;
-        let Some(content_table) = parse_option(&sql, "content") else { continue };
-        let key_column = parse_option(&sql, "content_rowid").unwrap_or("rowid".into());
-        let [sizes, content, key] = [&format!("{table}_docsize"), &content_table, &key_column]
-            .map(|it| quote_identifier(it));
-        let key_query = format!("SELECT content.{key} FROM {content} AS content");
-        if !reads_implicit_rowid(connection, &key_query)? {
-            continue;
-        }
-        let sql = format!("SELECT '' FROM {sizes} WHERE id NOT IN ({key_query}) LIMIT 1");
-        let missing_rows = ignore_sql_error(query_texts(connection, &sql, []))?.unwrap_or_default();
-        if !missing_rows.is_empty() || has_moved_document(connection, &table)? {
-            return Ok(Some(table));
+        let (content_tables, key) = match parse_option(&sql, "content") {
+            None => continue,
+            Some(name) if name.is_empty() => {
+                (query_texts(connection, ORDINARY_TABLE_QUERY, [])?, "_rowid_".into())
+            }
+            Some(name) => {
+                (vec![name], parse_option(&sql, "content_rowid").unwrap_or("rowid".into()))
+            }
+        };
+        for content_table in content_tables {
+            let [content, key] = [&content_table, &key].map(|name| quote_identifier(name));
+            let key_query =
+                format!("SELECT quote(content.{key}) FROM {content} AS content LIMIT 1");
+            // The dump of an empty table is the same with `--preserve-rowids`.
+            if reads_implicit_rowid(connection, &key_query)?
+                && !query_texts(connection, &key_query, [])?.is_empty()
+            {
+                return Ok(Some(table));
+            }
         }
     }
     Ok(None)
+}
+
+pub(crate) fn list_virtual_tables(
+    connection: &Connection,
+    modules: &[&str],
+) -> Result<Vec<String>> {
+    let mut tables = Vec::new();
+    let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage = 0";
+    for table in query_texts(connection, sql, [])? {
+        let module = parse_module_name(&read_table_sql(connection, &table)?);
+        tables.extend(module.filter(|module| modules.contains(&&**module)).map(|_| table));
+    }
+    Ok(tables)
 }
 
 /// Returns whether `sql` reads a rowid that no column stores, also through views.
@@ -85,31 +98,6 @@ fn reads_implicit_rowid(connection: &mut Connection, sql: &str) -> Result<bool> 
         }
     }
     Ok(false)
-}
-
-/// Runs [`MOVED_DOCUMENT_QUERY`] on the terms of `table` before and after a rebuild, which it rolls back. Returns `false`
-/// if `table` needs a tokenizer or a function of the application.
-fn has_moved_document(connection: &Connection, table: &str) -> Result<bool> {
-    let name = quote_identifier(table);
-    let check = format!("INSERT INTO {name} ({name}, rank) VALUES ('integrity-check', 1)");
-    match connection.execute_batch(&check) {
-        Err(error) if is_corruption(&error) => {}
-        result => return ignore_sql_error(result).map(|_| false),
-    }
-    connection.execute_batch("BEGIN")?;
-    let script = format!(
-        "CREATE VIRTUAL TABLE temp.pagefork_terms USING fts5vocab(main, {name}, instance);
-        CREATE TEMP TABLE pagefork_dumped (term, doc, PRIMARY KEY (doc, term)) WITHOUT ROWID;
-        CREATE TEMP TABLE pagefork_rebuilt (term, doc, PRIMARY KEY (term, doc)) WITHOUT ROWID;
-        INSERT OR IGNORE INTO temp.pagefork_dumped SELECT term, doc FROM temp.pagefork_terms ORDER BY doc;
-        INSERT INTO main.{name} ({name}) VALUES ('rebuild');
-        INSERT OR IGNORE INTO temp.pagefork_rebuilt SELECT term, doc FROM temp.pagefork_terms"
-    );
-    let rows = (connection.execute_batch(&script))
-        .and_then(|()| query_texts(connection, MOVED_DOCUMENT_QUERY, []));
-    let rows = ignore_sql_error(rows)?.unwrap_or_default();
-    connection.execute_batch("ROLLBACK")?;
-    Ok(!rows.is_empty())
 }
 
 /// Returns whether `table` is an FTS4 table of external content whose index matches the rows that it covers.
@@ -155,12 +143,16 @@ pub(crate) fn is_intact_partial_index(connection: &Connection, table: &str) -> R
     }
 }
 
-fn read_table_sql(connection: &Connection, table: &str) -> Result<String> {
+pub(crate) fn read_table_sql(connection: &Connection, table: &str) -> Result<String> {
     let sql = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?";
     Ok(query_texts(connection, sql, [table])?.concat())
 }
 
-fn query_texts(connection: &Connection, sql: &str, arguments: impl Params) -> Result<Vec<String>> {
+pub(crate) fn query_texts(
+    connection: &Connection,
+    sql: &str,
+    arguments: impl Params,
+) -> Result<Vec<String>> {
     connection.prepare(sql)?.query_map(arguments, |row| row.get(0))?.collect()
 }
 

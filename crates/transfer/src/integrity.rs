@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 
-use pagefork_sqlite::quote_identifier;
+use pagefork_sqlite::{TableDefinition, quote_identifier};
 use pagefork_types::sqlite_free_space::{FreeSpace, PageReferenceCheck};
 use rusqlite::{Connection, ErrorCode, Result, ffi};
 
-use crate::full_text::is_intact_partial_index;
+use crate::full_text::{is_intact_partial_index, query_texts, read_table_sql};
 
 /// Describes why [`PageReferenceCheck`] fails, if it does.
 pub(crate) fn find_reference_conflict(
@@ -71,6 +71,29 @@ pub(crate) fn find_corruption(connection: &Connection) -> Result<Option<String>>
         };
         if let Some(text) = text.filter(is_problem) {
             return Ok(Some(text));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns an index that depends on the version of SQLite, and that `integrity_check` skips because its
+/// table needs a collation or a function of the application.
+pub(crate) fn find_unverifiable_index(connection: &Connection) -> Result<Option<String>> {
+    let sql = "SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = 'index'";
+    for table in query_texts(connection, sql, [])? {
+        let sql = format!("PRAGMA integrity_check({})", quote_identifier(&table));
+        if !connection.prepare(&sql).is_err_and(|error| is_sql_error(&error)) {
+            continue;
+        }
+        let definition = TableDefinition::parse_sql(&read_table_sql(connection, &table)?);
+        let mut indexes = connection.prepare(
+            "SELECT name, coalesce(sql, '') FROM sqlite_schema WHERE type = 'index' AND tbl_name = ?",
+        )?;
+        for index in indexes.query_map([&table], |row| <(String, String)>::try_from(row))? {
+            let (name, sql) = index?;
+            if !definition.is_portable_index(&sql) {
+                return Ok(Some(name));
+            }
         }
     }
     Ok(None)

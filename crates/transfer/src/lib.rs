@@ -4,6 +4,7 @@
 //! - An import writes to none of the user's files, and creates none beside them.
 //! - An exported file has its final name only once it is complete and synced.
 
+mod deleted_values;
 mod dump;
 mod export;
 mod full_text;
@@ -14,6 +15,6 @@ mod shared_lock;
 mod source;
 pub mod sql_splitter;
 
-pub use export::{export_to_file, export_to_writer, write_output_file};
+pub use export::{ExportFormat, export_to_file, export_to_writer, write_output_file};
 pub use import::{Import, ImportSource, TransferSummary};
 pub use progress::create_progress_bar;

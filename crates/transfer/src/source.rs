@@ -33,7 +33,9 @@ use rusqlite::{
 use crate::{
     dump::build_database,
     full_text::find_stale_fts5_table,
-    integrity::{find_corruption, find_reference_conflict, parse_index_mismatch},
+    integrity::{
+        find_corruption, find_reference_conflict, find_unverifiable_index, parse_index_mismatch,
+    },
     progress::begin_phase,
     shared_lock::acquire_shared_lock,
 };
@@ -51,7 +53,7 @@ pub(crate) struct DatabaseFile {
     file: File,
     modified_at: SystemTime,
     pub header: SqliteHeader,
-    free_space: FreeSpace,
+    pub free_space: FreeSpace,
     /// Is false for a corrupt file, whose free space may overlap live rows.
     pub erases_free_space: bool,
     /// The start and the length of each unused end of an overflow page that is not zeros.
@@ -215,7 +217,7 @@ impl SourceReader<'_> {
 }
 
 impl DatabaseFile {
-    fn new(file: File) -> Result<Self> {
+    pub fn new(file: File) -> Result<Self> {
         let metadata = file.metadata()?;
         let mut prefix = vec![0; HEADER_BYTES.min(metadata.len() as usize)];
         file.read_exact_at(&mut prefix, 0)?;
@@ -314,8 +316,20 @@ impl DatabaseLock {
                      table's 'rebuild' command",
                     rusqlite::version()
                 ),
-                None => Ok(true),
+                None => self.check_unverifiable_indexes().map(|()| true),
             },
+        }
+    }
+
+    fn check_unverifiable_indexes(&self) -> Result<()> {
+        match find_unverifiable_index(&self.0).map_err(convert_error)? {
+            Some(index) => bail!(
+                "the index {index:?} depends on the version of SQLite, and cannot be checked without the \
+                 application's collations and functions; import with --skip-integrity-check, and then \
+                 run REINDEX on it with SQLite {}",
+                rusqlite::version()
+            ),
+            None => Ok(()),
         }
     }
 }

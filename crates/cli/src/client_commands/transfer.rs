@@ -11,7 +11,8 @@ use clap::Args;
 use pagefork_sdk::{ApiClient, Branch, ExportOptions, is_postgres_url};
 use pagefork_sqlite::SqliteEngine;
 use pagefork_transfer::{
-    Import, ImportSource, TransferSummary, create_progress_bar, export_to_file, export_to_writer,
+    ExportFormat, Import, ImportSource, TransferSummary, create_progress_bar, export_to_file,
+    export_to_writer,
 };
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -75,6 +76,10 @@ pub struct ExportCommand {
     /// Replace FILE if it exists.
     #[arg(long)]
     force: bool,
+    /// SQLite: copy the pages as they are. It is faster and needs half the disk space, but keeps deleted
+    /// values in full-text indexes and statistics.
+    #[arg(long)]
+    raw: bool,
     /// PostgreSQL: the database to export. Required if the branch has others than postgres.
     #[arg(long, value_name = "NAME")]
     database: Option<String>,
@@ -136,9 +141,10 @@ impl ImportCommand {
 
 impl ExportCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
-        let Self { tenant, branch, file, position, force, database } = self;
+        let Self { tenant, branch, file, position, force, raw, database } = self;
         let description = client.get_branch(&tenant, &branch).await?;
         if is_postgres_url(&description.url) {
+            ensure!(!raw, "--raw applies only to a SQLite tenant");
             let path = (!is_standard_stream(&file)).then_some(file.as_path());
             let export = async |source: ExportSource<'_>| {
                 run_until_signal(export_dump(client, source, database.as_deref(), path, force))
@@ -152,15 +158,21 @@ impl ExportCommand {
             return Ok(output.print_message(&json!({ "size_bytes": size_bytes }), &message)?);
         }
         ensure!(database.is_none(), "--database applies only to a PostgreSQL tenant");
+        // The schema can name them.
+        SqliteEngine::provide_math_functions();
+        let format = if raw { ExportFormat::Raw } else { ExportFormat::Vacuumed };
         let PositionOptions { lsn, timestamp } = position;
         let options = ExportOptions { lsn, timestamp };
         let export = client.export_database(&tenant, &branch, &options).await?;
         let progress = create_progress_bar();
         if is_standard_stream(&file) {
             ensure!(!io::stdout().is_terminal(), "standard output is a terminal; redirect it");
-            return export_to_writer(export, &mut tokio::io::stdout(), &progress).await.map(drop);
+            return export_to_writer(export, format, &mut tokio::io::stdout(), &progress)
+                .await
+                .map(drop);
         }
-        let summary = (run_until_signal(export_to_file(export, &file, force, &progress)).await)
+        let summary = (run_until_signal(export_to_file(export, format, &file, force, &progress))
+            .await)
             .with_context(|| format!("cannot export to {file:?}"))?;
         progress.finish_and_clear();
         print_summary("Exported", &summary, output)

@@ -19,9 +19,9 @@ use crate::{
 
 const CLIENTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/clients");
 /// A default build of Python, such as pyenv's, cannot load extensions.
-const PYTHON_PATH: &str = "/usr/bin/python3";
+pub const PYTHON_PATH: &str = "/usr/bin/python3";
 
-async fn create_command(fixture: &Fixture, program: &str, arguments: &[&str]) -> Command {
+pub async fn create_command(fixture: &Fixture, program: &str, arguments: &[&str]) -> Command {
     let output = Command::new(format!("{CLIENTS_DIRECTORY}/install.sh")).output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
     let mut python = Command::new(format!("{CLIENTS_DIRECTORY}/.venv/bin/python"));
@@ -126,11 +126,6 @@ async fn read_an_attached_branch_in_exclusive_locking_mode() {
 #[tokio::test]
 async fn forget_the_pages_of_a_purged_tenant() {
     run_python_scenario("recreate_tenant").await;
-}
-
-#[tokio::test]
-async fn refuse_only_version_dependent_indexes() {
-    run_python_scenario("use_expression_indexes").await;
 }
 
 #[tokio::test]
@@ -277,6 +272,7 @@ async fn run_orm(program: &str, arguments: &[&str], table: &str) {
     capture_output(&mut command).await.unwrap_or_else(|output| panic!("{output}"));
     let sql = format!("SELECT group_concat(balance ORDER BY id) FROM {table}");
     assert_eq!(fixture.query_value(&sql).await, Value::from("70,130"));
+    assert_eq!(fixture.query_value("PRAGMA integrity_check").await, Value::from("ok"));
 }
 
 #[tokio::test]
@@ -292,6 +288,11 @@ async fn open_percent_encoded_branches_with_sqlalchemy() {
 #[tokio::test]
 async fn run_django() {
     run_orm(PYTHON_PATH, &["extension_django.py"], "django_project_account").await;
+}
+
+#[tokio::test]
+async fn run_active_record() {
+    run_orm("ruby", &["extension_rails.rb"], "accounts").await;
 }
 
 #[tokio::test]

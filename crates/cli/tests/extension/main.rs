@@ -1,7 +1,8 @@
-//! The loadable SQLite extension, in Debian's `sqlite3` shell and `python3`, and in Node.js.
+//! The loadable SQLite extension, in Debian's `sqlite3` shell and `python3`, in Ruby and in Node.js.
 
 mod drivers;
 mod fixture;
+mod indexes;
 mod raw_pages;
 #[path = "../shared/sql_generator.rs"]
 mod sql_generator;

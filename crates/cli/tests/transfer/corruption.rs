@@ -3,10 +3,10 @@
 use std::fs;
 
 use pagefork_sdk::Method;
-use pagefork_test_support::assert_contains;
+use pagefork_test_support::{assert_contains, run_sqlite_shell};
 use rusqlite::Connection;
 
-use crate::fixture::*;
+use crate::{fixture::*, full_text::upload_file};
 
 /// Creates a file whose freelist references the overflow page of the row in `documents`.
 fn create_corrupt_freelist(fixture: &Fixture, name: &str, final_sql: &str) -> Vec<u8> {
@@ -42,13 +42,13 @@ async fn keep_live_pages_of_a_corrupt_freelist_in_an_unchecked_import() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn keep_live_pages_of_a_corrupt_freelist_in_an_upload() {
+async fn refuse_a_corrupt_freelist_in_an_upload() {
     let fixture = Fixture::start().await;
     let body = create_corrupt_freelist(&fixture, "app.db", "");
     fixture.create_tenant("acme").await;
     let path = "/v1/tenants/acme/branches/main/database";
     let response = fixture.cluster.client.send_raw(Method::PUT, path, &[], body).await.unwrap();
-    assert_intact_document(&fixture).await;
+    assert_eq!(fixture.cluster.client.get_branch("acme", "main").await.unwrap().logical_bytes, 0);
     assert_contains(&response.check_status().unwrap_err().to_string(), "two references to page 3");
 }
 
@@ -154,4 +154,55 @@ async fn keep_live_pages_of_a_corrupt_freelist_in_a_commit() {
     fixture.cluster.client.execute_script("acme", "main", sql).await.unwrap();
     let body = fixture.query_text("acme", "main", "SELECT body FROM documents").await;
     assert_eq!(body.matches('X').count(), 5000);
+}
+
+/// The transaction uses up the first trunk page, and so writes the second, which references a live page.
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_live_pages_of_a_corrupt_freelist_in_an_extension_commit() {
+    const PAGE_BYTES: usize = 512;
+    let fixture = Fixture::start().await;
+    let script = "PRAGMA page_size = 512; CREATE TABLE padding AS SELECT zeroblob(70000);
+        CREATE TABLE documents AS SELECT format('%.5000c', 'x') AS body; DELETE FROM padding";
+    let path = fixture.get_path("app.db");
+    Connection::open(&path).unwrap().execute_batch(script).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let follow_pointer = |offset: usize| {
+        (u32::from_be_bytes(*bytes[offset..].first_chunk().unwrap()) as usize - 1) * PAGE_BYTES
+    };
+    let second_trunk_offset = follow_pointer(follow_pointer(32));
+    let last_page_number = (bytes.len() / PAGE_BYTES) as u32;
+    bytes[second_trunk_offset + 200..][..4].copy_from_slice(&last_page_number.to_be_bytes());
+    fs::write(path, bytes).unwrap();
+    let token = fixture.create_tenant("acme").await;
+    let arguments = ["import", "acme", "main", "app.db", "--skip-integrity-check"];
+    fixture.run_pagefork(&arguments).await.unwrap();
+    let url = fixture.cluster.client.get_branch("acme", "main").await.unwrap().url;
+    let sql = "INSERT INTO padding VALUES (zeroblob(20000))";
+    run_sqlite_shell(&url, &token, "", sql).await.unwrap();
+    assert_intact_document(&fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_a_version_dependent_index_that_needs_the_application() {
+    let fixture = Fixture::start().await;
+    for (name, key, is_accepted) in [
+        ("function", "upper(round(price, 2))", false),
+        ("collation", "round(price, 2), name COLLATE rtrim", false),
+        ("portable", "upper(name)", true),
+    ] {
+        let sql = format!(
+            "CREATE TABLE items AS SELECT 1.005 AS price, 'a' AS name; CREATE INDEX computed ON items({key});
+             PRAGMA writable_schema = on;
+             UPDATE sqlite_schema SET sql = replace(replace(sql, 'rtrim', 'localized'), 'upper', 'normalize')"
+        );
+        fixture.create_database(name, "", 1).execute_batch(&sql).unwrap();
+        for result in
+            [fixture.import_file(name, name).await.map(drop), upload_file(&fixture, name).await]
+        {
+            match is_accepted {
+                true => result.unwrap(),
+                false => assert_contains(&result.expect_err(name), "depends on the version"),
+            }
+        }
+    }
 }

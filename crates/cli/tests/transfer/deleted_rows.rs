@@ -6,7 +6,7 @@ use pagefork_sdk::Method;
 use pagefork_test_support::{TEST_TIMEOUT, capture_output, get_extension_path, wait_until};
 use tokio::{io::AsyncWriteExt, net::TcpStream, process::Command};
 
-use crate::fixture::*;
+use crate::{fixture::*, full_text::upload_file};
 
 /// Inserts in random order, which leaves copies of rows in the pages that they move out of.
 const FILL_SQL: &str = "PRAGMA secure_delete = off;
@@ -26,7 +26,7 @@ const LONG_ROWS_SQL: &str = "; BEGIN;
     COMMIT";
 
 async fn check_export(fixture: &Fixture, tenant: &str) {
-    fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
+    fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force", "--raw"]).await.unwrap();
     let bytes = fs::read(fixture.get_path("out.db")).unwrap();
     assert_eq!(bytes.windows(8).filter(|text| text == b"@private").count(), 0, "{tenant}");
     let sql = "SELECT count(*) || (SELECT * FROM pragma_integrity_check) FROM people
@@ -151,7 +151,10 @@ async fn erase_free_pages_of_an_upload_after_a_disconnect() {
     wait_until(is_committed, TEST_TIMEOUT).await;
     drop(socket);
     let is_erased = async || {
-        fixture.run_pagefork(&["export", "acme", "main", "out.db", "--force"]).await.unwrap();
+        fixture
+            .run_pagefork(&["export", "acme", "main", "out.db", "--force", "--raw"])
+            .await
+            .unwrap();
         !String::from_utf8_lossy(&fs::read(fixture.get_path("out.db")).unwrap())
             .contains("@private")
     };
@@ -170,7 +173,7 @@ async fn erase_a_rolled_back_root_page_with_auto_vacuum() {
     let sql = "BEGIN; SAVEPOINT copy; CREATE TABLE copies AS SELECT '@private' AS email;
         ROLLBACK TO copy; PRAGMA user_version = 1; COMMIT";
     fixture.cluster.client.execute_script("acme", "main", sql).await.unwrap();
-    fixture.run_pagefork(&["export", "acme", "main", "export.db"]).await.unwrap();
+    fixture.run_pagefork(&["export", "acme", "main", "export.db", "--raw"]).await.unwrap();
     let bytes = std::fs::read(fixture.get_path("export.db")).unwrap();
     assert!(!bytes.windows(8).any(|window| window == b"@private"));
 }
@@ -201,11 +204,48 @@ async fn erase_rolled_back_rows_after_the_end_of_a_long_row() {
             "COMMIT; DELETE FROM secrets",
         ];
         fixture.cluster.client.execute_script(tenant, "main", &script.concat()).await.unwrap();
-        fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
+        fixture
+            .run_pagefork(&["export", tenant, "main", "out.db", "--force", "--raw"])
+            .await
+            .unwrap();
         let bytes = fs::read(fixture.get_path("out.db")).unwrap();
         assert_eq!(bytes.windows(6).filter(|text| text == b"SECRET").count(), 0, "{tenant}");
         let sql = "SELECT count(*) || (SELECT * FROM pragma_integrity_check) FROM notes
             WHERE replace(a, 'public', '') = ''";
         assert_eq!(fixture.query_text(tenant, "main", sql).await, "100ok", "{tenant}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_no_deleted_row_at_any_position_of_an_upload() {
+    let fixture = Fixture::start().await;
+    let script = [FILL_SQL, DELETE_SQL, LONG_ROWS_SQL].concat();
+    fixture.create_database("app", "", 1).execute_batch(&script).unwrap();
+    upload_file(&fixture, "app").await.unwrap();
+    let branch = fixture.cluster.client.get_branch("app-upload", "main").await.unwrap();
+    for lsn in (1..=branch.head_lsn).map(|lsn| lsn.to_string()) {
+        let arguments = ["export", "app-upload", "main", &lsn, "--raw", "--lsn", &lsn];
+        fixture.run_pagefork(&arguments).await.unwrap();
+        let bytes = fs::read(fixture.get_path(&lsn)).unwrap();
+        assert!(!bytes.windows(8).any(|window| window == b"@private"), "lsn={lsn}");
+    }
+}
+
+/// Without a schema name, the pragma changes every database, and calls only the VFS of the main one.
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_secure_delete_of_an_attached_branch_inside_a_transaction() {
+    let fixture = Fixture::start().await;
+    let (token, client) = (fixture.create_tenant("acme").await, &fixture.cluster.client);
+    client.execute_script("acme", "main", FILL_SQL).await.unwrap();
+    let url = client.get_branch("acme", "main").await.unwrap().url;
+    let long_rows_sql = (LONG_ROWS_SQL.replace("CREATE TABLE ", "CREATE TABLE branch."))
+        .replace("BEGIN", "PRAGMA branch.secure_delete; PRAGMA main.secure_delete");
+    let mut shell = Command::new("sqlite3");
+    shell.env("PAGEFORK_TOKEN", token).args([
+        ":memory:",
+        &format!(".load {}", get_extension_path()),
+        &format!("ATTACH 'file:{url}?vfs=pagefork' AS branch; BEGIN IMMEDIATE; {DELETE_SQL}{long_rows_sql}"),
+    ]);
+    assert_eq!(capture_output(&mut shell).await.unwrap(), "0\n1\n0\n");
+    check_export(&fixture, "acme").await;
 }

@@ -85,7 +85,7 @@ async fn keep_the_position_of_a_slow_export_until_its_token_is_revoked() {
         .execute_script("acme", "main", &format!("CREATE TABLE t(data); {LARGE_INSERT}"))
         .await
         .unwrap();
-    fixture.run_pagefork(&["export", "acme", "main", "expected.db"]).await.unwrap();
+    fixture.run_pagefork(&["export", "acme", "main", "expected.db", "--raw"]).await.unwrap();
     let request = CreateTokenRequest { access: TokenAccess::Read, branch: None, ttl_seconds: None };
     let (token, options) =
         (client.create_token("acme", &request).await.unwrap(), ExportOptions::default());

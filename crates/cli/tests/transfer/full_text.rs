@@ -23,7 +23,7 @@ fn create_sources(fixture: &Fixture, name: &str, module: &str, rating_text: &str
     fs::write(fixture.get_path(&format!("{name}.sql")), script).unwrap();
 }
 
-async fn upload_file(fixture: &Fixture, name: &str) -> Result<(), String> {
+pub async fn upload_file(fixture: &Fixture, name: &str) -> Result<(), String> {
     fixture.create_tenant(&format!("{name}-upload")).await;
     let path = format!("/v1/tenants/{name}-upload/branches/main/database");
     let body = fs::read(fixture.get_path(name)).unwrap();
@@ -142,81 +142,43 @@ async fn expect_failure_upload_misses_stale_fts4_tokens_after_the_lookup_limit()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refuse_only_a_dump_that_renumbers_indexed_rows() {
+async fn refuse_a_dump_without_rowids_if_an_index_may_refer_to_them() {
+    const QUERY: &str = "SELECT notes.body FROM search JOIN notes ON notes.rowid = search.rowid
+        WHERE search MATCH 'report'";
     let fixture = Fixture::start().await;
-    for (name, key_type, deleted_id, last_indexed_id, option, is_accepted) in [
-        ("renumbered", "TEXT", 1, 4, "", false),
-        ("renumbered-partial", "INT", 1, 2, "", false),
-        ("contiguous", "TEXT", 4, 4, "", true),
-        ("contiguous-partial", "TEXT", 3, 2, "", true),
-        ("preserved", "TEXT", 1, 4, "--preserve-rowids", true),
-        ("integer-key", "INTEGER", 1, 4, "", true),
+    for (module_name, module) in [
+        ("external", "fts5(body, content='notes')"),
+        ("view", "fts5(body, content=documents, content_rowid=number)"),
+        ("contentless", "fts5(body, content='')"),
+        ("external4", "fts4(body, content=notes)"),
+        ("contentless4", "fts4(body, content='')"),
     ] {
-        let script = format!(
-            "CREATE TABLE notes (id {key_type} PRIMARY KEY, body);
-            INSERT INTO notes VALUES (1, 'apple'), (2, 'banana'), (3, 'cherry'), (4, 'date');
-            DELETE FROM notes WHERE rowid = {deleted_id};
-            CREATE VIRTUAL TABLE search USING fts5(body, content='notes');
-            INSERT INTO search (rowid, body) SELECT rowid, body FROM notes WHERE rowid <= {last_indexed_id};"
-        );
-        let dump = create_dump(&script, option);
-        fs::write(fixture.get_path(name), dump).unwrap();
-        let result = fixture.import_file(name, name).await;
-        if is_accepted {
-            result.expect(name);
-            let sql = "SELECT body FROM search WHERE search MATCH 'banana'";
-            assert_eq!(fixture.query_text(name, "main", sql).await, "banana");
-        } else {
-            assert_contains(&result.expect_err(name), "--preserve-rowids");
-            fixture
-                .run_pagefork(&["import", name, "main", name, "--skip-integrity-check"])
-                .await
-                .unwrap();
+        for (key_name, key_type, option, is_accepted) in [
+            ("implicit", "TEXT", "", false),
+            ("preserved", "TEXT", "--preserve-rowids", true),
+            ("stored", "INTEGER", "", true),
+        ] {
+            let script = format!(
+                "CREATE TABLE unused (a); CREATE TABLE notes (id {key_type} PRIMARY KEY, body);
+                INSERT INTO notes VALUES (1, 'apple'), (2, 'report'), (3, 'report, private draft');
+                DELETE FROM notes WHERE rowid = 1;
+                CREATE VIEW numbered_notes AS SELECT rowid AS number, body FROM notes;
+                CREATE VIEW documents AS SELECT * FROM numbered_notes;
+                CREATE VIRTUAL TABLE search USING {module};
+                INSERT INTO search (rowid, body) SELECT rowid, body FROM notes WHERE rowid = 2;"
+            );
+            let name = &format!("{module_name}-{key_name}");
+            fs::write(fixture.get_path(name), create_dump(&script, option)).unwrap();
+            let result = fixture.import_file(name, name).await;
+            if is_accepted {
+                result.expect(name);
+                assert_eq!(fixture.query_text(name, "main", QUERY).await, "report");
+            } else {
+                assert_contains(&result.expect_err(name), "whose rowids the dump omits");
+                let arguments = ["import", name, "main", name, "--skip-integrity-check"];
+                fixture.run_pagefork(&arguments).await.unwrap();
+            }
         }
-    }
-}
-
-/// Returns a script that indexes `text` of two out of four rows through nested views, after deleting `deleted_id`.
-fn format_view_index_script(key_type: &str, deleted_id: u32, text: &str) -> String {
-    format!(
-        "CREATE TABLE notes (id {key_type} PRIMARY KEY, body);
-        INSERT INTO notes VALUES (1, 'red apple'), (2, 'ripe banana'), (3, 'red cherry'), (4, 'draft'), (5, 'draft');
-        DELETE FROM notes WHERE id = {deleted_id};
-        CREATE VIEW numbered_notes AS SELECT rowid AS number, body FROM notes;
-        CREATE VIEW documents AS SELECT * FROM numbered_notes;
-        CREATE VIRTUAL TABLE search USING fts5(body, content=documents, content_rowid=number);
-        INSERT INTO search (rowid, body) SELECT number, {text} FROM documents WHERE number IN (2, 3);"
-    )
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn refuse_a_dump_that_renumbers_the_rows_of_a_nested_view() {
-    let fixture = Fixture::start().await;
-    for (name, text) in [("whole", "body"), ("suffix", "substr(body, 5)")] {
-        let dump = create_dump(&format_view_index_script("INT", 1, text), "");
-        fs::write(fixture.get_path(name), dump).unwrap();
-        assert_contains(
-            &fixture.import_file(name, name).await.expect_err(name),
-            "--preserve-rowids",
-        );
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn import_a_partial_index_of_a_view_whose_rowids_are_unchanged() {
-    let fixture = Fixture::start().await;
-    for (name, key_type, deleted_id, text, option) in [
-        ("integer-key", "INTEGER", 1, "body", "--preserve-rowids"),
-        ("contiguous", "INT", 5, "body", ""),
-        ("suffix", "INT", 5, "substr(body, 5)", ""),
-        ("normalized", "INT", 5, "replace(body, 'ripe', 'red')", ""),
-    ] {
-        let script = format_view_index_script(key_type, deleted_id, text)
-            .replace("content=documents", "content=numbered_notes");
-        fs::write(fixture.get_path(name), create_dump(&script, option)).unwrap();
-        fixture.import_file(name, name).await.expect(name);
-        let sql = "SELECT group_concat(body) FROM search WHERE search MATCH 'banana OR draft'";
-        assert_eq!(fixture.query_text(name, "main", sql).await, "ripe banana");
     }
 }
 

@@ -38,7 +38,10 @@ async fn import_fork_and_export_every_page_size() {
         local.execute_batch(script).unwrap();
         fixture.run_pagefork(&["export", tenant, "child", "out.db", "--force"]).await.unwrap();
         assert_eq!(fixture.summarize_file("out.db"), summarize_database(&local));
-        fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
+        fixture
+            .run_pagefork(&["export", tenant, "main", "out.db", "--force", "--raw"])
+            .await
+            .unwrap();
         assert_eq!(fixture.summarize_file("out.db"), original_summary);
         let exported = fs::read(fixture.get_path("out.db")).unwrap();
         assert_only_free_space_is_zeroed(&original, &exported, &fixture.get_path("out.db"));
@@ -46,7 +49,10 @@ async fn import_fork_and_export_every_page_size() {
         // A file whose free space is zeros is kept byte for byte.
         let copy_tenant = &format!("{tenant}-copy");
         fixture.import_file(copy_tenant, "out.db").await.unwrap();
-        fixture.run_pagefork(&["export", copy_tenant, "main", "copy.db", "--force"]).await.unwrap();
+        fixture
+            .run_pagefork(&["export", copy_tenant, "main", "copy.db", "--force", "--raw"])
+            .await
+            .unwrap();
         assert!(fs::read(fixture.get_path("copy.db")).unwrap() == exported, "{tenant}");
     }
 }

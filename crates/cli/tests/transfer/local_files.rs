@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, pin::pin, process::Stdio};
 
 use pagefork_test_support::{TEST_TIMEOUT, assert_contains, wait_until};
-use pagefork_transfer::{create_progress_bar, export_to_file};
+use pagefork_transfer::{ExportFormat, create_progress_bar, export_to_file};
 
 use crate::fixture::*;
 
@@ -15,7 +15,7 @@ async fn keep_a_file_that_gets_a_wal_during_the_export() {
     let (path, progress) = (fixture.get_path("app.db"), create_progress_bar());
     let client = &fixture.cluster.client;
     let response = client.export_database("acme", "main", &Default::default()).await.unwrap();
-    let mut export = pin!(export_to_file(response, &path, true, &progress));
+    let mut export = pin!(export_to_file(response, ExportFormat::Vacuumed, &path, true, &progress));
     assert!(futures_util::FutureExt::now_or_never(&mut export).is_none());
     local.execute_batch("PRAGMA journal_mode = wal; DELETE FROM t WHERE id > 5").unwrap();
     assert_contains(&export.await.unwrap_err().to_string(), "app.db-wal");

@@ -9,3 +9,4 @@ mod full_text;
 mod import;
 mod local_files;
 mod refusals;
+mod vacuumed_export;

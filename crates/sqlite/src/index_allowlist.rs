@@ -1,0 +1,263 @@
+//! Decides from an index's SQL whether every supported version of SQLite computes the same entries.
+//!
+//! Versions differ in their conversions between text and real numbers, and in their math, date and JSON
+//! functions. An expression is therefore *portable* only if it consists of the parts that this module
+//! lists, and none of them can convert between text and a real number. Any other token is refused.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::LazyLock,
+};
+
+use crate::{
+    full_text_indexes::unquote_name,
+    sql_text::{Tokens, is_any},
+};
+
+const MAX_DEPTH: usize = 100;
+/// Versions that parse with `long double` round twice. That cannot change a number with this few decimals.
+const MAX_DECIMAL_COUNT: usize = 4;
+/// With more digits, recent versions can format a number with 17 digits, and earlier ones with at most 15.
+const MAX_REAL_DIGIT_COUNT: usize = 12;
+const TEXT_FUNCTIONS: &[&str] = &["lower", "upper", "trim", "ltrim", "rtrim"];
+const COMPARISON_TOKENS: &[&str] = &["=", "<", ">", "!", "is", "not", "in", "distinct", "from"];
+const TABLE_CONSTRAINTS: &[&str] = &["constraint", "primary", "unique", "check", "foreign"];
+/// These and [`TABLE_CONSTRAINTS`] end a column's type.
+const TYPE_TERMINATORS: &[&str] =
+    &["(", ",", "as", "collate", "default", "generated", "not", "null", "references"];
+
+/// `None` if SQLite could not list them.
+static BUILT_IN_FUNCTIONS: LazyLock<Option<HashSet<String>>> = LazyLock::new(|| {
+    let connection = rusqlite::Connection::open_in_memory().ok()?;
+    let mut statement = connection.prepare("SELECT name FROM pragma_function_list").ok()?;
+    statement.query_map([], |row| row.get(0)).ok()?.collect::<Result<_, _>>().ok()
+});
+
+/// SQLite compares two values of one kind without a conversion.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ValueKind {
+    /// An integer, a truth value, or a literal that every version converts alike. It fits every kind.
+    Exact,
+    /// Never a real number.
+    Text,
+    /// A column with integer, real or numeric affinity.
+    Numeric,
+    /// Any value without an affinity.
+    Untyped,
+}
+
+impl ValueKind {
+    fn find_common_kind(self, other: Self) -> Option<Self> {
+        match (self, other) {
+            (Self::Exact, kind) | (kind, Self::Exact) => Some(kind),
+            _ => (self == other).then_some(self),
+        }
+    }
+
+    /// Follows <https://sqlite.org/datatype3.html#determination_of_column_affinity>.
+    fn parse_type(type_name: &str, is_strict: bool) -> Self {
+        let contains_any = |parts: &[&str]| parts.iter().any(|part| type_name.contains(part));
+        match type_name {
+            _ if contains_any(&["int"]) => Self::Numeric,
+            _ if contains_any(&["char", "clob", "text"]) => Self::Text,
+            _ if contains_any(&["blob"]) => Self::Untyped,
+            "" => Self::Untyped,
+            "any" if is_strict => Self::Untyped,
+            _ => Self::Numeric,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct TableDefinition {
+    /// By name in lower case. `None` for a virtual column that is not portable.
+    columns: HashMap<String, Option<ValueKind>>,
+    has_portable_constraints: bool,
+}
+
+impl TableDefinition {
+    /// `sql` creates the table.
+    pub fn parse_sql(sql: &str) -> Self {
+        let (mut table, mut unique_names) = (Self::default(), HashSet::new());
+        let (mut outer_tokens, mut virtual_columns) = (Tokens(sql), Vec::new());
+        outer_tokens.find(|token| *token == "(");
+        let mut tokens = take_group(&mut outer_tokens);
+        let is_strict = outer_tokens.any(|token| is_any(token, &["strict"]));
+        while let Some(first_token) = take_whole_token(&mut tokens) {
+            let name = normalize_name(first_token);
+            let type_tokens = (tokens.clone())
+                .take_while(|it| !is_any(it, TYPE_TERMINATORS) && !is_any(it, TABLE_CONSTRAINTS));
+            let type_name = Vec::from_iter(type_tokens.map(normalize_name)).join(" ");
+            let kind = ValueKind::parse_type(&type_name, is_strict);
+            let (mut previous_token, mut is_virtual) = (first_token, false);
+            while let Some(token) = tokens.next().filter(|token| *token != ",") {
+                if token == "(" {
+                    let mut group = take_group(&mut tokens);
+                    if is_any(previous_token, &["unique"]) {
+                        let names = std::iter::from_fn(|| take_whole_token(&mut group));
+                        unique_names.extend(names.map(normalize_name));
+                    } else if is_any(previous_token, &["as"]) && !tokens.accept(&["stored"]) {
+                        virtual_columns.push((name.clone(), kind, group));
+                        is_virtual = true;
+                    }
+                } else if is_any(token, &["unique"]) {
+                    unique_names.insert(name.clone());
+                }
+                previous_token = token;
+            }
+            if !is_any(first_token, TABLE_CONSTRAINTS) {
+                table.columns.insert(name, (!is_virtual).then_some(kind));
+            }
+        }
+        for (name, kind, expression) in virtual_columns {
+            // The column's affinity converts the result.
+            let is_portable = (table.classify_list(expression, 0).and_then(find_common_kind))
+                .is_some_and(|it| {
+                    kind == ValueKind::Untyped || it.find_common_kind(kind).is_some()
+                });
+            table.columns.insert(name, is_portable.then_some(kind));
+        }
+        table.has_portable_constraints =
+            unique_names.iter().all(|name| table.columns.get(name) != Some(&None));
+        table
+    }
+
+    /// `sql` creates an index of this table, or is empty for the index of a constraint.
+    pub fn is_portable_index(&self, sql: &str) -> bool {
+        let mut tokens = Tokens(sql);
+        if !tokens.any(|token| token == "(") {
+            return self.has_portable_constraints;
+        }
+        self.classify_list(take_group(&mut tokens), 0).is_some()
+            && (!tokens.accept(&["where"]) || self.classify_list(tokens, 0).is_some())
+    }
+
+    /// Returns the kind of each expression between commas, or `None` if one is not portable.
+    fn classify_list(&self, mut tokens: Tokens<'_>, depth: usize) -> Option<Vec<ValueKind>> {
+        let mut kinds = Vec::new();
+        while tokens.clone().next().is_some() {
+            kinds.push(self.classify_expression(&mut tokens, depth)?);
+        }
+        Some(kinds)
+    }
+
+    /// Also consumes the comma. Ignores precedence: all operands between two logical operators need a common kind.
+    fn classify_expression(&self, tokens: &mut Tokens<'_>, depth: usize) -> Option<ValueKind> {
+        let mut kind = self.classify_operand(tokens, depth)?;
+        let (mut is_condition, mut open_between_count) = (false, 0);
+        while let Some(token) = tokens.next().filter(|token| *token != ",") {
+            match token.to_ascii_lowercase().as_str() {
+                "asc" | "desc" => continue,
+                "collate" => {
+                    take_whole_token(tokens);
+                    continue;
+                }
+                "isnull" | "notnull" | "not" | "null" => {
+                    is_condition = true;
+                    continue;
+                }
+                "|" if tokens.accept(&["|"]) => kind = kind.find_common_kind(ValueKind::Text)?,
+                "like" | "glob" | "escape" => kind = kind.find_common_kind(ValueKind::Text)?,
+                "between" => open_between_count += 1,
+                "and" if open_between_count > 0 => open_between_count -= 1,
+                "and" | "or" => kind = ValueKind::Exact,
+                _ if is_any(token, COMPARISON_TOKENS) => while tokens.accept(COMPARISON_TOKENS) {},
+                _ => return None,
+            }
+            is_condition |= token != "|";
+            kind = kind.find_common_kind(self.classify_operand(tokens, depth)?)?;
+        }
+        Some(if is_condition { ValueKind::Exact } else { kind })
+    }
+
+    fn classify_operand(&self, tokens: &mut Tokens<'_>, depth: usize) -> Option<ValueKind> {
+        while tokens.accept(&["not"]) {}
+        let is_negative = tokens.accept(&["-"]);
+        let mut token = take_whole_token(tokens).filter(|_| depth < MAX_DEPTH)?;
+        if is_negative || token.starts_with(|it: char| it.is_ascii_digit()) {
+            return is_exact_number(token).then_some(ValueKind::Exact);
+        }
+        if token == "(" {
+            return find_common_kind(self.classify_list(take_group(tokens), depth + 1)?);
+        }
+        while tokens.accept(&["."]) {
+            token = take_whole_token(tokens)?;
+        }
+        let name = normalize_name(token);
+        if tokens.accept(&["("]) {
+            let kinds = self.classify_list(take_group(tokens), depth + 1)?;
+            return classify_call(&name, find_common_kind(kinds));
+        }
+        let text = name.trim();
+        let is_number =
+            text.parse::<f64>().is_ok() && text.contains(|it: char| it.is_ascii_digit());
+        let is_exact_text = !is_number || is_exact_number(text.trim_start_matches(['-', '+']));
+        let is_exact = match self.columns.get(&name) {
+            // As an index's key, a string literal names a column.
+            Some(kind) if token.starts_with('\'') => kind.is_some() && is_exact_text,
+            Some(kind) => return *kind,
+            None if token.starts_with(['\'', '"']) => is_exact_text,
+            None => is_any(token, &["null", "true", "false", "rowid"]),
+        };
+        is_exact.then_some(ValueKind::Exact)
+    }
+}
+
+/// `argument_kind` is `None` if the arguments have no common kind.
+fn classify_call(function_name: &str, argument_kind: Option<ValueKind>) -> Option<ValueKind> {
+    match function_name {
+        "coalesce" | "ifnull" => match argument_kind {
+            Some(ValueKind::Exact | ValueKind::Text) => argument_kind,
+            _ => Some(ValueKind::Untyped),
+        },
+        "length" => argument_kind?.find_common_kind(ValueKind::Text).map(|_| ValueKind::Exact),
+        name if TEXT_FUNCTIONS.contains(&name) => argument_kind?.find_common_kind(ValueKind::Text),
+        // Only the application evaluates its own function.
+        name => (!BUILT_IN_FUNCTIONS.as_ref()?.contains(name)).then_some(ValueKind::Untyped),
+    }
+}
+
+fn find_common_kind(kinds: Vec<ValueKind>) -> Option<ValueKind> {
+    kinds.into_iter().try_fold(ValueKind::Exact, ValueKind::find_common_kind)
+}
+
+/// `text` has no sign.
+fn is_exact_number(text: &str) -> bool {
+    let Some((integer_part, decimals)) = text.split_once('.') else {
+        return text.parse::<i64>().is_ok();
+    };
+    decimals.len() <= MAX_DECIMAL_COUNT
+        && integer_part.len() + decimals.len() <= MAX_REAL_DIGIT_COUNT
+        && integer_part.bytes().chain(decimals.bytes()).all(|byte| byte.is_ascii_digit())
+}
+
+/// [`Tokens`] splits a quoted token at each doubled quote, and a number at its decimal point.
+fn take_whole_token<'a>(tokens: &mut Tokens<'a>) -> Option<&'a str> {
+    let (text, first_part) = (tokens.0, tokens.next()?);
+    let start = text.len() - tokens.0.len() - first_part.len();
+    let is_continuation = |character: char| match first_part.as_bytes()[0] {
+        quote @ (b'\'' | b'"' | b'`') => character == char::from(quote),
+        b'0'..=b'9' => character == '.' || character.is_ascii_alphanumeric(),
+        _ => false,
+    };
+    while tokens.0.starts_with(is_continuation) {
+        tokens.next();
+    }
+    Some(&text[start..text.len() - tokens.0.len()])
+}
+
+fn normalize_name(token: &str) -> String {
+    unquote_name(token.to_ascii_lowercase())
+}
+
+/// Follows an opening parenthesis. Consumes its closing one, and returns the tokens between them.
+fn take_group<'a>(tokens: &mut Tokens<'a>) -> Tokens<'a> {
+    let (text, mut depth) = (tokens.0, 0);
+    while let Some(token) = tokens.next() {
+        if depth == 0 && token == ")" {
+            return Tokens(&text[..text.len() - tokens.0.len() - token.len()]);
+        }
+        depth += i32::from(token == "(") - i32::from(token == ")");
+    }
+    Tokens(text)
+}

@@ -1,0 +1,84 @@
+//! Holds an upload in a transaction that never commits, so that its free space is erased before any page
+//! is stored. A stream cannot be erased, because a page can precede its freelist entry or its row.
+
+use pagefork_types::{
+    Error, Result, error, sqlite_free_space::PageReferenceCheck, sqlite_header::MAX_ROW_BYTES,
+};
+
+use crate::{
+    FileSession, LongRow, OverflowScan, SqlError, coroutine, erase_tails, erasure::read_trunks,
+    import_writer::ImportWriter, yield_after_slice,
+};
+
+/// A multiple of every page size.
+const CHUNK_BYTES: usize = 256 << 10;
+
+pub(crate) struct UploadSpool {
+    file: FileSession,
+    pub scan: OverflowScan,
+    /// Follows the first `spooled_bytes` of the upload.
+    buffer: Vec<u8>,
+    spooled_bytes: u64,
+}
+
+impl UploadSpool {
+    pub fn new(file: FileSession, scan: OverflowScan) -> Self {
+        Self { file, scan, buffer: Vec::new(), spooled_bytes: 0 }
+    }
+
+    pub async fn append_unit(&mut self, unit: &[u8]) -> Result<()> {
+        self.scan.add_pages(self.spooled_bytes + self.buffer.len() as u64, unit);
+        self.buffer.extend_from_slice(unit);
+        if self.buffer.len() >= CHUNK_BYTES { self.flush_buffer().await } else { Ok(()) }
+    }
+
+    async fn flush_buffer(&mut self) -> Result<()> {
+        let (buffer, offset) = (&self.buffer, self.spooled_bytes);
+        let result = self.file.run_call(|transaction| transaction.write_at(buffer, offset)).await;
+        self.spooled_bytes += self.buffer.len() as u64;
+        self.buffer.clear();
+        result.map_err(convert_error)
+    }
+
+    /// Passes the whole upload to `writer`, with zeros in its free space.
+    pub async fn write_erased_file(mut self, writer: &mut ImportWriter) -> Result<()> {
+        self.flush_buffer().await?;
+        let free_space = &mut writer.free_space;
+        let read_freelist = self.file.run_call(|it| read_trunks(it, free_space, |_, _| true));
+        read_freelist.await.map_err(convert_error)?;
+        if let Some(LongRow { size_bytes, .. }) = self.scan.find_oversized_row(free_space) {
+            return Err(error!(
+                TooLarge,
+                "the file has a row of {size_bytes} bytes, and SQL on a branch reads at most \
+                 {MAX_ROW_BYTES}; split the value, and run VACUUM"
+            ));
+        }
+        let tails = self.scan.find_stale_tails(free_space);
+        let mut pending_check = Some(free_space.create_reference_check());
+        for offset in (0..self.spooled_bytes).step_by(CHUNK_BYTES) {
+            let (chunk, free_space) = (&mut self.buffer, &writer.free_space);
+            chunk.resize((self.spooled_bytes - offset).min(CHUNK_BYTES as u64) as usize, 0);
+            let erase_chunk = self.file.run_call(|transaction| {
+                transaction.read_at(chunk, offset)?;
+                coroutine::yield_if_due()?;
+                Ok(free_space.erase_pages(offset, chunk) | erase_tails(&tails, offset, chunk))
+            });
+            if erase_chunk.await.map_err(convert_error)?
+                && let Some(mut check) = pending_check.take()
+            {
+                let query = self.file.run_query(PageReferenceCheck::QUERY, &mut check);
+                query.await.map_err(convert_error)?;
+            }
+            writer.write_unit(offset, chunk).await?;
+            yield_after_slice().await;
+        }
+        Ok(())
+    }
+}
+
+fn convert_error(error: SqlError) -> Error {
+    match error {
+        SqlError::Store(error) => error,
+        cause => error!(InvalidArgument, "cannot erase the file's free space: {cause}"),
+    }
+}

@@ -1,0 +1,100 @@
+//! Copies a database without the deleted values that SQLite keeps in live rows and in free space.
+//!
+//! Invariant: every table of the application keeps its rows and their rowids.
+
+use std::{fs::File, io::Write, path::Path};
+
+use anyhow::{Context, Result, bail};
+use pagefork_sqlite::quote_identifier;
+use rusqlite::{Connection, config::DbConfig, functions::FunctionFlags, types::ValueRef};
+
+use crate::{
+    full_text::list_virtual_tables,
+    integrity::{find_reference_conflict, is_sql_error},
+    source::DatabaseFile,
+};
+
+/// The source is a private copy, so it needs no journal.
+const SETTINGS: &str = "PRAGMA journal_mode = off; PRAGMA synchronous = off;
+    PRAGMA locking_mode = exclusive; PRAGMA secure_delete = on; PRAGMA cache_size = -32768";
+const SAMPLE_TABLES: [&str; 3] = ["sqlite_stat2", "sqlite_stat3", "sqlite_stat4"];
+
+/// Modifies the database of `connection`, which is at `input_path`. `output_path` must not exist.
+pub(crate) fn copy_without_deleted_values(
+    connection: &Connection,
+    input_path: &Path,
+    output_path: &Path,
+) -> Result<()> {
+    connection.execute_batch(SETTINGS)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    for table in list_virtual_tables(connection, &["fts3", "fts4"])? {
+        duplicate_single_segments(connection, &table)?;
+    }
+    for table in list_virtual_tables(connection, &["fts3", "fts4", "fts5"])? {
+        let sql = format!("INSERT INTO {0} ({0}) VALUES ('optimize')", quote_identifier(&table));
+        connection.execute_batch(&sql).with_context(|| format!("in full-text table {table:?}"))?;
+    }
+    for table in list_virtual_tables(connection, &["rtree", "rtree_i32"])? {
+        erase_unused_cells(connection, &table).with_context(|| format!("in R-tree {table:?}"))?;
+    }
+    for table in SAMPLE_TABLES {
+        let sql = "SELECT count(*) FROM sqlite_schema WHERE type = 'table' AND name = ?";
+        if connection.query_row(sql, [table], |row| row.get(0))? {
+            connection.execute_batch(&format!("DELETE FROM {table}"))?;
+        }
+    }
+    // Unlike `VACUUM`, this keeps implicit rowids.
+    let output_name = ValueRef::Text(output_path.as_os_str().as_encoded_bytes());
+    match connection.execute("VACUUM INTO ?", [output_name]) {
+        // The schema needs a collation or a function of the application.
+        Err(error) if is_sql_error(&error) => {
+            copy_erased_pages(connection, input_path, output_path)
+        }
+        result => Ok(result.map(drop)?),
+    }
+}
+
+/// Writes zeros in place of the free space, as an import does.
+fn copy_erased_pages(connection: &Connection, input_path: &Path, output_path: &Path) -> Result<()> {
+    let input = DatabaseFile::new(File::open(input_path)?)?;
+    if let Some(conflict) = find_reference_conflict(connection, &input.free_space)? {
+        bail!("the database is corrupt: {conflict}");
+    }
+    let mut output = File::create(output_path)?;
+    input.read_chunks().try_for_each(|chunk| Ok(output.write_all(&chunk?)?))
+}
+
+/// `optimize` skips an index with one segment, in which an incremental merge can have left deleted terms.
+/// A second reference to that segment makes it merge. Each prefix length and language has 1,024 levels.
+fn duplicate_single_segments(connection: &Connection, table: &str) -> Result<()> {
+    let segments = quote_identifier(&format!("{table}_segdir"));
+    Ok(connection.execute_batch(&format!(
+        "INSERT INTO {segments} SELECT level, idx + 1, start_block, leaves_end_block, end_block, root
+        FROM {segments} GROUP BY level / 1024 HAVING count(*) = 1"
+    ))?)
+}
+
+/// A node of an R-tree has a fixed size, and keeps deleted cells after its last live one. Its bytes 2
+/// and 3 count the cells, and a cell is an ID of 8 bytes and 4 bytes for each coordinate.
+fn erase_unused_cells(connection: &Connection, table: &str) -> Result<()> {
+    // `%_rowid` has two columns, and one for each auxiliary column of the table.
+    let sql = "SELECT (SELECT count(*) - 1 FROM pragma_table_info(?1))
+        - (SELECT count(*) - 2 FROM pragma_table_info(?1 || '_rowid'))";
+    let coordinate_count: u8 = connection.query_row(sql, [table], |row| row.get(0))?;
+    let cell_bytes = 8 + 4 * usize::from(coordinate_count);
+    connection.create_scalar_function(
+        "pagefork_erase",
+        1,
+        FunctionFlags::SQLITE_UTF8,
+        move |call| {
+            let mut node: Vec<u8> = call.get(0)?;
+            if let [_, _, high_byte, low_byte, cells @ ..] = &mut node[..] {
+                let cell_count = usize::from(u16::from_be_bytes([*high_byte, *low_byte]));
+                cells.get_mut(cell_count * cell_bytes..).unwrap_or_default().fill(0);
+            }
+            Ok(node)
+        },
+    )?;
+    let nodes = quote_identifier(&format!("{table}_node"));
+    Ok(connection.execute_batch(&format!("UPDATE {nodes} SET data = pagefork_erase(data)"))?)
+}

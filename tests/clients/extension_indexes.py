@@ -1,0 +1,158 @@
+"""Indexes that the extension shares with Hrana clients, in the same or another version of SQLite.
+
+crates/cli/tests/extension/indexes.rs runs each scenario with both libraries.
+"""
+
+import random
+import sqlite3
+import sys
+from functools import partial
+from itertools import product
+
+from extension_client import (
+    SERIES,
+    connect,
+    fork_branch,
+    get_error_name,
+    get_error_text,
+    query_hrana,
+)
+from extension_loader import load_extension
+
+CREATE_TABLE = """
+    CREATE TABLE t(name VARCHAR(20), "price" DECIMAL(9, 2), value, "a""b" TEXT, document TEXT,
+                   label AS (rounded + 1), rounded AS (round(price, 2)),
+                   stored_price AS (round(price, 2)) STORED, price_text TEXT AS (price),
+                   is_free TEXT AS (price = 0), folded_name TEXT AS (lower(name)))
+"""
+DEPENDENT_KEYS = [
+    "(round(price, 2))",
+    "(CAST(value AS TEXT))",
+    "(CAST(name AS REAL))",
+    "(json_extract(document, '$.x'))",
+    "(document ->> 'x')",
+    "(log10(price))",
+    "(date(name))",
+    "(printf('%.2f', name))",
+    "(lower(value))",
+    '("LOWER"([Price]))',
+    "(length(price))",
+    "(name + 0)",
+    "(-name)",
+    "(price COLLATE NOCASE || '')",
+    "(name || coalesce(name, price))",
+    "(name || CASE WHEN name = 'a' THEN price END)",
+    "(label)",
+    "('price_text')",
+    "(name) WHERE price NOT LIKE '2%'",
+    "(name) WHERE price = name",
+    "(name) WHERE price BETWEEN 0 AND name",
+    "(name) WHERE (price, name) = (name, price)",
+    "(name) WHERE price IN (1, value)",
+    "(name) WHERE name = coalesce(price, 0)",
+    "(name) WHERE price > 0.123456",
+    "(name) WHERE price > ' 1e-7'",
+]
+PORTABLE_KEYS = [
+    "(lower(name) DESC, price, value COLLATE NOCASE ASC)",
+    '(upper(trim("a""b")) || name, length(name))',
+    "(coalesce(price, -1), ifnull(name, ''), coalesce(value, name))",
+    "(stored_price, is_free, folded_name)",
+    "(price IS NULL, name NOTNULL, value NOT NULL)",
+    "(name) WHERE price > 0.5 AND t.name LIKE '1%'",
+    r"""(name) WHERE ("price" >= '9.99' AND NOT ("name" LIKE 'A%' ESCAPE '\'))""",
+    "(name) WHERE price NOT BETWEEN -1 AND 50.1234 OR name IN ('it''s', 'nan', '')",
+    '(name) WHERE value IS NOT NULL AND name <> "deleted" AND price != TRUE',
+]
+FULL_TEXT_MODULES = ["fts3(body)", "fts4(body)", "FTS5(body)", "fts5(body, content=notes)"]
+
+
+def has_node_version() -> bool:
+    return query_hrana("SELECT sqlite_version()") == [[sqlite3.sqlite_version]]
+
+
+def insert_random_rows(connection: sqlite3.Connection) -> None:
+    generator = random.Random(1)
+    numbers = [round(generator.uniform(0, 180), index % 16) for index in range(200)]
+    rows = [f"('{number}', {number}, {number}, '{{\"x\": {number}}}')" for number in numbers]
+    connection.execute(f"INSERT INTO t(name, price, value, document) VALUES {', '.join(rows)}")
+
+
+def use_expression_indexes() -> None:
+    connection = connect()
+    connection.execute(CREATE_TABLE)
+    for key in DEPENDENT_KEYS + PORTABLE_KEYS:
+        create = f"CREATE INDEX computed ON t{key}"
+        if has_node_version() or key in PORTABLE_KEYS:
+            assert get_error_name(partial(connection.execute, create)) is None, key
+            insert_random_rows(connection)
+            assert query_hrana("PRAGMA integrity_check") == [["ok"]], key
+        else:
+            assert get_error_name(partial(connection.execute, create)) == "SQLITE_IOERR", key
+            query_hrana(create)
+            condition = key.partition("WHERE")[2] or "1"
+            query = f"SELECT price FROM t INDEXED BY computed WHERE {condition}"
+            for sql in ["DELETE FROM t", query]:
+                assert get_error_name(partial(connection.execute, sql)) == "SQLITE_IOERR_READ", key
+                assert 'index "computed"' in get_error_text(connection)
+            connection.execute("SELECT * FROM t NOT INDEXED").fetchall()
+            connection.executescript("CREATE TABLE other(a); DROP TABLE other")
+        query_hrana("DROP INDEX computed")
+        connection.execute("DELETE FROM t")
+
+    connection.create_function("fold_case", 1, str.casefold, deterministic=True)
+    connection.execute("CREATE INDEX computed ON t(fold_case(name))")
+    insert_random_rows(connection)
+    assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def write_full_text_tables() -> None:
+    for index, (module, page_size) in enumerate(product(FULL_TEXT_MODULES, [512, 8192])):
+        branch = f"search-{index}"
+        fork_branch(branch)
+        connection, run_query = connect(branch), partial(query_hrana, branch=branch)
+        connection.executescript(f"""
+            PRAGMA page_size = {page_size};
+            CREATE TABLE notes AS {SERIES.format(5000)} SELECT 'word' || i AS body FROM n;
+            CREATE TABLE notes_data(body);
+        """)
+        run_query(f"CREATE VIRTUAL TABLE search USING {module}")
+        run_query("INSERT INTO search(rowid, body) SELECT rowid, body FROM notes")
+        connection.execute(
+            "INSERT INTO notes_data SELECT body FROM search WHERE body MATCH 'word7'"
+        )
+        assert run_query("SELECT * FROM notes_data") == [["word7"]]
+        for sql in [
+            "INSERT INTO search(search) VALUES ('rebuild')",
+            "DELETE FROM search WHERE rowid = 1",
+            "UPDATE search SET body = 13 / 3.0 WHERE rowid = 2",
+            "INSERT INTO search(rowid, body) VALUES (0, 13 / 3.0)",
+            f"CREATE VIRTUAL TABLE other USING {module}",
+        ]:
+            error_name = get_error_name(partial(connection.execute, sql))
+            assert error_name == (None if has_node_version() else "SQLITE_IOERR"), (module, sql)
+            assert has_node_version() or "full-text table" in get_error_text(connection)
+        if has_node_version():
+            connection.execute(
+                "REPLACE INTO notes(rowid, body) VALUES (0, 13 / 3.0), (2, 13 / 3.0)"
+            )
+        run_query("DELETE FROM search WHERE rowid <= 2")
+        assert run_query("SELECT count(*) FROM search WHERE body MATCH '3*'") == [["0"]]
+        connection.execute("DROP TABLE search")
+
+
+def move_index_pages() -> None:
+    """The deletion makes auto_vacuum move pages of the other table's index."""
+    connect().executescript(f"""
+        PRAGMA auto_vacuum = full;
+        CREATE TABLE logs AS {SERIES.format(5000)} SELECT zeroblob(200) FROM n;
+        CREATE TABLE items AS {SERIES.format(5000)} SELECT i / 1000.0 AS price FROM n;
+        CREATE INDEX computed ON items(round(price, 2));
+        DELETE FROM logs WHERE rowid < 1000;
+    """)
+    assert query_hrana("PRAGMA integrity_check") == [["ok"]]
+
+
+if __name__ == "__main__":
+    load_extension()
+    globals()[sys.argv[1]]()
