@@ -16,9 +16,6 @@ fi
 if [[ ! -d $INSTALL_DIRECTORY/glibc/x86_64-conda-linux-gnu ]]; then
   micromamba create -y -q -p $INSTALL_DIRECTORY/glibc -c conda-forge sysroot_linux-64=2.39
 fi
-if [[ ! -x $INSTALL_DIRECTORY/sqlite/bin/sqlite3 ]]; then
-  micromamba create -y -q -p $INSTALL_DIRECTORY/sqlite -c conda-forge sqlite=3.39.4
-fi
 if [[ ! -x $INSTALL_DIRECTORY/1f8eafa/bin/pagefork ]]; then
   source_directory=$(mktemp -d)
   trap 'rm -rf "$source_directory"' EXIT

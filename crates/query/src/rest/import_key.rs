@@ -87,7 +87,7 @@ impl ImportKey {
             RecordOutcome::Committed(lsn) if self.is_inspected => lsn,
             RecordOutcome::Committed(lsn) => {
                 self.wait_for_completion(state, access).await.ok_or_else(|| {
-                    let message = "its free pages may still hold deleted rows; run VACUUM";
+                    let message = "its indexes may be stale; run REINDEX";
                     error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}")
                 })?
             }
