@@ -6,7 +6,7 @@
 //! the fields are `key.text`, `payload`, `key.numbers` and `values`. A differing byte string follows as the length
 //! of its common prefix and its remaining bytes, and a differing number as a signed difference, all in `postcard`.
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 use imbl::OrdMap;
 use pagefork_types::codec;
@@ -17,10 +17,27 @@ const MAX_BLOCK_ROW_COUNT: usize = 96;
 const MIN_BLOCK_ROW_COUNT: usize = MAX_BLOCK_ROW_COUNT / 4;
 const BYTE_STRING_COUNT: usize = 2;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Key {
     pub text: Vec<u8>,
     pub numbers: [u64; 2],
+}
+
+impl Ord for Key {
+    fn cmp(&self, other: &Self) -> Ordering {
+        // With AVX-512, `memcmp` is very slow on an empty vector's dangling pointer, and most maps have no text.
+        let text_order = match self.text.is_empty() || other.text.is_empty() {
+            true => self.text.len().cmp(&other.text.len()),
+            false => self.text.cmp(&other.text),
+        };
+        text_order.then_with(|| self.numbers.cmp(&other.numbers))
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Key {

@@ -57,6 +57,7 @@ pub enum RulesVersion {
     /// - A tenant archives the name releases of its retention period.
     /// - A forced recovery leaves the charge for a timeline's pages with the timeline that holds them.
     /// - After an upgrade from the rules before V3, keys are refused until the last earlier entry is ten minutes old.
+    /// - A purge releases the whole charge of a timeline without expired history, and each release expires.
     V5,
 }
 
