@@ -36,6 +36,7 @@ use crate::{
     page_level::{
         backup::{BackupOptions, run_backup},
         churn::{ChurnOptions, run_churn},
+        deleted_branches::{DeletedBranchesOptions, run_deleted_branches},
         depth::{DepthOptions, run_depth},
         fork::{ForkOptions, run_fork},
         page_reads::{PageReadsOptions, run_page_reads},
@@ -55,6 +56,8 @@ pub enum BenchCommand {
     Overload(Box<OverloadOptions>),
     /// Create and delete branches, and measure the cost of an idle one.
     Fork(ForkOptions),
+    /// Fork, write and delete millions of branches without a TTL, and measure the memory that they keep.
+    DeletedBranches(DeletedBranchesOptions),
     /// Read pages through deep, wide and long ancestries.
     Depth(DepthOptions),
     /// Measure page reads per core-second of the storage nodes.
@@ -96,6 +99,9 @@ impl BenchCommand {
             }
             Self::Fork(options) => {
                 run_and_print(options.generator.clone(), run_fork(options)).await
+            }
+            Self::DeletedBranches(options) => {
+                run_and_print(options.generator.clone(), run_deleted_branches(options)).await
             }
             Self::Depth(options) => {
                 run_and_print(options.generator.clone(), run_depth(options)).await

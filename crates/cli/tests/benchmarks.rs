@@ -178,6 +178,11 @@ async fn run_fork_benchmark() {
 }
 
 #[tokio::test]
+async fn run_deleted_branches_benchmark() {
+    run_page_benchmark("bench deleted-branches --branches 300").await;
+}
+
+#[tokio::test]
 async fn run_depth_benchmark() {
     let report = run_page_benchmark(
         "bench depth --depth 5 --max-depth 20 --root-megabytes 2 --siblings 50 --commits 1000 \

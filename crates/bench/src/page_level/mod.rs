@@ -5,6 +5,7 @@ pub mod backup;
 pub mod churn;
 mod churn_postgres;
 mod churn_workload;
+pub mod deleted_branches;
 pub mod depth;
 mod depth_shapes;
 pub mod fork;
