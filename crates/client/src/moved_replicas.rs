@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pagefork_protocol::{retention::ListReplicas, storage::ReadPages};
-use pagefork_types::{ErrorCode, NodeId, Result, SegmentKey};
+use pagefork_types::{ErrorCode, NodeId, Result};
 use smallvec::SmallVec;
 use tokio::time;
 
@@ -31,7 +31,7 @@ impl Snapshot {
                 // Most reads end at their second poll, and so need no timer here. The hedge deadline
                 // ensures that there is a second poll.
                 futures_util::pending!();
-                Box::pin(self.wait_for_new_replica(request.segment, &known_replicas)).await
+                Box::pin(self.wait_for_new_replica(request, &known_replicas)).await
             };
             replicas = tokio::select! {
                 biased;
@@ -48,14 +48,14 @@ impl Snapshot {
     }
 
     /// Returns the segment's replicas, and stores them in the view, once one is not in `known_replicas`.
-    async fn wait_for_new_replica(
-        &self,
-        segment: SegmentKey,
-        known_replicas: &[NodeId],
-    ) -> Replicas {
+    async fn wait_for_new_replica(&self, read: &ReadPages, known_replicas: &[NodeId]) -> Replicas {
+        let segment = read.segment;
         let (cluster, request) = (&self.0.client.0.cluster, ListReplicas { segment });
         loop {
             time::sleep(CHECK_INTERVAL).await;
+            if read.is_bulk() {
+                self.record_bulk_progress(known_replicas);
+            }
             let response = cluster.query_partition(segment.tenant_id.get_partition_id(), &request);
             let replicas = Replicas::from(response.await.unwrap_or_default());
             if replicas.iter().any(|node_id| !known_replicas.contains(node_id)) {

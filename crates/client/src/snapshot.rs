@@ -9,7 +9,7 @@ use pagefork_protocol::{
     tenant::Engine,
 };
 use pagefork_scheduler::Priority;
-use pagefork_types::{Lsn, PageNumber, PageRange, Result, SegmentKey, TenantId};
+use pagefork_types::{Lsn, NodeId, PageNumber, PageRange, Result, SegmentKey, TenantId};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -41,7 +41,7 @@ pub struct Snapshot(pub(crate) Arc<SnapshotState>, Arc<Mutex<ReadProgress>>);
 #[derive(Default)]
 struct ReadProgress {
     pending_count: usize,
-    /// When a request last succeeded, or `pending_count` rose from 0.
+    /// When a request last succeeded or received bytes, or `pending_count` rose from 0.
     progress_time: Option<Instant>,
 }
 
@@ -93,10 +93,17 @@ impl Snapshot {
         Self(state, Arc::default())
     }
 
-    /// Returns whether storage reads are pending, and none has succeeded for `READ_STALL_TIMEOUT`.
+    /// Returns whether storage reads are pending, and none has made progress for `READ_STALL_TIMEOUT`.
     /// A wait for the quota does not count.
     pub fn has_stalled_read(&self) -> bool {
         self.1.lock().is_stalled()
+    }
+
+    /// On a slow link, a bulk response takes longer than `READ_STALL_TIMEOUT`, so its parts count as progress.
+    pub(crate) fn record_bulk_progress(&self, replicas: &[NodeId]) {
+        let transfer_time = self.0.client.0.storage_reader.get_bulk_transfer_time(replicas);
+        let mut progress = self.1.lock();
+        progress.progress_time = progress.progress_time.max(transfer_time);
     }
 
     pub fn get_tenant_id(&self) -> TenantId {

@@ -60,6 +60,14 @@ impl StorageReader {
         Self { small_reads, bulk_reads }
     }
 
+    /// Returns when a part of a response to a bulk read last arrived from one of `replicas`.
+    pub fn get_bulk_transfer_time(&self, replicas: &[NodeId]) -> Option<Instant> {
+        let (map, rpc) =
+            (self.bulk_reads.cluster.get_map(), self.bulk_reads.cluster.get_rpc_client());
+        let nodes = replicas.iter().filter_map(|&node_id| map.get_node(node_id));
+        nodes.filter_map(|node| rpc.get_partial_response_time(&node.descriptor.address)).max()
+    }
+
     /// Returns the verified pages in request order. Reorders `replicas`.
     pub async fn read_pages(
         &self,

@@ -1,4 +1,6 @@
 use std::{
+    future::poll_fn,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -52,6 +54,8 @@ struct Connection {
     frames: FrameQueue,
     requests: Mutex<PendingRequests>,
     has_received_frame: AtomicBool,
+    /// When bytes last arrived that did not complete their frame.
+    partial_frame_time: Mutex<Option<time::Instant>>,
 }
 
 #[derive(Default)]
@@ -117,6 +121,11 @@ impl RpcClient {
 
     pub fn count_connections(&self) -> usize {
         self.connections.read().len()
+    }
+
+    /// Returns when a part of a response last arrived from `address`.
+    pub fn get_partial_response_time(&self, address: &str) -> Option<time::Instant> {
+        *self.connections.read().get(address)?.partial_frame_time.lock()
     }
 
     /// Returns the advertised address of the node that last answered at `address`, if the two differ.
@@ -265,7 +274,15 @@ impl RpcClient {
 impl Connection {
     async fn read_responses(&self, mut reader: FrameReader) -> Result<()> {
         loop {
-            let frame = reader.read_frame().await?;
+            let frame = poll_fn(|context| {
+                let previous_byte_count = reader.count_buffered_bytes();
+                let poll = pin!(reader.read_frame()).poll(context);
+                if poll.is_pending() && reader.count_buffered_bytes() > previous_byte_count {
+                    *self.partial_frame_time.lock() = Some(time::Instant::now());
+                }
+                poll
+            })
+            .await?;
             self.has_received_frame.store(true, Ordering::Relaxed);
             let sender = self.requests.lock().senders.remove(&frame.request_id);
             if let Some(sender) = sender {

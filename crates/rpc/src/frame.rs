@@ -77,6 +77,10 @@ pub(crate) fn split_stream(stream: Box<dyn Stream>) -> (FrameReader, WriteHalf<B
 }
 
 impl FrameReader {
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.0.read_buffer().len()
+    }
+
     pub async fn read_frame(&mut self) -> Result<Frame> {
         let mut payload =
             self.0.next().await.ok_or_else(|| error!(Unavailable, "connection closed"))??;

@@ -180,3 +180,24 @@ fn report_an_expired_stage_as_retryable() {
         });
     }
 }
+
+#[test]
+fn keep_the_lock_while_a_bulk_read_crosses_a_slow_link() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..256, 1).await.unwrap();
+        for node in &cluster.storage_nodes {
+            simulation.limit_response_rate(&cluster.query_host, &node.host, 200 << 10);
+        }
+        let address = tenant.get_main_address();
+        let (head, lock) = tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+        let checked_head = head.clone();
+        lock.set_stall_check(move || checked_head.has_stalled_read());
+        tokio::select! {
+            biased;
+            _ = tenant.client.lock_branch(&address, LOCK_TIMEOUT) => panic!("the reader lost its lock"),
+            pages = head.read_range_uncached(0..256) => assert!(pages.unwrap()[255] == generate_page(255, 1)),
+        }
+    });
+}
