@@ -122,7 +122,6 @@ impl PostgresService {
         router: &mut Router,
         registry: &mut prometheus_client::registry::Registry,
     ) -> Self {
-        config.client.start_storage_monitor(config.address.clone());
         let max_instance_count = config.options.get_max_instances();
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u64);
         let service = Arc::new(Service {

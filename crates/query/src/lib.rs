@@ -132,6 +132,7 @@ pub async fn start_query_node(
         work_tracker: shutdown.sql_work.clone(),
         memory_budget_bytes: get_share_bytes(REQUEST_SHARE),
     };
+    client.start_storage_monitor(address.clone());
     let readiness = Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone());
     let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
     let hrana = create_hrana_service(hrana_config, router);
