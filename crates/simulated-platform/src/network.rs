@@ -29,6 +29,8 @@ use tokio::{
 use crate::{SeededRandom, host::Process};
 
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+/// On a link with a rate limit, a larger write arrives in parts.
+const MAX_RATE_LIMITED_SEGMENT_BYTES: usize = 64 << 10;
 /// Linux's first retransmission timeouts, which double with each attempt.
 const DATA_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const CONNECT_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -130,6 +132,14 @@ impl NetworkState {
 
     fn send_segment(&mut self, destination_id: u64, segment: Segment) {
         if let Some(endpoint) = self.endpoints.get_mut(&destination_id) {
+            if let (Segment::Data(bytes), Some(_)) = (&segment, endpoint.bytes_per_second)
+                && bytes.len() > MAX_RATE_LIMITED_SEGMENT_BYTES
+            {
+                for chunk in bytes.chunks(MAX_RATE_LIMITED_SEGMENT_BYTES) {
+                    self.send_segment(destination_id, Segment::Data(bytes.slice_ref(chunk)));
+                }
+                return;
+            }
             endpoint.transmission_end_time = endpoint.transmission_end_time.max(self.time);
             if let (Segment::Data(bytes), Some(rate)) = (&segment, endpoint.bytes_per_second) {
                 endpoint.transmission_end_time += Duration::from_secs(bytes.len() as u64) / rate;

@@ -186,7 +186,9 @@ fn keep_the_lock_while_a_bulk_read_crosses_a_slow_link() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut tenant = TestTenant::create(&cluster, 1).await;
-        tenant.write_pages(0..256, 1).await.unwrap();
+        tenant.write_pages(0..768, 1).await.unwrap();
+        // The limit applies only to open connections, and this read uses every replica.
+        tenant.open_head().await.unwrap().read_range_uncached(0..768).await.unwrap();
         for node in &cluster.storage_nodes {
             simulation.limit_response_rate(&cluster.query_host, &node.host, 200 << 10);
         }
