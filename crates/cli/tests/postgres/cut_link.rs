@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use tokio::{
-    io::copy_bidirectional,
+    io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional},
     net::{TcpListener, TcpStream},
     sync::watch,
     task::{JoinSet, block_in_place},
@@ -45,6 +45,15 @@ async fn run_proxy(
     }
 }
 
+/// Listens on a stopped node's address. Also returns the address on which the node listens after its next start.
+async fn bind_node_address(fixture: &Fixture, node_id: u32) -> (TcpListener, String) {
+    let address = fixture.cluster.get_node(node_id).address;
+    let target = address.replace("127.0.0.1", "127.0.0.2");
+    fixture.cluster.add_node_option(node_id, &format!("--advertise={address}"));
+    fixture.cluster.add_node_option(node_id, &format!("--listen={target}"));
+    (TcpListener::bind(&address).await.unwrap(), target)
+}
+
 /// Restarts the nodes of `role`, except the first query node, behind proxies.
 /// Returns `cut_target`, the proxies, and each node's target.
 async fn start_proxies(
@@ -58,11 +67,7 @@ async fn start_proxies(
     node_ids.retain(|&node_id| node_id != fixture.get_node_id(0));
     cluster.kill_nodes(&node_ids).await;
     for node_id in node_ids {
-        let address = cluster.get_node(node_id).address;
-        let target = address.replace("127.0.0.1", "127.0.0.2");
-        cluster.add_node_option(node_id, &format!("--advertise={address}"));
-        cluster.add_node_option(node_id, &format!("--listen={target}"));
-        let listener = TcpListener::bind(&address).await.unwrap();
+        let (listener, target) = bind_node_address(fixture, node_id).await;
         proxies.spawn(run_proxy(listener, target.clone(), owner_pid, cut_target.subscribe()));
         cluster.start_node(node_id).await.unwrap();
         targets.push((node_id, target));
@@ -178,5 +183,45 @@ pub async fn forward_and_cancel_without_a_link_to_the_owner(major_version: u8) -
     wait_until(cancel_query, TEST_TIMEOUT).await;
     assert_contains(&describe_error(query.await.unwrap()), "57014");
     assert_eq!(run_query(&owner_session, "TABLE items").await, "1");
+    Ok(())
+}
+
+async fn copy_with_delay(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    const ONE_WAY_DELAY: Duration = Duration::from_millis(150);
+    let mut buffer = Vec::with_capacity(4 << 20);
+    while reader.read_buf(&mut buffer).await? > 0 {
+        time::sleep(ONE_WAY_DELAY).await;
+        writer.write_all(&buffer).await?;
+        buffer.clear();
+    }
+    writer.shutdown().await
+}
+
+pub async fn keep_an_owner_that_only_a_slow_relay_reaches(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (cut_target, mut proxies, targets) = start_proxies(&fixture, NodeRole::Query).await;
+    cut_target.send_replace(targets[0].1.clone());
+    fixture.fork_branch("main", "dev", None).await;
+    let owner_session = fixture.connect(1, "dev").await;
+    run_query(&owner_session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+
+    let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
+    fixture.cluster.kill_node(log_node_id).await;
+    let (listener, target) = bind_node_address(&fixture, log_node_id).await;
+    proxies.spawn(async move {
+        let mut connections = JoinSet::new();
+        while let Ok((client, _)) = listener.accept().await {
+            let Ok(server) = TcpStream::connect(&target).await else { continue };
+            let [(client_reader, client_writer), (server_reader, server_writer)] =
+                [client, server].map(TcpStream::into_split);
+            connections.spawn(copy_with_delay(client_reader, server_writer));
+            connections.spawn(copy_with_delay(server_reader, client_writer));
+        }
+    });
+    fixture.cluster.start_node(log_node_id).await.unwrap();
+    assert_eq!(run_query(&fixture.connect(0, "dev").await, "TABLE items").await, "1");
     Ok(())
 }

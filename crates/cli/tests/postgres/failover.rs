@@ -122,3 +122,19 @@ pub async fn recover_record_above_half_of_the_memory_limit(major_version: u8) ->
     }
     Ok(())
 }
+
+/// The forks would exceed the timeout if each waited for a connection to the owner.
+pub async fn fork_without_the_paused_owner(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    fixture.fork_branch("main", "parent", None).await;
+    run_query(&fixture.connect(1, "parent").await, "CREATE TABLE items AS SELECT 1 AS id").await;
+    fixture.cluster.pause_node(fixture.get_node_id(1)).unwrap();
+    let create_forks = async {
+        for index in 0..100 {
+            fixture.fork_branch("parent", &format!("fork{index}"), None).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, create_forks).await.unwrap();
+    assert_eq!(run_query(&fixture.connect(0, "fork99").await, "TABLE items").await, "1");
+    Ok(())
+}
