@@ -51,12 +51,14 @@ That broke the promise of retention in ordinary use, and `pagefork fault-test --
 
 `resolve_positions_before_an_undelete_under_the_same_name` covers the plain undelete.
 
-## Still open
+## Rules V5: an archive of the retention period's releases
 
-A name that a client chose counts as reused before the upgrade from 0.1.0, which recorded no names, before a forced recovery, which loses the last
-ones, and before an overflow. So does a deleted branch's own name after 1,024 other releases. In the first two cases the information does not exist, and
-resolving the position could give a wrong answer. The others need memory for each name. The data stays readable at the fork point or the last commit.
-The `expect_failure_unused_name_*` tests show the upgrade and the overflow.
+A tenant with a fifth of 1.5 million jobs a day passed 1,024 releases in five minutes, so the overflow was its ordinary state. A fixed table of upper bounds,
+indexed by the name's hash, only moves the overflow. Resolving every position after an overflow would turn a refusal into another branch's data.
 
-A second review considered a fixed table of upper bounds, indexed by the name's hash. It only moves the overflow: 500 jobs a second release 130 million
-names in the default retention period, and an exact answer needs memory for each. It was not built.
+Releases beyond the 1,024 now go to an archive in the [packed encoding](deleted-branches.md), by the name's hash. It has generations that expire whole, so it
+needs no second index by time, and a fork searches only those after its fork point. It holds six times `max_branches` names. A generated name needs no entry,
+because it contains its timeline's ID. `resolve_positions_of_an_unused_name_before_many_deletions` was an expected failure before.
+
+A name still counts as reused before the upgrade from 0.1.0, which recorded no names, before a forced recovery, which loses the last ones, and before the
+archive's oldest entry. The data stays readable at the fork point or the last commit.

@@ -15,5 +15,18 @@ branch's first commit may have been its own history, and is not subtracted again
 
 **Cost.** Rules and snapshot V4, and 8 bytes for each branch with a commit.
 
-**Not covered.** If other history was collected during the branch's life, that many of its bytes are freed only by their collection. An exact count needs sizes by timeline from storage nodes.
-`expect_failure_collection_during_a_branch_delays_its_release` shows it.
+## Rules V5: release the whole charge, and let it expire
+
+**Problems.** If other history was collected during the branch's life, that many of its bytes were freed only by their collection: 15 commits counted
+instead of 10. And a release ended only when a measurement fell. If other growth hid that fall, it stayed for good: 10 counted instead of 15.
+
+| Option | Result |
+|---|---|
+| Sizes by timeline from storage nodes | Not built. A compressed block holds many timelines, and each measurement would list millions of them |
+| Release the whole charge, for good | A tenant could store without bound |
+| Release the whole charge for 100 to 200 s, up to one quota (chosen) | Both tests count exactly. A compressible branch is released by too much for that time |
+
+A timeline with commits that have left the retention window keeps the former rule, because the collected history may be its own. A measurement now also
+raises the written bytes to what it found, less the releases. The tests in `crates/catalog/tests/catalog/quotas.rs` run each history under both rules.
+
+**Not covered.** Those timelines, and what small updates take beyond their charge, are released only by a later measurement.
