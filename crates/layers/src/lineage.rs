@@ -193,12 +193,15 @@ impl Lineage {
         links.into_values().collect()
     }
 
+    pub fn list_parent_ids(&self) -> FxHashSet<TimelineId> {
+        self.links.values().filter_map(|link| link.parent_id).collect()
+    }
+
     /// Removes the timelines that `rules` no longer has. Of those that it has and that are no known
     /// timeline's ancestors, keeps only the newest `max_leaf_count`.
     pub fn remove_links(&mut self, rules: &RetentionRules, max_leaf_count: usize) {
         self.links.retain(|&id, _| !rules.is_garbage_timeline(id));
-        let parent_ids =
-            FxHashSet::from_iter(self.links.values().filter_map(|link| link.parent_id));
+        let parent_ids = self.list_parent_ids();
         let is_leaf = |id: &TimelineId| {
             id.0 <= rules.lsn.0 && !parent_ids.contains(id) && !self.nodes.contains_key(id)
         };

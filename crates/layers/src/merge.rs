@@ -90,6 +90,8 @@ pub(crate) struct Merge {
     /// The current page's last image that a lookup produced. It shortens the next lookup.
     last_image: Option<Version>,
     page_buffer: Vec<u8>,
+    /// The output runs from the current page's earlier batches, on the timelines that have children.
+    ancestor_entries: Vec<IndexEntry>,
     /// The newest timelines in the output, whose links it stores.
     timeline_ids: BTreeSet<TimelineId>,
     /// The discards that mask a version in the output.
@@ -127,6 +129,7 @@ impl Merge {
             lookup_reader: BlockReader::new(files, ReadPurpose::Lookup(segment.key.tenant_id)),
             last_image: None,
             page_buffer: vec![0; page_size as usize],
+            ancestor_entries: Vec::new(),
             timeline_ids: BTreeSet::new(),
             masking_discards: BTreeSet::new(),
             candidate_discards: Vec::new(),
@@ -159,9 +162,24 @@ impl Merge {
         if let Some(rules) = rules.filter(|_| self.input.start == 0) {
             self.find_masking_discards(&history, &rules);
         }
+        if history.is_continued {
+            self.save_ancestor_entries();
+        } else {
+            self.ancestor_entries.clear();
+        }
         self.writer.finish_page(file);
         self.history = history;
         Ok(true)
+    }
+
+    fn save_ancestor_entries(&mut self) {
+        let parent_ids = self.segment.lineage.read().list_parent_ids();
+        let has_child = |id| {
+            parent_ids.contains(&id)
+                || self.lineage_rules.as_ref().is_some_and(|rules| rules.has_child(id))
+        };
+        let entries = self.writer.get_page_entries().iter();
+        self.ancestor_entries.extend(entries.filter(|entry| has_child(entry.key.timeline_id)));
     }
 
     /// Merges the `runs` of one page and timeline.
@@ -339,7 +357,8 @@ impl Merge {
     fn find_output_run(&self, key: VersionKey, ancestry: &Ancestry) -> Option<IndexEntry> {
         let Ok(run) = ancestry.find_visible(Lsn(key.lsn.0.saturating_sub(1)), |step| {
             let bound = VersionKey::new(key.page_number, step.timeline_id, step.max_lsn);
-            let entry = find_last_entry(self.writer.get_page_entries(), bound);
+            let entry = find_last_entry(self.writer.get_page_entries(), bound)
+                .or_else(|| find_last_entry(&self.ancestor_entries, bound));
             Ok::<_, Infallible>(entry.map(|entry| (entry.key.timeline_id, entry)))
         });
         run.map(|(_, entry)| entry)

@@ -17,6 +17,10 @@ pub struct StoreOptions {
     pub max_run_deltas: usize,
     /// The runs, and so the data blocks, that a read of one page needs from layer files.
     pub max_chain_runs: u8,
+    /// A scan or merge holds about this many runs of a page from each file layer, which bounds its memory when
+    /// millions of forks have written the page. A write on a deleted timeline masks only the versions in
+    /// its own batch, so such a page can keep a few versions that no retained position sees.
+    pub max_batch_runs: usize,
     /// A layer stores, and a segment keeps in memory, the links of this many of its newest timelines and
     /// of their ancestors. The retention snapshot or the log supplies the others.
     pub max_leaf_links: usize,
@@ -38,6 +42,7 @@ impl Default for StoreOptions {
             max_index_block_entries: 4096,
             max_run_deltas: 64,
             max_chain_runs: 4,
+            max_batch_runs: 16_384,
             max_leaf_links: 1024,
             min_manifest_log_bytes: 1 << 20,
             file_per_segment: false,

@@ -34,6 +34,7 @@ pub struct RetentionRules {
     /// Shares its memory with the caller's `SnapshotBuilder`, so the caller accounts for it.
     timelines: TimelineTable,
     live_ids: RoaringTreemap,
+    parent_ids: RoaringTreemap,
     /// Ascending.
     deleted_ids: Vec<TimelineId>,
     index: PointIndex,
@@ -117,12 +118,13 @@ impl RetentionRules {
             }
             Ok(())
         };
-        let mut deleted_ids = Vec::new();
+        let (mut deleted_ids, mut parent_ids) = (Vec::new(), RoaringTreemap::new());
         for RetainedTimeline { link, retained_from } in timelines.iter() {
             validate_link(&link)?;
             let deleted_id = retained_from.is_none().then_some(link.id);
             deleted_ids.extend(deleted_id);
             if let Some(parent_id) = link.parent_id {
+                parent_ids.insert(parent_id.0);
                 add_item(((parent_id, link.fork_lsn), deleted_id))?;
             }
         }
@@ -139,11 +141,12 @@ impl RetentionRules {
                 error!(InvalidArgument, "retention snapshot version={version} repeats an ID")
             })?;
         let size_bytes = live_ids.serialized_size()
+            + parent_ids.serialized_size()
             + size_of_val(&*deleted_ids)
             + 2 * size_of_val(&*index.points)
             + size_of_val(&*index.marks);
         let _charge = store.charge_metadata(size_bytes);
-        Ok(Self { version, lsn, timelines, live_ids, deleted_ids, index, _charge })
+        Ok(Self { version, lsn, timelines, live_ids, parent_ids, deleted_ids, index, _charge })
     }
 
     pub fn get_version(&self) -> u64 {
@@ -176,6 +179,10 @@ impl RetentionRules {
     pub(crate) fn are_timelines_removed(&self, ids: Range<TimelineId>) -> bool {
         let next_timeline = self.timelines.find_first_timeline(ids.start);
         ids.end.0 <= next_timeline.map_or(self.lsn.0, |timeline| timeline.link.id.0)
+    }
+
+    pub(crate) fn has_child(&self, id: TimelineId) -> bool {
+        self.parent_ids.contains(id.0)
     }
 
     pub(crate) fn is_point(&self, position: Position) -> bool {

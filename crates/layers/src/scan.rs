@@ -32,11 +32,14 @@ pub(crate) enum RunContent {
     File(IndexEntry),
 }
 
-/// Everything that the scanned layers hold about one page.
+/// Everything that the scanned layers hold about one page. A page with more than
+/// [`crate::StoreOptions::max_batch_runs`] has several batches, each with all runs of some timelines.
 #[derive(Default)]
 pub(crate) struct PageHistory {
     /// Sorted by key, and not empty.
     pub runs: Vec<Run>,
+    /// Whether the next batch has the same page.
+    pub is_continued: bool,
     /// The discards that cover the page, sorted.
     pub discards: Vec<Discard>,
     pub masks: Vec<Mask>,
@@ -96,6 +99,10 @@ pub(crate) struct PageScan {
     cursors: Vec<Option<IndexCursor>>,
     /// The page of each layer's next run.
     next_pages: Vec<Option<PageNumber>>,
+    /// For each layer with a run in `pending_runs`, the last timeline of those.
+    pending_timeline_ids: Vec<Option<TimelineId>>,
+    /// Loaded runs that belong to a later batch of the current page.
+    pending_runs: Vec<Run>,
     /// All discards of the layers, sorted by first page.
     pub discards: Vec<Discard>,
     next_discard_index: usize,
@@ -134,6 +141,8 @@ impl PageScan {
             layers: layers.to_vec(),
             cursors,
             next_pages,
+            pending_timeline_ids: vec![None; layers.len()],
+            pending_runs: Vec::new(),
             discards,
             next_discard_index: 0,
             reader,
@@ -149,29 +158,14 @@ impl PageScan {
             + self.discard_visit_count * DISCARD_COST_BYTES
     }
 
-    /// Moves `history`, which holds the previous page, to the next page that has a version. Returns
-    /// `false` at the end.
+    /// Moves `history`, which holds the previous batch, to the next one. Returns `false` at the end.
     pub fn load_next_page(
         &mut self,
         history: &mut PageHistory,
         rules: Option<&RetentionRules>,
     ) -> Result<bool> {
         let Some(&page_number) = self.next_pages.iter().flatten().min() else { return Ok(false) };
-        history.runs.clear();
-        for layer_index in 0..self.layers.len() {
-            if self.next_pages[layer_index] == Some(page_number) {
-                self.next_pages[layer_index] =
-                    self.collect_runs(layer_index, page_number, &mut history.runs)?;
-            }
-        }
-        ensure!(
-            !history.runs.is_empty()
-                && self.next_pages.iter().flatten().all(|&next| next > page_number),
-            Corrupt,
-            "a layer's index is out of order at page_number={page_number}"
-        );
-        history.runs.sort_by_key(|run| run.key);
-        self.run_count += history.runs.len() as u64;
+        self.load_batch(page_number, history)?;
 
         let remaining_discards = &self.discards[self.next_discard_index..];
         let new_count = remaining_discards.partition_point(|discard| discard.start <= page_number);
@@ -202,16 +196,59 @@ impl PageScan {
         Ok(true)
     }
 
-    /// Appends one layer's runs of `page_number` to `runs`, and returns the layer's next page.
+    fn load_batch(&mut self, page_number: PageNumber, history: &mut PageHistory) -> Result<()> {
+        let runs = &mut history.runs;
+        runs.clear();
+        runs.append(&mut self.pending_runs);
+        // All runs of the timelines up to this one are loaded. `None` if all runs of the page are.
+        let mut last_complete_id = None;
+        for layer_index in 0..self.layers.len() {
+            if self.next_pages[layer_index] != Some(page_number) {
+                continue;
+            }
+            if self.pending_timeline_ids[layer_index].is_none() {
+                self.next_pages[layer_index] = self.collect_runs(layer_index, page_number, runs)?;
+                self.pending_timeline_ids[layer_index] = runs.last().map(|run| run.key.timeline_id);
+            }
+            if self.next_pages[layer_index] == Some(page_number) {
+                let ids = [last_complete_id, self.pending_timeline_ids[layer_index]];
+                last_complete_id = ids.into_iter().flatten().min();
+            }
+        }
+        runs.sort_by_key(|run| (run.key, run.layer_index));
+        let is_in_batch = |id: TimelineId| last_complete_id.is_none_or(|last_id| id <= last_id);
+        let run_count = runs.partition_point(|run| is_in_batch(run.key.timeline_id));
+        ensure!(
+            run_count > 0 && self.next_pages.iter().flatten().all(|&next| next >= page_number),
+            Corrupt,
+            "a layer's index is out of order at page_number={page_number}"
+        );
+        self.pending_runs.extend(runs.drain(run_count..));
+        for pending_id in &mut self.pending_timeline_ids {
+            pending_id.take_if(|id| is_in_batch(*id));
+        }
+        history.is_continued = last_complete_id.is_some();
+        self.run_count += run_count as u64;
+        Ok(())
+    }
+
+    /// Appends one layer's next runs of `page_number` to `runs`, and returns the page of the run after them.
     fn collect_runs(
         &mut self,
         layer_index: usize,
         page_number: PageNumber,
         runs: &mut Vec<Run>,
     ) -> Result<Option<PageNumber>> {
+        let max_run_count = runs.len() + self.files.options.max_batch_runs;
+        let ends_batch = |key: VersionKey, runs: &[Run]| {
+            key.page_number != page_number
+                || (runs.len() >= max_run_count
+                    && runs.last().is_some_and(|run| run.key.timeline_id != key.timeline_id))
+        };
         let layer = match &self.layers[layer_index] {
             Layer::File(layer) => layer,
             Layer::Memory(layer) => {
+                // The flush threshold bounds an in-memory layer, so it is not divided.
                 let start = VersionKey::create_page_start(page_number);
                 for (&key, version) in layer.versions.range(start..) {
                     if key.page_number != page_number {
@@ -229,7 +266,7 @@ impl PageScan {
         let cursor = self.cursors[layer_index].as_mut().expect("a file layer has a cursor");
         loop {
             if let Some(&entry) = cursor.entries.get(cursor.next_entry_index) {
-                if entry.key.page_number != page_number {
+                if ends_batch(entry.key, runs) {
                     return Ok(Some(entry.key.page_number));
                 }
                 let entry = layer.label_entry(entry);

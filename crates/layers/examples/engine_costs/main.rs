@@ -1,9 +1,10 @@
 //! Measures the engine alone, on one thread and a real disk, and checks every page that it reads.
 //!
 //! `cargo run --release -p pagefork-layers --features tenant-model --example engine_costs -- NAME`,
-//! where `NAME` is `lookup`, `chains`, `files` or `collection`. `TMPDIR` selects the disk.
+//! where `NAME` is `lookup`, `chains`, `files`, `collection` or `timelines`. `TMPDIR` selects the disk.
 
 mod fixture;
+mod timelines;
 
 use std::time::Instant;
 
@@ -29,7 +30,8 @@ fn main() {
         Some("chains") => measure_chains(),
         Some("files") => measure_files(),
         Some("collection") => measure_collection(),
-        name => panic!("name={name:?} must be lookup, chains, files or collection"),
+        Some("timelines") => timelines::measure_timelines(),
+        name => panic!("name={name:?} must be lookup, chains, files, collection or timelines"),
     }
 }
 

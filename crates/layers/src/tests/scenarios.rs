@@ -15,6 +15,7 @@ use crate::{
     ChangeScan, DetachedMerge, GarbageScan, Job, PageRead, Rewrite, RewriteRequest, StoreOptions,
     VersionScan,
     block_cache::CachedBlock,
+    scan::{PageHistory, PageScan},
     tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
 
@@ -82,6 +83,31 @@ fn keep_the_newer_collected_set_when_a_detached_merge_ends() {
     replica.check_retained_positions(&model).unwrap();
     let error = replica.read_pages(&model, &model.create_reads(collected_position)[0]).unwrap_err();
     assert_eq!(error.code, ErrorCode::PositionNotRetained);
+}
+
+#[test]
+fn bound_the_memory_for_a_page_that_every_fork_has_written() {
+    let mut model = create_tenant(1).0;
+    let options = StoreOptions { max_batch_runs: 20, max_leaf_links: 10, ..Default::default() };
+    let mut replica = Replica::new(1, options);
+    let ids = [(); 900].map(|()| fork_at_head(&mut model, ROOT_ID));
+    for step in [1, 2, 7] {
+        ids.iter().step_by(step).for_each(|&id| _ = model.edit_pages(id, [0]));
+        replica.flush_all(&model).unwrap();
+    }
+    let metadata_bytes = replica.store.get_statistics().metadata_bytes;
+    assert!(metadata_bytes < 2000, "metadata_bytes={metadata_bytes}");
+
+    let segment = replica.store.list_segments().remove(0);
+    let mut scan =
+        PageScan::new(segment.files.clone(), &segment.state.read().stack.layers).unwrap();
+    let mut history = PageHistory::default();
+    while scan.load_next_page(&mut history, None).unwrap() {
+        assert!(history.runs.len() <= 3 * 20, "run_count={}", history.runs.len());
+    }
+    drop((scan, segment));
+    ids.iter().step_by(3).for_each(|&id| model.set_retained_from(id, None));
+    check_in_every_state(&model, &mut replica);
 }
 
 #[test]
