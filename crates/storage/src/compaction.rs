@@ -22,6 +22,8 @@ use crate::{
 
 /// The second job merges the layers that flushes add during a long first one.
 const MAX_JOBS_PER_TENANT: usize = 2;
+/// A compaction waits for at most this many garbage scans, however many segments a sweep has queued.
+const MAX_QUEUED_COLLECTIONS: usize = 2;
 /// Bounds the memory and temporary disk space of all merges.
 const MERGE_SLOT_COUNT: u64 = 4;
 /// For the merges of light tenants, so that those do not wait for long ones.
@@ -41,6 +43,10 @@ pub(crate) enum SegmentJob {
 struct TenantJobs {
     /// In arrival order.
     jobs: VecDeque<(SegmentKey, SegmentJob)>,
+    /// The collections beyond `MAX_QUEUED_COLLECTIONS`. Each joins `jobs` when another leaves it.
+    waiting_collections: VecDeque<SegmentKey>,
+    /// In `jobs` and `waiting_collections`.
+    collection_count: usize,
     job_set: BTreeSet<(SegmentKey, SegmentJob)>,
     worker_count: usize,
 }
@@ -121,7 +127,12 @@ impl CompactionQueue {
         if !tenant.job_set.insert((key, job)) {
             return;
         }
-        tenant.jobs.push_back((key, job));
+        tenant.collection_count += usize::from(job == SegmentJob::Collection);
+        if job == SegmentJob::Collection && tenant.collection_count > MAX_QUEUED_COLLECTIONS {
+            tenant.waiting_collections.push_back(key);
+        } else {
+            tenant.jobs.push_back((key, job));
+        }
         if tenant.worker_count < MAX_JOBS_PER_TENANT {
             tenant.worker_count += 1;
             self.new_workers.lock().push(key.tenant_id);
@@ -135,6 +146,10 @@ impl CompactionQueue {
         let tenant = tenants.get_mut(&tenant_id).expect("a tenant with a worker has an entry");
         if let Some(job) = tenant.jobs.pop_front() {
             tenant.job_set.remove(&job);
+            if let (_, kind @ SegmentJob::Collection) = job {
+                tenant.collection_count -= 1;
+                tenant.jobs.extend(tenant.waiting_collections.pop_front().map(|key| (key, kind)));
+            }
             return Some(job);
         }
         tenant.worker_count -= 1;
@@ -156,7 +171,7 @@ impl CompactionQueue {
     /// Returns the number of queued and running jobs.
     pub fn count_jobs(&self) -> u64 {
         let tenants = self.tenants.lock();
-        tenants.values().map(|tenant| (tenant.jobs.len() + tenant.worker_count) as u64).sum()
+        tenants.values().map(|tenant| (tenant.job_set.len() + tenant.worker_count) as u64).sum()
     }
 }
 
@@ -328,5 +343,25 @@ impl Node {
             }
         }
         self.relocate_objects(0.0).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_types::SegmentIndex;
+
+    use super::*;
+
+    #[test]
+    fn run_a_compaction_before_most_of_the_earlier_scans() {
+        let (queue, tenant_id) = (CompactionQueue::new(Isolation::Enabled), TenantId(1));
+        let create_key = |index| SegmentKey { tenant_id, index: SegmentIndex(index) };
+        (0..100).for_each(|index| queue.add_job(create_key(index), SegmentJob::Collection));
+        queue.add_job(create_key(0), SegmentJob::Compaction);
+        let jobs = Vec::from_iter(std::iter::from_fn(|| queue.take_job(tenant_id)));
+        assert_eq!(
+            (jobs.len(), jobs[MAX_QUEUED_COLLECTIONS].1 == SegmentJob::Compaction),
+            (101, true)
+        );
     }
 }

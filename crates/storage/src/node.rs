@@ -76,6 +76,8 @@ pub(crate) struct Node {
     pub flush_pacer: Pacer,
     pub compaction_queue: CompactionQueue,
     pub compaction_pacer: Pacer,
+    /// Garbage scans have the rate of compaction, but take none of its budget.
+    pub scan_pacer: Pacer,
     pub swept_segments: SweptSegments,
     /// When a failure to write was last logged.
     pub write_error_time: Mutex<Option<Instant>>,
@@ -137,6 +139,7 @@ pub async fn start_storage_node(
         swept_segments: SweptSegments::default(),
         write_error_time: Mutex::default(),
         compaction_pacer: Pacer::new(config.compaction_bytes_per_second),
+        scan_pacer: Pacer::new(config.compaction_bytes_per_second),
         retention: RetentionCache::default(),
         repairs: Repairs::new(&environment, &config),
         exports: Exports::default(),

@@ -188,7 +188,7 @@ impl Node {
         };
         let create_scan = if is_deep { GarbageScan::new_deep } else { GarbageScan::new };
         let scan = create_scan(segment, rules.clone());
-        let scan = self.run_job(&self.compaction_pacer, Some(key.tenant_id), scan).await;
+        let scan = self.run_job(&self.scan_pacer, Some(key.tenant_id), scan).await;
         let scan = scan.inspect_err(|error| self.report_error(key, error)).ok()?;
         let divisor = if state.is_idle { IDLE_GARBAGE_DIVISOR } else { 1.0 };
         let estimates = scan.get_estimates();
