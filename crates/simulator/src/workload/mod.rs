@@ -2,6 +2,7 @@
 
 mod branches;
 mod commits;
+mod late_reads;
 mod reads;
 mod tenants;
 
@@ -173,6 +174,7 @@ pub struct Worker {
     random: SeededRandom,
     last_request_id: RequestId,
     held_snapshots: Vec<OpenedSnapshot>,
+    closed_snapshots: Vec<late_reads::ClosedSnapshot>,
 }
 
 fn create_client(environment: &Environment, cluster: &Cluster, cache_bytes: u64) -> Client {
@@ -206,6 +208,7 @@ impl Worker {
                     generation: 0,
                 },
                 held_snapshots: Vec::new(),
+                closed_snapshots: Vec::new(),
             }
         };
         (0..count).map(create_worker).collect()
@@ -229,6 +232,7 @@ impl Worker {
         for snapshot in std::mem::take(&mut self.held_snapshots) {
             self.read_all_pages(&snapshot).await;
         }
+        self.read_closed_snapshots().await;
     }
 
     async fn run_operation(&mut self, operation: Operation) {

@@ -112,6 +112,7 @@ impl Worker {
         let position = self.choose_position(tenant, name);
         if let Some(opened) = self.open_snapshot(tenant, name, position).await {
             self.read_random_pages(&opened).await;
+            self.close_snapshot(opened);
         }
     }
 
