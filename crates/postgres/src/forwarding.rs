@@ -2,22 +2,33 @@
 //!
 //! Each direction has at most one chunk in flight, which gives it backpressure. The owner ends a
 //! session whose RPC connection closes or that is no longer renewed, so a dead forwarding node holds no
-//! locks for long.
+//! locks for long. If the link becomes silent, the session continues on another route.
+//!
+//! Invariant: each chunk names its offset in its stream, so a resent request neither repeats nor skips a byte.
 
-use std::{convert::Infallible, future, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use pagefork_client::NodeLease;
+use pagefork_membership::Cluster;
 use pagefork_platform::Stream;
-use pagefork_protocol::{Request, define_request};
-use pagefork_rpc::{Router, RpcClient, format_relayed_address};
-use pagefork_types::{Error, Result, ensure, error};
+use pagefork_protocol::{Request, cluster::Ping, define_request};
+use pagefork_rpc::{Router, format_relayed_address};
+use pagefork_types::{Error, PartitionId, Result, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{self, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf},
-    sync::{Mutex as AsyncMutex, Notify},
+    sync::{Mutex as AsyncMutex, Notify, watch},
     time,
 };
 use tokio_util::task::TaskTracker;
@@ -33,10 +44,16 @@ use crate::{
 const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(8);
+/// A renewal that is unanswered for this long starts a search for another route.
+const REROUTE_TIMEOUT: Duration = Duration::from_secs(1);
 const CHUNK_BYTES: usize = 128 * 1024;
 
 /// Random.
 type SessionId = u64;
+/// The number of earlier bytes in one direction of a session.
+type StreamOffset = u64;
+/// Counts the changes of a session's route.
+type RouteNumber = u64;
 
 /// Is answered at once. The instance may start afterwards.
 #[derive(Serialize, Deserialize)]
@@ -45,12 +62,12 @@ define_request!(420, OpenSession => ());
 
 /// No bytes mean that the client has closed its connection.
 #[derive(Serialize, Deserialize)]
-pub struct SendRequestBytes(SessionId, Bytes);
+pub struct SendRequestBytes(SessionId, StreamOffset, Bytes);
 define_request!(421, SendRequestBytes => ());
 
 /// Waits for bytes. None mean that the session has ended.
 #[derive(Serialize, Deserialize)]
-pub struct ReceiveResponseBytes(SessionId);
+pub struct ReceiveResponseBytes(SessionId, StreamOffset);
 define_request!(422, ReceiveResponseBytes => Bytes);
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +76,7 @@ define_request!(423, RenewSession => ());
 
 /// Is answered when the session has ended, so that the owner notices the end of the RPC connection.
 #[derive(Serialize, Deserialize)]
-pub struct WatchSession(SessionId);
+pub struct WatchSession(SessionId, RouteNumber);
 define_request!(426, WatchSession => ());
 
 /// The sessions that other nodes forward to this one.
@@ -68,19 +85,83 @@ pub struct ForwardedSessions(Mutex<FxHashMap<SessionId, Arc<ForwardedSession>>>,
 
 /// The client's end of an in-memory connection.
 struct ForwardedSession {
-    reader: AsyncMutex<(ReadHalf<DuplexStream>, RelayBuffer)>,
-    writer: AsyncMutex<WriteHalf<DuplexStream>>,
+    reader: AsyncMutex<ResponseReader>,
+    writer: AsyncMutex<RequestWriter>,
+    route_number: AtomicU64,
     renewal: Notify,
     disconnect: Notify,
     removal: Notify,
 }
 
-/// Reports a disconnect if a request's handler is dropped with its RPC connection.
-struct DisconnectGuard<'a>(&'a Notify);
+struct RequestWriter {
+    stream: WriteHalf<DuplexStream>,
+    offset: StreamOffset,
+}
+
+impl RequestWriter {
+    /// Writes the part of `bytes` that no earlier call has written. It is cancel-safe.
+    async fn write_chunk(&mut self, offset: StreamOffset, bytes: &[u8]) -> Result<()> {
+        ensure!(
+            offset <= self.offset,
+            InvalidArgument,
+            "offset={offset}, expected at most {}",
+            self.offset
+        );
+        while let Some(remainder @ [_, ..]) = bytes.get((self.offset - offset) as usize..) {
+            // A session that has ended may have left an error for the client.
+            self.offset += self.stream.write(remainder).await.unwrap_or(remainder.len()) as u64;
+        }
+        Ok(())
+    }
+}
+
+struct ResponseReader {
+    stream: ReadHalf<DuplexStream>,
+    buffer: RelayBuffer,
+    last_offset: StreamOffset,
+    last_chunk: Bytes,
+}
+
+impl ResponseReader {
+    /// `offset` is the start or the end of the last chunk. It is cancel-safe.
+    async fn read_chunk(&mut self, offset: StreamOffset) -> Result<Bytes> {
+        if offset == self.last_offset + self.last_chunk.len() as u64 {
+            (self.last_offset, self.last_chunk) = (offset, Bytes::new());
+            self.last_chunk = Bytes::copy_from_slice(
+                self.buffer.read_bytes(&mut self.stream).await.unwrap_or_default(),
+            );
+        }
+        ensure!(
+            offset == self.last_offset,
+            InvalidArgument,
+            "offset={offset}, expected {}",
+            self.last_offset
+        );
+        Ok(self.last_chunk.clone())
+    }
+}
+
+fn split_client_end(stream: DuplexStream) -> (ResponseReader, RequestWriter) {
+    let (reader, writer) = io::split(stream);
+    (
+        ResponseReader {
+            stream: reader,
+            buffer: RelayBuffer::default(),
+            last_offset: 0,
+            last_chunk: Bytes::new(),
+        },
+        RequestWriter { stream: writer, offset: 0 },
+    )
+}
+
+/// Reports a disconnect if a request's handler is dropped with the RPC connection of the session's current route.
+struct DisconnectGuard<'a>(&'a ForwardedSession, RouteNumber);
 
 impl Drop for DisconnectGuard<'_> {
     fn drop(&mut self) {
-        self.0.notify_one();
+        if self.0.route_number.load(Relaxed) == self.1 {
+            self.0.disconnect.notify_one();
+        }
     }
 }
 
@@ -101,28 +182,34 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
         accept_session(service, id, request);
         future::ready(Ok(()))
     });
-    router.add_route(service.clone(), |service, SendRequestBytes(id, bytes)| async move {
+    router.add_route(service.clone(), |service, SendRequestBytes(id, offset, bytes)| async move {
         let session = service.forwarded_sessions.get_session(id)?;
         if bytes.is_empty() {
             session.disconnect.notify_one();
         }
         let writer = &mut *session.writer.lock().await;
-        // A session that has ended may have left an error for the client.
-        let _ =
-            if bytes.is_empty() { writer.shutdown().await } else { writer.write_all(&bytes).await };
-        Ok(())
+        if bytes.is_empty() {
+            let _ = writer.stream.shutdown().await;
+        }
+        writer.write_chunk(offset, &bytes).await
     });
-    router.add_inline_route(service.clone(), |service, ReceiveResponseBytes(id)| async move {
-        let session = service.forwarded_sessions.get_session(id)?;
-        let (reader, buffer) = &mut *session.reader.lock().await;
-        Ok(Bytes::copy_from_slice(buffer.read_bytes(reader).await.unwrap_or_default()))
-    });
-    router.add_inline_route(service.clone(), |service, WatchSession(id)| async move {
-        let session = service.forwarded_sessions.get_session(id)?;
-        let _guard = DisconnectGuard(&session.disconnect);
-        session.removal.notified().await;
-        Ok(())
-    });
+    router.add_inline_route(
+        service.clone(),
+        |service, ReceiveResponseBytes(id, offset)| async move {
+            let session = service.forwarded_sessions.get_session(id)?;
+            session.reader.lock().await.read_chunk(offset).await
+        },
+    );
+    router.add_inline_route(
+        service.clone(),
+        |service, WatchSession(id, route_number)| async move {
+            let session = service.forwarded_sessions.get_session(id)?;
+            session.route_number.fetch_max(route_number, Relaxed);
+            let _guard = DisconnectGuard(&session, route_number);
+            session.removal.notified().await;
+            Ok(())
+        },
+    );
     router.add_route(service.clone(), |service, RenewSession(id)| async move {
         service.forwarded_sessions.get_session(id).map(|session| session.renewal.notify_one())
     });
@@ -130,11 +217,11 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
 
 fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest) {
     let (client_end, server_end) = io::duplex(CHUNK_BYTES);
-    let (reader, writer) = io::split(client_end);
-    let (reader, writer) = ((reader, RelayBuffer::default()).into(), writer.into());
+    let (reader, writer) = split_client_end(client_end);
     let session = Arc::new(ForwardedSession {
-        reader,
-        writer,
+        reader: reader.into(),
+        writer: writer.into(),
+        route_number: AtomicU64::new(0),
         renewal: Notify::new(),
         disconnect: Notify::new(),
         removal: Notify::new(),
@@ -166,11 +253,12 @@ fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest)
 
 /// A session that this node forwards to the branch's owner. Dropping it closes it.
 pub struct RemoteSession {
-    rpc_client: RpcClient,
+    cluster: Cluster,
+    partition_id: PartitionId,
     /// The address that the owner advertises.
     owner_address: String,
     /// `owner_address`, or its relayed form.
-    route_address: String,
+    route_address: watch::Sender<String>,
     node_lease: NodeLease,
     id: SessionId,
     login_response: Bytes,
@@ -197,21 +285,21 @@ impl RemoteSession {
             _ => service.cluster.find_node_route(owner_address.to_owned(), partition_id).await,
         };
         let mut session = Self {
-            rpc_client: service.cluster.get_rpc_client().clone(),
+            cluster: service.cluster.clone(),
+            partition_id,
             owner_address: owner_address.to_owned(),
-            route_address,
+            route_address: watch::Sender::new(route_address.clone()),
             node_lease: service.client.hold_node_lease(partition_id, &service.address),
             id: rand::random(),
             login_response: Bytes::new(),
         };
         let request =
             SessionRequest { forward_count: request.forward_count + 1, ..request.clone() };
-        let address = &session.route_address;
-        session.rpc_client.call(address, &OpenSession(session.id, request), OPEN_TIMEOUT).await?;
-        // The request is queued at once, and its response has no meaning.
-        drop(session.rpc_client.send_request(address, &WatchSession(session.id)));
+        let open_request = OpenSession(session.id, request);
+        session.cluster.get_rpc_client().call(&route_address, &open_request, OPEN_TIMEOUT).await?;
+        session.notify_owner(WatchSession(session.id, 0));
         session.login_response = tokio::select! {
-            bytes = session.call_owner(ReceiveResponseBytes(session.id)) => bytes?,
+            bytes = session.call_owner(ReceiveResponseBytes(session.id, 0)) => bytes?,
             Err(error) = session.renew_session() => return Err(error),
         };
         ensure!(!session.login_response.is_empty(), Unavailable, "the owner is stopping");
@@ -225,18 +313,21 @@ impl RemoteSession {
     ) -> Result<()> {
         let (mut reader, mut writer) = io::split(client);
         let forward_requests = async {
-            let mut buffer = RelayBuffer::default();
+            let (mut buffer, mut offset) = (RelayBuffer::default(), 0);
             while let Some(bytes) = buffer.read_bytes(&mut reader).await {
                 protocol.record_request(bytes);
-                self.call_owner(SendRequestBytes(self.id, Bytes::copy_from_slice(bytes))).await?;
+                self.call_owner(SendRequestBytes(self.id, offset, Bytes::copy_from_slice(bytes)))
+                    .await?;
+                offset += bytes.len() as u64;
             }
             Ok(())
         };
         let forward_responses = async {
-            let mut bytes = self.login_response.clone();
+            let (mut bytes, mut offset) = (self.login_response.clone(), 0);
             while !bytes.is_empty() {
                 protocol.send_response(&mut writer, &bytes).await?;
-                bytes = self.call_owner(ReceiveResponseBytes(self.id)).await?;
+                offset += bytes.len() as u64;
+                bytes = self.call_owner(ReceiveResponseBytes(self.id, offset)).await?;
             }
             Ok(())
         };
@@ -249,34 +340,97 @@ impl RemoteSession {
     }
 
     async fn renew_session(&self) -> Result<Infallible> {
+        let mut route_number = 0;
         loop {
             time::sleep(RENEWAL_INTERVAL).await;
-            self.call_owner(RenewSession(self.id)).await?;
+            tokio::select! {
+                result = self.call_owner(RenewSession(self.id)) => result?,
+                never = self.search_routes(&mut route_number) => match never {},
+            }
         }
     }
 
+    async fn search_routes(&self, route_number: &mut RouteNumber) -> Infallible {
+        loop {
+            time::sleep(REROUTE_TIMEOUT).await;
+            let address =
+                self.cluster.find_node_route(self.owner_address.clone(), self.partition_id).await;
+            // A search that finds no route returns the direct address.
+            if *self.route_address.borrow() != address
+                && self
+                    .cluster
+                    .get_rpc_client()
+                    .call(&address, &Ping, REROUTE_TIMEOUT)
+                    .await
+                    .is_ok()
+            {
+                self.route_address.send_replace(address);
+                *route_number += 1;
+                self.notify_owner(WatchSession(self.id, *route_number));
+            }
+        }
+    }
+
+    /// Sends `request` again whenever the route changes.
     async fn call_owner<R: Request>(&self, request: R) -> Result<R::Response> {
-        self.rpc_client.send_request(&self.route_address, &request).await.map_err(|cause| {
-            tracing::debug!(%cause, "lost a forwarded session");
-            create_unreachable_owner_error()
-        })
+        let mut routes = self.route_address.subscribe();
+        loop {
+            let response =
+                self.cluster.get_rpc_client().send_request(&routes.borrow_and_update(), &request);
+            tokio::select! {
+                biased;
+                _ = routes.changed() => {}
+                result = response => return result.map_err(|cause| {
+                    tracing::debug!(%cause, "lost a forwarded session");
+                    create_unreachable_owner_error()
+                }),
+            }
+        }
+    }
+
+    /// Queues `request` at once, and ignores its response.
+    fn notify_owner(&self, request: impl Request) {
+        drop(self.cluster.get_rpc_client().send_request(&self.route_address.borrow(), &request));
     }
 }
 
 impl Drop for RemoteSession {
     fn drop(&mut self) {
-        // The request is queued at once. If it is lost, the session expires.
-        let request = SendRequestBytes(self.id, Bytes::new());
-        drop(self.rpc_client.send_request(&self.route_address, &request));
+        // If the request is lost, the session expires.
+        self.notify_owner(SendRequestBytes(self.id, 0, Bytes::new()));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use pagefork_fuzz::fuzz_request;
+    use tokio::io::AsyncReadExt;
 
     use super::*;
     use crate::{cancellation::CancelStatements, fork_preparation::PrepareFork};
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_resent_chunks_once() {
+        let (client_end, mut server_end) = io::duplex(4);
+        let (mut reader, mut writer) = split_client_end(client_end);
+        let mut received = [0; 4];
+        time::timeout(OPEN_TIMEOUT, writer.write_chunk(0, b"abcdef")).await.unwrap_err();
+        server_end.read_exact(&mut received).await.unwrap();
+        for (offset, bytes) in [(0, "abcdef"), (6, "g"), (0, "abcdef"), (7, "h")] {
+            writer.write_chunk(offset, bytes.as_bytes()).await.unwrap();
+        }
+        writer.write_chunk(9, b"j").await.unwrap_err();
+        server_end.read_exact(&mut received).await.unwrap();
+        assert_eq!(&received, b"efgh");
+
+        server_end.write_all(b"ab").await.unwrap();
+        assert_eq!(reader.read_chunk(0).await.unwrap(), "ab");
+        server_end.write_all(b"cd").await.unwrap();
+        for (offset, expected_bytes) in [(0, "ab"), (2, "cd"), (2, "cd")] {
+            assert_eq!(reader.read_chunk(offset).await.unwrap(), expected_bytes);
+        }
+        reader.read_chunk(0).await.unwrap_err();
+    }
 
     #[test]
     fn fuzz_requests_and_responses() {

@@ -225,3 +225,19 @@ pub async fn keep_an_owner_that_only_a_slow_relay_reaches(major_version: u8) -> 
     assert_eq!(run_query(&fixture.connect(0, "dev").await, "TABLE items").await, "1");
     Ok(())
 }
+
+pub async fn continue_a_forwarded_session_after_its_link_is_cut(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Query).await;
+    fixture.fork_branch("main", "dev", None).await;
+    let owner_session = fixture.connect(1, "dev").await;
+    let session = fixture.connect(0, "dev").await;
+    run_query(&session, "BEGIN; CREATE TABLE items AS SELECT 1 AS id").await;
+    cut_target.send_replace(targets[0].1.clone());
+    run_query(&session, "INSERT INTO items VALUES (2)").await;
+    // This closes the former route's connection.
+    cut_target.send_replace(String::new());
+    run_query(&session, "SELECT pg_sleep(1); INSERT INTO items VALUES (3); COMMIT").await;
+    assert_eq!(run_query(&owner_session, "SELECT array_agg(id) FROM items").await, "{1,2,3}");
+    Ok(())
+}

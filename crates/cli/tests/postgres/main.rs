@@ -117,6 +117,7 @@ fn main() -> ExitCode {
         cut_link::read_while_the_owner_cannot_reach_storage: [15],
         cut_link::take_no_ownership_while_storage_is_unreachable: [15],
         cut_link::keep_an_owner_that_only_a_slow_relay_reaches: [15],
+        cut_link::continue_a_forwarded_session_after_its_link_is_cut: [15],
         cut_link::forward_and_cancel_without_a_link_to_the_owner: [15],
         database_copies::remove_the_copy_of_an_aborted_statement: [15, 18],
         database_copies::keep_file_copies_in_repeated_recoveries: [15, 18],
