@@ -12,4 +12,4 @@ The planner does not use a domain's constraint, so a skipped one hides no row. A
 
 **Test.** `collations::accept_valid_constraints` in `crates/cli/tests/postgres`.
 
-**Open.** `tests/known_issues/icu_change_skips_domain_constraints.py` shows a skipped violation.
+**Limit.** A violating value is returned, [as on stock PostgreSQL](../docs/inherent-limits.md).

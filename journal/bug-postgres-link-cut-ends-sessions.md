@@ -10,8 +10,12 @@ The search counts towards the 2 s after which an owner is replaced.
 
 **Test.** `cut_link::forward_and_cancel_without_a_link_to_the_owner` in `crates/cli/tests/postgres`.
 
-**Cost and limits.** At most one ping a second for each owner and partition. A session that was using the link when it was cut still ends.
-`tests/known_issues/postgres_link_cut_ends_sessions.py` shows it.
+**Cost and limits.** At most one ping a second for each owner and partition.
+
+**Open sessions** at first still ended with their link. Now a renewal that is unanswered for 1 s starts the same search, and the pending requests are
+resent on the new route. Each chunk names its offset, and the owner keeps its last response chunk, so no byte is repeated or lost.
+`cut_link::continue_a_forwarded_session_after_its_link_is_cut` tests it. A connection that is reset still ends its sessions: to the owner that is
+a killed node, whose locks must be released at once.
 
 A model tester also saw a takeover with a round trip of 250 ms to the log, and none at 190 ms. A relayed connection then misses its timeout, so the owner looks paused.
 The takeover empties unlogged tables, as a crash does. A longer timeout would only move that limit, and delay every failover.

@@ -34,11 +34,13 @@ stops renewing in that partition while reads keep failing and one is silent that
 
 ## Results
 
-One run each, with a development build on a busy machine.
+The new figures are from a development build on a busy machine, and the earlier ones from a release build.
 
 | Case | Before | After |
 |---|---|---|
 | A fork whose parent's owner is paused and removed | 3.0 s | 26 to 80 ms |
+| An open session whose owner is paused gets its error (two runs) | 8.6 to 9.3 s | 2.9 to 3.1 s |
+| The next commit after a pause or a kill, with the recovery (four runs) | 0.2 to 0.3 s after a kill | 3.9 to 4.4 s |
 | A writer beside eight on a node without storage, for 40 s | `SQLITE_BUSY` | 399 commits, no error, at most 2.6 s |
 
 ## Cost
