@@ -17,6 +17,8 @@ use tokio::time::{self, Instant};
 
 use crate::workload::{OpenedSnapshot, Tenant, Worker, assert_page_equals};
 
+mod backup_reads;
+
 /// Longer than a stage's timeout, a lease and the grace period together.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -94,7 +96,13 @@ async fn check_snapshot_on_replicas(cluster: &Cluster, opened: &OpenedSnapshot) 
             page_numbers: info.layout.get_segment_pages(segment.index).collect(),
         };
         let goal = format!("node_id={node_id} serves segment {}", request.segment);
-        let read_pages = async || match cluster.send_to_node(node_id, &request).await {
+        let read_checked_pages = async || -> Result<_> {
+            let batch = cluster.send_to_node(node_id, &request).await?;
+            let page_size = info.layout.page_size;
+            backup_reads::check_backup_reads(cluster, node_id, &request, &batch, page_size).await?;
+            Ok(batch)
+        };
+        let read_pages = async || match read_checked_pages().await {
             Ok(batch) => Ok(Some(batch)),
             Err(error) => {
                 // Rebalancing can move the replica after `segments` was listed.
