@@ -238,7 +238,7 @@ impl BackupJob {
                     progress.results.insert(summary.into(), Ok(()));
                 } else if summary.status == TenantStatus::Absent {
                     let error = "the controller lists it, but its log partition has lost or deleted it; \
-                                 purge the tenant, and restore it within a day if it is still needed";
+                                 delete the tenant, and undelete or restore it within a day if it is still needed";
                     progress.add_failure(summary, error.to_owned());
                 } else if let Some(error) = partition_errors.get(&summary.id.get_partition_id()) {
                     progress.add_failure(summary, error.clone());

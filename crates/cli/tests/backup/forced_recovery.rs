@@ -177,6 +177,9 @@ pub async fn refuse_to_omit_a_tenant_that_the_log_lost() {
     assert_eq!(location.run_command(&cluster, "verify --tenant lost").await["id"], source_id);
     assert_ne!(location.run_command(&cluster, "verify --tenant older").await["id"], source_id);
     assert_eq!(location.run_command(&cluster, "verify").await["tenant_count"], 2);
+    cluster.client.delete_tenant("lost", false).await.unwrap();
+    location.run_command(&cluster, "restore --tenant lost").await;
+    assert_eq!(location.run_command(&cluster, "create").await["tenant_count"], 2);
 }
 
 /// Like [`roll_back_changes`] with the controller. Afterwards, the map version exceeds the abandoned one.
@@ -384,7 +387,7 @@ pub async fn back_up_after_a_recovery_of_the_controller() {
         );
     }
     for name in ["deleted", "purged"] {
-        client.delete_tenant(name, true).await.unwrap();
+        client.delete_tenant(name, false).await.unwrap();
     }
     location.run_command(&cluster, "create").await;
     location.backdate_roots(25);
