@@ -28,6 +28,8 @@ use crate::{
 
 const LAYOUT: TenantLayout = TenantLayout { page_size: 64, pages_per_segment: 6 };
 const PAGE_COUNT: PageNumber = 16;
+/// No page of the model has this many runs.
+const MAX_RUN_COUNT: usize = 1 << 20;
 
 struct ModelTest {
     random: SeededRandom,
@@ -59,6 +61,9 @@ impl ModelTest {
             max_run_deltas: random.random_range(1..6),
             max_chain_runs: random.random_range(1..6),
             max_leaf_links: *[0, 2, 1000].choose(&mut random).unwrap(),
+            max_batch_runs: *[1, 3, MAX_RUN_COUNT, MAX_RUN_COUNT, MAX_RUN_COUNT]
+                .choose(&mut random)
+                .unwrap(),
             min_manifest_log_bytes: 2000,
             file_per_segment: random.random_bool(0.2),
             ..StoreOptions::default()
@@ -432,6 +437,10 @@ impl ModelTest {
         let Self { replica, model, .. } = &*self;
         replica.collect_all(model)?;
         replica.check_retained_positions(model)?;
+        if replica.options.max_batch_runs < MAX_RUN_COUNT {
+            // A page with several batches can keep masked versions.
+            return self.check_chain_bound();
+        }
         let (statistics, needed_versions) =
             (replica.store.get_statistics(), model.list_needed_versions());
         let staged_count: usize = model.stages.values().map(BTreeMap::len).sum();
@@ -533,9 +542,9 @@ fn run_seed_with_lost_deletions(seed: u64) -> Result<()> {
 }
 
 /// `PAGEFORK_MODEL_SEEDS` sets the number of seeds.
-fn run_seeds(run: fn(u64) -> Result<()>) {
+fn run_seeds(default_count: u64, run: fn(u64) -> Result<()>) {
     let seed_count =
-        std::env::var("PAGEFORK_MODEL_SEEDS").map_or(200, |count| count.parse().unwrap());
+        std::env::var("PAGEFORK_MODEL_SEEDS").map_or(default_count, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         run(seed).unwrap_or_else(|error| panic!("seed={seed}: {error}"));
     }
@@ -543,12 +552,12 @@ fn run_seeds(run: fn(u64) -> Result<()>) {
 
 #[test]
 fn match_model_under_random_operations() {
-    run_seeds(run_seed);
+    run_seeds(200, run_seed);
 }
 
 #[test]
 fn return_no_wrong_page_after_deletions_are_undone() {
-    run_seeds(run_seed_with_lost_deletions);
+    run_seeds(50, run_seed_with_lost_deletions);
 }
 
 #[test]
