@@ -27,7 +27,7 @@ use crate::{
     identity::{Identity, Origin, read_identities},
     proposals::Proposer,
     replica::Replica,
-    scrubbing,
+    scrubbing, snapshot_reserve,
     snapshot_store::{SNAPSHOT_PREFIX, get_snapshot_name, is_partial_snapshot},
     supervisor::Supervisor,
     wal::{LogContent, QUARANTINE_PREFIX, Wal},
@@ -197,6 +197,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             open_groups.clone(),
             quarantined_names,
         ));
+        tokio::spawn(snapshot_reserve::maintain_reserve(node.clone(), open_groups.clone()));
         tokio::spawn(scrubbing::scrub_files(node.clone(), open_groups.clone()));
         let unopened_groups = Arc::new(Mutex::new(stored_groups));
         Ok(Self {

@@ -36,6 +36,7 @@ mod reachability;
 mod reads;
 mod replica;
 mod scrubbing;
+mod snapshot_reserve;
 mod snapshot_store;
 mod state_machine;
 mod supervisor;

@@ -210,16 +210,7 @@ impl SnapshotStore {
         meta: &SnapshotMeta,
         bytes: &[u8],
     ) -> Result<SnapshotFile> {
-        let node = self.node.clone();
-        let measure =
-            move || node.environment.file_system.get_available_bytes(&node.config.directory);
-        let (length, available_bytes) =
-            (bytes.len() as u64, self.node.environment.run_blocking(measure).await?);
-        ensure!(
-            length <= available_bytes,
-            StorageFull,
-            "length={length} exceeds available_bytes={available_bytes}"
-        );
+        self.node.free_space_for_snapshot(bytes.len() as u64).await?;
         self.append_bytes(&mut partial, bytes).await?;
         self.publish_snapshot(self.sync_partial(partial, meta.clone()).await?).await
     }

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use pagefork_protocol::directory::DeleteTenant;
 use pagefork_simulated_platform::{Simulation, run_simulation};
 use pagefork_types::ErrorCode;
@@ -157,10 +157,32 @@ fn erase_a_purged_backlog_from_snapshots_and_recycled_segments() {
         time::sleep(ERASURE_DEADLINE).await;
         assert_eq!(find_purged_page(&cluster.log_nodes), Vec::<PathBuf>::new());
         for node in &cluster.log_nodes {
-            // The current segment and three spares.
+            // The current segment, three spares and the snapshot reserve.
             let used_bytes = node.host.get_disk().get_used_bytes();
-            assert!(used_bytes < 65 << 20, "used_bytes={used_bytes}");
+            assert!(used_bytes < 81 << 20, "used_bytes={used_bytes}");
         }
+    });
+}
+
+#[test]
+fn delete_more_branches_than_the_wal_holds_on_full_disks() {
+    // Each deletion takes one block, and the WAL has two segments of 4,096.
+    const BRANCH_COUNT: usize = 9000;
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..32, 1).await.unwrap();
+        let names = Vec::from_iter((0..BRANCH_COUNT).map(|index| format!("job-{index}")));
+        for names in names.chunks(100) {
+            try_join_all(names.iter().map(|name| tenant.fork_branch(name))).await.unwrap();
+        }
+        for disk in cluster.log_nodes.iter().map(|node| node.host.get_disk()) {
+            disk.set_capacity(disk.get_used_bytes());
+        }
+        for name in &names {
+            tenant.delete_branch(name).await.unwrap_or_else(|error| panic!("{name}: {error}"));
+        }
+        tenant.verify_pages().await;
     });
 }
 
