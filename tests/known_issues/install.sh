@@ -10,9 +10,6 @@ DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends \
 ../clients/install.sh
 python3 -m venv $INSTALL_DIRECTORY/venv
 $INSTALL_DIRECTORY/venv/bin/pip install --quiet --requirement requirements.txt
-if [[ ! -x $INSTALL_DIRECTORY/postgresql/bin/postgres ]]; then
-  micromamba create -y -q -p $INSTALL_DIRECTORY/postgresql -c conda-forge postgresql=18.1 icu=75
-fi
 if [[ ! -d $INSTALL_DIRECTORY/glibc/x86_64-conda-linux-gnu ]]; then
   micromamba create -y -q -p $INSTALL_DIRECTORY/glibc -c conda-forge sysroot_linux-64=2.39
 fi

@@ -4,10 +4,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import psycopg
-from harness import INSTALL_DIRECTORY, Cluster
-
-# conda-forge's PostgreSQL 18.1 with ICU 75.
-EARLIER_POSTGRES_DIRECTORY = str(INSTALL_DIRECTORY / "postgresql/bin")
+from harness import Cluster
 
 
 def create_tenant(cluster: Cluster, tenant: str, major_version: int, **fields: Any) -> None:
