@@ -14,3 +14,5 @@ in the branch lost, because it changes the format.
 newly freed, and zeros them.
 
 **Test.** `corruption::keep_live_pages_of_a_corrupt_freelist_in_a_commit` in the transfer tests.
+
+**Later.** [export-without-deleted-values.md](export-without-deleted-values.md) decides what was open here.

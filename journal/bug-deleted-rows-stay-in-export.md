@@ -22,3 +22,5 @@ values, so its pages must contain them. An export without them would protect not
 differ from its branch in those tables and in its query plans, and a contentless full-text index cannot be rebuilt.
 
 **Test.** `tests/known_issues/deleted_rows_stay_in_export.py`, an expected failure.
+
+**Later.** [export-without-deleted-values.md](export-without-deleted-values.md) decides what was open here.

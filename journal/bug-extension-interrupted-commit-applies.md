@@ -10,3 +10,5 @@
 |---|---|
 | `sqlite3_interrupt` instead of the progress handler | 066e05e did that. It stored the same writes, and reported success |
 | Refuse to load | It stops every program with an older SQLite, although few commit with `RELEASE` |
+
+**Later.** [extension-index-allowlist.md](extension-index-allowlist.md) decides what was open here.

@@ -22,3 +22,5 @@ Full-text indexes of real numbers, math functions and the parsing of real number
 examined.
 
 **Test.** `refuse_only_version_dependent_indexes` in the extension tests.
+
+**Later.** [extension-index-allowlist.md](extension-index-allowlist.md) decides what was open here.

@@ -11,3 +11,5 @@ Such a role cannot log in, and gains nothing beyond its tenant's own privileges.
 of those queries needs its schema.
 
 **Test.** `tests/known_issues/import_runs_unprivileged_function.py`.
+
+**Later.** [postgres-import-locale-and-settings.md](postgres-import-locale-and-settings.md) decides what was open here.
