@@ -24,6 +24,13 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("serialization into a Vec must not fail");
 }
 
+/// Like [`encode_into`], but grows `buffer` only once. Growing a large buffer needs twice its memory.
+pub fn encode_large_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    let size_bytes = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    buffer.reserve_exact(size_bytes.expect("computing a size must not fail"));
+    encode_into(value, buffer);
+}
+
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let create_error = |cause: String| {
         let type_name = std::any::type_name::<T>();
