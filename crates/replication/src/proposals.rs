@@ -303,7 +303,7 @@ impl<S: StateMachine> Application for Proposer<S> {
 
     fn capture_state(&self) -> SnapshotEncoder {
         let snapshot = self.state_machine.capture_snapshot();
-        Box::new(move |buffer| codec::encode_into(&snapshot, buffer))
+        Box::new(move |buffer| codec::encode_large_into(&snapshot, buffer))
     }
 
     fn restore_state(&self, content: Option<&SnapshotContent>) -> Result<()> {
