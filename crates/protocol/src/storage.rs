@@ -149,7 +149,7 @@ pub struct SegmentStatus {
     pub durable_lsn: Lsn,
     /// The segment's bytes in layer files, plus its bytes in memory that await a flush.
     pub physical_bytes: u64,
-    /// The part of `physical_bytes` in layer files.
+    /// The part of `physical_bytes` in layer files, less the garbage that the last scan left there.
     pub file_bytes: u64,
     /// The replica has a corrupt block.
     pub is_damaged: bool,

@@ -138,7 +138,9 @@ impl Node {
         let copy_lsns = self.repairs.min_copy_lsns.lock();
         let status = self.store.get_status(key);
         let durable_lsn = status.durable_lsn.min(*copy_lsns.get(&key).unwrap_or(&Lsn::MAX));
-        SegmentStatus { durable_lsn, is_damaged, ..status }
+        drop(copy_lsns);
+        let file_bytes = self.estimate_live_bytes(key, status.file_bytes);
+        SegmentStatus { durable_lsn, file_bytes, is_damaged, ..status }
     }
 
     pub fn get_segment_status(&self, request: GetSegmentStatus) -> SegmentStatusResponse {

@@ -55,6 +55,9 @@ struct LastScan {
     /// The size at which the segment has enough garbage, if it has no more live bytes than at the scan.
     max_file_bytes: u64,
     skip_count: u32,
+    /// The size of the scanned layers, and the garbage in them.
+    size_bytes: u64,
+    garbage_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,6 +117,16 @@ impl Node {
             }
         }
         self.run_plans(RewriteKind::Collection, small_plans, BTreeSet::new()).await
+    }
+
+    /// Returns the segment's `file_bytes` without the garbage that was too little to collect. The storage quota
+    /// counts only these bytes.
+    pub fn estimate_live_bytes(&self, key: SegmentKey, file_bytes: u64) -> u64 {
+        let scan = self.swept_segments.by_key.lock().get(&key).and_then(|swept| swept.last_scan);
+        // A compaction since the scan may have removed a part of that garbage.
+        scan.map_or(file_bytes, |scan| {
+            file_bytes.max(scan.size_bytes).saturating_sub(scan.garbage_bytes).min(file_bytes)
+        })
     }
 
     /// Deep scans read data blocks, so all of them together keep to the scrubber's rate.
@@ -210,8 +223,13 @@ impl Node {
             let swept = swept_segments.get_mut(&key)?;
             (swept.checked_state, swept.dependencies) = (Some(state), scan.into_dependencies());
             swept.deep_scan_bytes = if needs_deep_scan { size_bytes } else { 0 };
-            swept.last_scan =
-                Some(LastScan { durable_lsn: state.durable_lsn, max_file_bytes, skip_count: 0 });
+            swept.last_scan = Some(LastScan {
+                durable_lsn: state.durable_lsn,
+                max_file_bytes,
+                skip_count: 0,
+                size_bytes,
+                garbage_bytes,
+            });
             return None;
         };
         self.swept_segments.by_key.lock().get_mut(&key)?.last_scan = None;

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use pagefork_layers::tenant_model::{ROOT_TIMELINE_ID as ROOT_ID, TenantModel};
+use pagefork_layers::tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID, TenantModel};
 use pagefork_protocol::storage::IngestRecords;
 use pagefork_simulated_platform::{DiskOperation, run_simulation};
 use pagefork_types::{ErrorCode, Lsn, SegmentIndex, TenantId};
 use tokio::time;
 
 use crate::{
-    cluster::{LAYOUT, TestCluster, wait_until},
+    cluster::{LAYOUT, TestCluster, generate_pages, wait_until},
     repair::{corrupt_data_file, write_to_both_nodes},
 };
 
@@ -170,4 +170,26 @@ fn reject_the_records_of_another_history_after_a_restart() {
             cluster.read_position(0, 1, position).await.unwrap();
         });
     }
+}
+
+#[test]
+fn exclude_garbage_that_is_too_little_to_collect_from_file_bytes() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let position = cluster.overwrite_pages(1, 0..200);
+        let fork_id = cluster.get_tenant(1).fork_timeline(position);
+        let commit = ModelCommit { pages: generate_pages(1, 0..2), ..Default::default() };
+        cluster.get_tenant(1).apply_commit(fork_id, commit);
+        cluster.deliver_records(0, 1).await;
+        cluster.wait_until_durable(0, 1).await;
+        let initial_status = cluster.list_statuses(0, 1).await.remove(0);
+
+        cluster.get_tenant(1).set_retained_from(fork_id, None);
+        let fetch_status = async || cluster.list_statuses(0, 1).await.remove(0);
+        wait_until("file_bytes decreases", async || {
+            fetch_status().await.file_bytes < initial_status.file_bytes
+        })
+        .await;
+        assert_eq!(fetch_status().await.physical_bytes, initial_status.physical_bytes);
+    });
 }
