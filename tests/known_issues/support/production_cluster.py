@@ -17,7 +17,17 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import psycopg
-from harness import BINARY, EXTENSION, Cluster, Node, create_temporary_directory, is_process_running, recover_admin_token, signal_node, wait_until
+from harness import (
+    BINARY,
+    EXTENSION,
+    Cluster,
+    Node,
+    create_temporary_directory,
+    is_process_running,
+    recover_admin_token,
+    signal_node,
+    wait_until,
+)
 
 USER_ID = 61740
 FIRST_HTTP_PORT = 7700
