@@ -5,12 +5,14 @@
 //! and the storage node reads only the pages that may differ between the two.
 
 use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_protocol::{
-    backup::{ComparePositions, Comparison, PagePosition},
+    backup::{ComparePositions, Comparison, DigestDifferences, PagePosition},
     verification::DigestRange,
 };
 use pagefork_sdk::ApiClient;
-use pagefork_types::{Lsn, SegmentKey, TenantId};
+use pagefork_types::{Lsn, PageNumber, PageRange, SegmentKey, TenantId};
+use tokio::sync::Semaphore;
 
 use crate::{
     cluster::send_read,
@@ -20,6 +22,7 @@ use crate::{
 
 /// A request ends with the comparison that reaches this number of ranges.
 const MAX_RANGES_PER_REQUEST: usize = 16_384;
+const MAX_CONCURRENT_PARTS: usize = 4;
 
 /// Derives the digest of one readable position. Indexes are those of the tree's positions.
 struct Step {
@@ -39,6 +42,8 @@ pub struct DigestPlan(Vec<Step>);
 
 pub struct DigestSource<'a> {
     pub client: &'a ApiClient,
+    /// Each request holds one permit.
+    pub permits: &'a Semaphore,
     pub segment: SegmentKey,
     pub last_write_lsn: Lsn,
     pub checksum_tenant_id: TenantId,
@@ -110,8 +115,7 @@ impl DigestPlan {
             }
             // If a former head is no longer retained, its position is compared with its base instead.
             for (index, difference) in source.fetch_differences(&updates, false).await? {
-                digests[index] = (digests[index].zip(difference))
-                    .map(|(digest, difference): (u64, _)| digest.wrapping_add(difference));
+                digests[index] = add_difference(digests[index], difference);
             }
         }
 
@@ -152,43 +156,67 @@ impl DigestSource<'_> {
         comparisons: &[(usize, Comparison)],
         is_pinned: bool,
     ) -> Result<Vec<(usize, Option<u64>)>> {
-        let mut sums: Vec<_> = comparisons.iter().map(|&(index, _)| (index, Some(0u64))).collect();
-        let (mut complete_count, mut start_page) = (0, 0);
-        while complete_count < comparisons.len() {
-            let mut request = ComparePositions {
-                segment: self.segment,
-                wait_lsn: self.last_write_lsn,
-                checksum_tenant_id: self.checksum_tenant_id,
-                is_pinned,
-                start_page,
-                comparisons: Vec::new(),
-            };
-            let mut range_count = 0;
-            for (_, comparison) in &comparisons[complete_count..] {
-                request.comparisons.push(comparison.clone());
+        let mut differences = Vec::new();
+        while differences.len() < comparisons.len() {
+            let (mut batch, mut range_count) = (Vec::new(), 0);
+            for (_, comparison) in &comparisons[differences.len()..] {
+                batch.push(comparison.clone());
                 range_count += comparison.path.len();
                 if range_count >= MAX_RANGES_PER_REQUEST {
                     break;
                 }
             }
-            let response = send_read(self.client, &request).await?;
-            let difference_count = response.differences.len();
-            ensure!(
-                (1..=request.comparisons.len()).contains(&difference_count),
-                "segment {} returned difference_count={difference_count} for comparison_count={}",
-                self.segment,
-                request.comparisons.len()
-            );
-            for ((_, sum), difference) in
-                sums[complete_count..].iter_mut().zip(response.differences)
-            {
-                *sum = sum.zip(difference).map(|(sum, difference)| sum.wrapping_add(difference));
+            let response = self.send_comparisons(batch, 0..PageNumber::MAX, is_pinned).await?;
+            differences.extend(response.differences);
+
+            let last_index = differences.len() - 1;
+            let (mut remaining_pages, mut parts) =
+                (response.remaining_pages, FuturesUnordered::new());
+            loop {
+                while parts.len() < MAX_CONCURRENT_PARTS
+                    && let Some(pages) = remaining_pages.pop()
+                {
+                    let batch = vec![comparisons[last_index].1.clone()];
+                    parts.push(self.send_comparisons(batch, pages, is_pinned));
+                }
+                let Some(part) = parts.next().await.transpose()? else { break };
+                differences[last_index] =
+                    add_difference(differences[last_index], part.differences[0]);
+                remaining_pages.extend(part.remaining_pages);
             }
-            complete_count += difference_count - usize::from(response.next_page.is_some());
-            start_page = response.next_page.unwrap_or(0);
         }
-        Ok(sums)
+        Ok(comparisons.iter().map(|&(index, _)| index).zip(differences).collect())
     }
+
+    async fn send_comparisons(
+        &self,
+        comparisons: Vec<Comparison>,
+        pages: PageRange,
+        is_pinned: bool,
+    ) -> Result<DigestDifferences> {
+        let Self { client, permits, segment, last_write_lsn: wait_lsn, checksum_tenant_id } = *self;
+        let request = ComparePositions {
+            segment,
+            wait_lsn,
+            checksum_tenant_id,
+            is_pinned,
+            pages,
+            comparisons,
+        };
+        let _permit = permits.acquire().await?;
+        let response = send_read(client, &request).await?;
+        ensure!(
+            (1..=request.comparisons.len()).contains(&response.differences.len()),
+            "segment {segment} returned difference_count={} for comparison_count={}",
+            response.differences.len(),
+            request.comparisons.len()
+        );
+        Ok(response)
+    }
+}
+
+fn add_difference(digest: Option<u64>, difference: Option<u64>) -> Option<u64> {
+    Some(digest?.wrapping_add(difference?))
 }
 
 /// Fails unless each readable position of `tree` has the digest that was read at the backup's source.

@@ -38,20 +38,32 @@ impl PinnedTenant {
         last_write_lsn: Lsn,
     ) -> Result<(SegmentIndex, SegmentReference)> {
         let segment = SegmentKey { tenant_id: self.key.id, index };
-        let (index_id, timeline_ids) = match self.find_unchanged_segment(index, last_write_lsn) {
-            Some(reference) => (reference.index_id, reference.timeline_ids.clone()),
-            None => self.copy_segment(segment, last_write_lsn).await?,
+        let copy = async {
+            match self.find_unchanged_segment(index, last_write_lsn) {
+                Some(reference) => Ok((reference.index_id, reference.timeline_ids.clone())),
+                None => self.copy_segment(segment, last_write_lsn).await,
+            }
         };
-        let _permit = self.job.digest_requests.acquire().await?;
+        let (copy, digests) = tokio::join!(copy, self.fetch_digests(segment, last_write_lsn));
+        let (index_id, timeline_ids) = copy?;
+        Ok((index, SegmentReference { index_id, timeline_ids, digests: Some(digests?) }))
+    }
+
+    async fn fetch_digests(&self, segment: SegmentKey, last_write_lsn: Lsn) -> Result<DigestList> {
         let previous_digests = self.previous.as_ref().and_then(|previous| {
-            let digests = previous.manifest.segments.get(&index)?.digests.as_ref()?;
+            let digests = previous.manifest.segments.get(&segment.index)?.digests.as_ref()?;
             Some(digests.expand_digests(&previous.tree))
         });
         let (client, checksum_tenant_id) = (&self.job.client, self.key.id);
-        let source = DigestSource { client, segment, last_write_lsn, checksum_tenant_id };
+        let source = DigestSource {
+            client,
+            permits: &self.job.digest_requests,
+            segment,
+            last_write_lsn,
+            checksum_tenant_id,
+        };
         let digests = self.digest_plan.fetch_digests(&self.tree, source, previous_digests).await?;
-        let digests = Some(DigestList::new(&self.tree, digests));
-        Ok((index, SegmentReference { index_id, timeline_ids, digests }))
+        Ok(DigestList::new(&self.tree, digests))
     }
 
     /// Returns the ID of the segment's index, and the timelines that have an interval in it.

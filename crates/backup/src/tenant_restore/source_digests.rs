@@ -46,9 +46,9 @@ impl TenantRestore {
         let segment_lsns = self.segment_lsns.lock().expect("no holder panics").clone();
         let mut segment_digests = stream::iter(segment_lsns)
             .map(|(index, last_write_lsn)| async move {
-                let _permit = self.job.blocks.acquire().await?;
                 let source = DigestSource {
                     client: &self.job.client,
+                    permits: &self.job.blocks,
                     segment: SegmentKey { tenant_id: self.tenant_id, index },
                     last_write_lsn,
                     checksum_tenant_id: self.source_key.id,

@@ -89,10 +89,10 @@ pub async fn compute_digests_after_the_former_head_was_collected() {
 }
 
 pub async fn compute_the_digest_of_a_large_segment_in_parts() {
-    let (cluster, location) = (start_cluster("64MiB").await, Location::create_directory());
-    load_tenant(&cluster.client, "acme", 9000).await;
+    let (cluster, location) = (start_cluster("128MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 17_000).await;
     fork_branch(&cluster.client, "acme", "fork", "main").await;
-    update_rows(&cluster.client, "acme", "fork", "id IN (1, 9000)").await;
+    update_rows(&cluster.client, "acme", "fork", "id IN (1, 17000)").await;
     assert!(location.count_requests::<ComparePositions>(&cluster, "create").await > 1);
     location.run_command(&cluster, "verify").await;
 }

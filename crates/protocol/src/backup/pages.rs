@@ -4,7 +4,8 @@
 
 use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
 use pagefork_types::{
-    Lsn, PageBatch, PageNumber, Result, SegmentKey, TenantId, compute_page_checksum, ensure,
+    Lsn, PageBatch, PageNumber, PageRange, Result, SegmentKey, TenantId, compute_page_checksum,
+    ensure,
 };
 use serde::{Deserialize, Serialize};
 
@@ -99,8 +100,8 @@ pub struct ComparePositions {
     pub checksum_tenant_id: TenantId,
     /// Whether the sender knows that every position is retained.
     pub is_pinned: bool,
-    /// The first comparison omits the pages before this one.
-    pub start_page: PageNumber,
+    /// Other pages are omitted.
+    pub pages: PageRange,
     pub comparisons: Vec<Comparison>,
 }
 define_request!(339, ComparePositions => DigestDifferences);
@@ -120,6 +121,6 @@ pub struct DigestDifferences {
     /// For the first comparisons, the digest of `position` minus that of `base`, wrapping. `None` if either
     /// is not retained.
     pub differences: Vec<Option<u64>>,
-    /// If set, the last difference omits the pages from this one on.
-    pub next_page: Option<PageNumber>,
+    /// The pages that the last difference omits, in parts that can be requested concurrently.
+    pub remaining_pages: Vec<PageRange>,
 }

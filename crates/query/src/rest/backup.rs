@@ -93,7 +93,7 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
             (request.segment, page_number.copied().unwrap_or_default())
         }))
         .merge(create_replica_route(&cluster, &digest_selector, |request: &ComparePositions| {
-            (request.segment, request.start_page)
+            (request.segment, request.pages.start)
         }))
 }
 

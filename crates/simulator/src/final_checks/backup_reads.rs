@@ -52,7 +52,7 @@ pub async fn check_backup_reads(
         wait_lsn,
         checksum_tenant_id: tenant_id,
         is_pinned: false,
-        start_page: 0,
+        pages: 0..PageNumber::MAX,
         comparisons,
     };
     let [digest, base_digest] = [&pages, &base_pages].map(|pages| -> u64 {

@@ -89,19 +89,22 @@ impl Node {
             scan.inspect_err(|error| self.report_error(key, error))?.into_page_lister();
 
         let mut page = vec![0; segment.layout.page_size as usize];
-        let (mut start_page, mut remaining_count) = (request.start_page, MAX_COMPARED_PAGE_COUNT);
+        let mut remaining_count = MAX_COMPARED_PAGE_COUNT;
         let mut response = DigestDifferences::default();
         for comparison in &request.comparisons {
             let mut page_numbers: Vec<_> = (comparison.path.iter())
                 .map(|range| ranges.partition_point(|it| get_sort_key(it) < get_sort_key(range)))
                 .flat_map(&list_pages)
-                .filter(|&page_number| page_number >= start_page)
+                .filter(|page_number| request.pages.contains(page_number))
                 .collect();
             page_numbers.sort_unstable();
             page_numbers.dedup();
-            response.next_page = page_numbers.get(remaining_count).copied();
+            let starts =
+                page_numbers.iter().copied().skip(remaining_count).step_by(MAX_COMPARED_PAGE_COUNT);
+            let ends = starts.clone().skip(1).chain([request.pages.end]);
+            response.remaining_pages = starts.zip(ends).map(|(start, end)| start..end).collect();
             page_numbers.truncate(remaining_count);
-            (start_page, remaining_count) = (0, remaining_count - page_numbers.len());
+            remaining_count -= page_numbers.len();
 
             let digest = self
                 .compute_digest(&request, comparison.position, &page_numbers, &mut page)
@@ -112,7 +115,7 @@ impl Node {
             };
             let digests = digest.zip(base_digest);
             response.differences.push(digests.map(|(digest, base)| digest.wrapping_sub(base)));
-            if response.next_page.is_some() {
+            if !response.remaining_pages.is_empty() {
                 break;
             }
             tokio::task::coop::consume_budget().await;
