@@ -46,7 +46,7 @@ revoked would work again. A restored tenant therefore accepts only its own token
 success, and `delete --keep` eventually removed the last intact one. Comparing listed sizes would find a missing or truncated pack,
 but not a flipped bit in a directory, so `create` now reads everything that it could share. The price is one download of the previous
 backup per run; the cluster's cost is unchanged. A tenant with a damaged object is copied in full instead of failing the command,
-because an unattended job that fails leaves no intact backup at all.
+because an unattended job that fails leaves no intact backup at all. That download was [later spread over a week](backup-digests.md).
 
 ## Measurements
 

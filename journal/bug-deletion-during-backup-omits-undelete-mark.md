@@ -16,3 +16,6 @@ Against a cluster of an earlier release, the same lookup also failed only after 
 **Cost.** A second lookup for each tenant.
 
 **Not covered.** A tenant's first deletion, its undelete, its copy and its second deletion, all within one pass of `create`.
+
+**Covered later.** The pin's description now says whether the tenant has been undeleted, so the mark belongs to the copy itself, and both separate lookups are gone.
+The test is `keep_the_backup_of_a_tenant_that_is_deleted_twice_in_one_pass`.

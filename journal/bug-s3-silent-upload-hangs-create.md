@@ -16,3 +16,5 @@
 
 **Not covered.** A server that answers lock renewals but no attempt of an upload fails the command only after about 70 minutes.
 Until it answers, such a server looks exactly like a proxy that forwards a pack at 2 kB/s. Any shorter limit therefore fails backups that succeed today, so it stays.
+
+**Covered later,** by [uploads of growing size](backup-digests.md#a-silent-server).

@@ -1,0 +1,20 @@
+# Forced recovery together with backups and quotas
+
+An audit noted that neither combination had been tried.
+
+## A controller's recovery, then backups
+
+`back_up_after_a_recovery_of_the_controller` recovers the controller from a copy that precedes a deletion, a purge, an undelete and a creation.
+It then reuses the lost tenant's name, and runs `create`, `restore` and `delete --keep`.
+
+The restores were right, and `--keep` retained the last copy of the tenants that the directory had lost. But the directory lists the deleted and the purged tenant
+again while the log lacks them, and such a tenant failed the backup of the whole cluster. Now only those tenants fail, until the operator deletes them again.
+Omitting them silently was rejected: a log that has lost a tenant or its undelete looks the same.
+
+## A log's recovery, then the storage quota
+
+The replay moved a timeline's whole storage charge to its copy. Purging the branch removed the copy and released the charge, although a child still read the
+original's pages. In `charge_the_pages_that_a_child_reads_after_a_recovery_and_a_purge`, the tenant's storage fell from 1,173 bytes to 0.
+
+The charge now stays with an original that the copy forks from. A catalog that has already released such a charge is not corrected: it errs in the tenant's favor,
+and the catalog no longer knows the amount.
