@@ -1,0 +1,67 @@
+# Garbage collection whose cost follows change
+
+## Problem
+
+Four costs grew with the whole tenant.
+
+1. Any fork, commit or deletion raised the retention version, and the sweep then scanned every segment.
+2. The log sent all timelines to each storage node after any change.
+3. Each collected segment stored all live timelines and fork points.
+4. A segment kept the link of every timeline that had written it, and a merge loaded all runs of one page at once.
+
+The target is one tenant with 150,000 live and 4.5 million restorable branches. Only the chosen options were built. The others were
+reasoned about.
+
+## What a segment stores
+
+- **One set per tenant and version.** It still lists 4.65 million timelines, and a repair would have to copy it with each segment.
+- **Ask the log whether a read's position is still retained.** Reads would depend on the log. After a forced recovery, the log also
+  retains positions that a segment has already collected.
+- **Store the positions that are gone** (chosen). A merge records the gap between the retained positions around each version that it
+  drops. Gaps merge when the timelines between them are removed. The earlier format is read as its complement.
+
+Two rules keep the check of a read to one step of its ancestry. A deleted timeline whose fork point is in a gap gets a gap up to its
+first retained point. A timeline that was unreadable through its fork point is listed as wholly unreadable, which covers forced
+recoveries and merges under older snapshots. The model test detects the removal of either rule.
+
+## When a segment is scanned
+
+- **Compare the LSN range of a segment's superseded versions with the released positions.** Forks that expire continuously fall inside
+  that range at every sweep, although their neighbours keep the same versions.
+- **Keep one retained position for each needed version** (chosen). The scan takes the last one, which usually lives longest.
+
+The first attempt let a deleted child's fork point stand for all points below it. The model test showed that this misses garbage when a
+deleted descendant has written the page, so such a page now needs an exact point.
+
+## What the log sends
+
+- **Each segment asks about its own timelines.** A segment that every job writes would list them all.
+- **A cursor and a bounded change log** (chosen). The same request serves a first transfer in pages and a later refresh. The log is not
+  serialized, so no stored format changed. A node whose cursor is older than the log starts again.
+
+## Results
+
+One run each, against 94ad23a, on a machine with a load of 60 to 150 on 32 cores. Bytes are reliable, and CPU times are not. The new
+build had no link-time optimization and contained other changes.
+
+| Three storage nodes together | Before | After | Change responsible |
+|---|---|---|---|
+| One empty fork of 10 GB: disk reads | 137.7 MB | 0 | Scan dependencies |
+| The same: CPU above idle | 0.69 s | 0 | Scan dependencies |
+| 4 GB with 150,000 branches, 50 jobs/s for 60 s: disk reads | 314 MB | 4.6 MB | Scan dependencies |
+| The same: bytes from the log, with the records | 29.2 MB | 1.0 MB | Deltas |
+| The same: storage CPU | 6.2 s | 4.4 s | Both |
+| The same: log CPU | 27 s | 39 s | Not investigated |
+| Growth of one replica after collecting a branch that wrote all 16 segments | 11.8 MB | 0.08 MB | Collected set |
+
+`engine_costs timelines` runs the engine alone with 4.65 million timelines that have all written one page. Its peak memory was 275 MiB,
+of which the timelines are 142 MiB. A message with 65,536 timelines has 590 kB. Checking the segment's dependencies took 0.25 ms, against
+18 s for a scan and 32 s for a merge, with about a fifth of a core. There is no figure for the earlier code.
+
+## Not done
+
+- Preparing a snapshot still makes a pass over all timelines in memory: 2 s in that run. A snapshot is reused for 5 µs per timeline.
+- During a backup, and after a forced recovery, the leader visits the tenant's unpacked timelines for each update, outside the apply lock.
+- `cluster verify` still fetches all timelines for each segment, in pages.
+- A segment that is written, or loses a timeline that wrote it, is scanned whole.
+- A page with more than 16,384 runs in one layer is merged in batches, and can keep versions that a deleted descendant in another batch masks.
