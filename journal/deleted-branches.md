@@ -1,0 +1,40 @@
+# Millions of restorable branches in one tenant
+
+**Problem.** A deleted branch without a TTL took about 850 bytes in every log replica, and counted against `max_branches`. At 1.5 million a day, every fork was
+refused after 16 hours of a retention of 72, and three days would have taken an estimated 3.6 GiB.
+
+| Option | Result |
+|---|---|
+| Purge the oldest at the limit | Breaks the promise that they are restorable |
+| An index on the log node's disk | Not built. The catalog performs no I/O, and its clone must cost O(1) |
+| Blocks of serialized timelines under a general compressor | Not built. Names arrive in any order, so each deletion would recompress a block |
+| Blocks of rows that store their differences from the previous row (chosen) | About 65 bytes a branch in a snapshot, with its indexes and its freed name. A change encodes two rows |
+
+Only a restorable timeline without children is packed. The unpacked map then still contains every parent, so reads, commits and backups never decode a row.
+A packed timeline applies the retention cutoff when it is decoded, and a forced recovery moves it to a new timeline only at its undelete.
+
+## Measurements
+
+One run of `bench deleted-branches`, on tmpfs and without link-time optimization. The machine had a load average of 60 to 165 on 32 cores, so times mean little.
+
+| Deleted branches, about | Resident MiB of the leader | Its peak | A follower's peak | A storage node's peak |
+|---|---|---|---|---|
+| 0.6 million | 244 | 282 | 222 | 173 |
+| 1.8 million | 342 | 441 | 373 | 345 |
+| 3.8 million | 498 | 723 | 638 | 703 |
+| 4.5 million | 539 | 723 | 638 | 788 |
+
+- The peak is from the run's last snapshot, of 220 MB at about 3.5 million branches. One at 4.5 million was not observed. Its buffer would have doubled from
+  256 MiB, so a snapshot's size is now computed first. That should give a peak of about 820 MiB; this change was not measured.
+- A restart from a copy of the data peaked at 556 MiB. It took 98 s, with about a million jobs in the WAL after that snapshot.
+- The first profile had 35% of a follower's CPU time in `memcmp`, which compared the empty texts of keys. Comparing their lengths instead cut a follower's CPU time
+  for the first 0.6 million jobs from about 108 s to 62 s.
+
+## Checks
+
+`answer_like_a_catalog_that_packs_no_timeline` compares 2,500 random records under the former and the current rules. The simulator issues bulk purges, and sets
+`LogConfig::checks_invariants`, so that each replica recomputes its indexes after every entry. That takes time in proportion to the catalog, so real nodes leave it off.
+
+## Not covered
+
+A restorable timeline with a child, or with over 127 history entries, keeps its former size and limit. Storage nodes still keep about 160 bytes for each timeline.
