@@ -29,8 +29,11 @@ Each query node pings one storage node twice a second, and up to 16 if that one 
 releases its SQLite locks and leaves their queues. Its new writers take the lock only with their commit, so cached pages remain writable.
 It fails `/healthz` unless the controller lists no storage node as healthy.
 
-A node can also be cut from only the replicas of one segment. After a read has timed out, it pings those replicas, and
-stops renewing in that partition while reads keep failing and one is silent that the controller lists as healthy.
+A ping's timeout elapses in steps of 100 ms, so a pause of the pinging process uses up only one step.
+
+A node can also be cut from only the replicas of one segment. After a read has timed out, it pings those replicas, and its renewals name the silent ones.
+The leader asks the other renewing nodes to ping them. It refuses the first node's renewals only while another node reaches one of them,
+and has missed no ping to it for 10 s.
 
 ## Results
 
@@ -50,7 +53,18 @@ has had an instance or a forwarded session within 20 s. The older poll for delet
 
 ## Limits
 
+An owner that gets no CPU for 3 s, while the log and another query node do, cannot be told from a paused one. A login then takes its branch over.
+
 A node that first contacts a partition just after an outage of the log does not know of that outage, so the owner then has only 3 s to reconnect.
+With three log replicas that sufficed in 20 simulated cuts of 3 to 7.4 s, timed around TCP's retransmissions, because the owner also tries the followers.
+A log with one replica was not tested.
+
+## What a review found
+
+| Simulated case | First version | Change |
+|---|---|---|
+| Every query node is cut from one segment, which the controller reaches | A takeover in all four seeds, by a node that could not read the segment either. The owner trusted the controller's list of healthy nodes | Another query node must reach the replica |
+| A query node and the storage nodes run for 5 ms in every 2 s | Storage counted as unreachable, which fails `/healthz` and releases locks | The timeout in steps |
 
 ## Tests
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use pagefork_protocol::ownership::{
-    MAX_RENEWAL_GAP, NODE_LEASE_RENEWAL_INTERVAL, NodeCondition, RenewNodeLease,
+    MAX_RENEWAL_GAP, NODE_LEASE_RENEWAL_INTERVAL, NodeCondition, RenewNodeLease, ReplicaReport,
 };
 use pagefork_types::{NodeId, PartitionId};
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 /// An owner repeats a failed read at once, and the next timeout follows within this time.
 const FAILED_READ_TTL: Duration = Duration::from_secs(11);
+/// These pings delay the next renewal, so their timeout is below `MAX_RENEWAL_GAP`.
+const REPLICA_PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct NodeLeases(Mutex<FxHashMap<PartitionId, Weak<LeaseState>>>);
@@ -97,34 +99,64 @@ impl Drop for NodeLease {
 
 async fn run_renewals(client: Client, state: Arc<LeaseState>) {
     let (mut response_time, mut failure_time) = (Instant::now(), None);
+    let (mut replicas, mut ping_failure_times) = (ReplicaReport::default(), BTreeMap::new());
     while !client.0.node_leases.remove_if_idle(&state) {
         let storage = client.0.storage_monitor.get_reachability();
-        let is_unreachable = storage.is_unreachable || state.is_cut_off_from_segment(&client).await;
-        failure_time =
-            failure_time.max(storage.last_failure_time).max(is_unreachable.then(Instant::now));
+        failure_time = failure_time
+            .max(storage.last_failure_time)
+            .max(storage.is_unreachable.then(Instant::now));
         let condition = match failure_time {
-            _ if is_unreachable => NodeCondition::StorageUnreachable,
+            _ if storage.is_unreachable => NodeCondition::StorageUnreachable,
             Some(time) if time.elapsed() < RECOVERY_DURATION => NodeCondition::Recovering,
             _ => NodeCondition::Healthy,
         };
-        let has_response = state.send_renewal(&client, condition).await;
-        if !has_response || response_time.elapsed() > MAX_RENEWAL_GAP {
+        let suspected_ids = state.send_renewal(&client, condition, replicas).await;
+        if suspected_ids.is_none() || response_time.elapsed() > MAX_RENEWAL_GAP {
             failure_time = Some(Instant::now());
         }
         response_time = Instant::now();
-        time::sleep(NODE_LEASE_RENEWAL_INTERVAL).await;
+        (replicas, ()) = tokio::join!(
+            state.ping_replicas(
+                &client,
+                suspected_ids.unwrap_or_default(),
+                &mut ping_failure_times
+            ),
+            time::sleep(NODE_LEASE_RENEWAL_INTERVAL),
+        );
     }
 }
 
 impl LeaseState {
-    async fn is_cut_off_from_segment(&self, client: &Client) -> bool {
-        let Some((time, replica_ids)) = self.failed_read.lock().clone() else { return false };
-        time.elapsed() < FAILED_READ_TTL
-            && client.0.storage_monitor.is_cut_off_from_any(&replica_ids).await
+    /// Pings the replicas of this node's failed read, and `suspected_ids`. One of the latter counts as reached
+    /// only `RECOVERY_DURATION` after its entry in `ping_failure_times`.
+    async fn ping_replicas(
+        &self,
+        client: &Client,
+        mut suspected_ids: Vec<NodeId>,
+        ping_failure_times: &mut BTreeMap<NodeId, Instant>,
+    ) -> ReplicaReport {
+        let required_ids = match &*self.failed_read.lock() {
+            Some((time, replica_ids)) if time.elapsed() < FAILED_READ_TTL => replica_ids.clone(),
+            _ => Vec::new(),
+        };
+        let monitor = &client.0.storage_monitor;
+        let (silent_ids, failed_ids) = tokio::join!(
+            monitor.list_silent_nodes(&required_ids, REPLICA_PING_TIMEOUT),
+            monitor.list_silent_nodes(&suspected_ids, REPLICA_PING_TIMEOUT),
+        );
+        ping_failure_times.retain(|_, time| time.elapsed() < RECOVERY_DURATION);
+        ping_failure_times.extend(failed_ids.into_iter().map(|node_id| (node_id, Instant::now())));
+        suspected_ids.retain(|node_id| !ping_failure_times.contains_key(node_id));
+        ReplicaReport { silent_ids, reached_ids: suspected_ids }
     }
 
-    /// Returns whether the leader has responded.
-    async fn send_renewal(&self, client: &Client, condition: NodeCondition) -> bool {
+    /// Returns the leader's `suspected_replica_ids`, or `None` if it has not responded.
+    async fn send_renewal(
+        &self,
+        client: &Client,
+        condition: NodeCondition,
+        replicas: ReplicaReport,
+    ) -> Option<Vec<NodeId>> {
         let (partition_id, start_time) = (self.partition_id, Instant::now());
         self.expiry_times.lock().retain(|_, sender| !sender.is_closed());
         let watched_addresses = self.expiry_times.lock().keys().cloned().collect();
@@ -132,13 +164,18 @@ impl LeaseState {
             partition_id,
             address: self.address.clone(),
             condition,
+            replicas,
             watched_addresses,
         };
-        let response = client.0.cluster.query_partition(partition_id, &request).await;
+        let response = (client.0.cluster.query_partition(partition_id, &request).await)
+            .inspect_err(|error| tracing::debug!(%error, "cannot renew the node lease"))
+            .ok()?;
         let expiry_times = self.expiry_times.lock();
-        for sender in response.iter().flatten().filter_map(|address| expiry_times.get(address)) {
+        for sender in
+            response.expired_addresses.iter().filter_map(|address| expiry_times.get(address))
+        {
             sender.send_replace(Some(start_time));
         }
-        response.inspect_err(|error| tracing::debug!(%error, "cannot renew the node lease")).is_ok()
+        Some(response.suspected_replica_ids)
     }
 }

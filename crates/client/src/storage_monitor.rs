@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagefork_membership::Cluster;
 use pagefork_protocol::cluster::{ClusterMap, NodeRole, NodeState, Ping};
 use pagefork_types::{Error, NodeId, Result, error};
@@ -18,6 +18,8 @@ use crate::Client;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const SEARCH_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A ping's timeout elapses in these steps, so a pause or CPU starvation of this process uses up only one.
+const TIMEOUT_STEP: Duration = Duration::from_millis(100);
 const MAX_SEARCHED_NODES: usize = 16;
 /// Equals the timeout of a page read.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -73,31 +75,30 @@ impl StorageMonitor {
         error!(Unavailable, "this query node reaches no storage node")
     }
 
-    /// Returns whether one of `node_ids` is silent, although the controller lists it as healthy.
-    pub async fn is_cut_off_from_any(&self, node_ids: &[NodeId]) -> bool {
-        let map = self.cluster.get_map();
-        for &node_id in node_ids {
-            if map.get_node(node_id).is_some_and(|node| node.state == NodeState::Healthy)
-                && self.find_responding_node(&[node_id], SEARCH_TIMEOUT).await.is_none()
-            {
-                return true;
-            }
-        }
-        false
+    /// Returns those of `node_ids` that answer no ping within `timeout`.
+    pub async fn list_silent_nodes(&self, node_ids: &[NodeId], timeout: Duration) -> Vec<NodeId> {
+        let pings = node_ids.iter().map(|&node_id| async move {
+            self.find_responding_node(&[node_id], timeout).await.is_none().then_some(node_id)
+        });
+        join_all(pings).await.into_iter().flatten().collect()
     }
 
     async fn find_responding_node(&self, node_ids: &[NodeId], timeout: Duration) -> Option<NodeId> {
-        let deadline = Instant::now() + timeout;
         let mut pings = FuturesUnordered::new();
         for &node_id in node_ids {
             let response = self.cluster.send_to_node(node_id, &Ping);
             pings.push(async move { response.await.map(|()| node_id) });
         }
-        loop {
-            if let Ok(node_id) = time::timeout_at(deadline, pings.next()).await.ok()?? {
-                return Some(node_id);
+        let mut remaining_timeout = timeout;
+        while !remaining_timeout.is_zero() {
+            match time::timeout(TIMEOUT_STEP, pings.next()).await {
+                Ok(Some(Ok(node_id))) => return Some(node_id),
+                Ok(Some(Err(_))) => {}
+                Ok(None) => break,
+                Err(_) => remaining_timeout = remaining_timeout.saturating_sub(TIMEOUT_STEP),
             }
         }
+        None
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     ownership::{
-        CheckOwnership, FindOwner, NodeCondition, NodeLeaseState, OwnerInfo, OwnershipClaim,
-        RenewNodeLease, TakeOwnership,
+        CheckOwnership, FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
+        OwnershipClaim, RenewNodeLease, TakeOwnership,
     },
     record::{AppendResponse, Record},
 };
@@ -42,14 +42,22 @@ async fn check_ownership(node: Arc<LogNode>, request: CheckOwnership) -> Result<
     Ok(request.claims.into_iter().map(|claim| catalog.find_claimed_head(claim).is_some()).collect())
 }
 
-async fn renew_node_lease(node: Arc<LogNode>, request: RenewNodeLease) -> Result<Vec<String>> {
-    let RenewNodeLease { partition_id, address, condition, mut watched_addresses } = request;
+async fn renew_node_lease(
+    node: Arc<LogNode>,
+    request: RenewNodeLease,
+) -> Result<NodeLeaseResponse> {
+    let RenewNodeLease { partition_id, address, condition, replicas, mut watched_addresses } =
+        request;
     let partition = node.find_partition(partition_id)?;
     partition.group.check_leadership()?;
     let leases = &partition.locks.node_leases;
-    leases.renew_lease(&address, condition);
+    let suspected_replica_ids = leases.record_replica_report(&replicas);
+    // If no query node reaches the segment, a takeover would only empty the owner's unlogged tables.
+    if !leases.is_any_replica_reached(&replicas.silent_ids) {
+        leases.renew_lease(&address, condition);
+    }
     watched_addresses.retain(|address| leases.get_lease_state(address) == NodeLeaseState::Expired);
-    Ok(watched_addresses)
+    Ok(NodeLeaseResponse { expired_addresses: watched_addresses, suspected_replica_ids })
 }
 
 /// A refusal can follow an earlier attempt that is still applied. The caller's next lookup then names it as the owner.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use pagefork_types::{Lsn, PartitionId, TenantId, TimelineId};
+use pagefork_types::{Lsn, NodeId, PartitionId, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -78,16 +78,34 @@ define_request!(271, CheckOwnership => Vec<bool>);
 pub struct TakeOwnership(pub AppendRecord);
 define_request!(273, TakeOwnership => AppendResponse);
 
-/// Renews a query node's one lease for all its branches in a partition. The response has those of
-/// `watched_addresses` whose leases have expired.
+/// Renews a query node's one lease for all its branches in a partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewNodeLease {
     pub partition_id: PartitionId,
     pub address: String,
     pub condition: NodeCondition,
+    pub replicas: ReplicaReport,
     pub watched_addresses: Vec<String>,
 }
-define_request!(272, RenewNodeLease => Vec<String>);
+define_request!(272, RenewNodeLease => NodeLeaseResponse);
+
+/// The results of a query node's last pings to single storage nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// The silent replicas of a segment whose read has failed. The lease is not renewed while another query
+    /// node reaches one of them.
+    pub silent_ids: Vec<NodeId>,
+    /// The responding nodes among the last response's `suspected_replica_ids`.
+    pub reached_ids: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeLeaseResponse {
+    /// Those of `watched_addresses` whose leases have expired.
+    pub expired_addresses: Vec<String>,
+    /// The storage nodes that a query node has recently reported as silent.
+    pub suspected_replica_ids: Vec<NodeId>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeCondition {

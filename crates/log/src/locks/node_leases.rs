@@ -4,9 +4,12 @@
 //! `NODE_LEASE_DURATION` since that lease's last renewal. An outage of the log or of storage interrupts every
 //! node's renewals, so it expires none. A new leader needs no state from its predecessor for the same reason.
 
+use std::collections::BTreeMap;
+
 use pagefork_protocol::ownership::{
-    MAX_RENEWAL_GAP, NODE_LEASE_DURATION, NodeCondition, NodeLeaseState,
+    MAX_RENEWAL_GAP, NODE_LEASE_DURATION, NodeCondition, NodeLeaseState, ReplicaReport,
 };
+use pagefork_types::NodeId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -19,6 +22,10 @@ struct NodeLeases {
     by_address: FxHashMap<String, RenewalPeriod>,
     /// A lease that was last renewed before this time, or never, has expired.
     expiry_cutoff: Option<Instant>,
+    /// When each storage node was last in a report's `silent_ids`.
+    silent_replicas: BTreeMap<NodeId, Instant>,
+    /// When each storage node was last in a report's `reached_ids`.
+    reached_replicas: BTreeMap<NodeId, Instant>,
 }
 
 /// A node's latest sequence of renewals without a gap.
@@ -42,6 +49,23 @@ impl NodeLeaseTable {
         if condition == NodeCondition::Healthy && now - period.first_time >= NODE_LEASE_DURATION {
             leases.expiry_cutoff = Some(now - NODE_LEASE_DURATION);
         }
+    }
+
+    /// Returns the storage nodes that any query node has reported as silent within `NODE_LEASE_DURATION`.
+    pub fn record_replica_report(&self, report: &ReplicaReport) -> Vec<NodeId> {
+        let (leases, now) = (&mut *self.0.lock(), Instant::now());
+        for (report_times, node_ids) in [
+            (&mut leases.silent_replicas, &report.silent_ids),
+            (&mut leases.reached_replicas, &report.reached_ids),
+        ] {
+            report_times.retain(|_, time| now - *time < NODE_LEASE_DURATION);
+            report_times.extend(node_ids.iter().map(|&node_id| (node_id, now)));
+        }
+        leases.silent_replicas.keys().copied().collect()
+    }
+
+    pub fn is_any_replica_reached(&self, node_ids: &[NodeId]) -> bool {
+        node_ids.iter().any(|node_id| self.0.lock().reached_replicas.contains_key(node_id))
     }
 
     pub fn get_lease_state(&self, address: &str) -> NodeLeaseState {

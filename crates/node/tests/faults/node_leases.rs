@@ -159,15 +159,80 @@ fn replace_and_fence_an_owner_that_is_paused_or_cut_off() {
     });
 }
 
+/// The node answers pings, but the log cannot move a segment to it.
+async fn add_empty_storage_node(simulation: &Simulation, cluster: &TestCluster) {
+    let node = TestNode::new(simulation, NodeRole::Storage, 3);
+    simulation.partition_network(slice::from_ref(&node.host), &list_hosts(&cluster.log_nodes));
+    node.start_process().await.unwrap();
+}
+
+#[test]
+fn keep_the_owner_while_no_query_node_reaches_a_segment() {
+    run_seeds(|seed| {
+        run_simulation(seed, async |simulation| {
+            let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+            add_empty_storage_node(&simulation, &cluster).await;
+            let (head, _lease) = owner.take_ownership(&branch).await.unwrap();
+            let query_hosts = [owner.host.clone(), other_node.host.clone()];
+            simulation.partition_network(&query_hosts, &list_hosts(&cluster.storage_nodes));
+            let takeover = other_node.take_ownership(&branch);
+            let read = (owner.host)
+                .spawn_task(async move { while head.read_page_uncached(0).await.is_err() {} });
+            time::sleep(2 * SETTLING_TIME + Duration::from_millis(750 * seed)).await;
+            assert!(!read.is_finished() && !takeover.is_finished(), "seed={seed}");
+            simulation.heal_network();
+            time::sleep(SETTLING_TIME).await;
+            assert!(read.is_finished() && !takeover.is_finished(), "seed={seed}");
+        });
+    });
+}
+
+/// The other node has not seen the outage, and the owner's connections wait for their next retransmission.
+#[test]
+fn keep_the_owner_when_the_first_login_follows_a_log_partition() {
+    run_seeds(|seed| {
+        run_simulation(seed, async |simulation| {
+            let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+            let _ownership = owner.take_ownership(&branch).await.unwrap();
+            let query_hosts = [owner.host.clone(), other_node.host.clone()];
+            for min_duration_millis in [3000, 3200, 3400, 4200, 7200] {
+                let duration = Duration::from_millis(min_duration_millis + 50 * seed);
+                simulation.partition_network(&query_hosts, &list_hosts(&cluster.log_nodes));
+                time::sleep(duration).await;
+                simulation.heal_network();
+                let takeover = other_node.take_ownership(&branch);
+                time::sleep(2 * NODE_LEASE_DURATION).await;
+                assert!(!takeover.is_finished(), "seed={seed}, duration={duration:?}");
+                takeover.abort();
+                time::sleep(SETTLING_TIME + NODE_LEASE_DURATION).await;
+            }
+        });
+    });
+}
+
+/// As on one overloaded machine, the processes run for less than a round trip between their pauses.
+#[test]
+fn report_storage_as_reachable_during_cpu_starvation() {
+    run_simulation(1, async |simulation| {
+        let (cluster, _, [node, _]) = start_cluster(&simulation).await;
+        let hosts = [list_hosts(&cluster.storage_nodes), vec![node.host.clone()]].concat();
+        simulation.set_network_delay(Duration::from_millis(5)..=Duration::from_millis(10));
+        time::sleep(Duration::from_secs(1)).await;
+        for index in 0..30 {
+            hosts.iter().for_each(Host::pause_process);
+            time::sleep(Duration::from_secs(2)).await;
+            hosts.iter().for_each(Host::resume_process);
+            time::sleep(Duration::from_millis(5)).await;
+            assert!(node.client.is_storage_reachable(), "index={index}");
+        }
+    });
+}
+
 #[test]
 fn replace_an_owner_that_is_cut_off_from_one_segment() {
     run_simulation(1, async |simulation| {
         let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
-        // The log cannot move the segment to the new node.
-        let new_node = TestNode::new(&simulation, NodeRole::Storage, 3);
-        simulation
-            .partition_network(slice::from_ref(&new_node.host), &list_hosts(&cluster.log_nodes));
-        new_node.start_process().await.unwrap();
+        add_empty_storage_node(&simulation, &cluster).await;
         let (head, _lease) = owner.take_ownership(&branch).await.unwrap();
         simulation
             .partition_network(slice::from_ref(&owner.host), &list_hosts(&cluster.storage_nodes));
