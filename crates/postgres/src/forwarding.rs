@@ -31,7 +31,7 @@ use tokio::{
     sync::{Mutex as AsyncMutex, Notify, watch},
     time,
 };
-use tokio_util::task::TaskTracker;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     Service,
@@ -90,7 +90,7 @@ struct ForwardedSession {
     route_number: AtomicU64,
     renewal: Notify,
     disconnect: Notify,
-    removal: Notify,
+    removal: CancellationToken,
 }
 
 struct RequestWriter {
@@ -166,6 +166,35 @@ impl Drop for DisconnectGuard<'_> {
 }
 
 impl ForwardedSessions {
+    fn insert_session(&self, id: SessionId, client_end: DuplexStream) -> Arc<ForwardedSession> {
+        let (reader, writer) = split_client_end(client_end);
+        let session = Arc::new(ForwardedSession {
+            reader: reader.into(),
+            writer: writer.into(),
+            route_number: AtomicU64::new(0),
+            renewal: Notify::new(),
+            disconnect: Notify::new(),
+            removal: CancellationToken::new(),
+        });
+        self.0.lock().insert(id, session.clone());
+        session
+    }
+
+    fn remove_session(&self, id: SessionId) {
+        if let Some(session) = self.0.lock().remove(&id) {
+            session.removal.cancel();
+        }
+    }
+
+    /// Returns when the session is removed. Each route that the session has used can have a pending call.
+    async fn watch_session(&self, WatchSession(id, route_number): WatchSession) -> Result<()> {
+        let session = self.get_session(id)?;
+        session.route_number.fetch_max(route_number, Relaxed);
+        let _guard = DisconnectGuard(&session, route_number);
+        session.removal.cancelled().await;
+        Ok(())
+    }
+
     pub async fn wait_until_ended(&self) {
         self.1.close();
         self.1.wait().await;
@@ -200,16 +229,9 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
             session.reader.lock().await.read_chunk(offset).await
         },
     );
-    router.add_inline_route(
-        service.clone(),
-        |service, WatchSession(id, route_number)| async move {
-            let session = service.forwarded_sessions.get_session(id)?;
-            session.route_number.fetch_max(route_number, Relaxed);
-            let _guard = DisconnectGuard(&session, route_number);
-            session.removal.notified().await;
-            Ok(())
-        },
-    );
+    router.add_inline_route(service.clone(), |service, request| async move {
+        service.forwarded_sessions.watch_session(request).await
+    });
     router.add_route(service.clone(), |service, RenewSession(id)| async move {
         service.forwarded_sessions.get_session(id).map(|session| session.renewal.notify_one())
     });
@@ -217,16 +239,7 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
 
 fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest) {
     let (client_end, server_end) = io::duplex(CHUNK_BYTES);
-    let (reader, writer) = split_client_end(client_end);
-    let session = Arc::new(ForwardedSession {
-        reader: reader.into(),
-        writer: writer.into(),
-        route_number: AtomicU64::new(0),
-        renewal: Notify::new(),
-        disconnect: Notify::new(),
-        removal: Notify::new(),
-    });
-    service.forwarded_sessions.0.lock().insert(id, session.clone());
+    let session = service.forwarded_sessions.insert_session(id, client_end);
     tokio::spawn(async move {
         let wait_for_expiry = async || {
             while time::timeout(RENEWAL_TIMEOUT, session.renewal.notified()).await.is_ok() {}
@@ -246,8 +259,7 @@ fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest)
             }
             () = wait_for_disconnect => {}
         }
-        service.forwarded_sessions.0.lock().remove(&id);
-        session.removal.notify_one();
+        service.forwarded_sessions.remove_session(id);
     });
 }
 
@@ -430,6 +442,26 @@ mod tests {
             assert_eq!(reader.read_chunk(offset).await.unwrap(), expected_bytes);
         }
         reader.read_chunk(0).await.unwrap_err();
+    }
+
+    /// A pending watch holds the session's buffers, and one of its connection's request slots.
+    #[tokio::test(start_paused = true)]
+    async fn end_the_watch_of_each_route_with_the_session() {
+        let sessions = ForwardedSessions::default();
+        let session = Arc::downgrade(&sessions.insert_session(1, io::duplex(1).0));
+        let end_session = async {
+            tokio::try_join!(
+                biased;
+                sessions.watch_session(WatchSession(1, 0)),
+                sessions.watch_session(WatchSession(1, 1)),
+                async {
+                    sessions.remove_session(1);
+                    Ok(())
+                },
+            )
+        };
+        time::timeout(OPEN_TIMEOUT, end_session).await.unwrap().unwrap();
+        assert!(session.upgrade().is_none());
     }
 
     #[test]
