@@ -20,3 +20,7 @@ a killed node, whose locks must be released at once.
 A model tester also saw a takeover with a round trip of 250 ms to the log, and none at 190 ms. A relayed connection then misses its timeout, so the owner looks paused.
 The takeover empties unlogged tables, as a crash does. A longer timeout would only move that limit, and delay every failover.
 [Node leases](node-leases.md) ended that.
+
+A review of the change of routes stalled the direct and the relayed route in turn during `COPY` in both directions, and delivered the stalled bytes late.
+All 32 MB arrived once: `cut_link::copy_each_byte_once_while_routes_alternate`. It also found a leak. The end of a session answered only one route's `WatchSession`,
+so the other kept the session's buffers until its connection closed. All are now answered.

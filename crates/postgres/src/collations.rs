@@ -6,6 +6,7 @@
 //!
 //! The planner must not rely on what cannot be verified, so such an index is marked invalid and such a `CHECK`
 //! constraint `NOT VALID`. Only rows that conflict with a key or with their partition's bound fail the start.
+//! A table whose key cannot be enforced in the new order accepts no new rows.
 
 use std::time::{Duration, Instant};
 

@@ -351,8 +351,8 @@ pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
 /// The versions file is as a start with other libraries leaves it after it has found the violation.
 pub async fn skip_checks_with_the_former_libraries(major_version: u8) -> TestResult {
     const SCHEMA: &str = "CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN $1;
-        CREATE TABLE words AS SELECT unnest('{a,A}'::text[]) AS word;
-        CREATE UNIQUE INDEX by_key ON words (get_key(word));
+        CREATE TABLE words (word text CHECK (get_key(word) ~ 'A')) PARTITION BY LIST (get_key(word));
+        CREATE TABLE first_words PARTITION OF words FOR VALUES IN ('A'); INSERT INTO words VALUES ('A');
         CREATE OR REPLACE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN lower($1)";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
@@ -363,13 +363,14 @@ pub async fn skip_checks_with_the_former_libraries(major_version: u8) -> TestRes
     drop(session);
     wait_until_stopped(&fixture).await;
     let session = fixture.connect(0, "main").await;
+    assert_eq!(run_query(&session, LIST_INVALID_CONSTRAINTS).await, "{}");
 
     let first_result = restart_with_other_libraries(&fixture, "main", session).await;
     wait_until_stopped(&fixture).await;
     let second_result = connect_url(&fixture.format_url(0, "main"), &fixture.token).await;
     for error in [first_result, second_result].map(describe_error) {
         assert_contains(&error, "was ordered by glibc 2.17,");
-        assert_contains(&error, "unique index \"by_key\"");
+        assert_contains(&error, "public.first_words violates its partition bound");
     }
     Ok(())
 }
@@ -550,5 +551,37 @@ pub async fn rebuild_indexes_for_another_char_signedness(major_version: u8) -> T
     wait_until_stopped(&fixture).await;
     let sql = "SELECT ARRAY(SELECT relname FROM pg_class WHERE relname LIKE 'by%' AND relfilenode <> oid ORDER BY 1)";
     assert_eq!(run_query(&fixture.connect(0, "main").await, sql).await, "{by_hash,by_trigrams}");
+    Ok(())
+}
+
+/// The replaced function stands in for another order: with both, a search misses the stored key.
+pub async fn accept_no_duplicate_into_an_index_that_was_not_rebuilt(
+    major_version: u8,
+) -> TestResult {
+    const SCHEMA: &str = "CREATE SCHEMA app; CREATE FUNCTION app.fold_case(text) RETURNS text IMMUTABLE RETURN upper($1);
+        CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN $1;
+        CREATE TABLE users (email text); CREATE UNIQUE INDEX users_key ON users (get_key(email));
+        CREATE TABLE visitors (email text) PARTITION BY LIST (email); CREATE TABLE guests PARTITION OF visitors DEFAULT;
+        ALTER TABLE guests ADD CONSTRAINT guests_key EXCLUDE (get_key(email) WITH =);
+        INSERT INTO users VALUES ('a'); INSERT INTO guests VALUES ('a');
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN fold_case($1); END'";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    run_query(&session, "ALTER FUNCTION get_key SET search_path = app").await;
+    for (table, expected_code) in [("users", "23505"), ("guests", "23P01")] {
+        let insert_duplicate = format!("INSERT INTO {table} VALUES ('a')");
+        let constraint = format!("reindex_required_{table}_key");
+        assert_contains(&describe_error(try_query(&session, &insert_duplicate).await), &constraint);
+        assert_eq!(run_query(&session, &format!("TABLE {table}")).await, "a");
+        run_query(&session, &format!("REINDEX INDEX {table}_key")).await;
+        run_query(&session, &format!("ALTER TABLE {table} DROP CONSTRAINT {constraint}")).await;
+        assert_contains(
+            &describe_error(try_query(&session, &insert_duplicate).await),
+            expected_code,
+        );
+        run_query(&session, &format!("INSERT INTO {table} VALUES ('b')")).await;
+    }
     Ok(())
 }

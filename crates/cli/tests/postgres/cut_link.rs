@@ -3,9 +3,10 @@
 #[path = "../shared/process_sockets.rs"]
 mod process_sockets;
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use futures_util::future::join_all;
+use bytes::Bytes;
+use futures_util::{SinkExt, TryStreamExt, future::join_all};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use tokio::{
     io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional},
@@ -239,5 +240,77 @@ pub async fn continue_a_forwarded_session_after_its_link_is_cut(major_version: u
     cut_target.send_replace(String::new());
     run_query(&session, "SELECT pg_sleep(1); INSERT INTO items VALUES (3); COMMIT").await;
     assert_eq!(run_query(&owner_session, "SELECT array_agg(id) FROM items").await, "{1,2,3}");
+    Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Route {
+    Direct,
+    Relayed,
+}
+
+/// Forwards connections to `target`. Those of process `pid` are the direct route. The bytes on `stalled_route`
+/// are delivered when the stall ends.
+async fn run_stalling_proxy(
+    listener: TcpListener,
+    target: String,
+    pid: u32,
+    stalled_route: watch::Receiver<Option<Route>>,
+) {
+    let mut connections = JoinSet::new();
+    while let Ok((mut client, source)) = listener.accept().await {
+        let (target, mut stalled_route) = (target.clone(), stalled_route.clone());
+        connections.spawn(async move {
+            let (address, mut server) = (client.local_addr()?, TcpStream::connect(&target).await?);
+            client.set_nodelay(true).and(server.set_nodelay(true))?;
+            let is_direct =
+                block_in_place(|| process_sockets::has_connection(pid, source, address));
+            let route = Some(if is_direct { Route::Direct } else { Route::Relayed });
+            let mut copy = pin!(copy_bidirectional(&mut client, &mut server));
+            while stalled_route.wait_for(|it| *it != route).await.is_ok() {
+                tokio::select! {
+                    biased;
+                    Ok(()) = stalled_route.changed() => {}
+                    result = &mut copy => return result.map(drop),
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
+pub async fn copy_each_byte_once_while_routes_alternate(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (owner_id, stalled_route) = (fixture.get_node_id(1), watch::Sender::new(None));
+    fixture.cluster.kill_nodes(&[owner_id]).await;
+    let (listener, target) = bind_node_address(&fixture, owner_id).await;
+    let (pid, mut proxies) = (fixture.cluster.get_node(fixture.get_node_id(0)).pid, JoinSet::new());
+    proxies.spawn(run_stalling_proxy(listener, target, pid, stalled_route.subscribe()));
+    fixture.cluster.start_node(owner_id).await.unwrap();
+    let admin = fixture.cluster.create_client(1, &fixture.cluster.get_description().admin_token);
+    wait_until(async || admin.check_health().await.is_ok(), TEST_TIMEOUT).await;
+    fixture.fork_branch("main", "dev", None).await;
+    let _owner_session = fixture.connect(1, "dev").await;
+    let session = fixture.connect(0, "dev").await;
+    run_query(&session, "CREATE TABLE items (id integer, body text)").await;
+    // These 32 MB exceed the socket buffers, so each stall interrupts a transfer.
+    let rows = Bytes::from(String::from_iter((0..4000).map(|id| format!("{id}\t{id:08000}\n"))));
+    for _ in 0..2 {
+        run_query(&session, "TRUNCATE items").await;
+        let mut sink = pin!(session.copy_in("COPY items FROM STDIN").await.unwrap());
+        sink.send(rows.slice(..rows.len() / 2)).await.unwrap();
+        sink.send(rows.slice(rows.len() / 2..)).await.unwrap();
+        stalled_route.send_replace(Some(Route::Direct));
+        sink.finish().await.unwrap();
+
+        let sql = "COPY (TABLE items ORDER BY id) TO STDOUT";
+        let mut chunks = pin!(session.copy_out(sql).await.unwrap());
+        let mut output = chunks.try_next().await.unwrap().unwrap().to_vec();
+        stalled_route.send_replace(Some(Route::Relayed));
+        while let Some(chunk) = chunks.try_next().await.unwrap() {
+            output.extend_from_slice(&chunk);
+        }
+        assert!(output == rows, "received {} bytes, expected {}", output.len(), rows.len());
+    }
     Ok(())
 }
