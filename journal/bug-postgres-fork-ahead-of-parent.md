@@ -32,6 +32,11 @@ fork has the commit, and the parent's server cannot show it until the log accept
 wait for writers, and that wait is the failure of the undone fix. Delaying the fork does not help a fork at that LSN through another node.
 This argument is from reading; no further fix was built.
 
+## Stock PostgreSQL
+
+A standby has the same order. With 18.6, a commit waited for an absent synchronous standby. An asynchronous standby then returned 151, and a later read
+of the primary 150. The case is therefore an [inherent limit](../docs/inherent-limits.md#the-same-on-the-stock-software).
+
 ## Test
 
 `tests/known_issues/postgres_fork_ahead_of_parent.py` shows the bug. The fault test's readers wait for the writers' table lock to avoid it.
