@@ -16,3 +16,5 @@ After a small update of every row it counted only the deltas, and the disks stil
 - Collecting only the newer layers that fit is a second rule, and frees nothing if the garbage is in the oldest layer.
 
 **Test.** `tests/known_issues/collection_fills_storage_disks.py`, and `collection_takes_disk_reserve.py` for a collection that fits only with the reserve.
+
+**Later.** [The space ledger](storage-space-ledger.md) addressed what is open above, and its regression tests replace the expected failures.

@@ -6,3 +6,5 @@
 
 **Open.** No fix was attempted. The start cannot skip that commit, because PostgreSQL would ignore the WAL after a committed clean shutdown.
 Admitting it needs a bounded reserve for starts in the log. `tests/known_issues/full_disks_block_login_to_idle_branch.py` shows it.
+
+**Later.** [The space ledger](storage-space-ledger.md) addressed what is open above, and its regression tests replace the expected failures.

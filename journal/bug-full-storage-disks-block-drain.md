@@ -18,3 +18,5 @@
 A full node that has not flushed a segment also blocks the drain of another node, as a model tester of untested fixes found. Draining both ends it.
 Treating the full node as draining was not built: a drain takes precedence over failure domains, so a full disk would move two replicas into one domain.
 `expect_failure_full_peer_blocks_drain` shows it.
+
+**Later.** [The space ledger](storage-space-ledger.md) addressed what is open above, and its regression tests replace the expected failures.

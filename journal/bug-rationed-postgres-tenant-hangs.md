@@ -35,3 +35,5 @@ After space returns, a write that waits for that commit can take 10 s longer.
 **Still open.** The third step remains, and one of those runs hung. The refusal also ends briefly after a flush or an abort, and that run's
 `VACUUM FULL` was accepted. A full fix must either reserve disk space for each instance's buffered pages, or let `DROP` remove pages from a refused commit.
 Neither was built.
+
+**Later.** [The space ledger](storage-space-ledger.md) addressed what is open above, and its regression tests replace the expected failures.

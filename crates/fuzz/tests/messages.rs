@@ -85,7 +85,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<storage::GetSegmentStatus>();
     fuzz_request::<storage::FenceSegments>();
     fuzz_request::<storage::ApproveRemovals>();
-    fuzz_request::<storage::RepairSegment>();
+    fuzz_request::<storage::RepairSegments>();
     fuzz_request::<storage::ReadPages>();
     fuzz_request::<verification::ListSegments>();
     fuzz_request::<verification::CountSegments>();

@@ -38,6 +38,10 @@ impl Rewrite {
         Self { store, sparse_files, requests, current: None, written, file: None, outcomes }
     }
 
+    pub fn get_output_bytes(&self) -> u64 {
+        self.file.as_ref().map_or(0, FileWriter::get_length)
+    }
+
     pub fn into_outcomes(self) -> Vec<RewriteOutcome> {
         self.outcomes
     }

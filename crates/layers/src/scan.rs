@@ -114,7 +114,15 @@ pub(crate) struct PageScan {
 
 impl PageScan {
     pub fn new(files: Arc<DataFiles>, layers: &[Layer]) -> Result<Self> {
-        let mut reader = BlockReader::new_scan(&files, layers.len());
+        let reader = BlockReader::new_scan(&files, layers.len());
+        Self::with_reader(files, layers, reader)
+    }
+
+    fn with_reader(
+        files: Arc<DataFiles>,
+        layers: &[Layer],
+        mut reader: BlockReader,
+    ) -> Result<Self> {
         let (mut cursors, mut next_pages, mut discards) = (Vec::new(), Vec::new(), Vec::new());
         for layer in layers {
             match layer {
@@ -322,16 +330,20 @@ impl Job for Scrub {
                 self.files.reopen_file(object.location.file_id)?;
                 reader.read_block(&self.files, &object, object.location.root)?;
             }
-            if let Some(layer) = self.layers.pop() {
-                self.files.reopen_file(layer.object.location.file_id)?;
-                layer.read_links(&self.files, &mut reader)?;
-                let scan = PageScan::new(self.files.clone(), &[Layer::File(layer)])?;
-                self.scan = Some((scan, PageHistory::default()));
+            let Some(layer) = self.layers.pop() else {
+                return Ok(Progress { cost_bytes: reader.read_bytes, is_finished: true });
+            };
+            let location = layer.object.location;
+            self.files.reopen_file(location.file_id)?;
+            // The first block read is near the layer's end. This makes it the only disk read of a small layer.
+            if location.length <= self.files.options.step_bytes as u64 / 2 {
+                reader.read_behind_bytes = location.length;
             }
-            return Ok(Progress {
-                cost_bytes: reader.read_bytes,
-                is_finished: self.scan.is_none(),
-            });
+            layer.read_links(&self.files, &mut reader)?;
+            let scan = PageScan::with_reader(self.files.clone(), &[Layer::File(layer)], reader)?;
+            let cost_bytes = scan.get_cost_bytes();
+            self.scan = Some((scan, PageHistory::default()));
+            return Ok(Progress { cost_bytes, is_finished: false });
         };
         let (start_cost, mut versions) = (scan.get_cost_bytes(), Vec::new());
         loop {

@@ -126,16 +126,35 @@ impl Default for IngestLimits {
     }
 }
 
+/// The page writes that a storage node has space for, from the most to the fewest. A *deletion* is a
+/// transaction that may use the storage reserve.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WriteRestriction {
+    #[default]
+    Unrestricted,
+    DeletionsOnly,
+    /// Deletions of up to [`MAX_SMALL_DELETION_BYTES`].
+    SmallDeletionsOnly,
+    ReadOnly,
+}
+
+/// Suffices for the WAL of a PostgreSQL `DROP` or start.
+pub const MAX_SMALL_DELETION_BYTES: usize = 256 << 10;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpaceStatus {
-    /// The disk has little more space than the records in memory need.
-    pub is_low: bool,
+    /// Applies to every tenant.
+    pub restriction: WriteRestriction,
+    /// The stricter restrictions of the tenants that would fill the disk if they kept growing.
+    pub tenant_restrictions: BTreeMap<TenantId, WriteRestriction>,
     /// The cause of a flush that failed despite free space, and awaits its retry.
     pub flush_error: Option<Error>,
-    /// The tenants that would fill the disk if they kept growing.
-    pub refused_tenant_ids: Vec<TenantId>,
-    /// Those of `refused_tenant_ids` that have also used up their share for commits that delete rows.
-    pub read_only_tenant_ids: Vec<TenantId>,
+}
+
+impl DiskSpaceStatus {
+    pub fn get_restriction(&self, tenant_id: TenantId) -> WriteRestriction {
+        self.restriction.max(self.tenant_restrictions.get(&tenant_id).copied().unwrap_or_default())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,7 +214,6 @@ pub struct RepairSegments {
     pub leader_partition: LeaderPartition,
 }
 define_request!(302, RepairSegments => ());
-pub type RepairSegment = RepairSegments;
 
 /// Copies a whole segment from one of `sources`, unless the replica is complete up to `min_lsn` or a
 /// copy is in progress.

@@ -8,13 +8,14 @@ use std::{
     sync::Arc,
 };
 
-use pagefork_layers::{DetachedMerge, Job, Progress, Segment};
+use pagefork_layers::{DetachedMerge, Segment};
 use pagefork_scheduler::{FairSemaphore, Isolation, PermitRequest, Priority, SemaphoreConfig};
-use pagefork_types::{Result, SegmentKey, TenantId};
+use pagefork_types::{Error, ErrorCode, Result, SegmentKey, TenantId};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time};
 
 use crate::{
+    disk_space::{SpaceLimitedJob, SpaceUse},
     node::{LOCK_POLL_INTERVAL, Node},
     policy::choose_compaction,
     rewrite::{RewriteKind, RewritePlan},
@@ -29,8 +30,9 @@ const MERGE_SLOT_COUNT: u64 = 4;
 /// For the merges of light tenants, so that those do not wait for long ones.
 const RESERVED_MERGE_SLOT_COUNT: u64 = 4;
 const MAX_LIGHT_MERGE_BYTES: u64 = 256 << 20;
-/// A compaction leaves free space of at least its size divided by this, for the flushes beside it.
-const SPACE_MARGIN_DIVISOR: u64 = 8;
+/// A collection that was cancelled for lack of space is retried after this many sweeps, because its garbage
+/// may have grown. It is retried at once if the available space grows by an eighth.
+const CANCELLED_COLLECTION_SWEEP_COUNT: u32 = 6;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum SegmentJob {
@@ -58,49 +60,10 @@ pub(crate) struct CompactionQueue {
     new_workers: Mutex<Vec<TenantId>>,
     signal: Notify,
     merge_slots: FairSemaphore,
-    /// The bytes of each [`SpaceReservation`] by its ID, oldest first.
-    reservations: Mutex<BTreeMap<u64, u64>>,
+    /// The retry time of each cancelled collection, and the available bytes that did not suffice.
+    cancelled_collections: Mutex<BTreeMap<SegmentKey, (time::Instant, u64)>>,
     /// The segments whose collection was due during a merge, and is queued again when a merge ends.
     deferred_keys: Mutex<BTreeSet<SegmentKey>>,
-}
-
-/// A merge that ends without a result once the free space no longer has room for it.
-struct SpaceLimitedMerge {
-    node: Arc<Node>,
-    merge: DetachedMerge,
-    /// The least sum of the output so far and the free space.
-    required_bytes: u64,
-}
-
-impl Job for SpaceLimitedMerge {
-    fn run_step(&mut self) -> Result<Progress> {
-        let remaining_bytes = self.required_bytes.saturating_sub(self.merge.get_output_bytes());
-        if self.node.get_free_disk_bytes() < remaining_bytes {
-            return Ok(Progress { cost_bytes: 0, is_finished: true });
-        }
-        self.merge.run_step()
-    }
-}
-
-/// Disk space for the output of one merge, released on drop.
-struct SpaceReservation {
-    node: Arc<Node>,
-    id: u64,
-}
-
-impl SpaceReservation {
-    /// Returns whether this is the oldest reservation, or fits in `free_bytes` with all older ones.
-    fn can_start_merge(&self, free_bytes: u64) -> bool {
-        let reservations = self.node.compaction_queue.reservations.lock();
-        let older_bytes: u64 = reservations.range(..self.id).map(|(_, bytes)| bytes).sum();
-        older_bytes == 0 || older_bytes + reservations[&self.id] < free_bytes
-    }
-}
-
-impl Drop for SpaceReservation {
-    fn drop(&mut self) {
-        self.node.compaction_queue.reservations.lock().remove(&self.id);
-    }
 }
 
 impl CompactionQueue {
@@ -110,13 +73,13 @@ impl CompactionQueue {
             max_light_cost: MAX_LIGHT_MERGE_BYTES,
             ..SemaphoreConfig::new(isolation, MERGE_SLOT_COUNT, usize::MAX)
         });
-        let (tenants, new_workers, signal, reservations) = Default::default();
+        let (tenants, new_workers, signal, cancelled_collections) = Default::default();
         Self {
             tenants,
             new_workers,
             signal,
             merge_slots,
-            reservations,
+            cancelled_collections,
             deferred_keys: Mutex::default(),
         }
     }
@@ -159,8 +122,12 @@ impl CompactionQueue {
         None
     }
 
-    pub fn get_reserved_bytes(&self) -> u64 {
-        self.reservations.lock().values().sum()
+    fn is_collection_postponed(&self, key: SegmentKey, available_bytes: u64) -> bool {
+        let mut collections = self.cancelled_collections.lock();
+        collections.retain(|_, &mut (retry_time, insufficient_bytes)| {
+            time::Instant::now() < retry_time && available_bytes / 9 <= insufficient_bytes / 8
+        });
+        collections.contains_key(&key)
     }
 
     /// Returns the tenants that have a queued or running job.
@@ -243,18 +210,23 @@ impl Node {
     async fn run_merge(self: &Arc<Self>, segment: Arc<Segment>, job: SegmentJob) -> Result<()> {
         let (key, tenant_id) = (segment.key, segment.key.tenant_id);
         let queue = &self.compaction_queue;
-        // The outputs of concurrent compactions that do not fit would take the space of every tenant.
-        let plan_compaction = |reservations: &BTreeMap<u64, u64>| {
-            let free_bytes = self.get_free_disk_bytes().saturating_sub(reservations.values().sum());
-            let limit_bytes = free_bytes - free_bytes / SPACE_MARGIN_DIVISOR;
+        let plan_compaction = || {
+            let limit_bytes = self.ledger.get_compaction_limit_bytes();
             self.plan_bounded_merge(&segment, segment.count_leading_file_layers(), limit_bytes)
         };
-        let (kind, plan) = match job {
+        let (kind, space_use, plan) = match job {
             SegmentJob::Compaction => {
-                (RewriteKind::Compaction, plan_compaction(&queue.reservations.lock()))
+                (RewriteKind::Compaction, SpaceUse::Compaction, plan_compaction())
             }
             SegmentJob::Collection => {
-                (RewriteKind::Collection, self.plan_collection(&segment).await)
+                if queue.is_collection_postponed(key, self.ledger.get_available_bytes()) {
+                    return Ok(());
+                }
+                (
+                    RewriteKind::Collection,
+                    SpaceUse::Collection,
+                    self.plan_collection(&segment).await,
+                )
             }
         };
         let Some(plan) = plan else { return Ok(()) };
@@ -264,25 +236,14 @@ impl Node {
         let request = PermitRequest::new(tenant_id, Priority::Low, plan.size_bytes);
         let slot = self.compaction_queue.merge_slots.acquire_permit(request).await?;
         self.refresh_retention([tenant_id].into_iter()).await;
-        let (plan, index, reservation) = {
-            let mut reservations = queue.reservations.lock();
-            // The layers may have changed meanwhile.
-            let plan = if job == SegmentJob::Compaction {
-                plan_compaction(&reservations)
-            } else {
-                Some(plan)
-            };
-            let Some((plan, index)) = plan.and_then(|plan| Some((plan, plan.merge_from?))) else {
-                return Ok(());
-            };
-            let id = reservations.last_key_value().map_or(0, |(id, _)| id + 1);
-            reservations.insert(id, plan.size_bytes);
-            (plan, index, Arc::new(SpaceReservation { node: self.clone(), id }))
+        // The layers may have changed meanwhile.
+        let plan = if job == SegmentJob::Compaction { plan_compaction() } else { Some(plan) };
+        let Some((plan, index)) = plan.and_then(|plan| Some((plan, plan.merge_from?))) else {
+            return Ok(());
         };
+        let reservation = Arc::new(self.ledger.reserve_space(space_use, plan.size_bytes));
         // A collection frees space, so one whose input exceeds the free space still runs, but alone.
-        while job == SegmentJob::Collection
-            && !reservation.can_start_merge(self.get_free_disk_bytes())
-        {
+        while !reservation.can_start_merge() {
             time::sleep(LOCK_POLL_INTERVAL).await;
         }
         let (rules, is_collecting) = self.choose_rules(kind, &plan);
@@ -291,29 +252,19 @@ impl Node {
             || DetachedMerge::new(self.store.clone(), segment, index, rules, is_collecting);
         let Some(merge) = is_free.then(create_merge).flatten() else { return Ok(()) };
 
-        // Flushes do not respect the reservation, and a full disk would refuse every tenant.
-        let required_bytes = match job {
-            SegmentJob::Compaction => plan.size_bytes + plan.size_bytes / SPACE_MARGIN_DIVISOR,
-            SegmentJob::Collection => 0,
-        };
-        let merge = SpaceLimitedMerge { node: self.clone(), merge, required_bytes };
+        let get_output_bytes = DetachedMerge::get_output_bytes;
+        let merge =
+            SpaceLimitedJob { job: merge, get_output_bytes, reservation: reservation.clone() };
         let merge = self.run_job(&self.compaction_pacer, Some(tenant_id), merge).await;
         drop(slot);
-        // The measured space must include the output before its reservation ends. The measurement
-        // has its own task, so that it does not delay the installation of the output.
-        let task_reservation = reservation.clone();
-        tokio::spawn(async move {
-            if let Err(error) = task_reservation.node.measure_available_bytes().await {
-                tracing::debug!(%error, "cannot measure the available disk space after a merge");
+        let merged_layers = match merge.map(|limited_job| limited_job.job.into_result()) {
+            Ok(Some(merged_layers)) => merged_layers,
+            result => {
+                self.release_resources().await;
+                return result
+                    .map(drop)
+                    .inspect_err(|error| self.report_merge_error(kind, key, error));
             }
-            drop(task_reservation);
-        });
-        let merged_layers = merge
-            .map(|job| job.merge.into_result())
-            .inspect_err(|error| self.report_rewrite_error(kind, Some(key), error))?;
-        let Some(merged_layers) = merged_layers else {
-            self.release_resources().await;
-            return Ok(());
         };
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
         let size_bytes = guard.get_summary().memory_bytes;
@@ -322,6 +273,16 @@ impl Node {
         request.merged_layers = Some(merged_layers);
         let tenant_id = Some(tenant_id).filter(|_| self.is_large_rewrite(&plan));
         self.run_rewrite(kind, tenant_id, vec![request], Arc::default()).await
+    }
+
+    fn report_merge_error(&self, kind: RewriteKind, key: SegmentKey, error: &Error) {
+        if kind == RewriteKind::Collection && error.code == ErrorCode::StorageFull {
+            let retry_time = time::Instant::now()
+                + self.config.sweep_interval * CANCELLED_COLLECTION_SWEEP_COUNT;
+            let cancellation = (retry_time, self.ledger.get_available_bytes());
+            self.compaction_queue.cancelled_collections.lock().insert(key, cancellation);
+        }
+        self.report_rewrite_error(kind, Some(key), error);
     }
 
     pub async fn compact_everything(&self) -> Result<()> {

@@ -2,7 +2,6 @@
 
 use std::{
     hash::BuildHasher,
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -29,7 +28,7 @@ use crate::{
         CompactEverything, DropCaches, FlushEverything, GetStorageStatistics, StorageStatistics,
     },
     compaction::CompactionQueue,
-    disk_space::DiskSpace,
+    disk_space::{DiskSpace, SpaceLedger},
     export::{EndExport, Exports},
     flush::FlushQueue,
     pacer::Pacer,
@@ -66,7 +65,7 @@ pub(crate) struct Node {
     pub config: StorageConfig,
     pub max_unflushed_bytes: u64,
     pub store: Arc<Store>,
-    pub data_directory: PathBuf,
+    pub ledger: Arc<SpaceLedger>,
     pub disk_space: DiskSpace,
     pub write_limits: WriteLimits,
     pub counters: Counters,
@@ -124,10 +123,14 @@ pub async fn start_storage_node(
     let (store_environment, options) = (environment.clone(), config.store.clone());
     let directory = data_directory.join(DIRECTORY_NAME);
     let open_store = move || Store::open(store_environment, directory, options, has_replicas);
+    let store = Arc::new(environment.run_blocking(open_store).await?);
+    let max_unflushed_bytes = config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4);
+    let file_system = environment.file_system.clone();
+    let ledger = SpaceLedger::new(store.clone(), file_system, data_directory, max_unflushed_bytes);
     let node = Arc::new(Node {
-        store: Arc::new(environment.run_blocking(open_store).await?),
-        max_unflushed_bytes: config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4),
-        data_directory,
+        store,
+        max_unflushed_bytes,
+        ledger: Arc::new(ledger),
         disk_space: DiskSpace::default(),
         write_limits: WriteLimits::default(),
         counters: Counters::default(),
@@ -176,7 +179,7 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
         Ok(node.ingest_records(request).await)
     });
     router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
-    router.add_route(node.clone(), async |node, request| node.start_repair(request));
+    router.add_route(node.clone(), async |node, request| node.start_repairs(request));
     router.add_route(node.clone(), async |node, FenceSegments { segments }| {
         segments.into_iter().for_each(|key| node.fence_segment(key));
         Ok(())

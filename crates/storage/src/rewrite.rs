@@ -10,7 +10,11 @@ use pagefork_layers::{FileId, RetentionRules, Rewrite, RewriteRequest, SegmentGu
 use pagefork_types::{Error, Result, SegmentKey, TenantId};
 use tokio::time::Instant;
 
-use crate::{node::Node, work_scheduler::SHARED_TENANT_ID};
+use crate::{
+    disk_space::{SpaceLimitedJob, SpaceUse},
+    node::Node,
+    work_scheduler::SHARED_TENANT_ID,
+};
 
 /// A shared file holds up to this many times `small_rewrite_bytes`.
 const BATCH_SIZE_FACTOR: u64 = 8;
@@ -135,14 +139,27 @@ impl Node {
         };
         let keys = requests.iter().map(|request| request.segment.key).collect();
         let rewrite = Rewrite::new(self.store.clone(), requests, sparse_files);
-        let outcomes = (self.run_job(pacer, tenant_id, rewrite).await)
+        let reservation = (kind != RewriteKind::Flush)
+            .then(|| Arc::new(self.ledger.reserve_space(SpaceUse::Collection, 0)));
+        let rewrite = match reservation.clone() {
+            Some(reservation) => {
+                let job = SpaceLimitedJob {
+                    job: rewrite,
+                    get_output_bytes: Rewrite::get_output_bytes,
+                    reservation,
+                };
+                self.run_job(pacer, tenant_id, job).await.map(|limited_job| limited_job.job)
+            }
+            None => self.run_job(pacer, tenant_id, rewrite).await,
+        };
+        let outcomes = rewrite
             .inspect_err(|error| self.report_rewrite_error(kind, None, error))
             .map(Rewrite::into_outcomes);
         if kind == RewriteKind::Flush
             && let Err(error) = &outcomes
         {
             self.disk_space
-                .add_failed_flushes(keys, (self.get_free_disk_bytes() > 0).then_some(error));
+                .add_failed_flushes(keys, (self.ledger.get_free_bytes() > 0).then_some(error));
         }
         self.release_resources().await;
 

@@ -160,7 +160,7 @@ impl Node {
         let key = segment.key;
         let rules = self.get_retention_rules(key).filter(|_| self.is_collection_enabled())?;
         let scan = GarbageScan::new(segment, rules);
-        let scan = self.run_job(&self.compaction_pacer, Some(key.tenant_id), scan).await;
+        let scan = self.run_job(&self.scan_pacer, Some(key.tenant_id), scan).await;
         let scan = scan.inspect_err(|error| self.report_error(key, error)).ok()?;
         choose_collection(scan.get_estimates(), self.config.max_garbage_ratio)?;
         Some(scan.get_estimates().iter().map(|layer| layer.garbage_bytes).sum())

@@ -1,11 +1,10 @@
 """Helpers of the storage scripts."""
 
-import os
 import shutil
 import socket
 import subprocess
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 from harness import Cluster, Node, wait_until
@@ -47,11 +46,3 @@ def move_to_small_disk(cluster: Cluster, node: Node, root_directory: Path, mount
     node["command"][node["command"].index("--data-dir") + 1] = str(mount_directory / "data")
     restart_node(cluster, node)
     return mount_directory
-
-
-def fill_file_system(directory: Path) -> None:
-    with (directory / "ballast").open("ab") as file:
-        for step_bytes in (64 << 20, 1 << 20, 4096):
-            with suppress(OSError):
-                for _ in range(1000):
-                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step_bytes)

@@ -16,6 +16,7 @@ mod database_copies;
 mod directories;
 mod failover;
 mod fixture;
+mod full_disks;
 mod import_properties;
 mod imports;
 mod local_server;
@@ -72,6 +73,8 @@ fn main() -> ExitCode {
         access::restrict_parallel_workers_of_readers: [15, 18],
         access::discard_in_concurrent_readers: [15, 18],
         autovacuum::apply_hooks_to_index_expressions: [15, 18],
+        full_disks::log_in_while_another_program_fills_the_disk: [15, 18],
+        full_disks::drop_a_table_whose_load_has_filled_the_disk: [18],
         backup::restore_running_branches: [18],
         benchmarks::keep_guarantees_under_faults: [15],
         benchmarks::run_churn: [15],

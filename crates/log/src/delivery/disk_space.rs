@@ -6,7 +6,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use pagefork_catalog::{Catalog, Tenant};
-use pagefork_protocol::{record::Record, storage::DiskSpaceStatus};
+use pagefork_protocol::{
+    record::Record,
+    storage::{DiskSpaceStatus, MAX_SMALL_DELETION_BYTES, WriteRestriction},
+};
 use pagefork_types::{ErrorCode, NodeId, Result, SegmentKey, TenantId, ensure, error};
 use tokio::time::{self, Instant};
 
@@ -43,7 +46,29 @@ fn has_enough_replicas(replicas: &[NodeId], is_refusing: impl Fn(&NodeId) -> boo
     writable_count >= MIN_DURABLE_REPLICA_COUNT.min(replicas.len())
 }
 
+/// Returns the strictest restriction that admits `record`.
+fn find_max_restriction(tenant: &Tenant, record: &Record) -> WriteRestriction {
+    // Every commit of PostgreSQL may use the reserve. Its query node refuses statements instead, by
+    // `is_tenant_rationed`, but that does not stop the initialization of a new tenant.
+    if !tenant.may_use_storage_reserve(record) || tenant.list_segments().next().is_none() {
+        return WriteRestriction::Unrestricted;
+    }
+    match record {
+        Record::Commit(commit) if commit.pages.as_bytes().len() <= MAX_SMALL_DELETION_BYTES => {
+            WriteRestriction::SmallDeletionsOnly
+        }
+        _ => WriteRestriction::DeletionsOnly,
+    }
+}
+
 impl Delivery {
+    /// Returns whether the node last reported a failed flush, or no free space.
+    pub(super) fn is_node_unwritable(&self, node_id: NodeId) -> bool {
+        self.low_space_nodes.read().get(&node_id).is_some_and(|(status, _)| {
+            status.flush_error.is_some() || status.restriction != WriteRestriction::Unrestricted
+        })
+    }
+
     pub fn list_flush_errors(&self) -> BTreeMap<NodeId, String> {
         (self.low_space_nodes.read().iter())
             .filter_map(|(&node_id, (status, _))| {
@@ -52,10 +77,12 @@ impl Delivery {
             .collect()
     }
 
-    /// Returns whether one of the tenant's segments accepts only deletions, because it has used its share of the space.
+    /// Returns whether one of the tenant's segments accepts at most deletions, for lack of space.
     pub fn is_tenant_rationed(&self, tenant_id: TenantId, tenant: &Tenant) -> bool {
         let node_ids: Vec<_> = (self.low_space_nodes.read().iter())
-            .filter(|(_, (status, _))| status.refused_tenant_ids.contains(&tenant_id))
+            .filter(|(_, (status, _))| {
+                status.get_restriction(tenant_id) != WriteRestriction::Unrestricted
+            })
             .map(|(&node_id, _)| node_id)
             .collect();
         !node_ids.is_empty()
@@ -90,29 +117,19 @@ impl Delivery {
         let Some((tenant, pages)) = catalog.get_tenant(tenant_id).zip(record.get_pages()) else {
             return Ok(());
         };
-        // PostgreSQL sets this on every commit. Its query node refuses statements, by `is_tenant_rationed`.
-        let is_deletion = tenant.may_use_storage_reserve(record);
+        let max_restriction = find_max_restriction(tenant, record);
         let get_status = |node_id: &NodeId| {
             let (status, time) = low_nodes.get(node_id)?;
             (time.elapsed() >= min_low_duration).then_some(status)
         };
         let lacks_space = |node_id: &NodeId| {
-            get_status(node_id).is_some_and(|status| {
-                let tenant_ids = if is_deletion {
-                    &status.read_only_tenant_ids
-                } else {
-                    &status.refused_tenant_ids
-                };
-                status.is_low
-                    || tenant_ids.contains(&tenant_id)
-                    || status
-                        .flush_error
-                        .as_ref()
-                        .is_some_and(|error| error.code == ErrorCode::StorageFull)
-            })
+            get_status(node_id)
+                .is_some_and(|status| status.get_restriction(tenant_id) > max_restriction)
         };
-        let get_flush_error =
-            |node_id: &NodeId| Some((*node_id, get_status(node_id)?.flush_error.as_ref()?));
+        let get_flush_error = |node_id: &NodeId| {
+            let error = get_status(node_id)?.flush_error.as_ref()?;
+            (error.code != ErrorCode::StorageFull).then_some((*node_id, error))
+        };
         for (index, _) in pages.split_by_segment(tenant.get_info().layout) {
             let key = SegmentKey { tenant_id, index };
             let replicas = match catalog.get_segment(key) {

@@ -13,7 +13,10 @@ use std::{
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagefork_catalog::{Command, PartitionSettings, PlacementChange, Segment};
 use pagefork_membership::Cluster;
-use pagefork_protocol::cluster::{NodeState, Ping};
+use pagefork_protocol::{
+    cluster::{NodeState, Ping},
+    storage::SegmentStatus,
+};
 use pagefork_types::{NodeId, PartitionId, SegmentKey};
 use parking_lot::RwLock;
 use rustc_hash::FxHashSet;
@@ -187,7 +190,51 @@ impl Mover<'_> {
     }
 
     fn plan_change(&self, key: SegmentKey, segment: &Segment) -> Option<PlacementChange> {
-        Some(self.settings.read().plan_placement_change(key, segment)?.change)
+        let change = self.settings.read().plan_placement_change(key, segment)?.change;
+        let PlacementChange::KeepReplicas { replicas, .. } = &change else { return Some(change) };
+        Some(self.plan_without_stuck_replicas(key, segment, replicas).unwrap_or(change))
+    }
+
+    /// A removal waits for all of `kept_ids`, but an incomplete replica on a disk that accepts no write
+    /// stays incomplete. Returns the step that moves such replicas too, as if their nodes were draining,
+    /// unless that would reduce the segment's failure domains.
+    fn plan_without_stuck_replicas(
+        &self,
+        key: SegmentKey,
+        segment: &Segment,
+        kept_ids: &[NodeId],
+    ) -> Option<PlacementChange> {
+        let (stuck_ids, other_ids): (Vec<NodeId>, Vec<_>) =
+            kept_ids.iter().partition(|&&node_id| {
+                self.delivery.is_node_unwritable(node_id)
+                    && segment.list_serving_replicas().contains(&node_id)
+                    && (self.get_status(key, segment, node_id))
+                        .is_some_and(|status| !status.is_complete(segment.trimmed_lsn))
+            });
+        if stuck_ids.is_empty() {
+            return None;
+        }
+        let (mut settings, mut is_optional) = (self.settings.read().clone(), false);
+        for node in settings.storage_nodes.iter_mut().filter(|node| stuck_ids.contains(&node.id)) {
+            is_optional |= !node.assignment.is_draining;
+            (node.assignment.is_draining, node.assignment.is_disk_full) = (true, true);
+        }
+        let get_domain = |node_id: NodeId| {
+            settings
+                .storage_nodes
+                .iter()
+                .find(|node| node.id == node_id)
+                .map(|node| &node.failure_domain)
+        };
+        match settings.plan_placement_change(key, segment)?.change {
+            PlacementChange::AddReplica(new_id)
+                if is_optional
+                    && other_ids.iter().any(|&id| get_domain(id) == get_domain(new_id)) =>
+            {
+                None
+            }
+            change => Some(change),
+        }
     }
 
     /// Keeps the replica's reports coming.
@@ -198,11 +245,20 @@ impl Mover<'_> {
 
     /// Returns whether the replica holds the segment durably, with every record that has left the backlog.
     fn is_replica_complete(&self, key: SegmentKey, segment: &Segment, node_id: NodeId) -> bool {
+        self.get_status(key, segment, node_id)
+            .is_some_and(|status| status.is_complete(segment.trimmed_lsn))
+    }
+
+    /// Returns the replica's last report, if it is evidence for the segment's current placement.
+    fn get_status(
+        &self,
+        key: SegmentKey,
+        segment: &Segment,
+        node_id: NodeId,
+    ) -> Option<SegmentStatus> {
         let queue = self.delivery.get_queue(node_id);
         let cursors = queue.cursors.lock();
-        (cursors.by_segment.get(&key))
-            .and_then(|cursor| cursor.report.get_current_status(segment))
-            .is_some_and(|status| status.is_complete(segment.trimmed_lsn))
+        cursors.by_segment.get(&key)?.report.get_current_status(segment)
     }
 
     fn release_cursors(&self, key: SegmentKey, node_ids: &[NodeId]) {

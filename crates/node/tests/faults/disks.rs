@@ -300,6 +300,47 @@ fn leave_space_for_other_tenants_after_a_fast_load() {
     });
 }
 
+/// PostgreSQL's commits at its start count as deletions, so its logins depend on this.
+#[test]
+fn admit_a_bounded_amount_of_deletions_when_another_program_has_filled_the_storage_disks() {
+    for available_bytes in [0, 3 * MIB] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenants =
+                join_all((0..2).map(|index| TestTenant::create(&cluster, index))).await;
+            for tenant in &mut tenants {
+                tenant.write_pages(0..PAGES_PER_COMMIT, 0).await.unwrap();
+            }
+            time::sleep(RECOVERY_TIMEOUT).await;
+            for disk in cluster.storage_nodes.iter().map(|node| node.host.get_disk()) {
+                disk.set_capacity(disk.get_used_bytes() + available_bytes);
+            }
+            time::sleep(MAX_RESUMPTION_DELAY).await;
+            let error = tenants[0].write_pages(0..1, 1).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+
+            let mut version = 1;
+            while commit_deletion(&tenants[0], 0..80, version).await.is_ok() {
+                tenants[0].set_versions(0..80, version);
+                assert!(version < 100, "no deletion was refused");
+                version += 1;
+                time::sleep(Duration::from_secs(1)).await;
+            }
+            assert!(version > 2, "version={version}");
+            time::sleep(RECOVERY_TIMEOUT).await;
+            for tenant in &mut tenants {
+                commit_deletion(tenant, 0..1, version).await.unwrap();
+                tenant.set_versions(0..1, version);
+            }
+            for node in &cluster.storage_nodes {
+                node.host.get_disk().lose_power();
+                node.start_process();
+            }
+            join_all(tenants.iter().map(TestTenant::verify_pages)).await;
+        });
+    }
+}
+
 #[test]
 fn name_io_errors_as_the_cause_of_a_refusal() {
     run_simulation(1, async |simulation| {
@@ -346,7 +387,9 @@ fn stage_a_deletion_of_a_rationed_tenant() {
         let mut tenant = TestTenant::create(&cluster, 1).await;
         cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(80 * MIB));
         // A refusal can end with the next flush, because unflushed bytes count four times.
-        while tenant.write_pages(0..1, 1).await.is_ok() {
+        // Each probe has new content, because the client omits a page that equals its cached one.
+        let mut versions = 3..;
+        while tenant.write_pages(0..1, versions.next().unwrap()).await.is_ok() {
             write_until_storage_is_full(&mut tenant, Duration::from_secs(1)).await;
             time::sleep(Duration::from_secs(30)).await;
         }
@@ -361,10 +404,8 @@ fn admit_deletions_of_a_rationed_postgres_tenant() {
     check_rationed_postgres_tenant(false);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the deletion of one page was refused")]
-fn expect_failure_postgres_tenant_cannot_delete_after_a_refused_commit() {
+fn admit_a_small_deletion_of_a_postgres_tenant_after_a_refused_commit() {
     check_rationed_postgres_tenant(true);
 }
 
@@ -469,10 +510,8 @@ fn read_the_backlogs_of_all_partitions_on_full_storage_nodes() {
     });
 }
 
-/// A known issue: a move waits until every replica that stays is complete.
 #[test]
-#[should_panic(expected = "the drain has not ended")]
-fn expect_failure_full_peer_blocks_drain() {
+fn drain_a_node_whose_full_peer_has_never_flushed_a_segment() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         for index in 0..TENANT_COUNT {
@@ -499,10 +538,8 @@ fn drain_full_storage_nodes_that_have_never_flushed_a_segment() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the drain has not ended")]
-fn expect_failure_io_errors_on_two_nodes_block_their_drain() {
+fn drain_two_nodes_whose_flushes_fail() {
     check_drain(2, |node| node.host.get_disk().set_error_probability(DiskOperation::Write, 1.0));
 }
 

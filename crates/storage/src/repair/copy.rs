@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::{choose_paying_tenant, copy_queue::CopyRequest};
 use crate::{
+    disk_space::{Balance, Reservation},
     export::{BeginExport, EndExport, ExportOutcome, ReadExport},
     node::Node,
 };
@@ -30,17 +31,17 @@ struct BatchCopy<'a> {
     source_address: String,
     /// The requests that have no result and are not deferred.
     requests: Vec<CopyRequest>,
+    reservations: Vec<Reservation>,
 }
 
 impl Node {
     /// Sends the result of each of `requests`, which have one source, or defers it.
     pub(super) async fn copy_batch(self: &Arc<Self>, requests: Vec<CopyRequest>) {
         let source_address = requests[0].source_address.clone();
-        let mut copy = BatchCopy { node: self, source_address, requests };
+        let mut copy = BatchCopy { node: self, source_address, requests, reservations: Vec::new() };
         let mut result = copy.copy_segments().await;
         let mut deferred_requests = Vec::new();
         for request in copy.requests {
-            self.repairs.reserved_bytes.lock().remove(&request.key);
             match &mut result {
                 Err(error) => request.send_result(Err(error.clone())),
                 Ok(None) => request.send_result(Ok(())),
@@ -64,7 +65,7 @@ impl BatchCopy<'_> {
         let mut start_time = Instant::now();
         let segments = self.requests.iter().map(|request| (request.key, request.min_lsn)).collect();
         let (export_id, outcomes) = self.call_source(&BeginExport { segments }).await?;
-        let manifests = self.accept_outcomes(outcomes).await?;
+        let manifests = self.accept_outcomes(outcomes).await;
         // A batch of several segments is small, so only a single segment can be outrun by its writes.
         let mut write_limit = match &manifests[..] {
             [manifest] => Some(self.node.repairs.write_limits.begin_repair(manifest.key)),
@@ -93,21 +94,19 @@ impl BatchCopy<'_> {
     }
 
     /// Keeps the requests whose segment is exported and has space, and returns their manifests.
-    async fn accept_outcomes(
-        &mut self,
-        outcomes: Vec<ExportOutcome>,
-    ) -> Result<Vec<SegmentManifest>> {
-        let node = self.node;
-        if self.requests.iter().any(|request| request.is_move) {
-            node.measure_available_bytes().await?;
-        }
+    async fn accept_outcomes(&mut self, outcomes: Vec<ExportOutcome>) -> Vec<SegmentManifest> {
+        let balance = self.measure_balance().await;
         let (mut manifests, mut deferred_requests) = (Vec::new(), Vec::new());
         for (request, outcome) in std::mem::take(&mut self.requests).into_iter().zip(outcomes) {
             match outcome {
                 ExportOutcome::Deferred => deferred_requests.push(request),
                 ExportOutcome::Failed(error) => request.send_result(Err(error)),
                 ExportOutcome::Exported(manifest) => {
-                    match self.reserve_space(&request, manifest.compute_size_bytes()) {
+                    match self.reserve_space(
+                        request.is_move,
+                        balance,
+                        manifest.compute_size_bytes(),
+                    ) {
                         Err(error) => request.send_result(Err(error)),
                         Ok(()) => {
                             manifests.push(manifest);
@@ -117,17 +116,28 @@ impl BatchCopy<'_> {
                 }
             }
         }
-        node.defer_copies(deferred_requests);
-        Ok(manifests)
+        self.node.defer_copies(deferred_requests);
+        manifests
     }
 
-    fn reserve_space(&self, request: &CopyRequest, size_bytes: u64) -> Result<()> {
-        if request.is_move { self.node.reserve_copy_space(request.key, size_bytes) } else { Ok(()) }
+    async fn measure_balance(&self) -> Balance {
+        let ledger = self.node.ledger.clone();
+        self.node.environment.run_blocking(move || ledger.measure_balance()).await
+    }
+
+    /// A replica that is damaged or behind is repaired even on a nearly full disk, so only a move reserves.
+    fn reserve_space(&mut self, is_move: bool, balance: Balance, size_bytes: u64) -> Result<()> {
+        if is_move {
+            self.reservations.push(self.node.reserve_move_space(balance, size_bytes)?);
+        }
+        Ok(())
     }
 
     /// Returns `import`, which has one segment, with the objects that the source has added to it.
-    async fn copy_increment(&self, import: &SegmentImport) -> Result<SegmentImport> {
-        self.node.measure_available_bytes().await?;
+    async fn copy_increment(&mut self, import: &SegmentImport) -> Result<SegmentImport> {
+        // The measurement includes what has been copied so far.
+        let balance = self.measure_balance().await;
+        self.reservations.clear();
         let segments = import.list_manifests().map(|it| (it.key, it.lsn)).collect();
         let (export_id, outcomes) = self.call_source(&BeginExport { segments }).await?;
         let manifests = outcomes.into_iter().filter_map(|outcome| match outcome {
@@ -135,7 +145,11 @@ impl BatchCopy<'_> {
             ExportOutcome::Deferred | ExportOutcome::Failed(_) => None,
         });
         let increment = import.create_increment(manifests.collect()).and_then(|increment| {
-            self.reserve_space(&self.requests[0], increment.compute_missing_bytes())?;
+            self.reserve_space(
+                self.requests[0].is_move,
+                balance,
+                increment.compute_missing_bytes(),
+            )?;
             Ok(increment)
         });
         let (increment, failures) = self.receive_export(export_id, increment).await?;

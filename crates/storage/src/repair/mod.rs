@@ -27,7 +27,13 @@ use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time};
 
 use self::{copy_queue::CopyQueue, write_limit::RepairLimits};
-use crate::{StorageConfig, node::Node, pacer::Pacer, work_scheduler::SHARED_TENANT_ID};
+use crate::{
+    StorageConfig,
+    disk_space::{Balance, Reservation, SpaceUse},
+    node::Node,
+    pacer::Pacer,
+    work_scheduler::SHARED_TENANT_ID,
+};
 
 const MAX_QUEUED_REPAIRS: usize = 65_536;
 /// A damaged segment that could not be repaired waits this many times `retry_interval`.
@@ -46,8 +52,6 @@ pub(crate) struct Repairs {
     pub pacer: Pacer,
     /// The segments whose repair is queued or running.
     active_segments: Mutex<BTreeSet<SegmentKey>>,
-    /// The size of each running copy for a move.
-    reserved_bytes: Mutex<BTreeMap<SegmentKey, u64>>,
     /// The size of the last copy for a move that did not fit by itself, and the time of its refusal.
     refused_copy: Mutex<Option<(u64, time::Instant)>>,
     pub write_limits: RepairLimits,
@@ -66,7 +70,6 @@ impl Repairs {
             min_copy_lsns: Mutex::default(),
             pacer: Pacer::new(config.repair_bytes_per_second),
             active_segments: Mutex::default(),
-            reserved_bytes: Mutex::default(),
             manifest_scrub_time: Default::default(),
             refused_copy: Mutex::default(),
             write_limits: RepairLimits::new(config.repair_bytes_per_second),
@@ -104,7 +107,7 @@ impl Node {
         self.store.get_segment(key).map_or(Lsn::ZERO, |segment| segment.get_applied_lsn())
     }
 
-    pub fn start_repair(self: Arc<Self>, request: RepairSegments) -> Result<()> {
+    pub fn start_repairs(self: Arc<Self>, request: RepairSegments) -> Result<()> {
         self.cluster.get_map().check_log_leader(&request.leader_partition)?;
         request.repairs.into_iter().try_for_each(|repair| self.spawn_repair(repair))
     }
@@ -195,26 +198,28 @@ impl Node {
         result
     }
 
-    /// Fails if this copy and the running ones would leave the tenants too little space to write, by the
-    /// last measurement.
-    fn reserve_copy_space(&self, key: SegmentKey, copy_bytes: u64) -> Result<()> {
-        let mut reservations = self.repairs.reserved_bytes.lock();
-        reservations.remove(&key);
-        if self.check_measured_space(copy_bytes).is_err() {
+    /// Fails if this copy and the running ones would leave the tenants too little space to write.
+    fn reserve_move_space(&self, balance: Balance, copy_bytes: u64) -> Result<Reservation> {
+        if !balance.has_unrationed_space(copy_bytes) {
             *self.repairs.refused_copy.lock() = Some((copy_bytes, time::Instant::now()));
         }
-        self.check_measured_space(
-            reservations.values().copied().fold(copy_bytes, u64::saturating_add),
-        )?;
-        reservations.insert(key, copy_bytes);
-        Ok(())
+        let reservation = self.ledger.reserve_space(SpaceUse::Move, copy_bytes);
+        let added_bytes = reservation.get_cumulative_bytes();
+        ensure!(
+            balance.has_unrationed_space(added_bytes),
+            StorageFull,
+            "added_bytes={added_bytes} would reach the last tenth of the disk, with free_bytes={}",
+            balance.free_bytes
+        );
+        Ok(reservation)
     }
 
     /// Returns whether a copy that was recently refused for its size still does not fit.
     pub fn lacks_move_space(&self) -> bool {
         let mut refused_copy = self.repairs.refused_copy.lock();
         refused_copy.take_if(|(bytes, time)| {
-            time.elapsed() > COPY_REFUSAL_TTL || self.check_measured_space(*bytes).is_ok()
+            time.elapsed() > COPY_REFUSAL_TTL
+                || self.ledger.compute_balance().has_unrationed_space(*bytes)
         });
         refused_copy.is_some()
     }

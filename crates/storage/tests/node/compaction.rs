@@ -1,7 +1,13 @@
-//! Compaction with limited free disk space.
+//! Compaction and collection with limited free disk space.
 
+use std::time::Duration;
+
+use pagefork_layers::tenant_model::ROOT_TIMELINE_ID;
+use pagefork_protocol::storage::WriteRestriction;
 use pagefork_simulated_platform::{Simulation, run_simulation};
 use pagefork_storage::StorageConfig;
+use pagefork_types::TenantId;
+use tokio::time;
 
 use crate::cluster::{TestCluster, wait_until};
 
@@ -96,9 +102,49 @@ fn cancel_a_compaction_before_it_and_the_flushes_fill_the_disk() {
         cluster.overwrite_pages(1, 0..3 * PAGES_PER_LAYER);
         for _ in 0..500 {
             cluster.send_records(0, 1).await;
-            assert!(!cluster.get_status(0, 1, true).await.disk_space.is_low);
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            let status = cluster.get_status(0, 1, true).await.disk_space;
+            assert_eq!(status.restriction, WriteRestriction::Unrestricted);
+            time::sleep(Duration::from_millis(20)).await;
         }
         cluster.check_retained_positions(0, 0).await;
     });
+}
+
+/// The collection's output has about 256 KiB. The node's reserve is a quarter of `max_unflushed_bytes`.
+#[test]
+fn restrict_no_other_tenant_during_a_collection_that_needs_the_reserve_or_does_not_fit() {
+    for (available_bytes, max_unflushed_bytes, is_fitting) in
+        [(400 << 10, 1 << 20, true), (240 << 10, 512 << 10, false)]
+    {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, |config| {
+                config.max_unflushed_bytes = Some(max_unflushed_bytes);
+                (config.store.step_bytes, config.compaction_bytes_per_second) =
+                    (4 << 10, 128 << 10);
+            })
+            .await;
+            write_layer(&cluster, 1, 1).await;
+            write_layer(&cluster, 0, PAGES_PER_LAYER).await;
+            write_layer(&cluster, 0, PAGES_PER_LAYER / 2).await;
+            let (disk, initial_bytes) =
+                (cluster.hosts[0].get_disk(), cluster.measure_disk_bytes(0));
+            let capacity_bytes = disk.get_used_bytes() + available_bytes;
+            disk.set_capacity(capacity_bytes);
+            let (_, head_lsn) = cluster.get_tenant(0).get_head(ROOT_TIMELINE_ID);
+            cluster.get_tenant(0).set_retained_from(ROOT_TIMELINE_ID, Some(head_lsn));
+            for _ in 0..1000 {
+                let status = cluster.get_status(0, 1, false).await.disk_space;
+                assert_eq!(status.get_restriction(TenantId(1)), WriteRestriction::Unrestricted);
+                assert!(disk.get_used_bytes() < capacity_bytes);
+                time::sleep(Duration::from_millis(20)).await;
+            }
+            assert_eq!(cluster.measure_disk_bytes(0) < initial_bytes, is_fitting);
+            disk.clear_faults();
+            wait_until("the garbage is freed", async || {
+                cluster.measure_disk_bytes(0) < initial_bytes
+            })
+            .await;
+            cluster.check_retained_positions(0, 0).await;
+        });
+    }
 }

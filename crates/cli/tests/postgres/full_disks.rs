@@ -1,0 +1,99 @@
+//! Logins, reads and deletions while the storage node's disk is full.
+
+use std::{
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+};
+
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use tokio::{process::Command, time};
+
+use crate::{
+    fixture::*,
+    storage::{STOP_AT_ONCE, wait_until_stopped},
+};
+
+/// A file system that holds the storage node's data directory, and is unmounted on drop.
+struct SmallDisk(PathBuf);
+
+async fn copy_content(source: &Path, destination: &Path) {
+    run_command(Command::new("cp").arg("-a").arg(source.join(".")).arg(destination)).await;
+}
+
+impl SmallDisk {
+    async fn mount_disk(fixture: &Fixture) -> TestResult<Self> {
+        let node_id = fixture.cluster.list_node_ids(NodeRole::Storage)[0];
+        let directory = fixture.cluster.get_node(node_id).data_dir;
+        fixture.cluster.kill_node(node_id).await;
+        let copy = tempfile::tempdir().unwrap();
+        copy_content(&directory, copy.path()).await;
+        mount("tmpfs", &directory, "tmpfs", MountFlags::empty(), c"size=240m")
+            .map_err(|cause| Skip(format!("cannot mount a tmpfs: {cause}")))?;
+        let disk = Self(directory);
+        copy_content(copy.path(), &disk.0).await;
+        fixture.cluster.start_node(node_id).await.unwrap();
+        Ok(disk)
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        unmount(&self.0, UnmountFlags::DETACH).unwrap();
+    }
+}
+
+pub async fn log_in_while_another_program_fills_the_disk(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let disk = SmallDisk::mount_disk(&fixture).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items AS SELECT 1 AS id").await;
+    fixture.fork_branch("main", "writer", None).await;
+    let writer = fixture.connect(1, "writer").await;
+    wait_until_stopped(&fixture).await;
+
+    let mut filler = File::create(disk.0.join("filler")).unwrap();
+    let error = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    let insert_row = async || try_query(&writer, "INSERT INTO items VALUES (2)").await;
+    let use_branches = async {
+        wait_until(async || insert_row().await.is_err(), TEST_TIMEOUT).await;
+        assert_contains(&describe_error(insert_row().await), "53100");
+        fixture.fork_branch("main", "fork", None).await;
+        for branch in ["fork", "main"] {
+            let session = fixture.connect(0, branch).await;
+            assert_eq!(run_query(&session, "TABLE items").await, "1");
+            run_query(&session, "DROP TABLE items").await;
+        }
+    };
+    time::timeout(TEST_TIMEOUT, use_branches).await.expect("a login or a statement hangs");
+    filler.set_len(0).unwrap();
+    retry_until_success(insert_row, TEST_TIMEOUT).await;
+    Ok(())
+}
+
+pub async fn drop_a_table_whose_load_has_filled_the_disk(major_version: u8) -> TestResult {
+    /// About 20 MB that does not compress.
+    const INSERT_ROWS: &str = "INSERT INTO events SELECT
+        (SELECT string_agg(sha512((random() + id + part)::text::bytea), '') FROM generate_series(1, 30) part)
+        FROM generate_series(1, 10000) id";
+    let fixture = Fixture::start(major_version).await?;
+    let _disk = SmallDisk::mount_disk(&fixture).await?;
+    let session = fixture.connect(0, "main").await;
+    let create_tables =
+        "CREATE TABLE events (value bytea); ALTER TABLE events ALTER value SET STORAGE PLAIN;
+        CREATE TABLE users AS SELECT generate_series(1, 1000) AS id";
+    run_query(&session, create_tables).await;
+    let fill_and_drop = async {
+        let mut row_count = 0;
+        while try_query(&session, INSERT_ROWS).await.is_ok() {
+            row_count += 10_000;
+        }
+        assert_eq!(run_query(&session, "SELECT count(*) FROM events").await, row_count.to_string());
+        run_query(&session, "TRUNCATE users").await;
+        run_query(&session, "DROP TABLE events").await;
+        assert_eq!(run_query(&session, "SELECT count(*) FROM users").await, "0");
+    };
+    time::timeout(2 * TEST_TIMEOUT, fill_and_drop).await.expect("a statement hangs");
+    Ok(())
+}

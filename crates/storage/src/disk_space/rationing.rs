@@ -1,0 +1,160 @@
+//! Decides whose writes the log should refuse when the disk fills.
+//!
+//! Once the last tenth of the space is reached, a tenant passes through the values of [`WriteRestriction`].
+//! It reaches the next one when it has grown by its *share* since it reached the current one. The share is
+//! at most what is still free, so each restriction leaves half of the remaining space to other tenants.
+//!
+//! Without free space, no tenant may add data. Deletions then use the reserve, or stay in memory if the disk
+//! has no space at all. They include the commits with which PostgreSQL starts, so logins work too.
+
+use std::collections::BTreeMap;
+
+use pagefork_layers::Store;
+use pagefork_protocol::storage::{
+    DiskSpaceStatus,
+    WriteRestriction::{self, DeletionsOnly, ReadOnly, SmallDeletionsOnly, Unrestricted},
+};
+use pagefork_types::TenantId;
+
+use super::ledger::Balance;
+
+/// Growth is limited while the free space is less than the used space divided by this.
+pub(super) const RATIONED_SPACE_DIVISOR: u64 = 9;
+/// The most space that is rationed on a disk of which a tenth is less.
+pub(super) const MAX_SMALL_RATIONED_BYTES: u64 = 512 << 20;
+/// On such a disk, this multiple of the reserve is rationed.
+const SMALL_RATIONED_RESERVE_FACTOR: u64 = 8;
+/// A tenant's unflushed bytes count this many more times as growth: for the replicas that may share
+/// the disk, and for the records in transit.
+const UNFLUSHED_MARGIN_FACTOR: u64 = 3;
+/// At most the used space divided by this is set aside for the output of a collection.
+const COLLECTION_SPACE_DIVISOR: u64 = 2 * RATIONED_SPACE_DIVISOR;
+/// A tenant may grow by this fraction of the free space even if all of that is set aside.
+const MIN_SHARE_DIVISOR: u64 = 32;
+/// The share for small deletions is this fraction of the share for deletions.
+const SMALL_DELETION_SHARE_DIVISOR: u64 = 4;
+/// Deletions use the reserve once the free space is at most this fraction of it.
+const NEGLIGIBLE_SPACE_DIVISOR: u64 = 32;
+const MAX_RESTRICTED_TENANTS: usize = 1024;
+
+#[derive(Clone, Copy, Default)]
+struct TenantSize {
+    physical_bytes: u64,
+    /// The part of `physical_bytes` in memory.
+    unflushed_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Rationing {
+    /// For each tenant, its size when rationing began, and when it reached each restriction that it has.
+    /// `None` while space is not short.
+    base_sizes: Option<BTreeMap<TenantId, Vec<u64>>>,
+    /// The size of the node's data when the free space ran out. `None` while there is free space.
+    full_size_bytes: Option<u64>,
+}
+
+/// Returns the size of each tenant, and that of the largest segment's layer files.
+fn measure_tenants(store: &Store) -> (BTreeMap<TenantId, TenantSize>, u64) {
+    let (mut sizes, mut max_segment_bytes) = (BTreeMap::<_, TenantSize>::new(), 0);
+    for segment in store.list_segments() {
+        let (size, summary) =
+            (sizes.entry(segment.key.tenant_id).or_default(), segment.get_summary());
+        size.physical_bytes += summary.get_physical_bytes();
+        size.unflushed_bytes += summary.memory_bytes;
+        max_segment_bytes = summary.file_bytes.max(max_segment_bytes);
+    }
+    (sizes, max_segment_bytes)
+}
+
+impl Rationing {
+    /// Returns a status without a `flush_error`. Unless `is_isolating`, it treats all tenants alike.
+    pub fn update_status(
+        &mut self,
+        balance: Balance,
+        store: &Store,
+        is_isolating: bool,
+    ) -> DiskSpaceStatus {
+        let restriction = self.restrict_node(balance);
+        let mut status = DiskSpaceStatus { restriction, ..DiskSpaceStatus::default() };
+        if is_isolating && self.is_space_short(balance) {
+            let restrictions = self.restrict_tenants(balance, store).into_iter();
+            status.tenant_restrictions = restrictions
+                .filter(|&(_, tenant_restriction)| tenant_restriction > restriction)
+                .take(MAX_RESTRICTED_TENANTS)
+                .collect();
+        } else {
+            self.base_sizes = None;
+        }
+        status
+    }
+
+    fn is_space_short(&self, balance: Balance) -> bool {
+        let Balance { used_bytes, reserve_bytes, free_bytes, .. } = balance;
+        // A bulk load would cross a tenth of a small disk before the log has received a report.
+        let min_rationed_bytes = (SMALL_RATIONED_RESERVE_FACTOR * reserve_bytes)
+            .min(MAX_SMALL_RATIONED_BYTES)
+            .min(used_bytes);
+        // Only twice the space ends the limit, so that a small deletion does not reset the growth.
+        let factor = if self.base_sizes.is_some() { 2 } else { 1 };
+        free_bytes <= (used_bytes / RATIONED_SPACE_DIVISOR).max(min_rationed_bytes) * factor
+    }
+
+    /// The deletions of all tenants may take half of the reserve, and small ones another quarter. The rest is for
+    /// the collections that free the deleted data.
+    fn restrict_node(&mut self, balance: Balance) -> WriteRestriction {
+        let Balance { used_bytes, available_bytes, unflushed_bytes, reserve_bytes, free_bytes } =
+            balance;
+        if free_bytes > 0 {
+            self.full_size_bytes = None;
+            return Unrestricted;
+        }
+        // The records for which the disk has no space stay in memory, and the log's backlog limit bounds them.
+        let size_bytes = used_bytes + unflushed_bytes.min(available_bytes);
+        match size_bytes.saturating_sub(*self.full_size_bytes.get_or_insert(size_bytes)) {
+            growth_bytes if growth_bytes > reserve_bytes / 4 * 3 => ReadOnly,
+            growth_bytes if growth_bytes > reserve_bytes / 2 => SmallDeletionsOnly,
+            _ => DeletionsOnly,
+        }
+    }
+
+    fn restrict_tenants(
+        &mut self,
+        balance: Balance,
+        store: &Store,
+    ) -> Vec<(TenantId, WriteRestriction)> {
+        let Balance { used_bytes, reserve_bytes, free_bytes, .. } = balance;
+        let (sizes, max_segment_bytes) = measure_tenants(store);
+        let collection_bytes = max_segment_bytes.min(used_bytes / COLLECTION_SPACE_DIVISOR);
+        let growth_share_bytes =
+            free_bytes.saturating_sub(collection_bytes).max(free_bytes / MIN_SHARE_DIVISOR);
+        let has_free_space = free_bytes > reserve_bytes / NEGLIGIBLE_SPACE_DIVISOR;
+        let deletion_share_bytes = if has_free_space { free_bytes } else { reserve_bytes };
+        let all_base_sizes = self.base_sizes.get_or_insert_with(|| {
+            sizes.iter().map(|(&tenant_id, size)| (tenant_id, vec![size.physical_bytes])).collect()
+        });
+        all_base_sizes.retain(|tenant_id, _| sizes.contains_key(tenant_id));
+        let restrict_tenant = |(tenant_id, size): (TenantId, TenantSize)| {
+            let margin_bytes = UNFLUSHED_MARGIN_FACTOR * size.unflushed_bytes;
+            let shares = [
+                (Unrestricted, growth_share_bytes, margin_bytes),
+                (DeletionsOnly, deletion_share_bytes, 0),
+                (SmallDeletionsOnly, deletion_share_bytes / SMALL_DELETION_SHARE_DIVISOR, 0),
+            ];
+            let base_sizes = all_base_sizes.entry(tenant_id).or_insert_with(|| vec![0]);
+            for (index, (restriction, share_bytes, margin_bytes)) in shares.into_iter().enumerate()
+            {
+                if index == base_sizes.len() {
+                    base_sizes.push(size.physical_bytes);
+                }
+                if share_bytes > 0
+                    && size.physical_bytes + margin_bytes <= base_sizes[index] + share_bytes
+                {
+                    base_sizes.truncate(index + 1);
+                    return (tenant_id, restriction);
+                }
+            }
+            (tenant_id, ReadOnly)
+        };
+        sizes.into_iter().map(restrict_tenant).collect()
+    }
+}
