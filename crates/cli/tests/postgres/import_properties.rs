@@ -1,7 +1,8 @@
 //! An import keeps the locale and the settings of the source database, and ignores the target's search path.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
+use pagefork_test_support::wait_until;
 use tempfile::TempDir;
 
 use crate::{fixture::*, local_server::LocalServer};
@@ -60,6 +61,10 @@ pub async fn keep_locale_and_settings(major_version: u8) -> TestResult {
 
     let main = fixture.connect(0, "main").await;
     run_query(&main, "ALTER DATABASE postgres CONNECTION LIMIT 50").await;
+    let sql = r#"COMMENT ON DATABASE postgres IS 'it''s'; CREATE ROLE app;
+        GRANT CREATE ON DATABASE postgres TO app; REVOKE TEMP ON DATABASE postgres FROM PUBLIC;
+        ALTER ROLE app IN DATABASE postgres SET search_path = "$user", "A b", public"#;
+    run_query(&main, sql).await;
     for name in ["export.sql", "export.dump", "custom", "directory"] {
         fixture.fork_branch("main", name, None).await;
         import_file(&fixture, name, &[&get_path(name)]).await.unwrap();
@@ -67,6 +72,8 @@ pub async fn keep_locale_and_settings(major_version: u8) -> TestResult {
         assert_eq!(run_query(&target, SUMMARIZE).await, expected_summary, "{name}");
         let sql = "SELECT count(*) || ' ' || max(datconnlimit) FROM pg_database";
         assert_eq!(run_query(&target, sql).await, "3 50", "{name}");
+        let sql = "SELECT shobj_description(oid, 'pg_database') FROM pg_database WHERE datname = 'postgres'";
+        assert_eq!(run_query(&target, sql).await, "it's", "{name}");
     }
 
     let expected_databases = run_query(&main, DESCRIBE_DATABASES).await;
@@ -83,6 +90,9 @@ pub async fn keep_locale_and_settings(major_version: u8) -> TestResult {
     for (branch, sql) in [
         ("table", "CREATE TABLE notes ()"),
         ("schema", "CREATE SCHEMA reports"),
+        ("comment", "COMMENT ON SCHEMA public IS 'reports'"),
+        ("publication", "CREATE PUBLICATION changes"),
+        ("extension", "CREATE EXTENSION tcn"),
         ("large-object", "SELECT lo_create(7)"),
         ("revocation", "REVOKE USAGE ON SCHEMA public FROM PUBLIC"),
         ("default-privileges", "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC"),
@@ -93,6 +103,31 @@ pub async fn keep_locale_and_settings(major_version: u8) -> TestResult {
         assert_contains(&error, r#"icu_locale="en-US""#);
         assert_contains(&error, "is not empty");
     }
+    for (branch, sql) in [
+        ("template", "ALTER DATABASE postgres IS_TEMPLATE true"),
+        ("owner-revocation", "REVOKE CREATE ON DATABASE postgres FROM postgres"),
+    ] {
+        fixture.fork_branch("main", branch, None).await;
+        run_query(&fixture.connect(0, branch).await, sql).await;
+        let error = import_file(&fixture, branch, &[&get_path("custom")]).await.expect_err(branch);
+        assert_contains(&error, "would become");
+        let target = fixture.connect(0, branch).await;
+        assert_eq!(run_query(&target, DESCRIBE_DATABASES).await, expected_databases);
+    }
+
+    // The rename waits for the session of `main`, which commits a table and then ends.
+    let create_table = async move {
+        let sql = "SELECT count(*) FROM pg_locks JOIN pg_database ON oid = objid
+            WHERE datname = 'postgres' AND mode = 'AccessExclusiveLock'";
+        wait_until(async || run_query(&main, sql).await == "1", Duration::from_secs(60)).await;
+        run_query(&main, "CREATE TABLE notes AS SELECT 7").await;
+    };
+    let arguments = [&*get_path("custom")];
+    let (result, ()) = tokio::join!(import_file(&fixture, "main", &arguments), create_table);
+    assert_contains(&result.unwrap_err(), "cannot change");
+    let main = fixture.connect(0, "main").await;
+    assert_eq!(run_query(&main, "TABLE notes").await, "7");
+    assert_eq!(run_query(&main, DESCRIBE_DATABASES).await, expected_databases);
     Ok(())
 }
 
@@ -115,6 +150,7 @@ pub async fn skip_only_named_properties(major_version: u8) -> TestResult {
 
     let error = import_file(&fixture, "main", &[&path]).await.unwrap_err();
     assert_contains(&error, r#"lc_collate="Q.UTF-8""#);
+    assert_contains(&error, "apt-get install locales-all");
     assert_contains(&error, "--skip-locale");
     let error = import_file(&fixture, "main", &[&path, "--skip-locale"]).await.unwrap_err();
     assert_contains(&error, r#"--skip-setting="log_statement""#);

@@ -10,4 +10,5 @@ SELECT EXISTS (SELECT FROM pg_depend WHERE objid >= 16384)
     OR NOT EXISTS (
         SELECT FROM pg_namespace JOIN pg_init_privs ON (objoid, classoid) = (oid, pg_namespace.tableoid)
         WHERE nspname = 'public' AND nspacl = initprivs
+            AND obj_description(oid, 'pg_namespace') = 'standard public schema'
     )

@@ -79,8 +79,8 @@ pub async fn import_dump(
         run_until_signal(target.replace_locale(locale)).await.map_err(|cause| {
             anyhow::anyhow!(
                 "the dump's locale is {locale}, and database {:?} cannot change to it from {}: \
-                 {cause:#}\nhint: this needs an empty database without sessions, and query nodes that \
-                 have the locale. With --skip-locale, text can sort and compare differently",
+                 {cause:#}\nhint: --skip-locale keeps the database's locale, in which text can sort and \
+                 compare differently",
                 target.name,
                 target.locale
             )
