@@ -110,16 +110,64 @@ async fn keep_rowids_settings_and_indexes_that_need_the_application() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn keep_full_text_tables_that_need_the_application() {
+    const REPLACE_NAMES: &str = "UPDATE sqlite_schema SET sql = replace(replace(sql, ?, ?), ?, ?)";
+    let fixture = Fixture::start().await;
+    let replace_names = |file_name: &str, names: [&str; 4]| {
+        let connection = Connection::open(fixture.get_path(file_name)).unwrap();
+        connection.execute_batch("PRAGMA writable_schema = on").unwrap();
+        connection.execute(REPLACE_NAMES, names).unwrap();
+    };
+    let summarize_file = |file_name: &str| -> String {
+        let sql = "SELECT concat_ws(' ', (SELECT * FROM pragma_integrity_check),
+            (SELECT group_concat(rowid) FROM t WHERE t MATCH 'kept'),
+            (SELECT group_concat(rowid) FROM t WHERE t MATCH 'kept*'),
+            (SELECT group_concat(sql ORDER BY name) FROM sqlite_schema))";
+        let connection = Connection::open(fixture.get_path(file_name)).unwrap();
+        connection.query_row(sql, [], |row| row.get(0)).unwrap()
+    };
+    let modules = [
+        "fts3(body, tokenize porter)",
+        "fts4(body, tokenize=porter, prefix='2,4', order=DESC)",
+        "fts4(body, tokenize=porter, prefix=4, languageid=language)",
+        "fts4(content=documents)",
+        "fts5(body, tokenize=porter)",
+    ];
+    for (index, module) in modules.iter().enumerate() {
+        let (tenant, output_name) = (&format!("tenant-{index}"), &format!("{index}.db"));
+        let script = format!(
+            "CREATE TABLE notes AS {NUMBERS} SELECT iif(i % 9, 'kept', 'wxyz') AS body FROM n;
+            CREATE VIEW documents AS SELECT rowid AS rowid, lower(body) AS body FROM notes;
+            CREATE VIRTUAL TABLE t USING {module};
+            INSERT INTO t(_rowid_, body) SELECT rowid, body FROM notes WHERE rowid <= 100;
+            INSERT INTO t(t) VALUES ('rebuild');
+            REPLACE INTO t(_rowid_, body) VALUES (300, 'kept');
+            DELETE FROM t WHERE body = 'wxyz'; DELETE FROM notes WHERE body = 'wxyz'"
+        );
+        Connection::open(fixture.get_path(tenant)).unwrap().execute_batch(&script).unwrap();
+        let expected_summary = summarize_file(tenant);
+        replace_names(tenant, ["porter", "custom", "lower", "fold_case"]);
+        fixture.import_file(tenant, tenant).await.unwrap();
+        let bytes = export_branch(&fixture, tenant, &[]).await;
+        assert!(!bytes.windows(4).any(|window| window == b"wxyz"), "{module}");
+        fs::write(fixture.get_path(output_name), bytes).unwrap();
+        replace_names(output_name, ["custom", "porter", "fold_case", "lower"]);
+        assert_eq!(summarize_file(output_name), expected_summary, "{module}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn name_raw_option_if_deleted_values_cannot_be_removed() {
     let fixture = Fixture::start().await;
-    let sql = "CREATE VIRTUAL TABLE search USING fts4(body, tokenize=porter); PRAGMA writable_schema = on;
-        UPDATE sqlite_schema SET sql = replace(sql, 'porter', 'custom')";
+    let sql = "CREATE VIRTUAL TABLE search USING fts4(body); DROP TABLE search_segdir";
     fixture.create_database("app.db", "", 1).execute_batch(sql).unwrap();
-    fixture.import_file("acme", "app.db").await.unwrap();
+    fixture.create_tenant("acme").await;
+    let arguments = ["import", "acme", "main", "app.db", "--skip-integrity-check"];
+    fixture.run_pagefork(&arguments).await.unwrap();
     let files = list_files(fixture.directory.path());
     let error = fixture.run_pagefork(&["export", "acme", "main", "out.db"]).await.unwrap_err();
     assert_contains(&error, "--raw");
-    assert_contains(&error, "unknown tokenizer");
+    assert_contains(&error, "search_segdir");
     assert_eq!(list_files(fixture.directory.path()), files);
     fixture.run_pagefork(&["export", "acme", "main", "out.db", "--raw"]).await.unwrap();
 }
