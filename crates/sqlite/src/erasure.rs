@@ -208,11 +208,12 @@ fn find_possibly_live_pages(
 }
 
 /// Extends `base`, which has the first trunk of the snapshot's freelist, by each next one that the
-/// transaction has written. Their leaves are not newly freed pages.
+/// transaction has written. Their leaves are not newly freed pages. Returns `None` if that freelist is
+/// inconsistent, because its leaves are then unknown, and may hold rows.
 pub(crate) fn read_base_free_space(
     transaction: &mut Transaction,
     mut base: FreeSpace,
-) -> SqlResult<FreeSpace> {
+) -> SqlResult<Option<FreeSpace>> {
     let mut page = vec![0; base.get_page_size()];
     while let Some(offset) = base.get_next_trunk_offset()
         && is_written(transaction, offset)
@@ -221,7 +222,7 @@ pub(crate) fn read_base_free_space(
         transaction.read_snapshot_at(&mut page, offset)?;
         base.add_trunk(&page);
     }
-    Ok(base)
+    Ok((base.has_whole_freelist() || base.get_next_trunk_offset().is_some()).then_some(base))
 }
 
 /// Follows the freelist while `should_read_trunk` accepts the offset of its next trunk. Returns `None`

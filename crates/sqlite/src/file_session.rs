@@ -392,8 +392,9 @@ impl FileSession {
             let SnapshotInfo { attributes, layout, .. } = *transaction.get_info();
             let base_bytes = u64::from(attributes.page_count) * u64::from(layout.page_size);
             transaction.may_add_data = transaction.get_size_bytes() > base_bytes;
-            let base_free_space = read_base_free_space(transaction, base_free_space)?;
-            erase_free_space(transaction, Some(&base_free_space))?;
+            if let Some(base) = read_base_free_space(transaction, base_free_space)? {
+                erase_free_space(transaction, Some(&base))?;
+            }
             transaction.commit(true)?;
             transaction.write_access = None;
             Ok(*transaction.get_info())

@@ -182,6 +182,34 @@ async fn keep_live_pages_of_a_corrupt_freelist_in_an_extension_commit() {
     assert_intact_document(&fixture).await;
 }
 
+/// The transaction takes one of two references to a page, after which the freelist looks consistent.
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_live_pages_of_an_inconsistent_freelist_in_an_extension_commit() {
+    const PAGE_BYTES: usize = 512;
+    let fixture = Fixture::start().await;
+    let script = "PRAGMA page_size = 512; CREATE TABLE padding AS SELECT zeroblob(9000) AS body;
+        CREATE TABLE documents AS SELECT format('%.5000c', 'x') AS body; DELETE FROM padding";
+    let path = fixture.get_path("app.db");
+    Connection::open(&path).unwrap().execute_batch(script).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let trunk_number = u32::from_be_bytes(*bytes[32..].first_chunk().unwrap()) as usize;
+    let last_page_number = (bytes.len() / PAGE_BYTES) as u32;
+    let (leaves, _) = bytes[(trunk_number - 1) * PAGE_BYTES + 8..].as_chunks_mut();
+    (leaves[4], leaves[5]) = (leaves[0], last_page_number.to_be_bytes());
+    fs::write(path, bytes).unwrap();
+    let token = fixture.create_tenant("acme").await;
+    let arguments = ["import", "acme", "main", "app.db", "--skip-integrity-check"];
+    fixture.run_pagefork(&arguments).await.unwrap();
+    let url = fixture.cluster.client.get_branch("acme", "main").await.unwrap().url;
+    let sql = "INSERT INTO padding VALUES (format('%.600c', 'y'))";
+    run_sqlite_shell(&url, &token, "", sql).await.unwrap();
+    assert_intact_document(&fixture).await;
+    assert_eq!(
+        fixture.query_text("acme", "main", "SELECT body FROM padding").await,
+        "y".repeat(600)
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn report_a_version_dependent_index_that_needs_the_application() {
     let fixture = Fixture::start().await;
