@@ -23,7 +23,8 @@ CREATE_TABLE = """
     CREATE TABLE t(name VARCHAR(20), "price" DECIMAL(9, 2), value, "a""b" TEXT, document TEXT,
                    label AS (rounded + 1), rounded AS (round(price, 2)),
                    stored_price AS (round(price, 2)) STORED, price_text TEXT AS (price),
-                   is_free TEXT AS (price = 0), folded_name TEXT AS (lower(name)))
+                   is_free TEXT AS (price = 0), folded_name TEXT AS (lower(name)),
+                   rate REAL DEFAULT -0.123456, created DATE DEFAULT '1970-01-01')
 """
 DEPENDENT_KEYS = [
     "(round(price, 2))",
@@ -43,6 +44,8 @@ DEPENDENT_KEYS = [
     "(name || coalesce(name, price))",
     "(name || CASE WHEN name = 'a' THEN price END)",
     "(label)",
+    "(rate)",
+    "(name) WHERE t.'price' LIKE '%3'",
     "('price_text')",
     "(name) WHERE price NOT LIKE '2%'",
     "(name) WHERE price = name",
@@ -57,7 +60,7 @@ PORTABLE_KEYS = [
     "(lower(name) DESC, price, value COLLATE NOCASE ASC)",
     '(upper(trim("a""b")) || name, length(name))',
     "(coalesce(price, -1), ifnull(name, ''), coalesce(value, name))",
-    "(stored_price, is_free, folded_name)",
+    "(stored_price, is_free, folded_name, created)",
     "(price IS NULL, name NOTNULL, value NOT NULL)",
     "(name) WHERE price > 0.5 AND t.name LIKE '1%'",
     r"""(name) WHERE ("price" >= '9.99' AND NOT ("name" LIKE 'A%' ESCAPE '\'))""",

@@ -70,7 +70,7 @@ impl ValueKind {
 
 #[derive(Default)]
 pub struct TableDefinition {
-    /// By name in lower case. `None` for a virtual column that is not portable.
+    /// By name in lower case. `None` if the column's default or virtual expression is not portable.
     columns: HashMap<String, Option<ValueKind>>,
     has_portable_constraints: bool,
 }
@@ -89,7 +89,7 @@ impl TableDefinition {
                 .take_while(|it| !is_any(it, TYPE_TERMINATORS) && !is_any(it, TABLE_CONSTRAINTS));
             let type_name = Vec::from_iter(type_tokens.map(normalize_name)).join(" ");
             let kind = ValueKind::parse_type(&type_name, is_strict);
-            let (mut previous_token, mut is_virtual) = (first_token, false);
+            let (mut previous_token, mut is_portable) = (first_token, true);
             while let Some(token) = tokens.next().filter(|token| *token != ",") {
                 if token == "(" {
                     let mut group = take_group(&mut tokens);
@@ -98,15 +98,18 @@ impl TableDefinition {
                         unique_names.extend(names.map(normalize_name));
                     } else if is_any(previous_token, &["as"]) && !tokens.accept(&["stored"]) {
                         virtual_columns.push((name.clone(), kind, group));
-                        is_virtual = true;
+                        is_portable = false;
                     }
                 } else if is_any(token, &["unique"]) {
                     unique_names.insert(name.clone());
+                } else if is_any(token, &["default"]) && kind != ValueKind::Text {
+                    // A row that precedes `ADD COLUMN` stores no value, so each version parses the default.
+                    is_portable &= is_exact_text(find_numeric_prefix(tokens.0));
                 }
                 previous_token = token;
             }
             if !is_any(first_token, TABLE_CONSTRAINTS) {
-                table.columns.insert(name, (!is_virtual).then_some(kind));
+                table.columns.insert(name, is_portable.then_some(kind));
             }
         }
         for (name, kind, expression) in virtual_columns {
@@ -180,23 +183,20 @@ impl TableDefinition {
         if token == "(" {
             return find_common_kind(self.classify_list(take_group(tokens), depth + 1)?);
         }
+        let mut may_be_literal = token.starts_with('\'');
         while tokens.accept(&["."]) {
-            token = take_whole_token(tokens)?;
+            (token, may_be_literal) = (take_whole_token(tokens)?, false);
         }
         let name = normalize_name(token);
         if tokens.accept(&["("]) {
             let kinds = self.classify_list(take_group(tokens), depth + 1)?;
             return classify_call(&name, find_common_kind(kinds));
         }
-        let text = name.trim();
-        let is_number =
-            text.parse::<f64>().is_ok() && text.contains(|it: char| it.is_ascii_digit());
-        let is_exact_text = !is_number || is_exact_number(text.trim_start_matches(['-', '+']));
         let is_exact = match self.columns.get(&name) {
             // As an index's key, a string literal names a column.
-            Some(kind) if token.starts_with('\'') => kind.is_some() && is_exact_text,
+            Some(kind) if may_be_literal => kind.is_some() && is_exact_text(&name),
             Some(kind) => return *kind,
-            None if token.starts_with(['\'', '"']) => is_exact_text,
+            None if token.starts_with(['\'', '"']) => is_exact_text(&name),
             None => is_any(token, &["null", "true", "false", "rowid"]),
         };
         is_exact.then_some(ValueKind::Exact)
@@ -219,6 +219,19 @@ fn classify_call(function_name: &str, argument_kind: Option<ValueKind>) -> Optio
 
 fn find_common_kind(kinds: Vec<ValueKind>) -> Option<ValueKind> {
     kinds.into_iter().try_fold(ValueKind::Exact, ValueKind::find_common_kind)
+}
+
+/// Returns the characters of a number at the start of `sql`, which may be quoted or parenthesized.
+fn find_numeric_prefix(sql: &str) -> &str {
+    let text = sql.trim_start_matches(|it: char| it.is_whitespace() || "('\"".contains(it));
+    text.split(|it: char| !it.is_ascii_digit() && !".eE+-".contains(it)).next().unwrap_or_default()
+}
+
+/// Returns whether `text` is no number, or one that every version converts alike.
+fn is_exact_text(text: &str) -> bool {
+    let text = text.trim();
+    let is_number = text.parse::<f64>().is_ok() && text.contains(|it: char| it.is_ascii_digit());
+    !is_number || is_exact_number(text.trim_start_matches(['-', '+']))
 }
 
 /// `text` has no sign.
