@@ -79,6 +79,7 @@ pub(super) fn recover_wal(
         .map_or((0, 0), |header| (header.first_segment_number, header.segment_number));
     ensure!(numbers[0] <= first_number, Corrupt, "WAL segment {first_number} is missing or empty");
     wal.segments.spares = wal.segments.active.split_off((last_number - numbers[0]) as usize + 1);
+    wal.remove_incomplete_spares(file_system, config)?;
     wal.sync_last_batch()?;
     file_system.sync_directory(directory)?;
     Ok(Some(wal))
@@ -139,6 +140,26 @@ impl RecoveredWal {
                 }
                 Change::SetState(state) => log.set_state(state),
             }
+        }
+        Ok(())
+    }
+
+    /// A crash or a full disk can interrupt the creation of a spare. On a full disk, neither the writer nor an
+    /// erasure could fill that file. Later spares are removed first, so that the numbers stay consecutive.
+    fn remove_incomplete_spares(
+        &mut self,
+        file_system: &dyn FileSystem,
+        config: &ReplicationConfig,
+    ) -> Result<()> {
+        let (spares, mut complete_count) = (&mut self.segments.spares, 0);
+        while let Some(spare) = spares.get(complete_count)
+            && spare.file.get_length()? >= config.wal_segment_bytes
+        {
+            complete_count += 1;
+        }
+        for spare in spares.drain(complete_count..).rev() {
+            file_system.remove_file(&get_segment_path(&config.directory, spare.number))?;
+            file_system.sync_directory(&config.directory)?;
         }
         Ok(())
     }

@@ -198,8 +198,14 @@ impl Wal {
     async fn erase_spares(self: &Arc<Self>) -> u64 {
         let (spares, first_clean_number) = {
             let mut segments = self.segments.lock();
-            segments.first_clean_number = segments.get_current().number + 1;
-            (std::mem::take(&mut segments.spares), segments.first_clean_number)
+            // On a full disk, a batch that overflows the current segment would never be written. The
+            // writer therefore keeps a spare that it may need soon, and passes through it.
+            let current = segments.get_current();
+            let is_half_full =
+                current.synced_length.load(Ordering::Relaxed) > self.segment_bytes / 2;
+            let kept_count = usize::from(is_half_full).min(segments.spares.len());
+            segments.first_clean_number = current.number + 1 + kept_count as u64;
+            (segments.spares.split_off(kept_count), segments.first_clean_number)
         };
         for spare in spares {
             let spare = self.erase_segment(spare.number).await;

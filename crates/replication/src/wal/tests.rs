@@ -6,6 +6,7 @@ use std::{
 };
 
 use openraft::EntryPayload;
+use pagefork_platform::{AlignedBuffer, IoMode};
 use pagefork_simulated_platform::{DiskOperation, Host, run_simulation};
 use pagefork_types::Timestamp;
 use tokio::time;
@@ -15,6 +16,7 @@ use crate::raft_types::{CommandBatch, Vote, create_log_id};
 
 const REPLICA_ID: ReplicaId = 7;
 const RETAINED_ENTRY_COUNT: u64 = 12;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Entries have up to four blocks.
 fn create_payload(index: u64) -> Vec<u8> {
@@ -99,6 +101,70 @@ impl OpenedWal {
 
 #[test]
 fn keep_acknowledged_entries_and_report_no_loss_after_a_crash_at_any_write() {
+    check_crashes(None);
+}
+
+#[test]
+fn keep_acknowledged_entries_after_a_crash_during_erasures() {
+    check_crashes(Some(Duration::from_millis(7)));
+}
+
+/// A crash or a full disk can interrupt the creation of a spare.
+#[test]
+fn recycle_segments_on_a_full_disk_after_a_restart_with_an_incomplete_spare() {
+    run_simulation(0, async |simulation| {
+        let host = simulation.add_host("node");
+        let disk = host.get_disk();
+        open_wal(&host, 0);
+        for (number, block_count) in [(1, 8), (2, 1)] {
+            let path = get_segment_path("/data".as_ref(), number);
+            let file = disk.get_file_system().create_file(&path, IoMode::Direct).unwrap();
+            file.write_all_at(&AlignedBuffer::new(block_count * BLOCK_BYTES), 0).unwrap();
+        }
+        let wal = open_wal(&host, 0).wal;
+        disk.set_capacity(disk.get_used_bytes());
+        let writes = host.spawn_task(async move {
+            wal.spawn_background_tasks();
+            wal.start_clean_segment().await;
+            write_empty_batches(&wal, 40, Duration::from_millis(500)).await;
+        });
+        time::timeout(WRITE_TIMEOUT, writes).await.expect("the WAL has stalled").unwrap();
+    });
+}
+
+#[test]
+fn leave_a_full_segment_on_a_full_disk_while_spares_are_erased() {
+    run_simulation(0, async |simulation| {
+        let host = simulation.add_host("node");
+        let (wal, task_host) = (open_wal(&host, 0).wal, host.clone());
+        let writes = host.spawn_task(async move {
+            wal.spawn_background_tasks();
+            write_empty_batches(&wal, 7, Duration::from_millis(50)).await;
+            let disk = task_host.get_disk();
+            disk.set_capacity(disk.get_used_bytes());
+            let write_during_erasure = async {
+                while !wal.segments.lock().must_leave_current() {
+                    time::sleep(Duration::from_millis(1)).await;
+                }
+                write_empty_batches(&wal, 2, Duration::ZERO).await;
+            };
+            tokio::join!(biased; wal.start_clean_segment(), write_during_erasure);
+            write_empty_batches(&wal, 40, Duration::from_millis(500)).await;
+        });
+        time::timeout(WRITE_TIMEOUT, writes).await.expect("the WAL has stalled").unwrap();
+    });
+}
+
+/// Each batch takes one block.
+async fn write_empty_batches(wal: &Arc<Wal>, batch_count: usize, interval: Duration) {
+    for _ in 0..batch_count {
+        wal.submit_writes(|writes| writes.is_batch_required = true);
+        wal.flush().await;
+        time::sleep(interval).await;
+    }
+}
+
+fn check_crashes(erasure_interval: Option<Duration>) {
     for seed in 0..300 {
         run_simulation(seed, async |simulation| {
             let host = simulation.add_host("node");
@@ -116,6 +182,15 @@ fn keep_acknowledged_entries_and_report_no_loss_after_a_crash_at_any_write() {
                 if seed % 3 == 0 {
                     disk.set_error_probability(DiskOperation::Sync, 0.1);
                     disk.set_error_probability(DiskOperation::Write, 0.1);
+                }
+                if let Some(interval) = erasure_interval {
+                    let wal = opened.wal.clone();
+                    host.spawn_task(async move {
+                        loop {
+                            time::sleep(interval).await;
+                            wal.start_clean_segment().await;
+                        }
+                    });
                 }
                 acknowledged_count = opened.append_until(&host, u64::MAX).await;
                 disk.clear_faults();
