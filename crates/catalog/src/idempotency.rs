@@ -182,20 +182,18 @@ impl OutcomeStore {
     }
 
     pub fn get_next_expiry(&self) -> Option<Timestamp> {
-        self.expiries
-            .front()
-            .map(|&(time, ..)| time)
-            .into_iter()
-            .chain(self.legacy_window_end)
-            .min()
+        let outcome_expiry = self.expiries.front().map(|&(time, ..)| time);
+        let predecessor_expiry = self.predecessor_expiries.get_min().map(|&(time, _)| time);
+        [outcome_expiry, predecessor_expiry, self.legacy_window_end].into_iter().flatten().min()
     }
 
     /// Fails while a key may have been used under the rules before V3, which kept too few outcomes to tell.
+    /// The code is `Overloaded`, because the caller would retry `Unavailable` until its timeout.
     fn check_legacy_window(&self, tenant_id: TenantId) -> Result<()> {
         let marked_until = self.predecessors.get(&(tenant_id, tenant_id)).copied();
         ensure!(
             self.legacy_window_end.or(marked_until).is_none(),
-            Unavailable,
+            Overloaded,
             "this Idempotency-Key may have been used before the upgrade; send the request without a key, or \
              ten minutes after the earlier release stopped"
         );

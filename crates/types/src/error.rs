@@ -55,8 +55,8 @@ pub enum ErrorCode {
     /// A disk has no free space.
     StorageFull,
     Internal,
-    /// A leader's queue refused this attempt. The caller gets `Unavailable` without a retry, unless
-    /// another attempt may be applied.
+    /// A leader refused this attempt, and would refuse an immediate retry, as when its queue is full. The
+    /// caller gets `Unavailable` without a retry, unless another attempt may be applied.
     Overloaded,
     /// The tenant or branch is no longer the one that the request describes.
     PreconditionFailed,

@@ -53,9 +53,24 @@ fn apply_no_keyed_record_directly_after_an_upgrade_from_earlier_rules() {
     fixture.advance_time(Duration::ZERO);
     fixture.set_rules(RulesVersion::CURRENT);
     let result = append_with_key(&mut fixture, 1, create_deletion("a"));
-    assert_eq!(get_error_code(result), ErrorCode::Unavailable);
+    // The caller would retry `Unavailable` until its timeout.
+    assert_eq!(get_error_code(result), ErrorCode::Overloaded);
     fixture.fork_branch("b", "a").unwrap();
     fixture.advance_time(WINDOW);
+    append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
+}
+
+/// A refused lookup appends no entry, so only a deadline advances the time of an idle partition.
+#[test]
+fn schedule_the_end_of_the_refusals_after_two_consecutive_upgrades() {
+    let mut fixture = Fixture::with_rules(RulesVersion::V1);
+    fixture.set_rules(RulesVersion::V4);
+    fixture.set_rules(RulesVersion::CURRENT);
+    append_with_key(&mut fixture, 1, create_deletion("a")).unwrap_err();
+    fixture.fork_branch("a", "main").unwrap();
+    let deadline = fixture.catalog.get_next_deadline().expect("the refusals have no deadline");
+    assert!(deadline <= fixture.catalog.get_time() + WINDOW, "deadline={deadline:?}");
+    fixture.catalog.advance_time(deadline, &mut Default::default());
     append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
 }
 
@@ -217,7 +232,7 @@ fn refuse_keys_until_the_last_entry_of_earlier_rules_leaves_the_window() {
             key_hash: 1,
         };
         let result = fixture.catalog.find_outcome(&request);
-        result.inspect_err(|error| assert_eq!(error.code, ErrorCode::Unavailable)).is_ok()
+        result.inspect_err(|error| assert_eq!(error.code, ErrorCode::Overloaded)).is_ok()
     };
     for (rules, downtime, is_refused) in [
         (RulesVersion::V1, WINDOW / 2, true),
