@@ -31,6 +31,10 @@ fn find_purged_page(nodes: &[TestNode]) -> Vec<PathBuf> {
     paths
 }
 
+fn has_purged_page_in(nodes: &[TestNode], name_part: &str) -> bool {
+    find_purged_page(nodes).iter().any(|path| path.to_string_lossy().contains(name_part))
+}
+
 async fn purge_first_tenant(cluster: &TestCluster) {
     let request = DeleteTenant { request_key: 100, name: "tenant-1".to_owned(), purge: true };
     cluster.submit_request(&request).await.unwrap();
@@ -140,6 +144,84 @@ fn erase_a_purged_tenant_after_a_missed_purge_and_an_interrupted_erasure() {
 }
 
 #[test]
+fn erase_a_purged_tenant_from_quarantined_files() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        time::sleep(ERASURE_DEADLINE).await;
+        TestTenant::create(&cluster, 1).await.write_pages(0..1, PURGED_VERSION).await.unwrap();
+        purge_first_tenant(&cluster).await;
+        let corrupt_nodes = &cluster.log_nodes[..1];
+        let segment_path = find_purged_page(corrupt_nodes).remove(0);
+        corrupt_nodes[0].host.get_disk().flip_bit(&segment_path, 0);
+        // The replica stays stale during its node's first erasure.
+        cluster.log_nodes.iter().for_each(|node| node.host.crash_process());
+        corrupt_nodes[0].start_process();
+        time::sleep(ERASURE_DEADLINE).await;
+        assert!(has_purged_page_in(corrupt_nodes, "corrupt-"));
+
+        join_all(cluster.log_nodes[1..].iter().map(TestNode::start_process)).await;
+        time::sleep(ERASURE_DEADLINE).await;
+        assert_eq!(find_purged_page(&cluster.log_nodes), Vec::<PathBuf>::new());
+    });
+}
+
+#[test]
+fn erase_a_purged_tenant_from_relocated_entries() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        time::sleep(ERASURE_DEADLINE).await;
+        let mut other_tenant = TestTenant::create(&cluster, 2).await;
+        TestTenant::create(&cluster, 1).await.write_pages(0..1, PURGED_VERSION).await.unwrap();
+        // Only the log has the other tenant's commit.
+        cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        other_tenant.write_pages(0..32, 1).await.unwrap();
+        purge_first_tenant(&cluster).await;
+        let waiting_nodes = &cluster.log_nodes[..1];
+        let original_paths = find_purged_page(waiting_nodes);
+        cluster.log_nodes.iter().for_each(|node| node.host.get_disk().lose_power());
+        waiting_nodes[0].start_process();
+        time::sleep(ERASURE_DEADLINE).await;
+        let paths = find_purged_page(waiting_nodes);
+        assert!(paths.iter().any(|path| !original_paths.contains(path)), "paths={paths:?}");
+
+        let stopped_nodes = cluster.log_nodes[1..].iter().chain(&cluster.storage_nodes);
+        join_all(stopped_nodes.map(TestNode::start_process)).await;
+        time::sleep(ERASURE_DEADLINE).await;
+        assert_eq!(find_purged_page(&cluster.log_nodes), Vec::<PathBuf>::new());
+        other_tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn remove_an_abandoned_snapshot_transfer() {
+    run_simulation(0, async |simulation| {
+        let cluster = start_with_large_backlog_limit(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        let (lagging_nodes, other_nodes) = cluster.log_nodes.split_at(1);
+        lagging_nodes.iter().chain(&cluster.storage_nodes).for_each(|it| it.host.crash_process());
+        for version in PURGED_VERSION..PURGED_VERSION + 12 {
+            tenant.write_pages(0..128, version).await.unwrap();
+        }
+        // The erasure after a restart replaces the entries with a snapshot.
+        join_all(other_nodes.iter().map(TestNode::start_process)).await;
+        time::sleep(ERASURE_DEADLINE).await;
+
+        lagging_nodes[0].start_process();
+        let first_chunk = async {
+            while measure_snapshot_bytes(&lagging_nodes[0]) < 1 << 20 {
+                time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        time::timeout(RECOVERY_TIMEOUT, first_chunk).await.unwrap();
+        other_nodes.iter().for_each(|node| node.host.crash_process());
+        time::sleep(Duration::from_secs(1)).await;
+        assert!(has_purged_page_in(lagging_nodes, ".receiving"));
+        time::sleep(ERASURE_DEADLINE).await;
+        assert_eq!(find_purged_page(lagging_nodes), Vec::<PathBuf>::new());
+    });
+}
+
+#[test]
 fn erase_a_purged_backlog_from_snapshots_and_recycled_segments() {
     run_simulation(0, async |simulation| {
         let cluster = start_with_large_backlog_limit(&simulation).await;
@@ -150,8 +232,7 @@ fn erase_a_purged_backlog_from_snapshots_and_recycled_segments() {
             tenant.write_pages(0..1, PURGED_VERSION).await.unwrap();
         }
         time::sleep(ERASURE_DEADLINE).await;
-        let paths = find_purged_page(&cluster.log_nodes);
-        assert!(paths.iter().any(|path| path.to_string_lossy().contains("snapshot-")));
+        assert!(has_purged_page_in(&cluster.log_nodes, "snapshot-"));
 
         purge_first_tenant(&cluster).await;
         time::sleep(ERASURE_DEADLINE).await;

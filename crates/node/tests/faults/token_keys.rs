@@ -2,11 +2,14 @@
 
 use std::cell::Cell;
 
-use pagefork_protocol::keys::{ChangeTokenKeys, KeyKind};
+use pagefork_protocol::{
+    cluster::NodeRole,
+    keys::{ChangeTokenKeys, KeyKind},
+};
 use pagefork_simulated_platform::run_simulation;
 use tokio::time;
 
-use crate::cluster::{RECOVERY_TIMEOUT, TestCluster};
+use crate::cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode};
 
 /// Returns `None` if no quorum responds.
 async fn read_keys_version(cluster: &TestCluster) -> Option<u64> {
@@ -90,4 +93,29 @@ fn read_the_keys_through_any_one_log_node() {
             assert_eq!(read_keys_version(&cluster).await, None);
         });
     }
+}
+
+/// A known issue: a log node takes no keys from the query nodes that reach both it and a controller.
+#[test]
+#[should_panic(expected = "the isolated query node confirms outdated keys")]
+fn expect_failure_keys_do_not_cross_a_partial_partition() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let connected_node =
+            TestNode::new(&simulation, NodeRole::Query, 1).start_process().await.unwrap();
+        let [mut isolated_hosts, controller_hosts] = [&cluster.log_nodes, &cluster.controllers]
+            .map(|nodes| Vec::from_iter(nodes.iter().map(|node| node.host.clone())));
+        isolated_hosts.push(cluster.query_host.clone());
+        simulation.partition_network(&isolated_hosts, &controller_hosts);
+
+        let (kind, overlap) = (KeyKind::Signing, Some(time::Duration::ZERO));
+        let change = ChangeTokenKeys::Rotate { request_key: 1, kind, salt: 1, overlap };
+        let version = connected_node.submit_to_controller(&change).await.unwrap().keys.version;
+        let confirmation = connected_node.wait_for_stored_keys(version);
+        let _ = time::timeout(RECOVERY_TIMEOUT / 6, confirmation).await;
+        assert!(
+            read_keys_version(&cluster).await.is_none_or(|read_version| read_version == version),
+            "the isolated query node confirms outdated keys"
+        );
+    });
 }
