@@ -22,3 +22,14 @@ The nodes have the same files, arguments and messages in both. The manual's firs
 The controller returns no keys before that command has applied.
 
 **Test.** `refuse_the_admin_token_of_a_former_cluster_with_the_same_secret` in `crates/cli/tests/deployment`.
+
+**Review.** Clusters of 1f8eafa and 94ad23a kept their admin and tenant tokens in an upgrade. A forced recovery of an upgraded cluster, after every controller had lost its whole state,
+salted the admin key. The old token was then refused, and the controllers' current one worked. That is the safe outcome, because the lost state may have held a rotation.
+
+**The reproduction scripts of earlier releases** read the file that `cluster init` no longer writes. [A patch](bug-rebuild-revives-first-admin-token.patch) makes their seven support files call `key recover`.
+Apply it with `patch -p1` in a copy of the scripts' directory, and set `PYTHONPATH` to that copy. It also adapts two scripts:
+
+- `rotated_admin_token_still_works` allows 120 s for its rotation, which [now takes 60 s](bug-rotated-admin-token-still-works.md).
+- `upgrade_breaks_idempotent_fork` accepts [the refusal after an upgrade](bug-retry-after-upgrade-reaches-new-tenant.md), and checks that the fork exists once.
+
+Seven scripts passed with it, on a development build. They cover every support file but that of the audit.

@@ -25,3 +25,7 @@ A cluster that was stopped for ten minutes refuses nothing.
 **Kept.** The key that 0.1.0 gave a tenant's deletion. The controller stores that outcome, and its log has no rules version from which to start a wait.
 
 **Tests.** `refuse_keys_until_the_last_entry_of_earlier_rules_leaves_the_window` and `apply_no_keyed_record_directly_after_an_upgrade_from_earlier_rules` in the catalog's tests.
+
+**Review.** Each refusal took 10 s, because the query node retried it. It now has a code that ends the retries. Also, after an upgrade to the rules V4 and another within ten minutes,
+an idle partition refused the admin token's keys until its next entry: a lookup does not advance the time. The end of those refusals is now a deadline, which
+`schedule_the_end_of_the_refusals_after_two_consecutive_upgrades` checks.

@@ -34,3 +34,13 @@ returns to 16 MiB, and an idle WAL writes one empty batch to release the segment
 and once at its end.
 
 **Not covered.** A purged branch is garbage like any other, [as on the storage nodes](bug-purged-tenant-stays-on-disk.md).
+
+**Review.** A model reviewer found two ways in which an erasure stalled the WAL of a full disk until space returned. Each has a test in `crates/replication/src/wal/tests.rs` that failed before its fix.
+
+| Stall | Fix |
+|---|---|
+| After a restart, a spare whose creation had been interrupted could not be filled with zeros. The erasure retried for ever, and held all other spares | Recovery removes an incomplete spare |
+| The writer reached the end of its segment while the spares were being overwritten. Its batch then had to extend the file | A writer whose segment is half full keeps one spare, which counts as unclean |
+
+No acknowledged entry was lost in 900 crashes and power losses during continuous erasures. New fault tests of quarantined files, relocated entries and abandoned transfers found no fault.
+The simulator's replica check compares the same pages on the same replicas as before; only its `wait_lsn` is now current.
