@@ -1,4 +1,4 @@
-# Overload fails started transactions (open)
+# Overload fails started transactions
 
 **Found by** `bench noisy-neighbor`, and reproduced by a model tester of the known issues. Twelve tenants with 24 clients each sorted 3 MB on four cores.
 About 80% of their transactions failed on the SQL memory limit after their first read.
@@ -26,4 +26,4 @@ But a model tester of the change found two regressions, both worse than the bug:
 Both come from waiting for a statement that will not end soon, while the waiter's own memory would have fitted. A next attempt should let slots expire after a short
 time, judge a tenant by its share of memory and not by its waiters, and never suspend the holder of a branch lock.
 
-`tests/known_issues/overload_fails_started_statements.py` shows the bug.
+**Fixed** by [a queue for memory](overload-admission.md#memory).

@@ -2,15 +2,23 @@
 //!
 //! [`TokenBucket`] limits one tenant's rate. [`FairQueue`] orders the requests of many tenants by
 //! the cost that each tenant has caused, and [`FairSemaphore`] grants permits in that order.
-//! [`TenantCache`] divides cache space.
+//! [`TenantCache`] divides cache space. In an overload, [`ForkAdmission`] refuses new jobs, and [`MemoryQueue`]
+//! delays statements until their memory is free.
 
+mod adaptive_rate;
 mod fair_queue;
 mod fair_semaphore;
+mod fork_admission;
+mod memory_queue;
 mod tenant_cache;
 mod token_bucket;
 
 pub use fair_queue::{FairQueue, Priority, QueueFull, QueueLimits};
 pub use fair_semaphore::{FairSemaphore, Permit, PermitRequest, SemaphoreConfig};
+pub use fork_admission::ForkAdmission;
+pub use memory_queue::{
+    MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId,
+};
 pub use tenant_cache::TenantCache;
 pub use token_bucket::TokenBucket;
 

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use crate::{
     Interrupt, SqlError, SqlResult,
     context::{Context, ContextPointer},
+    memory::StatementMemory,
     scheduler,
 };
 
@@ -61,8 +62,12 @@ impl StackPool {
             "this node already runs {MAX_STACKS_IN_USE} statements"
         );
         state.in_use_count += 1;
-        let mut runner =
-            Runner { pool: self, stack: state.idle_stacks.pop(), interrupt: Interrupt::default() };
+        let mut runner = Runner {
+            pool: self,
+            stack: state.idle_stacks.pop(),
+            interrupt: Interrupt::default(),
+            memory: None,
+        };
         drop(state);
         if runner.stack.is_none() {
             runner.stack = Some(allocate_stack()?);
@@ -89,6 +94,8 @@ pub(crate) struct Runner<'a> {
     pool: &'a StackPool,
     stack: Option<DefaultStack>,
     pub interrupt: Interrupt,
+    /// Without it, the statement never waits for memory.
+    pub memory: Option<StatementMemory>,
 }
 
 impl Drop for Runner<'_> {
@@ -120,6 +127,7 @@ impl Future for AwaitedFuture {
 struct Frame {
     context: *const Context,
     interrupt: *const Interrupt,
+    memory: *mut Option<StatementMemory>,
     stack_base: usize,
     yielder: Cell<*const Yielder<(), AwaitedFuture>>,
     is_cancelled: Cell<bool>,
@@ -129,6 +137,19 @@ struct Frame {
 }
 
 impl Frame {
+    fn wait_for_memory(&self, added_bytes: usize) -> SqlResult<()> {
+        // SAFETY: the runner is borrowed for as long as the frame exists, and only its call uses the frame. The
+        // context is live by the contract of `run_call`.
+        let (memory, account) = unsafe { (&mut *self.memory, &(*self.context).memory) };
+        if let Some(memory) = memory.as_mut().filter(|_| !account.may_exceed_limit.get())
+            && let Some(kind) =
+                memory.find_needed_request(account.get_allocated_bytes(), added_bytes)
+        {
+            block_on(memory.wait_for_reservation(kind))?;
+        }
+        Ok(())
+    }
+
     fn charge_stack(&self) -> SqlResult<()> {
         let depth_bytes = self.stack_base.saturating_sub(ptr::from_ref(&self).addr());
         let size_bytes = depth_bytes - depth_bytes % STACK_CHARGE_STEP_BYTES;
@@ -222,6 +243,7 @@ impl Runner<'_> {
         let frame = &Frame {
             context: context.as_ptr(),
             interrupt: &self.interrupt,
+            memory: &mut self.memory,
             stack_base: stack.base().get(),
             yielder: Cell::new(ptr::null()),
             is_cancelled: Cell::new(false),
@@ -305,7 +327,9 @@ pub(crate) fn move_to_background() -> SqlResult<()> {
 }
 
 /// Lets the work yield that never reaches the progress handler, such as compilation, JSON functions
-/// and full-text queries. Fails if the running call was cancelled, or its stack exceeds a memory limit.
+/// and full-text queries. Also waits while memory is short.
+///
+/// Fails if the running call was cancelled, or its stack exceeds a memory limit.
 pub(crate) fn yield_before_allocation(size_bytes: usize) -> SqlResult<()> {
     let Some(frame) = get_active_frame() else { return Ok(()) };
     frame.charge_stack()?;
@@ -315,6 +339,7 @@ pub(crate) fn yield_before_allocation(size_bytes: usize) -> SqlResult<()> {
         return Ok(());
     }
     frame.allocation_cost.set(0);
+    frame.wait_for_memory(size_bytes)?;
     yield_if_due()
 }
 

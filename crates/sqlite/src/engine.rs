@@ -7,8 +7,10 @@ use std::{
 use futures_util::FutureExt;
 use pagefork_client::{BranchAddress, Client, TenantQuota};
 use pagefork_protocol::tenant::Position;
-use pagefork_scheduler::Isolation;
+use pagefork_scheduler::{ForkAdmission, Isolation};
 use pagefork_types::{Error, RequestScope, Result, TenantId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     Interrupt, Session, SessionState, coroutine::StackPool, interrupt::TASK_CANCELLATION,
@@ -54,6 +56,15 @@ pub(crate) struct EngineState {
     pub connections: ConnectionPool,
     pub stacks: StackPool,
     pub scheduler: Scheduler,
+    fork_admission: Mutex<ForkAdmission>,
+}
+
+impl EngineState {
+    /// Called when a read that began its lookup at `start_time` can run.
+    pub fn record_read_start(&self, tenant_id: TenantId, start_time: Instant) {
+        let now = Instant::now();
+        self.fork_admission.lock().record_start_delay(now, tenant_id, now - start_time);
+    }
 }
 
 impl SqliteEngine {
@@ -72,6 +83,7 @@ impl SqliteEngine {
             connections: ConnectionPool::new(config.pool_bytes as usize),
             stacks: StackPool::default(),
             scheduler: Scheduler::start(config.isolation, config.thread_count)?,
+            fork_admission: Mutex::new(ForkAdmission::new(Instant::now())),
         })))
     }
 
@@ -88,6 +100,11 @@ impl SqliteEngine {
         state: SessionState,
     ) -> Session {
         Session::new(self.clone(), branch, position, state)
+    }
+
+    /// Returns whether this node has the capacity for the work that follows another fork of the tenant.
+    pub fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
+        self.0.fork_admission.lock().try_admit_fork(Instant::now(), tenant_id)
     }
 
     pub fn get_tenant_quota(&self, tenant_id: TenantId) -> TenantQuota {

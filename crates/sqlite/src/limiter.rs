@@ -12,6 +12,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use pagefork_scheduler::MemoryUsage;
 use pagefork_types::{Result, TenantId, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -27,6 +28,13 @@ pub struct Limit {
     pub unit: &'static str,
     pub per_tenant: usize,
     pub per_node: usize,
+}
+
+impl Limit {
+    /// Returns the part of `per_node` into which heavy tenants can grow.
+    pub(crate) fn get_heavy_tenants_limit(&self) -> usize {
+        self.per_node - self.per_node / RESERVE_DIVISOR
+    }
 }
 
 /// Counts the use of one resource on this node. A tenant that uses none has no entry.
@@ -58,8 +66,22 @@ impl Limiter {
         Ok(permit)
     }
 
+    pub(crate) fn get_limit(&self) -> Limit {
+        self.limit
+    }
+
     fn get_shard(&self, tenant_id: TenantId) -> &Mutex<FxHashMap<TenantId, usize>> {
         &self.tenant_usage[tenant_id.0 as usize % SHARD_COUNT]
+    }
+}
+
+impl MemoryUsage for Limiter {
+    fn get_node_bytes(&self) -> usize {
+        self.node_usage.load(Relaxed)
+    }
+
+    fn get_tenant_bytes(&self, tenant_id: TenantId) -> usize {
+        *self.get_shard(tenant_id).lock().get(&tenant_id).unwrap_or(&0)
     }
 }
 
@@ -70,12 +92,12 @@ impl Permit {
 
     /// Returns the amount of all tenants' permits.
     pub fn get_node_usage(&self) -> usize {
-        self.limiter.node_usage.load(Relaxed)
+        self.limiter.get_node_bytes()
     }
 
     /// Returns the amount of all permits of this one's tenant.
     pub fn get_tenant_usage(&self) -> usize {
-        *self.limiter.get_shard(self.tenant_id).lock().get(&self.tenant_id).unwrap_or(&0)
+        self.limiter.get_tenant_bytes(self.tenant_id)
     }
 
     /// Has no effect if the permit already holds `amount`, or if it fails.
@@ -99,7 +121,7 @@ impl Permit {
             "the tenant has reached its limit of {per_tenant} {unit} on this query node"
         );
         if tenant_usage > per_node / HEAVY_TENANT_DIVISOR {
-            per_node -= per_node / RESERVE_DIVISOR;
+            per_node = self.limiter.limit.get_heavy_tenants_limit();
         } else {
             per_node -= (tenant_usage - increase) * (HEAVY_TENANT_DIVISOR / RESERVE_DIVISOR);
         }

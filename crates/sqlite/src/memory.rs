@@ -2,6 +2,8 @@
 //!
 //! Large accounts leave a quarter of the tenant's limit free, so they cannot make a small one fail.
 
+mod admission;
+
 use std::{
     cell::{Cell, RefCell},
     sync::Arc,
@@ -10,6 +12,8 @@ use std::{
 use pagefork_types::TenantId;
 use rusqlite::ffi;
 
+use self::admission::MemoryAdmission;
+pub(crate) use self::admission::StatementMemory;
 use crate::{Limit, Limiter, Permit, SqlError, SqlResult};
 
 /// Holds the 2 MiB pager caches of a scan, a sort and a temporary index, beside the schema.
@@ -19,6 +23,7 @@ const RESERVATION_STEP_BYTES: usize = 64 << 10;
 
 pub(crate) struct MemoryBudget {
     limiter: Arc<Limiter>,
+    admission: Arc<MemoryAdmission>,
     headroom_bytes: usize,
     max_account_bytes: usize,
     max_uncontended_bytes: usize,
@@ -32,8 +37,10 @@ impl MemoryBudget {
             per_tenant: max_tenant_bytes,
             per_node: max_bytes,
         };
+        let limiter = Limiter::new(limit);
         Self {
-            limiter: Limiter::new(limit),
+            admission: MemoryAdmission::new(limiter.clone()),
+            limiter,
             headroom_bytes: max_tenant_bytes / 4,
             max_account_bytes,
             max_uncontended_bytes: max_bytes / 2,
@@ -44,10 +51,21 @@ impl MemoryBudget {
         self.limiter.create_empty_permit(tenant_id)
     }
 
+    pub fn create_statement_memory(&self, tenant_id: TenantId, has_lock: bool) -> StatementMemory {
+        StatementMemory::new(self.admission.clone(), tenant_id, has_lock)
+    }
+
     /// For optional buffers, which leave a quarter of the tenant's limit to its statements.
     pub fn acquire_spare_bytes(&self, tenant_id: TenantId, size_bytes: usize) -> Option<Permit> {
         let mut permit = self.create_permit(tenant_id);
         permit.grow_leaving(size_bytes, self.headroom_bytes).is_ok().then_some(permit)
+    }
+
+    /// Like [`Self::acquire_spare_bytes`], but leaves memory to the statements that wait for it.
+    pub fn acquire_prefetch_bytes(&self, tenant_id: TenantId, size_bytes: usize) -> Option<Permit> {
+        self.admission
+            .allows_prefetch(tenant_id, size_bytes)
+            .then(|| self.acquire_spare_bytes(tenant_id, size_bytes))?
     }
 
     /// Like [`Self::acquire_spare_bytes`], but only from the first half of the node's memory.

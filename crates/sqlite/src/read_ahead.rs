@@ -178,7 +178,7 @@ impl ReadAhead {
         let (budget, tenant_id) = (&self.space.memory_budget, snapshot.get_tenant_id());
         let memory_permit = match (is_covered, reserved_bytes) {
             (true, _) => None,
-            (false, 0) => budget.acquire_spare_bytes(tenant_id, size_bytes),
+            (false, 0) => budget.acquire_prefetch_bytes(tenant_id, size_bytes),
             (false, _) => budget.acquire_uncontended_bytes(tenant_id, size_bytes),
         };
         if !is_covered && memory_permit.is_none() {

@@ -48,7 +48,7 @@ impl ScanAdmission {
                 return ScanPermit { memory_permit, slot_guard: None };
             }
             if let Ok(guard) = time::timeout(MEMORY_POLL_INTERVAL, &mut lock_slot).await {
-                let memory_permit = budget.acquire_spare_bytes(tenant_id, RESERVED_BYTES);
+                let memory_permit = budget.acquire_prefetch_bytes(tenant_id, RESERVED_BYTES);
                 return ScanPermit { memory_permit, slot_guard: Some(guard) };
             }
         }

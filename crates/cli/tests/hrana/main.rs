@@ -13,6 +13,7 @@ mod deferred_transactions;
 mod equivalence;
 mod fixture;
 mod isolation;
+mod overload;
 mod pipelines;
 mod pooled_connections;
 mod session_urls;

@@ -49,6 +49,7 @@ pub(super) async fn create_branch(
         ttl_seconds: body.ttl_seconds,
         if_not_exists: body.if_not_exists,
     };
+    context.admit_fork(&tenant).await?;
     let record = if body.replace { Record::ReplaceBranch(fork) } else { Record::Fork(fork) };
     append_branch_record(&context, &tenant, record).await
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use axum::{
     body::{Body, Bytes, HttpBody},
     extract::{FromRequest, FromRequestParts, Path, Request},
-    http::{HeaderMap, header, request::Parts, uri::Authority},
+    http::{HeaderMap, StatusCode, header, request::Parts, uri::Authority},
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use pagefork_api::{PRECONDITION_HEADER, Precondition};
+use pagefork_api::{OVERLOADED_CODE, PRECONDITION_HEADER, Precondition};
 use pagefork_auth::{Access, TokenLease, parse_bearer_token};
 use pagefork_hrana::format_branch_path;
 use pagefork_protocol::{
@@ -340,6 +340,30 @@ impl RequestContext {
             Err(error) => format!("that outcome cannot be stored: {}", error.message),
         };
         Err(error!(Unavailable, "tenant {tenant:?} was not found, but {cause}; repeat the request"))
+    }
+
+    /// Fails with 429 while this node is overloaded, unless the `Idempotency-Key` has an outcome to replay.
+    pub async fn admit_fork(&self, tenant: &str) -> Result<(), RestError> {
+        let (state, key) = (&self.state, idempotency::create_record_key(&self.headers, &())?);
+        let is_admitted = |access: Access| async move {
+            Ok(match key {
+                _ if state.engine.try_admit_fork(access.tenant_id) => true,
+                Some(key) => Box::pin(idempotency::find_outcome(state, access, key.key_hash))
+                    .await?
+                    .is_some(),
+                None => false,
+            })
+        };
+        match state.authenticator.run_with_access(self.get_token(), tenant, is_admitted).await {
+            Ok(false) => {
+                let message = "this query node is overloaded, and refuses new forks so that the work \
+                               on existing branches can finish; repeat the request";
+                Err(RestError::new(StatusCode::TOO_MANY_REQUESTS, OVERLOADED_CODE, message.into()))
+            }
+            // The fork itself reports a missing tenant, because that must become the key's outcome.
+            Err(error) if error.code != ErrorCode::TenantNotFound => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 
     /// Appends `record` to the tenant's log, under the request's `Idempotency-Key` and precondition.

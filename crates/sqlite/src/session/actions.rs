@@ -2,9 +2,11 @@
 
 use std::pin::pin;
 
+use pagefork_protocol::tenant::Position;
 use pagefork_scheduler::Priority;
 use pagefork_types::error;
 use rusqlite::ffi;
+use tokio::time::Instant;
 
 use super::{Session, TransactionState};
 use crate::{
@@ -12,7 +14,7 @@ use crate::{
     coroutine::Runner,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy, parse_timeout_millis},
     sandbox::{MAX_SQL_BYTES, SqlSource},
-    scheduler::{set_task_priority, yield_after_slice},
+    scheduler::{reach_sql_thread, set_task_priority, yield_after_slice},
     sql_text::{
         ControlStatement, StatementKind, classify_control_statement, may_add_data, may_create_name,
     },
@@ -92,11 +94,29 @@ impl Session {
             && classify_control_statement(sql) == Some(ControlStatement::Rollback);
         loop {
             let interrupt = if is_rollback { Interrupt::default() } else { self.interrupt.clone() };
+            let (tenant_id, start_time) = (self.branch.tenant_id, Instant::now());
+            let budget = &engine.0.scratch_space.memory_budget;
+            let mut memory = budget.create_statement_memory(tenant_id, self.has_lock());
+            // A writer queues before it takes the lock, and a reader just before it takes its connection.
+            if takes_lock {
+                interrupt.run_until_requested(memory.wait_for_start(is_first_access)).await?;
+                memory.has_lock = true;
+            }
             let transaction = {
                 let lookup = pin!(self.look_up_branch(needs_validation, takes_lock));
                 interrupt.run_until_requested(lookup).await??
             };
+            reach_sql_thread().await;
+            // The end of a transaction frees memory.
+            let mut memory = (kind != StatementKind::EndTransaction).then_some(memory);
+            if let Some(memory) = &mut memory {
+                interrupt.run_until_requested(memory.wait_for_start(is_first_access)).await?;
+            }
             let runner = &mut engine.0.stacks.create_runner().await?;
+            runner.memory = memory;
+            if transaction.is_some() && !takes_lock && self.position == Position::Head {
+                engine.0.record_read_start(tenant_id, start_time);
+            }
             let mut result =
                 self.attach_connection(runner, transaction, kind, is_description).await;
             if let Some(connection) = self.connection.as_mut().filter(|_| defers_foreign_keys) {
@@ -122,6 +142,14 @@ impl Session {
             }
             (takes_lock, retry_count) = (true, retry_count + 1);
         }
+    }
+
+    fn has_lock(&self) -> bool {
+        let transaction =
+            self.connection.as_ref().and_then(|connection| connection.get_transaction());
+        self.guessed_head.is_some()
+            || transaction
+                .is_some_and(|it| it.write_access.as_ref().is_some_and(|it| it.lock.is_some()))
     }
 
     async fn perform_action<V: RowVisitor>(

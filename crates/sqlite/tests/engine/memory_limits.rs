@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use pagefork_client::BranchAddress;
 use pagefork_protocol::{
     file::{FileOperation, FileRequest, MAX_READ_BYTES},
     tenant::Position,
 };
+use pagefork_types::TenantId;
 
 use crate::{
     format_bulk_insert, get_error_code, query, run_script,
@@ -78,5 +80,33 @@ async fn release_the_scan_slot_between_the_reads_of_a_file_session() {
     tokio::select! {
         () = read_ranges => {}
         _ = timeout => panic!("the second scan waits for the idle session"),
+    }
+}
+
+/// Together the sorts need about five times the memory.
+#[tokio::test(flavor = "multi_thread")]
+async fn finish_every_started_transaction_while_memory_is_short() {
+    let store = TestStore::start().await;
+    let script = format!("CREATE TABLE t(v); {}", format_bulk_insert(3000));
+    run_script(&mut store.open_session("main"), &script).await;
+    for tenant_count in [1, 12] {
+        let engine = store.create_engine(|config| config.memory_budget_bytes = 192 << 20);
+        let run_transaction = |index: u64| {
+            let tenant_id = TenantId(1 + index % tenant_count);
+            let address = BranchAddress { tenant_id, ..create_address("main") };
+            let (engine, mut session) = (&engine, engine.open_session(address, Position::Head));
+            let script =
+                "BEGIN; SELECT length(v) FROM t LIMIT 1; SELECT v FROM t GROUP BY v; COMMIT";
+            let task = async move { session.execute_sequence(script).await };
+            async move { engine.run_task(tenant_id, &engine.get_tenant_quota(tenant_id), task).await }
+        };
+        let results = futures_util::future::join_all((0..192).map(run_transaction)).await;
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        assert!(
+            errors.is_empty(),
+            "tenant_count={tenant_count}: {} errors, such as {}",
+            errors.len(),
+            errors[0]
+        );
     }
 }

@@ -1,0 +1,306 @@
+//! Refuses forks while a query node is overloaded, so that the jobs that it has admitted finish. See
+//! journal/overload-admission.md.
+//!
+//! The input is the *start delay* of each read: the time until it has its snapshot, its memory and a thread.
+//! It includes the queues of the query node and of the log, but no query's duration and no wait for a lock. The
+//! *pressure* is the queueing part of that delay divided by its target, so above 1 the node is overloaded.
+//!
+//! Invariants:
+//! - No fork is refused while few reads wait, however slow they are, nor because of one stall.
+//! - A delay that most tenants do not have limits only the forks of the tenants that have it.
+//! - The tenants that fork most are refused first, and no limit falls to zero.
+
+use std::time::Duration;
+
+use pagefork_types::{PartitionId, TenantId};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::adaptive_rate::AdaptiveRate;
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// No read starts during a stall either, so a short absence of samples must not raise a limit.
+const IDLE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The target is this plus the partition's minimum delay, because a longer path also varies more.
+const TARGET_QUEUE_SECONDS: f64 = 0.005;
+/// The pressure exceeds 1 only if on average more reads than this are queued.
+const MIN_QUEUE_LENGTH: f64 = 24.0;
+/// A minimum delay is forgotten after one to two of these, because a log leader can move.
+const MIN_DELAY_WINDOW: Duration = Duration::from_secs(15);
+/// Any delay beyond this is queueing, also on a node that has never seen a shorter one.
+const MAX_PATH_SECONDS: f64 = 0.1;
+const MIN_NODE_FORKS_PER_SECOND: f64 = 20.0;
+const MIN_TENANT_FORKS_PER_SECOND: f64 = 5.0;
+/// A tenant's own target is this multiple of the node's, so that a shared queue is left to the node's limit.
+const TENANT_TARGET_FACTOR: f64 = 1.5;
+/// The time constant with which a tenant's count of admitted forks decays.
+const FORK_COUNT_DECAY_SECONDS: f64 = 2.0;
+/// The weight of one fork in [`ForkAdmission::typical_fork_count`].
+const TYPICAL_COUNT_WEIGHT: f64 = 0.02;
+
+/// The start delays of one tenant since the last update.
+struct DelaySamples {
+    count: f64,
+    sum_seconds: f64,
+    min_seconds: f64,
+}
+
+pub struct ForkAdmission {
+    update_time: Instant,
+    samples: FxHashMap<TenantId, DelaySamples>,
+    window_start: Instant,
+    /// Of the current window and the previous one.
+    min_delay_seconds: FxHashMap<PartitionId, [f64; 2]>,
+    node_rate: AdaptiveRate,
+    /// Only of the tenants that have recently exceeded their own target.
+    tenant_rates: FxHashMap<TenantId, AdaptiveRate>,
+    /// Counted only under pressure.
+    fork_counts: FxHashMap<TenantId, f64>,
+    /// The mean, over recently admitted forks, of their tenant's entry in `fork_counts`.
+    typical_fork_count: f64,
+}
+
+impl ForkAdmission {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            update_time: now,
+            samples: FxHashMap::default(),
+            window_start: now,
+            min_delay_seconds: FxHashMap::default(),
+            node_rate: AdaptiveRate::new(MIN_NODE_FORKS_PER_SECOND, now),
+            tenant_rates: FxHashMap::default(),
+            fork_counts: FxHashMap::default(),
+            typical_fork_count: 1.0,
+        }
+    }
+
+    pub fn record_start_delay(&mut self, now: Instant, tenant_id: TenantId, delay: Duration) {
+        self.update_rates(now);
+        let seconds = delay.as_secs_f64();
+        let empty_samples = DelaySamples { count: 0.0, sum_seconds: 0.0, min_seconds: seconds };
+        let samples = self.samples.entry(tenant_id).or_insert(empty_samples);
+        samples.count += 1.0;
+        samples.sum_seconds += seconds;
+        samples.min_seconds = samples.min_seconds.min(seconds);
+    }
+
+    /// Returns whether the fork may proceed, and counts it if so.
+    pub fn try_admit_fork(&mut self, now: Instant, tenant_id: TenantId) -> bool {
+        self.update_rates(now);
+        // The more a tenant has forked, the more of the node's tokens it leaves to the others.
+        let fork_count = self.fork_counts.get(&tenant_id).copied().unwrap_or(0.0);
+        let reserved_share = fork_count / (fork_count + self.typical_fork_count);
+        let mut tenant_rate = self.tenant_rates.get_mut(&tenant_id);
+        if tenant_rate.as_mut().is_some_and(|rate| !rate.check_arrival(now, 0.0))
+            || !self.node_rate.check_arrival(now, reserved_share)
+        {
+            return false;
+        }
+        tenant_rate
+            .into_iter()
+            .chain([&mut self.node_rate])
+            .for_each(AdaptiveRate::record_admission);
+        if self.node_rate.has_pressure() {
+            self.fork_counts.insert(tenant_id, fork_count + 1.0);
+            self.typical_fork_count +=
+                (fork_count + 1.0 - self.typical_fork_count) * TYPICAL_COUNT_WEIGHT;
+        }
+        true
+    }
+
+    fn update_rates(&mut self, now: Instant) {
+        let interval = now.saturating_duration_since(self.update_time);
+        if interval < if self.samples.is_empty() { IDLE_UPDATE_INTERVAL } else { UPDATE_INTERVAL } {
+            return;
+        }
+        self.update_time = now;
+        let seconds = interval.as_secs_f64();
+        // A standing queue must not become part of the minimum. If a longer path is the cause of the pressure
+        // instead, the limit falls until this condition holds.
+        let read_count = self.samples.values().map(|it| it.sum_seconds).sum::<f64>() / seconds;
+        if now - self.window_start >= MIN_DELAY_WINDOW
+            && (!self.node_rate.has_pressure() || read_count <= 2.0 * MIN_QUEUE_LENGTH)
+        {
+            self.window_start = now;
+            self.min_delay_seconds.values_mut().for_each(|it| *it = [f64::INFINITY, it[0]]);
+        }
+        let (mut delay_ratios, mut node_queue_length) = (Vec::new(), 0.0);
+        let mut tenant_pressures = FxHashMap::default();
+        for (tenant_id, samples) in self.samples.drain() {
+            let minimums = self
+                .min_delay_seconds
+                .entry(tenant_id.get_partition_id())
+                .or_insert([f64::INFINITY; 2]);
+            minimums[0] = minimums[0].min(samples.min_seconds);
+            let min_seconds = minimums[0].min(minimums[1]).min(MAX_PATH_SECONDS);
+            let queue_seconds = (samples.sum_seconds / samples.count - min_seconds).max(0.0);
+            let delay_ratio = queue_seconds / (TARGET_QUEUE_SECONDS + min_seconds);
+            // By Little's law.
+            let queue_length = queue_seconds * samples.count / seconds;
+            delay_ratios.push(delay_ratio);
+            node_queue_length += queue_length;
+            let pressure = delay_ratio.min(queue_length / MIN_QUEUE_LENGTH) / TENANT_TARGET_FACTOR;
+            if pressure > 1.0 || self.tenant_rates.contains_key(&tenant_id) {
+                let create_rate = || AdaptiveRate::new(MIN_TENANT_FORKS_PER_SECOND, now);
+                self.tenant_rates.entry(tenant_id).or_insert_with(create_rate);
+                tenant_pressures.insert(tenant_id, pressure);
+            }
+        }
+        let pressure =
+            compute_lower_median(&mut delay_ratios).min(node_queue_length / MIN_QUEUE_LENGTH);
+        self.node_rate.update_limit(now, seconds, pressure);
+        self.tenant_rates.retain(|tenant_id, rate| {
+            rate.update_limit(
+                now,
+                seconds,
+                tenant_pressures.get(tenant_id).copied().unwrap_or(0.0),
+            );
+            rate.has_pressure()
+        });
+        let decay_factor = (-seconds / FORK_COUNT_DECAY_SECONDS).exp();
+        self.fork_counts.retain(|_, count| {
+            *count *= decay_factor;
+            *count > 0.1
+        });
+    }
+}
+
+fn compute_lower_median(values: &mut [f64]) -> f64 {
+    let Some(last_index) = values.len().checked_sub(1) else { return 0.0 };
+    *values.select_nth_unstable_by(last_index / 2, f64::total_cmp).1
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(1);
+    /// With these two, the capacity is 1,000 jobs a second.
+    const READS_PER_STEP: usize = 30;
+    const READS_PER_JOB: u32 = 30;
+
+    /// A node with one queue. Each admitted job sends its reads one after another.
+    struct NodeModel {
+        admission: ForkAdmission,
+        now: Instant,
+        /// The tenant, the arrival time and the job's remaining reads.
+        queue: VecDeque<(TenantId, Instant, u32)>,
+        reads_per_step: usize,
+    }
+
+    struct Outcome {
+        /// By tenant.
+        admitted_rates: Vec<f64>,
+        refusal_count: u32,
+        max_delay: Duration,
+    }
+
+    impl NodeModel {
+        fn new() -> Self {
+            let now = Instant::now();
+            let admission = ForkAdmission::new(now);
+            Self { admission, now, queue: VecDeque::new(), reads_per_step: READS_PER_STEP }
+        }
+
+        fn run_load(&mut self, rates: &[u32], seconds: u32) -> Outcome {
+            let mut outcome = Outcome {
+                admitted_rates: vec![0.0; rates.len()],
+                refusal_count: 0,
+                max_delay: Duration::ZERO,
+            };
+            for step in 0..seconds * 1000 {
+                for (index, rate) in rates.iter().enumerate() {
+                    let tenant_id = TenantId(index as u64);
+                    for _ in rate * step / 1000..rate * (step + 1) / 1000 {
+                        if self.admission.try_admit_fork(self.now, tenant_id) {
+                            outcome.admitted_rates[index] += 1.0 / f64::from(seconds);
+                            self.queue.push_back((tenant_id, self.now, READS_PER_JOB));
+                        } else {
+                            outcome.refusal_count += 1;
+                        }
+                    }
+                }
+                self.now += STEP;
+                for _ in 0..self.queue.len().min(self.reads_per_step) {
+                    let (tenant_id, arrival_time, read_count) = self.queue.pop_front().unwrap();
+                    self.admission.record_start_delay(self.now, tenant_id, self.now - arrival_time);
+                    outcome.max_delay = outcome.max_delay.max(self.now - arrival_time);
+                    self.queue
+                        .extend((read_count > 1).then(|| (tenant_id, self.now, read_count - 1)));
+                }
+            }
+            outcome
+        }
+    }
+
+    #[test]
+    fn keep_goodput_and_delay_level_in_overload() {
+        for factor in [2, 3, 10] {
+            let mut node = NodeModel::new();
+            assert_eq!(node.run_load(&[190; 5], 10).refusal_count, 0);
+            node.run_load(&[200 * factor; 5], 15);
+            let outcome = node.run_load(&[200 * factor; 5], 300);
+            let goodput: f64 = outcome.admitted_rates.iter().sum();
+            assert!(goodput > 970.0, "factor={factor} goodput={goodput}");
+            assert!(
+                outcome.max_delay < STEP * 20,
+                "factor={factor} max_delay={:?}",
+                outcome.max_delay
+            );
+            node.run_load(&[100; 5], 5);
+            assert_eq!(node.run_load(&[190; 5], 10).refusal_count, 0);
+        }
+    }
+
+    #[test]
+    fn refuse_only_the_tenants_above_the_fair_share() {
+        let (mut node, rates) = (NodeModel::new(), [5000, 1000, 100, 10, 1]);
+        node.run_load(&rates, 15);
+        let admitted_rates = node.run_load(&rates, 30).admitted_rates;
+        for (rate, expected_rate) in admitted_rates.iter().zip([445.0, 445.0, 100.0, 10.0, 1.0]) {
+            assert!((rate / expected_rate - 1.0).abs() < 0.15, "{admitted_rates:?}");
+        }
+    }
+
+    #[test]
+    fn admit_bursts_again_after_an_overload() {
+        let mut node = NodeModel::new();
+        node.run_load(&[3000], 10);
+        let is_burst_admitted = |_| {
+            node.run_load(&[0], 1);
+            (0..100).all(|_| node.admission.try_admit_fork(node.now, TenantId(0)))
+        };
+        assert!((0..10).any(is_burst_admitted));
+    }
+
+    #[test]
+    fn refuse_nothing_after_a_stall_below_capacity() {
+        let mut node = NodeModel::new();
+        for (reads_per_step, seconds) in [(READS_PER_STEP, 5), (0, 1), (READS_PER_STEP, 5)] {
+            node.reads_per_step = reads_per_step;
+            assert_eq!(node.run_load(&[100; 5], seconds).refusal_count, 0);
+        }
+    }
+
+    #[test]
+    fn refuse_nothing_because_of_a_distant_log_or_another_tenant() {
+        let mut now = Instant::now();
+        let mut admission = ForkAdmission::new(now);
+        let [quiet_id, noisy_id, distant_id] = [1, 2, 1 << 32].map(TenantId);
+        let mut noisy_refusal_count = 0;
+        for _ in 0..20_000 {
+            now += STEP;
+            for (tenant_id, delay) in
+                [(quiet_id, STEP), (noisy_id, STEP * 500), (distant_id, STEP * 80)]
+            {
+                admission.record_start_delay(now, tenant_id, delay);
+            }
+            assert!(admission.try_admit_fork(now, quiet_id));
+            assert!(admission.try_admit_fork(now, distant_id));
+            noisy_refusal_count += u32::from(!admission.try_admit_fork(now, noisy_id));
+        }
+        assert!(noisy_refusal_count > 15_000, "noisy_refusal_count={noisy_refusal_count}");
+    }
+}
