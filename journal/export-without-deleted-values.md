@@ -34,3 +34,11 @@ The cost is the file's size on the query node's disk. 490 MB took 8.4 to 9.7 s, 
 
 A commit zeroed the leaves of each written trunk page that the former first trunk did not list. After an unchecked import, a later trunk could list a live page.
 It now reads the earlier version of every written trunk, and zeros only leaves that are new. The extension also restores `secure_delete` after each statement that names it.
+
+## Review
+
+- The default export refused FTS3 and FTS4 tables with the application's tokenizer, or with a content view that calls its function. Registering substitutes needs their names,
+  and does not help if the content table was dropped. The private copy's table now has a definition without these options during `optimize`.
+- If a trunk listed a page twice, the earlier freelist had no known leaves. An extension commit that took one of the references then zeroed every leaf: 508 bytes of
+  an old row, and 508 of the new one. Such a commit now erases nothing.
+- On a full disk, the export failed and left no file. An upload got status 507, stored nothing, and released its space.

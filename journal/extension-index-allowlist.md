@@ -43,3 +43,9 @@ With at most 12 digits and 4 decimals, all three versions parsed and formatted a
 
 The version number does not describe a build. Debian's `LIKE` never matches a blob, so a partial index with `LIKE` differs if a text column holds one. Refusing `LIKE`
 would refuse Django's `startswith` conditions, and two such libraries disagree about a local file too.
+
+## Review
+
+A row that precedes `ADD COLUMN v REAL DEFAULT 47.389208` stores no value. 3.40.1 parsed that default differently, missed the row's entry in a plain index, and reported
+corruption. A default now follows the rule for real literals, also in `CREATE TABLE`, because the schema does not show which columns were added later.
+The column `t.'price'` also passed as a literal. Only `STRICT` keeps blobs out of a text column, and Django's tables lack it, so the rule for `LIKE` stays.

@@ -37,3 +37,14 @@ JavaScript and Rust programs do not end a call with a pragma or a savepoint, whi
 succeeds on a branch. The comparison found one limit of the Rust client: after `OR ROLLBACK` and a further call, `Transaction::commit` sends nothing and returns,
 where it fails on a file. The rows are the same. Aborting the stream would report it, but would make plain connections differ from a file.
 The Go client was not run, because its module could not be installed.
+
+## Review
+
+All runs used a development build on a busy machine.
+
+| Trial | Result |
+|---|---|
+| A session URL with another token, branch or tenant | `BATON_INVALID`. A new connection saw no pragma, temporary table or uncommitted row of an earlier one |
+| Four Python clients behind a round-robin proxy, with 26 kills and pauses of query nodes | None of 420 acknowledged transactions was lost, none was partial, and no pragma changed. After a lost response, `rollback()` can keep failing with `BATON_REUSED`, and the program must reconnect |
+| 2,500 sessions that set a pragma and end | The node had 34 MB of anonymous memory afterwards |
+| Sessions that end in a script's open write transaction | Other writers do not wait. Each holds about 70 kB for 90 s. At 35 a second, the tenant's writes began to fail with `quota_exceeded` after about 3,000 |

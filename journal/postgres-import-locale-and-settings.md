@@ -24,3 +24,16 @@ Only `CREATE DATABASE` sets a locale, and it cannot run in the import's transact
 
 The import's own queries ran a less privileged role's overloads as `postgres`. Those before the script now run with `search_path = pg_catalog`, and the others qualify
 each function, operator and type. The test puts failing copies of the built-in functions and operators before `pg_catalog`, so it also covers queries that are added later.
+
+## Review
+
+Kills at four steps of the replacement lost nothing. Three left an empty `pagefork_*` database. These cases did lose something:
+
+| Case | Fix |
+|---|---|
+| Another session committed a table during `CREATE DATABASE`. The table moved to `pagefork_old_*` | The rename blocks logins, so its transaction cannot query the database's catalog. It compares the write counts of `pg_stat_database` with those before the last check, and rolls back if they differ |
+| Comments on the database and on `public` were dropped | The first is copied, and the second counts as an object |
+| `IS_TEMPLATE`, the owner's revocations and the grantors changed | The same transaction compares both databases' properties, and refuses any difference |
+
+A dump with `en_US.UTF-8` is refused on a machine without that locale, and the error now has the command that installs it. With the locale compiled by `localedef`,
+the same import succeeded without a restart.
