@@ -220,8 +220,8 @@ impl TenantModel {
                 max_count += 1;
                 // A branch whose TTL was ending may still have been live.
                 let may_be_live = binding.removal.is_none();
-                self.bindings[index].purge =
-                    may_be_live.then_some(Interval { start: interval.start, end: END_OF_TIME });
+                self.bindings[index].purge = (binding.purge.filter(|_| may_be_live))
+                    .map(|purge| Interval { start: purge.start.min(interval.start), ..purge });
             }
         }
         assert!(
