@@ -58,6 +58,10 @@ build had no link-time optimization and contained other changes.
 of which the timelines are 142 MiB. A message with 65,536 timelines has 590 kB. Checking the segment's dependencies took 0.25 ms, against
 18 s for a scan and 32 s for a merge, with about a fifth of a core. There is no figure for the earlier code.
 
+`bench churn` ended at exactly the needed versions in both runs. Its peak disk use was 2.13 and 1.21 times the compacted size, against a
+target of 1.5. 94ad23a had 1.57 beside the second run. The first run's peak was one sample between 1.51 and 1.14 times, probably
+the outputs of merges that lacked CPU. It needs a run on a quiet machine.
+
 ## Not done
 
 - Preparing a snapshot still makes a pass over all timelines in memory: 2 s in that run. A snapshot is reused for 5 µs per timeline.
