@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pagefork_protocol::backup::{IntervalChanges, ListReplicaVersions, ListVersions};
-use pagefork_types::{Lsn, SegmentKey};
+use pagefork_types::{Lsn, NodeId, SegmentKey};
 
 use crate::{
     cluster::{has_error_code, send_read},
@@ -14,13 +14,31 @@ use crate::{
 
 /// Large, because each request scans the segment's indexes.
 const MAX_POSITIONS_PER_REQUEST: usize = 16_384;
+const MAX_LISTING_ATTEMPTS: usize = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the replica on node_id={0} failed or moved during the listing of its versions")]
+struct ReplicaChange(NodeId);
 
 impl PinnedTenant {
     /// Returns the changes by the index of the position that ends their interval.
-    ///
+    pub async fn list_changes(
+        &self,
+        segment: SegmentKey,
+        wait_lsn: Lsn,
+    ) -> Result<BTreeMap<usize, IntervalChanges>> {
+        for _ in 1..MAX_LISTING_ATTEMPTS {
+            match self.list_replica_changes(segment, wait_lsn).await {
+                Err(error) if error.is::<ReplicaChange>() => {}
+                result => return result,
+            }
+        }
+        self.list_replica_changes(segment, wait_lsn).await
+    }
+
     /// A discard is collected together with the versions that it masks, and a listing with such a version but
     /// without its discard would be wrong. So all requests go to one replica, and later positions come first.
-    pub async fn list_changes(
+    async fn list_replica_changes(
         &self,
         segment: SegmentKey,
         wait_lsn: Lsn,
@@ -57,7 +75,7 @@ impl PinnedTenant {
         Ok(all_changes)
     }
 
-    /// Halves the page range until each response fits, and sets `listing.node_id` to the replica that answered.
+    /// Halves the page range until each response fits, and sets `listing.node_id` to the replica that answered first.
     async fn fetch_changes(
         &self,
         listing: &mut ListReplicaVersions,
@@ -67,7 +85,8 @@ impl PinnedTenant {
             listing.request.pages = pages.clone();
             match send_read(&self.job.client, listing).await {
                 Ok((node_id, changes)) => {
-                    listing.node_id = Some(node_id);
+                    let first_node_id = *listing.node_id.get_or_insert(node_id);
+                    ensure!(node_id == first_node_id, ReplicaChange(first_node_id));
                     all_changes.extend(changes);
                 }
                 Err(error) if has_error_code(&error, "too_large") && pages.len() > 1 => {

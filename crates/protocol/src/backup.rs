@@ -228,7 +228,7 @@ define_request!(330, ListVersions => Vec<(u32, IntervalChanges)>);
 /// Over HTTP: sends `request` to a replica, whose ID the response includes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListReplicaVersions {
-    /// `None` accepts any replica.
+    /// No other replica answers while this node is healthy and has a replica.
     pub node_id: Option<NodeId>,
     pub request: ListVersions,
 }

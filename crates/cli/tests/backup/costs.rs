@@ -1,12 +1,13 @@
 //! A backup's transfers follow the changes, and its messages have bounded sizes.
 
-use std::fs;
+use std::{cell::Cell, fs};
 
 use futures_util::{StreamExt, stream};
 use pagefork_protocol::backup::{ListPinnedTimelines, ListReplicaVersions, ReadBlocks};
 use pagefork_sdk::{CreateBranchRequest, QuotaUpdate, UpdateTenantRequest};
+use pagefork_test_support::{TestCluster, use_single_nodes};
 
-use crate::fixture::*;
+use crate::{fixture::*, proxy::ProxiedRequest};
 
 /// No verification is due in practice.
 const CREATE_WITHOUT_VERIFICATION: &str = "create --verify-interval 1000000d";
@@ -62,8 +63,12 @@ pub async fn store_small_changes_of_branches_as_deltas() {
 
 pub async fn divide_the_timelines_of_a_tenant_among_requests() {
     const IDLE_BRANCH_COUNT: u64 = 16_340;
-    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
-    let client = &cluster.client;
+    let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
+        use_single_nodes(config);
+        config.storage.node_count = Some(3);
+    })
+    .await;
+    let (client, location) = (&cluster.client, Location::create_directory());
     load_tenant(client, "acme", 40).await;
     let quota = Some(QuotaUpdate::from_uniform_value(1 << 40));
     client
@@ -81,6 +86,21 @@ pub async fn divide_the_timelines_of_a_tenant_among_requests() {
     stream::iter(0..IDLE_BRANCH_COUNT).for_each_concurrent(64, create_fork).await;
     assert!(location.count_requests::<ListPinnedTimelines>(&cluster, "create").await > 4);
     assert_eq!(location.count_requests::<ListReplicaVersions>(&cluster, "create --full").await, 2);
+    location.run_command(&cluster, "verify").await;
+
+    let is_replica_killed = Cell::new(false);
+    let kill_replica_between_listings = async |request: &ProxiedRequest| {
+        if let Some(ListReplicaVersions { node_id: Some(node_id), .. }) = request.decode_body()
+            && !is_replica_killed.replace(true)
+        {
+            cluster.kill_node(node_id.0).await;
+        }
+    };
+    location
+        .run_through_proxy(&cluster, "create --full", kill_replica_between_listings)
+        .await
+        .unwrap();
+    assert!(is_replica_killed.get());
     assert_eq!(
         location.run_command(&cluster, "list").await[0]["branch_count"],
         IDLE_BRANCH_COUNT + 31

@@ -231,13 +231,13 @@ async fn submit_record(
     context.state.client.append_record(tenant_id, Principal::Admin, record, None).await
 }
 
-/// Tries each replica at most once, healthy ones first, in an order that `stripe` selects. With
-/// `required_node_id`, it tries only that replica.
+/// Tries each replica at most once, healthy ones first, in an order that `stripe` selects. If
+/// `preferred_node_id` is a healthy replica, it tries only that one.
 async fn send_to_replica<M: Message>(
     cluster: Cluster,
     selector: Arc<ReplicaSelector>,
     (segment, stripe): (SegmentKey, u32),
-    required_node_id: Option<NodeId>,
+    preferred_node_id: Option<NodeId>,
     request: M,
 ) -> Result<(NodeId, M::Response)> {
     let partition_id = segment.tenant_id.get_partition_id();
@@ -247,13 +247,15 @@ async fn send_to_replica<M: Message>(
         let is_deleted = cluster.query_partition(partition_id, &request).await?;
         ensure!(!is_deleted, TenantNotFound, "the tenant of segment {segment} has been deleted");
     }
-    replicas.retain(|&node_id| required_node_id.is_none_or(|required_id| required_id == node_id));
     let map = cluster.get_map();
+    let is_healthy =
+        |node_id| map.get_node(node_id).is_some_and(|it| it.state == NodeState::Healthy);
+    if let Some(node_id) = preferred_node_id.filter(|&id| replicas.contains(&id) && is_healthy(id))
+    {
+        replicas = vec![node_id];
+    }
     let seed = mix_bits(segment.tenant_id.0 ^ u64::from(segment.index.0) << 32 ^ u64::from(stripe));
-    replicas.sort_by_key(|&node_id| {
-        let state = map.get_node(node_id).map(|node| node.state);
-        (state != Some(NodeState::Healthy), mix_bits(seed ^ u64::from(node_id.0)))
-    });
+    replicas.sort_by_key(|&node_id| (!is_healthy(node_id), mix_bits(seed ^ u64::from(node_id.0))));
     let result = selector.send_to_any(replicas, |node_id| {
         cluster.send_to_node(node_id, &request).map_ok(move |response| (node_id, response))
     });
