@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use pagefork_types::SegmentIndex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
@@ -69,7 +70,15 @@ pub(crate) async fn verify_tenant(repository: Arc<Repository>, entry: TenantEntr
 pub(crate) struct ReplacementVerifier {
     /// The IDs of each verified pair of a newer manifest and the older one that it replaces.
     verified_pairs: FxHashSet<(ObjectId, ObjectId)>,
-    verified_blocks: FxHashSet<BlockLocation>,
+    verified_parts: FxHashSet<VerifiedPart>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum VerifiedPart {
+    /// Its checksum matches.
+    Block(BlockLocation),
+    /// It reproduces the digests in the manifest with this ID.
+    Segment(ObjectId, SegmentIndex),
 }
 
 impl ReplacementVerifier {
@@ -87,30 +96,28 @@ impl ReplacementVerifier {
                 older.manifest_id != newer.manifest_id
                     && self.verified_pairs.insert((newer.manifest_id, older.manifest_id))
             });
-        let blocks = stream::iter(pairs)
-            .map(|(older, newer)| {
-                verify_new_blocks(repository, older, newer, &self.verified_blocks)
-            })
+        let parts = stream::iter(pairs)
+            .map(|(older, newer)| verify_new_parts(repository, older, newer, &self.verified_parts))
             .buffer_unordered(MAX_CONCURRENT_TENANTS)
             .try_concat()
             .await?;
-        self.verified_blocks.extend(blocks);
+        self.verified_parts.extend(parts);
         Ok(())
     }
 }
 
-/// Reads the objects of `newer` that `older` does not use, and returns the blocks among them. A segment that shares
+/// Reads the objects of `newer` that `older` does not use, and returns what it has verified. A segment that shares
 /// no block is also compared with its digests.
-async fn verify_new_blocks(
+async fn verify_new_parts(
     repository: &Arc<Repository>,
     older: &TenantEntry,
     newer: &TenantEntry,
-    verified_blocks: &FxHashSet<BlockLocation>,
-) -> Result<Vec<BlockLocation>> {
+    verified_parts: &FxHashSet<VerifiedPart>,
+) -> Result<Vec<VerifiedPart>> {
     let older_manifest = ignore_damage(repository.read_manifest(older).await)?;
     let older_segments = older_manifest.map(|manifest| manifest.segments).unwrap_or_default();
     let Manifest { description, segments, .. } = repository.read_manifest(newer).await?;
-    let (key, tree, mut all_new_blocks) = (newer.key, Tree::new(&description)?, Vec::new());
+    let (key, tree, mut new_parts) = (newer.key, Tree::new(&description)?, Vec::new());
     for (index, reference) in segments {
         let older_content = match older_segments.get(&index) {
             Some(older) if older.index_id == reference.index_id => continue,
@@ -120,11 +127,17 @@ async fn verify_new_blocks(
         let shared_blocks: FxHashSet<_> =
             older_content.iter().flat_map(|it| it.list_blocks()).map(|(block, _)| block).collect();
         let content = repository.read_index(key, reference.index_id).await?;
-        let new_blocks: Vec<_> = (content.list_blocks().map(|(&block, _)| block))
-            .filter(|block| !shared_blocks.contains(block) && !verified_blocks.contains(block))
+        let blocks: Vec<_> = content.list_blocks().map(|(&block, _)| block).collect();
+        let new_blocks: Vec<_> = (blocks.iter().copied())
+            .filter(|block| !shared_blocks.contains(block))
+            .filter(|&block| !verified_parts.contains(&VerifiedPart::Block(block)))
             .collect();
-        if new_blocks.len() == content.list_blocks().count() {
+        let segment = VerifiedPart::Segment(newer.manifest_id, index);
+        if !blocks.iter().any(|block| shared_blocks.contains(block))
+            && !verified_parts.contains(&segment)
+        {
             verify_segment(repository, key, description.layout, &tree, &reference).await?;
+            new_parts.push(segment);
         } else {
             stream::iter(&new_blocks)
                 .map(async |&block| repository.read_block(key, block).await.map(drop))
@@ -132,7 +145,7 @@ async fn verify_new_blocks(
                 .try_collect::<()>()
                 .await?;
         }
-        all_new_blocks.extend(new_blocks);
+        new_parts.extend(new_blocks.into_iter().map(VerifiedPart::Block));
     }
-    Ok(all_new_blocks)
+    Ok(new_parts)
 }

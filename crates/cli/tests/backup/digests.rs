@@ -43,8 +43,14 @@ pub async fn keep_the_backup_that_a_wrong_one_would_replace() {
         request.modify_body(|listing: &mut ListReplicaVersions| listing.request.pages.start = 1);
     };
     location.run_through_proxy(&cluster, "create --full", omit_first_page).await.unwrap();
-    let error = location.capture_error(&cluster, "delete --keep 1 --yes").await;
-    assert_contains(&error, "nothing was deleted");
+    // The second deletion finds an incremental backup that builds on the wrong one.
+    for _ in 0..2 {
+        let error = location.capture_error(&cluster, "delete --keep 1 --yes").await;
+        assert_contains(&error, "nothing was deleted");
+        update_rows(&cluster.client, "acme", "main", "id = 1").await;
+        let arguments = "create --verify-interval 1000000d";
+        location.run_through_proxy(&cluster, arguments, omit_first_page).await.unwrap();
+    }
 }
 
 pub async fn detect_a_page_that_the_restore_discarded() {
