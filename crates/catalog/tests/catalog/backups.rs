@@ -162,3 +162,37 @@ fn charge_the_pages_that_a_child_reads_after_a_recovery_and_a_purge() {
     fixture.delete_branch("child", true).unwrap();
     assert_eq!(fixture.get_tenant().get_storage_bytes(), 0);
 }
+
+#[test]
+fn keep_the_storage_charge_through_repeated_recoveries() {
+    // Each of three recoveries has two bits, which select a confirmation and a commit before it.
+    for step_mask in 0..64 {
+        let mut fixture = Fixture::new();
+        fixture.fork_branch("template", "main").unwrap();
+        fixture.write_branch("template", 50).unwrap();
+        fixture.fork_branch("child", "template").unwrap();
+        for steps in [step_mask, step_mask >> 2, step_mask >> 4] {
+            if steps & 1 != 0 {
+                let lsns = vec![(TENANT_ID, fixture.get_tenant().get_info().last_lsn)];
+                fixture
+                    .catalog
+                    .apply_command(Command::ConfirmLsns(lsns), &mut fixture.effects)
+                    .unwrap();
+            }
+            if steps & 2 != 0 {
+                fixture.write_branch("template", 50).unwrap();
+            }
+            let expected_bytes = fixture.get_tenant().get_storage_bytes();
+            fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+            assert_eq!(
+                fixture.get_tenant().get_storage_bytes(),
+                expected_bytes,
+                "step_mask={step_mask}"
+            );
+        }
+        fixture.delete_branch("template", true).unwrap();
+        assert_ne!(fixture.get_tenant().get_storage_bytes(), 0, "step_mask={step_mask}");
+        fixture.delete_branch("child", true).unwrap();
+        assert_eq!(fixture.get_tenant().get_storage_bytes(), 0, "step_mask={step_mask}");
+    }
+}
