@@ -67,7 +67,8 @@ A failed tenant is named in the root. Copying its previous entry into the new ro
 it did not read, and could hide a newer backup of that tenant alone. The grace period of a deleted tenant starts after its last failure: otherwise
 a tenant that had failed for a day would lose its last copy right after the purge that precedes its restore.
 
-An incomplete restore under the original name still fails the whole backup. That keeps `--keep` from expiring the backup that is being restored.
+An incomplete restore under the original name is such a failure. The root records the restore's source, which `--keep` retains even if the tenant has
+newer backups. In a replacement cluster it still fails the whole backup: a rerun of `restore` would select the new one, and omit the tenants that it had not begun.
 
 ## A silent server
 

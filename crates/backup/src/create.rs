@@ -16,7 +16,7 @@ use crate::{
     cluster::{concerns_all_tenants, has_error_code},
     format::{FailedTenant, Root, TenantEntry, TenantKey},
     lock::LockKind,
-    pass::{Pass, get_current_time},
+    pass::{Pass, get_current_time, get_restore_source},
     pin::PinCreationError,
     repository::WriteError,
     spawn_task,
@@ -27,6 +27,7 @@ const MAX_LARGE_COPIES: usize = 4;
 const MAX_PASS_COUNT: usize = 3;
 /// After this many consecutive tenants were `unavailable`, the remaining changed ones are not attempted.
 const MAX_UNAVAILABLE_TENANTS: usize = 4 * MAX_CONCURRENT_TENANTS;
+const INCOMPLETE_RESTORE_ERROR: &str = "its restore is incomplete; finish the restore, or purge the tenant and restore it within a day";
 
 pub struct CreateOptions {
     /// Empty selects every tenant.
@@ -77,7 +78,7 @@ struct Progress {
     /// Each tenant's newest copy, from this command or an earlier one.
     entries: FxHashMap<TenantKey, TenantEntry>,
     /// The result of each tenant in the last pass. One that was deleted during its copy has none.
-    results: FxHashMap<TenantKey, Result<(), TenantFailure>>,
+    results: FxHashMap<TenantKey, Result<(), (FailedTenant, TenantFailure)>>,
     changed_keys: FxHashSet<TenantKey>,
     undeleted_ids: FxHashSet<TenantId>,
 }
@@ -85,7 +86,10 @@ struct Progress {
 impl Progress {
     fn add_failure(&mut self, summary: &TenantSummary, error: String) {
         let failure = TenantFailure { name: summary.name.clone(), error };
-        self.results.insert(summary.into(), Err(failure));
+        let restore_source = get_restore_source(summary);
+        let tenant =
+            FailedTenant { name: summary.name.clone(), key: summary.into(), restore_source };
+        self.results.insert(tenant.key, Err((tenant, failure)));
     }
 }
 
@@ -127,9 +131,7 @@ pub async fn create_backup(
         for (key, result) in progress.results {
             match result {
                 Ok(()) => tenants.extend(progress.entries.remove(&key)),
-                Err(failure) => {
-                    failures.push((FailedTenant { name: failure.name.clone(), key }, failure))
-                }
+                Err(failure) => failures.push(failure),
             }
         }
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
@@ -185,7 +187,7 @@ impl BackupJob {
     ) -> Result<Pass> {
         for pass_number in 1.. {
             self.copy_tenants(&pass.summaries, progress).await?;
-            // This fails for a named tenant that is still deleted, and for a restore that began meanwhile.
+            // This fails for a named tenant that is still deleted.
             let next_pass = self.begin_pass(selection, false).await?;
             let summaries = pass.summaries.iter().chain(&next_pass.summaries);
             progress.undeleted_ids.extend(summaries.filter(|it| is_undeleted(it)).map(|it| it.id));
@@ -195,6 +197,11 @@ impl BackupJob {
                 .partition(|summary| is_undeleted(summary));
             let is_incomplete = progress.results.len() < selection.len().max(1);
             if pass_number == MAX_PASS_COUNT {
+                let (restoring_tenants, new_tenants): (Vec<_>, Vec<_>) = (new_tenants.into_iter())
+                    .partition(|summary| matches!(summary.status, TenantStatus::Restoring(_)));
+                for summary in restoring_tenants {
+                    progress.add_failure(summary, INCOMPLETE_RESTORE_ERROR.to_owned());
+                }
                 let required_tenants = new_tenants.into_iter().filter(|_| is_incomplete);
                 for summary in undeleted_tenants.into_iter().chain(required_tenants) {
                     let error =
@@ -207,7 +214,7 @@ impl BackupJob {
             // was published meanwhile may have later commits, and must not precede this one.
             let new_names =
                 new_tenants.iter().map(|summary| (summary.name.clone(), None)).collect();
-            let is_overtaken = !self.find_backups_by_tenant(new_names).await?.is_empty()
+            let is_overtaken = !self.find_backed_up_names(new_names).await?.is_empty()
                 || self.repository.get_next_number().await? != pass.backup_number;
             if !is_incomplete && !is_overtaken && undeleted_tenants.is_empty() {
                 break;
@@ -240,6 +247,8 @@ impl BackupJob {
                     let error = "the controller lists it, but its log partition has lost or deleted it; \
                                  delete the tenant, and undelete or restore it within a day if it is still needed";
                     progress.add_failure(summary, error.to_owned());
+                } else if matches!(summary.status, TenantStatus::Restoring(_)) {
+                    progress.add_failure(summary, INCOMPLETE_RESTORE_ERROR.to_owned());
                 } else if let Some(error) = partition_errors.get(&summary.id.get_partition_id()) {
                     progress.add_failure(summary, error.clone());
                 } else if unavailable_count >= MAX_UNAVAILABLE_TENANTS {

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Repository,
-    format::{Manifest, ROOT_DIRECTORY, Root, TenantKey},
+    format::{Manifest, ObjectId, ROOT_DIRECTORY, Root, TenantEntry, TenantKey},
     repository::ignore_damage,
     tree::find_timeline,
     verify::ReplacementVerifier,
@@ -35,6 +35,8 @@ pub struct ExpiredBackups {
     pub retained_ids: Vec<String>,
     /// By retained ID, the name of a tenant that had been undeleted, and that no newer backup has.
     pub undeleted_names: BTreeMap<String, String>,
+    /// By retained ID, the name of a tenant for which the newest backup failed.
+    pub failed_names: BTreeMap<String, String>,
     /// They stay until the grace period of a deleted tenant ends.
     pub deferred_ids: Vec<String>,
 }
@@ -48,21 +50,44 @@ struct NewerBackups {
     last_superseded: Option<(Root, usize)>,
     oldest_id: Option<String>,
     tenant_keys: FxHashSet<TenantKey>,
-    /// For each tenant that failed in one of them, the backup that follows its last failure.
-    ids_after_failure: FxHashMap<TenantKey, Option<String>>,
+    /// By name, because a restore in place gives the tenant another key.
+    last_failures: FxHashMap<String, LastFailure>,
+}
+
+struct LastFailure {
+    /// The backup that follows the failure. `None` if the newest one failed.
+    successor_id: Option<String>,
+    restore_source: Option<ObjectId>,
 }
 
 impl NewerBackups {
+    /// Returns a tenant for which the newest backup failed, if `root` has its last copy or the source of its
+    /// incomplete restore. A deletion in between does not count, because an undelete or a restore followed it.
+    fn find_failed_name(&self, root: &Root) -> Option<String> {
+        let is_needed = |tenant: &&TenantEntry| {
+            self.last_failures.get(&tenant.name).is_some_and(|failure| {
+                failure.successor_id.is_none()
+                    && (failure.restore_source == Some(tenant.manifest_id)
+                        || !self.tenant_keys.contains(&tenant.key))
+            })
+        };
+        root.tenants.iter().find(is_needed).map(|tenant| tenant.name.clone())
+    }
+
     /// Returns, for the tenants whose last copy is in `root`, the first backups that no longer listed them.
     fn add_tenants(&mut self, id: &str, root: &Root) -> FxHashSet<String> {
         let successor_id = self.oldest_id.replace(id.to_owned());
         for tenant in &root.failed_tenants {
-            self.ids_after_failure.entry(tenant.key).or_insert_with(|| successor_id.clone());
+            self.last_failures.entry(tenant.name.clone()).or_insert_with(|| LastFailure {
+                successor_id: successor_id.clone(),
+                restore_source: tenant.restore_source,
+            });
         }
         (root.tenants.iter())
             .filter(|tenant| self.tenant_keys.insert(tenant.key))
             .filter_map(|tenant| {
-                self.ids_after_failure.get(&tenant.key).unwrap_or(&successor_id).clone()
+                let failure = self.last_failures.get(&tenant.name);
+                failure.map_or(&successor_id, |failure| &failure.successor_id).clone()
             })
             .collect()
     }
@@ -109,9 +134,12 @@ pub async fn list_expired_backups(
             root.deleted_tenant_ids.contains(&tenant.key.id)
                 && !newer.tenant_keys.contains(&tenant.key)
         });
+        let failed_name = newer.find_failed_name(&root);
         let omitting_ids = newer.add_tenants(&id, &root);
         if newer.kept_backups.len() >= kept_count {
-            if let Some(index) = newer.find_replacement(repository, &root).await? {
+            if let Some(name) = failed_name {
+                expired.failed_names.insert(id.clone(), name);
+            } else if let Some(index) = newer.find_replacement(repository, &root).await? {
                 let (kept_id, kept_root) = &newer.kept_backups[index];
                 (verifier.verify_replacement(repository, &root, kept_root).await)
                     .with_context(|| describe_damaged_replacement(kept_id))?;

@@ -122,6 +122,8 @@ pub struct Root {
 pub struct FailedTenant {
     pub name: String,
     pub key: TenantKey,
+    /// The `manifest_id` of the copy from which the tenant was being restored.
+    pub restore_source: Option<ObjectId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,6 +145,16 @@ pub struct Manifest {
     pub lsn: Lsn,
     pub description: TenantDescription,
     pub segments: BTreeMap<SegmentIndex, SegmentReference>,
+}
+
+impl Manifest {
+    /// A segment's digests are in its reference, so they cannot show that the whole segment is missing.
+    pub fn check_segments(&self) -> Result<()> {
+        for (index, _) in &self.description.segments {
+            ensure!(self.segments.contains_key(index), "it lacks segment_index={}", index.0);
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -288,11 +300,9 @@ mod tests {
 
     use super::*;
 
-    /// The description's types belong to the protocol. A change to them needs a new format version.
-    #[test]
-    fn keep_encoding_of_version_1() {
+    fn create_description() -> TenantDescription {
         let attributes = TimelineAttributes { page_count: 9, engine_tag: 8 };
-        let description = TenantDescription {
+        TenantDescription {
             engine: Engine::Postgres { major_version: 18 },
             layout: TenantLayout { page_size: 64, pages_per_segment: 10 },
             settings: TenantSettings {
@@ -317,7 +327,20 @@ mod tests {
             }],
             branch_parents: None,
             pin_history: Default::default(),
-        };
+        }
+    }
+
+    #[test]
+    fn reject_a_manifest_that_lacks_a_segment() {
+        let manifest =
+            Manifest { lsn: Lsn(5), description: create_description(), segments: BTreeMap::new() };
+        assert!(manifest.check_segments().is_err());
+    }
+
+    /// The description's types belong to the protocol. A change to them needs a new format version.
+    #[test]
+    fn keep_encoding_of_version_1() {
+        let description = create_description();
         let expected_bytes = [
             &[1, 18, 64, 10, 7, 1, 6, 1, 2, 3, 4, 5, 6, 7, 0, 1, 0, 5][..],
             &[1, 3, 0, 2, 9, 8, 5, 9, 8, 1, 1, b'a', 0, 4, 1, 0],

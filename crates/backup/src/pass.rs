@@ -8,14 +8,14 @@ use pagefork_protocol::backup::{
     GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantStatus, TenantSummary,
 };
 use pagefork_types::{TenantId, Timestamp};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{self, Instant};
 
 use crate::{
     cluster::{has_error_code, send_first_request, send_read},
     create::BackupJob,
     expiry::is_directory_continued,
-    format::{FailedTenant, TenantEntry},
+    format::{FailedTenant, TenantEntry, TenantKey},
     repository::ignore_damage,
 };
 
@@ -36,6 +36,17 @@ pub(crate) struct Pass {
 
 pub(crate) fn get_current_time() -> Result<Timestamp> {
     Ok(Timestamp(jiff::Timestamp::now().as_microsecond().try_into()?))
+}
+
+pub(crate) fn get_restore_source(summary: &TenantSummary) -> Option<RestoreSource> {
+    match summary.status {
+        TenantStatus::Restoring(source) => source,
+        _ => None,
+    }
+}
+
+fn is_incomplete(summary: &TenantSummary) -> bool {
+    matches!(summary.status, TenantStatus::Restoring(_) | TenantStatus::Absent)
 }
 
 impl BackupJob {
@@ -69,21 +80,17 @@ impl BackupJob {
             summaries.extend(page);
         }
         if selection.is_empty() {
-            let mut incomplete_names = FxHashMap::default();
-            summaries.retain(|summary| {
-                let restore_source = match summary.status {
-                    TenantStatus::Live(_) | TenantStatus::Unavailable => return true,
-                    TenantStatus::Restoring(source) => source,
-                    TenantStatus::Absent => None,
-                };
-                incomplete_names.insert(summary.name.clone(), restore_source);
-                false
-            });
-            let backup_ids = self.find_backups_by_tenant(incomplete_names).await?;
+            let mut incomplete_tenants: Vec<_> =
+                summaries.extract_if(.., |it| is_incomplete(it)).collect();
+            let names =
+                incomplete_tenants.iter().map(|it| (it.name.clone(), get_restore_source(it)));
+            let backed_up_names = self.find_backed_up_names(names.collect()).await?;
+            incomplete_tenants.retain(|summary| backed_up_names.contains(&summary.name));
             let deadline = Instant::now() + TENANT_CHANGE_TIMEOUT;
-            for (name, backup_id) in backup_ids {
-                summaries.extend(self.wait_for_tenant_change(&name, &backup_id, deadline).await?);
+            for summary in incomplete_tenants {
+                summaries.extend(self.wait_for_tenant_change(summary, deadline).await?);
             }
+            self.check_cluster_restore(&summaries).await?;
         }
         ensure!(
             is_directory_continued(map_version, send_read(&self.client, &GetMapVersion).await?),
@@ -128,58 +135,69 @@ impl BackupJob {
         Ok(deleted_ids.collect().await)
     }
 
-    /// Maps each of `names` that a backup contains to the ID of the newest such backup. A name with a
-    /// restore source matches only that copy of the tenant.
-    pub async fn find_backups_by_tenant(
+    /// Returns those of `names` that a backup contains. A name with a restore source matches only that copy of
+    /// the tenant.
+    pub async fn find_backed_up_names(
         &self,
         names: FxHashMap<String, Option<RestoreSource>>,
-    ) -> Result<FxHashMap<String, String>> {
-        let mut backup_ids = FxHashMap::default();
+    ) -> Result<FxHashSet<String>> {
+        let mut found_names = FxHashSet::default();
         if names.is_empty() {
-            return Ok(backup_ids);
+            return Ok(found_names);
         }
         for id in self.repository.list_backup_ids().await? {
             let Some(root) = ignore_damage(self.repository.read_root(&id).await)? else { continue };
             for tenant in root.tenants {
                 let Some(source) = names.get(&tenant.name) else { continue };
                 if source.is_none_or(|source| source == tenant.manifest_id) {
-                    backup_ids.entry(tenant.name).or_insert_with(|| id.clone());
+                    found_names.insert(tenant.name);
                 }
             }
         }
-        Ok(backup_ids)
+        Ok(found_names)
     }
 
-    /// Returns the summary of a tenant that was listed as restoring or absent, or `None` if it is deleted. Fails if
-    /// its restore stays incomplete, because a rerun of that restore would select the new backup.
+    /// Polls a tenant that was listed as restoring or absent, until it is live or `deadline` has passed. Returns
+    /// `None` if it is deleted.
     async fn wait_for_tenant_change(
         &self,
-        name: &str,
-        backup_id: &str,
+        mut summary: TenantSummary,
         deadline: Instant,
     ) -> Result<Option<TenantSummary>> {
+        let request = SummarizeTenants::Named(summary.name.clone());
         loop {
             let is_last_attempt = Instant::now() >= deadline;
-            let summaries =
-                match send_read(&self.client, &SummarizeTenants::Named(name.into())).await {
-                    Err(error) if has_error_code(&error, "tenant_not_found") => return Ok(None),
-                    result => result?,
-                };
-            let is_final = |summary: &TenantSummary| match summary.status {
-                TenantStatus::Live(_) => true,
-                TenantStatus::Absent => is_last_attempt,
-                TenantStatus::Restoring(_) | TenantStatus::Unavailable => false,
+            let mut summaries = match send_read(&self.client, &request).await {
+                Err(error) if has_error_code(&error, "tenant_not_found") => return Ok(None),
+                result => result?,
             };
-            if let Some(summary) = summaries.into_iter().find(is_final) {
+            summary =
+                summaries.pop_if(|it| it.status != TenantStatus::Unavailable).unwrap_or(summary);
+            if is_last_attempt || !is_incomplete(&summary) {
                 return Ok(Some(summary));
             }
-            ensure!(
-                !is_last_attempt,
-                "no backup was created, because it would replace backup {backup_id} without tenant {name:?}, \
-                 whose restore is incomplete; finish the restore, name the others with --tenant, or purge \
-                 the tenant and restore it within a day"
-            );
             time::sleep(TENANT_POLL_INTERVAL).await;
         }
+    }
+
+    /// Fails during a restore into a replacement cluster, which has no tenant of the newest backup of a whole
+    /// cluster. A rerun of that restore would select the new backup, and omit the tenants that it has not begun.
+    async fn check_cluster_restore(&self, summaries: &[TenantSummary]) -> Result<()> {
+        let is_restoring = |it: &&TenantSummary| matches!(it.status, TenantStatus::Restoring(_));
+        let Some(TenantSummary { name, .. }) = summaries.iter().find(is_restoring) else {
+            return Ok(());
+        };
+        let keys: FxHashSet<_> = summaries.iter().map(TenantKey::from).collect();
+        for id in self.repository.list_backup_ids().await? {
+            let root = ignore_damage(self.repository.read_root(&id).await)?;
+            let Some(root) = root.filter(|root| root.selection.is_empty()) else { continue };
+            ensure!(
+                root.tenants.iter().any(|tenant| keys.contains(&tenant.key)),
+                "no backup was created, because it would replace backup {id} of another cluster without tenant \
+                 {name:?}, whose restore is incomplete; finish the restore, or name the others with --tenant"
+            );
+            break;
+        }
+        Ok(())
     }
 }

@@ -202,7 +202,10 @@ impl Repository {
     }
 
     pub(crate) async fn read_manifest(&self, tenant: &TenantEntry) -> Result<Manifest> {
-        self.read_object(&tenant.key.format_path(ObjectKind::Manifest, tenant.manifest_id)).await
+        let path = tenant.key.format_path(ObjectKind::Manifest, tenant.manifest_id);
+        let manifest: Manifest = self.read_object(&path).await?;
+        manifest.check_segments().context(DamagedObject(path))?;
+        Ok(manifest)
     }
 
     pub(crate) async fn read_index(&self, key: TenantKey, id: ObjectId) -> Result<SegmentContent> {
@@ -314,8 +317,9 @@ impl Repository {
         }
     }
 
-    /// Like [`Self::find_backup`], but takes each failed tenant from the newest backup that has it. With
-    /// `backup_id`, only older backups count. The root's `failed_tenants` are those that none has.
+    /// Like [`Self::find_backup`], but takes each failed tenant from the newest backup that has it, or the source of
+    /// its incomplete restore. With `backup_id`, only older backups count. The root's `failed_tenants` are those that
+    /// none has.
     pub(crate) async fn select_restore_source(
         &self,
         backup_id: Option<&str>,
@@ -335,9 +339,12 @@ impl Repository {
                 break;
             };
             let mut entries: FxHashMap<_, _> =
-                other_root.tenants.into_iter().map(|entry| (entry.key, entry)).collect();
+                other_root.tenants.into_iter().map(|entry| (entry.name.clone(), entry)).collect();
             root.failed_tenants.retain(|tenant| {
-                let Some(entry) = entries.remove(&tenant.key) else { return true };
+                let entry = entries.remove(&tenant.name).filter(|entry| {
+                    entry.key == tenant.key || Some(entry.manifest_id) == tenant.restore_source
+                });
+                let Some(entry) = entry else { return true };
                 self.warnings.add_message(format!(
                     "backup {id} failed for tenant {:?}, which is taken from backup {other_id}",
                     tenant.name

@@ -174,12 +174,15 @@ impl BackupCommand {
                 if let Some(kept_count) = keep {
                     let expired = list_expired_backups(&repository, kept_count.get()).await?;
                     for id in expired.retained_ids {
-                        let reason = match expired.undeleted_names.get(&id) {
-                            Some(name) => format!(
+                        let reason = if let Some(name) = expired.failed_names.get(&id) {
+                            format!("the newest one failed for tenant {name:?}")
+                        } else if let Some(name) = expired.undeleted_names.get(&id) {
+                            format!(
                                 "it is the last one of tenant {name:?}, whose undelete a rollback may \
                                  have reverted"
-                            ),
-                            None => "no newer one continues the history of its tenants".to_owned(),
+                            )
+                        } else {
+                            "no newer one continues the history of its tenants".to_owned()
                         };
                         eprintln!(
                             "warning: backup {id} is kept, because {reason}; delete it by its ID once \

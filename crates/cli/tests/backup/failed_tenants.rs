@@ -1,10 +1,15 @@
 //! A tenant that cannot be copied does not prevent the backup of the others, and keeps its last copy.
 
 use pagefork_protocol::backup::ReadBlocks;
+use pagefork_sdk::Method;
 use pagefork_test_support::{TestCluster, assert_contains};
 use pagefork_types::Lsn;
 
-use crate::{fixture::*, proxy::ProxiedRequest};
+use crate::{
+    fixture::*,
+    overlaps::{begin_restore, call_api},
+    proxy::ProxiedRequest,
+};
 
 /// Changes both tenants, and runs a `create` in which the reads of `broken` are refused.
 async fn create_partial_backup(cluster: &TestCluster, location: &Location) {
@@ -70,6 +75,59 @@ pub async fn start_the_grace_period_of_a_failed_tenant_at_its_purge() {
     cluster.client.delete_tenant("broken", true).await.unwrap();
     for expected_backup_count in [2, 1] {
         location.run_command(&cluster, "verify --tenant broken").await;
+        location.backdate_roots(25);
+        location.run_command(&cluster, "create").await;
+        location.run_command(&cluster, "delete --keep 1 --yes").await;
+        let backups = location.run_command(&cluster, "list").await;
+        assert_eq!(backups.as_array().unwrap().len(), expected_backup_count);
+    }
+}
+
+/// The backup between the tenant's last copy and its failure records a deletion that no longer holds.
+pub async fn keep_the_last_backup_of_an_undeleted_tenant_that_fails() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    location.run_command(&cluster, "create").await;
+    cluster.client.delete_tenant("broken", false).await.unwrap();
+    location.run_command(&cluster, "create").await;
+    call_api(&cluster, Method::POST, "/v1/tenants/broken/undelete").await;
+    for kept_count in [2, 1] {
+        location.backdate_roots(25);
+        create_partial_backup(&cluster, &location).await;
+        location.run_command(&cluster, &format!("delete --keep {kept_count} --yes")).await;
+        location.run_command(&cluster, "verify --tenant broken").await;
+    }
+}
+
+/// The restore reads an older backup than the tenant's last, and stays incomplete beyond the grace period.
+pub async fn back_up_the_other_tenants_during_a_restore_in_place() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    let client = &cluster.client;
+    let source_id = get_id(&location.run_command(&cluster, "create").await);
+    let source_rows = read_rows(client, "broken", "main").await;
+    update_rows(client, "broken", "main", "true").await;
+    let last_id = get_id(&location.run_command(&cluster, "create").await);
+    client.delete_tenant("broken", true).await.unwrap();
+    begin_restore(&cluster, &location, &format!("broken {source_id}")).await;
+    for _ in 0..3 {
+        location.backdate_roots(25);
+        update_rows(client, "acme", "main", "id = 1").await;
+        let error = location.capture_error(&cluster, "create").await;
+        assert_contains(&error, "lacks 1 tenants");
+        assert_contains(&error, "restore is incomplete");
+        location.run_command(&cluster, "delete --keep 1 --yes").await;
+    }
+    location.run_command(&cluster, &format!("verify {last_id}")).await;
+
+    let new_cluster = start_cluster("1MiB").await;
+    location.run_command(&new_cluster, "restore").await;
+    location.run_command(&cluster, &format!("restore {source_id} --tenant broken")).await;
+    assert_eq!(read_rows(client, "broken", "main").await, source_rows);
+    for name in ["acme", "broken"] {
+        let expected_rows = read_rows(client, name, "main").await;
+        assert_eq!(read_rows(&new_cluster.client, name, "main").await, expected_rows);
+    }
+
+    for expected_backup_count in [2, 1] {
         location.backdate_roots(25);
         location.run_command(&cluster, "create").await;
         location.run_command(&cluster, "delete --keep 1 --yes").await;

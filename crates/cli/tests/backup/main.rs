@@ -50,6 +50,8 @@ fn main() -> ExitCode {
         create_trial!(failed_tenants::restore_a_failed_tenant_from_its_last_backup),
         create_trial!(failed_tenants::report_a_failed_tenant_that_no_backup_has),
         create_trial!(failed_tenants::start_the_grace_period_of_a_failed_tenant_at_its_purge),
+        create_trial!(failed_tenants::keep_the_last_backup_of_an_undeleted_tenant_that_fails),
+        create_trial!(failed_tenants::back_up_the_other_tenants_during_a_restore_in_place),
         create_trial!(failures::refuse_bad_input),
         create_trial!(failures::report_damaged_objects),
         create_trial!(failures::replace_damaged_objects),

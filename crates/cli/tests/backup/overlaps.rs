@@ -15,12 +15,12 @@ use tokio::{
 
 use crate::{fixture::*, proxy::ProxiedRequest};
 
-async fn call_api(cluster: &TestCluster, method: Method, path: &str) {
+pub async fn call_api(cluster: &TestCluster, method: Method, path: &str) {
     cluster.client.send_raw(method, path, &[], "").await.unwrap().check_status().unwrap();
 }
 
 /// Kills `restore --tenant ARGUMENTS` after it has created the incomplete tenant.
-async fn begin_restore(cluster: &TestCluster, location: &Location, arguments: &str) {
+pub async fn begin_restore(cluster: &TestCluster, location: &Location, arguments: &str) {
     let (arguments, restore_begun) = (format!("restore --tenant {arguments}"), Notify::new());
     let block_records = async |request: &ProxiedRequest| {
         if request.decode_body::<SubmitRecord>().is_some() {
