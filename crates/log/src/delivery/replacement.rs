@@ -219,22 +219,20 @@ impl Mover<'_> {
             is_optional |= !node.assignment.is_draining;
             (node.assignment.is_draining, node.assignment.is_disk_full) = (true, true);
         }
-        let get_domain = |node_id: NodeId| {
-            settings
-                .storage_nodes
-                .iter()
-                .find(|node| node.id == node_id)
-                .map(|node| &node.failure_domain)
+        let count_domains = |node_ids: &[NodeId]| {
+            let nodes = settings.storage_nodes.iter().filter(|node| node_ids.contains(&node.id));
+            BTreeSet::from_iter(nodes.map(|node| &node.failure_domain)).len()
         };
-        match settings.plan_placement_change(key, segment)?.change {
-            PlacementChange::AddReplica(new_id)
-                if is_optional
-                    && other_ids.iter().any(|&id| get_domain(id) == get_domain(new_id)) =>
-            {
-                None
+        let change = settings.plan_placement_change(key, segment)?.change;
+        let keeps_domains = match &change {
+            PlacementChange::AddReplica(new_id) => {
+                count_domains(&[&other_ids[..], &[*new_id]].concat()) > count_domains(&other_ids)
             }
-            change => Some(change),
-        }
+            PlacementChange::KeepReplicas { replicas, .. } => {
+                count_domains(replicas) >= count_domains(kept_ids)
+            }
+        };
+        (keeps_domains || !is_optional).then_some(change)
     }
 
     /// Keeps the replica's reports coming.

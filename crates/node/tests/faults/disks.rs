@@ -342,6 +342,33 @@ fn admit_a_bounded_amount_of_deletions_when_another_program_has_filled_the_stora
 }
 
 #[test]
+fn leave_a_part_of_the_reserve_to_other_tenants_after_many_small_deletions() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenants = join_all((0..3).map(|index| TestTenant::create(&cluster, index))).await;
+        for tenant in &mut tenants {
+            tenant.write_pages(0..PAGES_PER_COMMIT, 0).await.unwrap();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        for node in &cluster.storage_nodes {
+            let (disk, reserve_bytes) =
+                (node.host.get_disk(), node.config.memory_budget_bytes / 16);
+            disk.set_capacity(disk.get_used_bytes() + reserve_bytes);
+        }
+        time::sleep(MAX_RESUMPTION_DELAY).await;
+        for (index, tenant) in tenants.iter().enumerate() {
+            let mut version = 1;
+            while commit_deletion(tenant, 0..PAGES_PER_COMMIT, version).await.is_ok() {
+                assert!(version < 200, "no deletion was refused");
+                version += 1;
+                time::sleep(Duration::from_secs(1)).await;
+            }
+            assert!(version > 1, "the first deletion of the tenant with index={index} was refused");
+        }
+    });
+}
+
+#[test]
 fn name_io_errors_as_the_cause_of_a_refusal() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
@@ -528,6 +555,36 @@ fn drain_a_node_whose_full_peer_has_never_flushed_a_segment() {
         let health = ClusterHealth::collect(&cluster.cluster).await;
         let node = health.map.get_node(node_id).unwrap();
         assert_eq!(health.assess_node(node).replica_count, 0, "the drain has not ended");
+    });
+}
+
+/// Without the full node, only the source and the target of a balancing move could replace its replica.
+#[test]
+fn keep_the_failure_domain_of_a_full_node_during_a_balancing_move() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        for index in 0..TENANT_COUNT {
+            TestTenant::create(&cluster, index).await.write_pages(0..1, 1).await.unwrap();
+        }
+        let [full_node, source, _] = &cluster.storage_nodes[..] else { unreachable!() };
+        full_node.host.get_disk().set_capacity(0);
+        let mut target = TestNode::new(&simulation, NodeRole::Storage, 3);
+        target.config.descriptor.failure_domain = source.config.descriptor.failure_domain.clone();
+        target.start_process().await.unwrap();
+        let count_replicas = async |node: &TestNode| {
+            let health = ClusterHealth::collect(&cluster.cluster).await;
+            let info = health.map.find_node(&node.config.descriptor.address).unwrap();
+            health.assess_node(info).replica_count as u128
+        };
+        for _ in 0..RECOVERY_TIMEOUT.as_secs() {
+            time::sleep(Duration::from_secs(1)).await;
+            assert_eq!(count_replicas(full_node).await, TENANT_COUNT);
+        }
+        assert!(count_replicas(&target).await > 0, "no move has begun");
+
+        full_node.host.get_disk().clear_faults();
+        time::sleep(2 * RECOVERY_TIMEOUT).await;
+        assert_eq!(count_replicas(source).await + count_replicas(&target).await, TENANT_COUNT);
     });
 }
 

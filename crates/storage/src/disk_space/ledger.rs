@@ -6,7 +6,8 @@
 //! 3. New data. What remains for it is the *free* space.
 //!
 //! A merge borrows space, because it frees its input when it ends. Its output therefore still counts as
-//! free, and it is cancelled before it takes the space of a flush.
+//! free, and it is cancelled before it takes the space of a flush. Only a collection on a disk without free
+//! space is never cancelled. A flush that fails beside it is retried.
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 

@@ -74,10 +74,11 @@ impl Rationing {
         store: &Store,
         is_isolating: bool,
     ) -> DiskSpaceStatus {
-        let restriction = self.restrict_node(balance);
+        let (restriction, small_deletion_bytes) = self.restrict_node(balance);
         let mut status = DiskSpaceStatus { restriction, ..DiskSpaceStatus::default() };
         if is_isolating && self.is_space_short(balance) {
-            let restrictions = self.restrict_tenants(balance, store).into_iter();
+            let restrictions =
+                self.restrict_tenants(balance, small_deletion_bytes, store).into_iter();
             status.tenant_restrictions = restrictions
                 .filter(|&(_, tenant_restriction)| tenant_restriction > restriction)
                 .take(MAX_RESTRICTED_TENANTS)
@@ -101,25 +102,31 @@ impl Rationing {
 
     /// The deletions of all tenants may take half of the reserve, and small ones another quarter. The rest is for
     /// the collections that free the deleted data.
-    fn restrict_node(&mut self, balance: Balance) -> WriteRestriction {
+    ///
+    /// With `SmallDeletionsOnly`, it also returns what remains of that quarter.
+    fn restrict_node(&mut self, balance: Balance) -> (WriteRestriction, Option<u64>) {
         let Balance { used_bytes, available_bytes, unflushed_bytes, reserve_bytes, free_bytes } =
             balance;
         if free_bytes > 0 {
             self.full_size_bytes = None;
-            return Unrestricted;
+            return (Unrestricted, None);
         }
         // The records for which the disk has no space stay in memory, and the log's backlog limit bounds them.
         let size_bytes = used_bytes + unflushed_bytes.min(available_bytes);
+        let max_bytes = reserve_bytes / 4 * 3;
         match size_bytes.saturating_sub(*self.full_size_bytes.get_or_insert(size_bytes)) {
-            growth_bytes if growth_bytes > reserve_bytes / 4 * 3 => ReadOnly,
-            growth_bytes if growth_bytes > reserve_bytes / 2 => SmallDeletionsOnly,
-            _ => DeletionsOnly,
+            growth_bytes if growth_bytes > max_bytes => (ReadOnly, None),
+            growth_bytes if growth_bytes > reserve_bytes / 2 => {
+                (SmallDeletionsOnly, Some(max_bytes - growth_bytes))
+            }
+            _ => (DeletionsOnly, None),
         }
     }
 
     fn restrict_tenants(
         &mut self,
         balance: Balance,
+        small_deletion_bytes: Option<u64>,
         store: &Store,
     ) -> Vec<(TenantId, WriteRestriction)> {
         let Balance { used_bytes, reserve_bytes, free_bytes, .. } = balance;
@@ -128,7 +135,12 @@ impl Rationing {
         let growth_share_bytes =
             free_bytes.saturating_sub(collection_bytes).max(free_bytes / MIN_SHARE_DIVISOR);
         let has_free_space = free_bytes > reserve_bytes / NEGLIGIBLE_SPACE_DIVISOR;
-        let deletion_share_bytes = if has_free_space { free_bytes } else { reserve_bytes };
+        let usable_bytes = if has_free_space { free_bytes } else { reserve_bytes };
+        let (deletion_share_bytes, small_deletion_share_bytes) = match small_deletion_bytes {
+            // A tenant that took all of it would make the node refuse the logins of all others.
+            Some(remaining_bytes) => (0, remaining_bytes),
+            None => (usable_bytes, usable_bytes / SMALL_DELETION_SHARE_DIVISOR),
+        };
         let all_base_sizes = self.base_sizes.get_or_insert_with(|| {
             sizes.iter().map(|(&tenant_id, size)| (tenant_id, vec![size.physical_bytes])).collect()
         });
@@ -138,7 +150,7 @@ impl Rationing {
             let shares = [
                 (Unrestricted, growth_share_bytes, margin_bytes),
                 (DeletionsOnly, deletion_share_bytes, 0),
-                (SmallDeletionsOnly, deletion_share_bytes / SMALL_DELETION_SHARE_DIVISOR, 0),
+                (SmallDeletionsOnly, small_deletion_share_bytes, 0),
             ];
             let base_sizes = all_base_sizes.entry(tenant_id).or_insert_with(|| vec![0]);
             for (index, (restriction, share_bytes, margin_bytes)) in shares.into_iter().enumerate()
