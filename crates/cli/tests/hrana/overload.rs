@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::fixture::*;
 
 const BRANCHES_PATH: &str = "/v1/tenants/acme/branches";
-const PAUSE_DURATION: Duration = Duration::from_millis(100);
+const PAUSE_DURATION: Duration = Duration::from_millis(300);
 
 #[tokio::test]
 async fn refuse_new_forks_only_during_an_overload() {
@@ -52,7 +52,7 @@ async fn refuse_new_forks_only_during_an_overload() {
             log_node_ids.iter().for_each(|&id| fixture.cluster.pause_node(id).unwrap());
             sleep(PAUSE_DURATION).await;
             resume_log();
-            sleep(PAUSE_DURATION / 5).await;
+            sleep(PAUSE_DURATION / 10).await;
         }
     };
     let check_overload = async {
