@@ -23,7 +23,8 @@ Wrong guesses:
 - An interval without reads counted as idle, which raised the limit during a stall.
 - Each refusal prolonged the limit. Bursts larger than its bucket then kept it active after the overload.
 - Waiting for a sustained overload admits a backlog. After a step to 3x, the p99 first row of the next 12 s was 1.0 and 1.6 s in two of three runs. In the slower one, 10 jobs outlived a TTL of 24 s.
-  A growing queue now starts the limit up to twice as early. That was not measured by itself.
+  A growing queue now starts the limit up to twice as early. A further run then failed no job, but still had 1.3 s.
+- Counting updates instead of time took 20 s or more to detect a log that stalls repeatedly.
 
 ## Memory
 

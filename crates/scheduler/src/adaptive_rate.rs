@@ -9,9 +9,9 @@ use tokio::time::Instant;
 
 /// The limit starts at this score, which rises while the pressure exceeds 1 and falls otherwise.
 const ACTIVATION_SCORE: f64 = 40.0;
-/// An update adds 1 to the score. If its pressure is the highest so far, it adds that pressure, up to this. The backlog
-/// after a stall shrinks, whereas that of an overload grows.
-const MAX_GROWTH_SCORE: f64 = 8.0;
+const SCORE_PER_SECOND: f64 = 20.0;
+/// The most that one update adds, so that a single stall starts no limit.
+const MAX_SCORE_INCREMENT: f64 = 8.0;
 /// An update whose pressure is at most 1 subtracts this.
 const SCORE_DECREMENT: f64 = 4.0;
 /// The limit ends after this long without a pressure above [`DEACTIVATION_PRESSURE`].
@@ -78,8 +78,9 @@ impl AdaptiveRate {
         let rate = std::mem::take(&mut self.admission_count) / seconds;
         self.mean_rate += (rate - self.mean_rate) * (seconds / MEAN_RATE_SECONDS).min(1.0);
         if pressure > 1.0 {
-            self.score +=
-                if pressure > self.max_pressure { pressure.min(MAX_GROWTH_SCORE) } else { 1.0 };
+            // The backlog of an overload grows, whereas that of a stall shrinks.
+            let growth_score = if pressure > self.max_pressure { pressure } else { 0.0 };
+            self.score += growth_score.max(seconds * SCORE_PER_SECOND).min(MAX_SCORE_INCREMENT);
             self.max_pressure = self.max_pressure.max(pressure);
         } else {
             self.score = (self.score.min(ACTIVATION_SCORE) - SCORE_DECREMENT).max(0.0);
