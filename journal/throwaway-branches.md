@@ -20,3 +20,8 @@ A throwaway cannot be undeleted, so it never changes its name. That removed the 
 
 **Tests.** `crates/catalog/tests/catalog/ttl.rs` runs the same history under the former and the current rules. The simulator's model checks `ttl_origin` in
 every outcome, and undeletes expired branches.
+
+**Review.** The catalog keeps the outcomes of idempotency keys in encoded form, and those in an earlier snapshot lacked the new field. For ten minutes after an
+upgrade from format 3 or 4, a retried fork therefore got `Corrupt`. Each replayed outcome was also one byte larger, so a replay at the memory limit could refuse a
+record that the earlier release had accepted. A snapshot's outcomes are now converted, and the new fields do not count against the limit. A random log of
+6,000 entries from 94ad23a then replayed to that release's own snapshots; `versions.rs` in the catalog's tests keeps one of 480.

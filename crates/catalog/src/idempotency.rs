@@ -66,7 +66,7 @@ struct Reserve {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct TenantOutcomes {
     /// Each value is an encoded `StoredOutcome`, which takes a third of the decoded one's memory. A format
-    /// version that adds a field to it must convert them.
+    /// version that adds a field to it must call `convert_outcomes`, and extend `compute_outcome_size`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     by_key: OrdMap<u64, Arc<[u8]>>,
     size_bytes: u64,
@@ -95,7 +95,30 @@ fn is_outside_scope(principal: Principal, record: &Record) -> bool {
     }
 }
 
+/// Omits the fields that format version 5 added, so that the replay of an earlier release's entries reaches the
+/// memory limit at the same entry.
+fn compute_outcome_size(outcome: &StoredOutcome, encoded_bytes: usize) -> u64 {
+    let added_field = match &outcome.result {
+        Ok(RecordOutcome::Branch { branch, .. }) => codec::encode(&branch.ttl_origin),
+        Ok(RecordOutcome::Tenant(info)) => codec::encode(&info.restorable_branch_count),
+        _ => Vec::new(),
+    };
+    OUTCOME_OVERHEAD_BYTES + (encoded_bytes - added_field.len()) as u64
+}
+
 impl OutcomeStore {
+    /// Encodes the outcomes from a snapshot of `format_version` in the current format.
+    pub fn convert_outcomes(&mut self, format_version: u32) -> Result<()> {
+        for (tenant_id, mut tenant) in std::mem::take(&mut self.tenants) {
+            for (key, bytes) in std::mem::take(&mut tenant.by_key) {
+                let outcome: StoredOutcome = codec::decode_version(&bytes, format_version)?;
+                tenant.by_key.insert(key, codec::encode(&outcome).into());
+            }
+            self.tenants.insert(tenant_id, tenant);
+        }
+        Ok(())
+    }
+
     fn get_outcome(&self, tenant_id: TenantId, key: u64) -> Result<Option<StoredOutcome>> {
         let bytes = self.tenants.get(&tenant_id).and_then(|tenant| tenant.by_key.get(&key));
         bytes.map(|bytes| codec::decode(bytes)).transpose()
@@ -110,7 +133,7 @@ impl OutcomeStore {
         now: Timestamp,
     ) {
         let bytes = codec::encode(outcome);
-        let size_bytes = OUTCOME_OVERHEAD_BYTES + bytes.len() as u64;
+        let size_bytes = compute_outcome_size(outcome, bytes.len());
         let tenant = self.tenants.entry(tenant_id).or_default();
         tenant.by_key.insert(key, bytes.into());
         tenant.size_bytes += size_bytes;
@@ -172,7 +195,8 @@ impl OutcomeStore {
     fn remove_outcome(&mut self, tenant_id: TenantId, key: u64) -> u64 {
         let tenant = self.tenants.get_mut(&tenant_id).expect("the tenant has an outcome");
         let bytes = tenant.by_key.remove(&key).expect("a key has one expiry");
-        let size_bytes = OUTCOME_OVERHEAD_BYTES + bytes.len() as u64;
+        let outcome = codec::decode(&bytes).expect("the outcome has the current format");
+        let size_bytes = compute_outcome_size(&outcome, bytes.len());
         tenant.size_bytes -= size_bytes;
         self.size_bytes -= size_bytes;
         if tenant.by_key.is_empty() {

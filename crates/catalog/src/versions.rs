@@ -79,6 +79,7 @@ impl Catalog {
     pub fn decode_snapshot(format_version: u32, bytes: &[u8]) -> Result<Self> {
         let mut catalog: Self = codec::decode_version(bytes, format_version)?;
         if format_version < 5 {
+            catalog.outcomes.convert_outcomes(format_version)?;
             catalog.modify_all_tenants(&mut Effects::default(), |tenant, _| {
                 tenant.index_restorable_timelines();
             });

@@ -11,6 +11,8 @@ mod ownership;
 mod parents;
 mod placement;
 mod quotas;
+mod random_records;
+mod random_recoveries;
 mod retention;
 mod retention_updates;
 mod token_rotation;

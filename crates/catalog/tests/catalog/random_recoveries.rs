@@ -1,0 +1,96 @@
+//! Random histories with forced recoveries, against a model of the pages on storage nodes.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use pagefork_catalog::{Command, RecordCommand, RulesVersion, TrimPoint};
+use pagefork_protocol::{record::Record, storage::SegmentChange, tenant::Position};
+use pagefork_types::{Lsn, TimelineId, mix_bits};
+
+use crate::{
+    fixture::*,
+    random_records::{NAMES, create_tagged_page, generate_record},
+};
+
+/// Every version of page 0 that storage nodes have received, also from lost entries.
+type PageVersions = BTreeMap<(TimelineId, Lsn), Vec<u8>>;
+
+fn receive_records(fixture: &mut Fixture, versions: &mut PageVersions) {
+    for (record, _) in fixture.effects.segment_records.drain(..) {
+        if let SegmentChange::Commit { timeline, pages, .. } = &record.change {
+            versions.insert((timeline.id, record.lsn), pages.as_bytes().to_vec());
+        }
+    }
+}
+
+/// Checks that each live branch reads the page of its last commit, through timelines that are retained.
+fn check_branch_contents(fixture: &Fixture, versions: &PageVersions, step: u64) {
+    let retention = fixture.get_tenant().create_retention_snapshot();
+    for name in NAMES {
+        let Ok(snapshot) = fixture.open_snapshot(name, Position::Head) else { continue };
+        let mut lsn = snapshot.lsn;
+        let ancestry = fixture.get_tenant().list_ancestry(snapshot.timeline.id).unwrap();
+        let page = ancestry.iter().find_map(|link| {
+            assert!(retention.timelines.iter().any(|it| it.link == *link), "step={step}, {link:?}");
+            let end_lsn = std::mem::replace(&mut lsn, link.fork_lsn);
+            Some(versions.range((link.id, Lsn::ZERO)..=(link.id, end_lsn)).next_back()?.1.clone())
+        });
+        let tag = snapshot.attributes.engine_tag;
+        let expected_page = (tag != 0).then(|| create_tagged_page(tag).as_bytes().to_vec());
+        assert_eq!(page, expected_page, "step={step}, name={name}");
+    }
+}
+
+fn confirm_and_trim_records(fixture: &mut Fixture) {
+    let tenant = fixture.get_tenant();
+    let points = tenant.list_segments().map(|(key, segment)| TrimPoint {
+        segment: key,
+        epoch: segment.placement_epoch,
+        durable_lsn: segment.last_write_lsn,
+    });
+    let confirmation = Command::ConfirmLsns(vec![(TENANT_ID, tenant.get_last_lsn())]);
+    for command in [confirmation, Command::TrimBacklog(points.collect())] {
+        fixture.catalog.apply_command(command, &mut fixture.effects).unwrap();
+    }
+}
+
+#[test]
+fn read_no_lost_commit_after_repeated_forced_recoveries() {
+    let mut fixture = Fixture::with_rules(RulesVersion::V4);
+    let (mut survivor, mut versions) = (fixture.catalog.clone(), PageVersions::new());
+    let (mut recovery_lsns, mut undelete_counts) = (Vec::new(), [0; 3]);
+    for step in 0..3000 {
+        fixture.advance_time(Duration::from_millis(1 + mix_bits(step) % 1500));
+        if step >= 150 {
+            fixture.set_rules(RulesVersion::CURRENT);
+        }
+        let (record, name) = generate_record(&fixture, step);
+        let snapshot = fixture.open_snapshot(name, Position::Head).ok();
+        let undelete_lsn = snapshot.and_then(|snapshot| snapshot.undelete_lsn);
+        let command = RecordCommand { undelete_lsn, ..fixture.create_command(record.clone()) };
+        if fixture.apply_command(command).is_ok()
+            && let Record::RestoreBranch { timeline_id: Some(id), .. } = record
+        {
+            let recovery_count = recovery_lsns.iter().filter(|&&lsn| Lsn(id.0) <= lsn).count();
+            undelete_counts[recovery_count.min(2)] += 1;
+        }
+        match mix_bits(!step) % 24 {
+            0..4 => confirm_and_trim_records(&mut fixture),
+            4..6 => survivor = fixture.catalog.clone(),
+            6 => {
+                let time = std::mem::replace(&mut fixture.catalog, survivor.clone()).get_time();
+                recovery_lsns.push(fixture.get_tenant().get_last_lsn());
+                fixture.catalog.start_new_history(time, &mut fixture.effects);
+                fixture.advance_time(time.get_duration_since(fixture.catalog.get_time()));
+                survivor = fixture.catalog.clone();
+            }
+            _ => {}
+        }
+        receive_records(&mut fixture, &mut versions);
+        check_branch_contents(&fixture, &versions, step);
+    }
+    // The index is the number of recoveries that left the undeleted timeline packed.
+    assert!(
+        undelete_counts.iter().all(|&count| count >= 10),
+        "undelete_counts={undelete_counts:?}"
+    );
+}
