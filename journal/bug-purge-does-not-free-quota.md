@@ -29,4 +29,9 @@ instead of 10. And a release ended only when a measurement fell. If other growth
 A timeline with commits that have left the retention window keeps the former rule, because the collected history may be its own. A measurement now also
 raises the written bytes to what it found, less the releases. The tests in `crates/catalog/tests/catalog/quotas.rs` run each history under both rules.
 
+**Review.** The limit of one quota did not hold. When a new branch was compressed during an excessive release, the lower measurement was taken for the
+collection of the purged branch. The new branch then seemed uncompressed, and its own release had no limit. Five such branches let a tenant store six quotas.
+The account now records which part of a release is uncertain, and that part explains no decrease. The same history stops at two quotas.
+Limiting all releases to one quota was rejected, because it would refuse a tenant whose jobs write and purge more than that between two collections.
+
 **Not covered.** Those timelines, and what small updates take beyond their charge, are released only by a later measurement.

@@ -34,12 +34,15 @@ pub(crate) struct StorageAccount {
     /// The part of `measured_bytes` that belongs to removed timelines and aborted stages.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     released_bytes: u64,
-    /// The sum of all decreases of `measured_bytes` that `released_bytes` did not explain.
+    /// The sum of all decreases of `measured_bytes` that no certain release explained.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub collected_bytes: u64,
     /// The releases since the pending `Deadline::ExpireReleasedBytes` was scheduled. `None` without that deadline.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
     recently_released_bytes: Option<u64>,
+    /// The part of `released_bytes` that compression may have freed before its release.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    uncertain_released_bytes: u64,
 }
 
 /// What a removed timeline or an aborted stage was charged.
@@ -69,6 +72,11 @@ impl StorageAccount {
         self.measured_bytes += bytes;
     }
 
+    fn limit_released_bytes(&mut self, max_bytes: u64) {
+        self.released_bytes = self.released_bytes.min(max_bytes);
+        self.uncertain_released_bytes = self.uncertain_released_bytes.min(max_bytes);
+    }
+
     /// Accounts for the history that was collected under the rules before V4.
     pub fn initialize_collected_bytes(&mut self) {
         self.collected_bytes = self.existing_bytes.saturating_sub(self.measured_bytes);
@@ -89,10 +97,12 @@ impl Tenant {
             // Compression can make this too much. The limit keeps the tenant below twice its quota.
             let max_bytes =
                 self.settings.quota.max_storage_bytes.saturating_sub(account.released_bytes);
-            stored_bytes = stored_bytes.max(written_bytes.min(max_bytes));
+            let uncertain_bytes = written_bytes.min(max_bytes).saturating_sub(stored_bytes);
+            account.uncertain_released_bytes += uncertain_bytes;
+            stored_bytes += uncertain_bytes;
         }
-        account.released_bytes =
-            (account.released_bytes + stored_bytes).min(account.measured_bytes);
+        account.released_bytes += stored_bytes;
+        account.limit_released_bytes(account.measured_bytes);
         if let Some(recent_bytes) = &mut account.recently_released_bytes {
             *recent_bytes += stored_bytes;
         }
@@ -107,15 +117,15 @@ impl Tenant {
             account.existing_bytes = account
                 .existing_bytes
                 .saturating_add(measured_bytes.saturating_sub(expected_bytes));
-            account.collected_bytes = account
-                .collected_bytes
-                .saturating_add(freed_bytes.saturating_sub(account.released_bytes));
-            account.released_bytes = account.released_bytes.saturating_sub(freed_bytes);
+            let certain_bytes = account.released_bytes - account.uncertain_released_bytes;
+            account.collected_bytes =
+                account.collected_bytes.saturating_add(freed_bytes.saturating_sub(certain_bytes));
+            account.limit_released_bytes(account.released_bytes.saturating_sub(freed_bytes));
         }
         if rules_version.expires_released_bytes() {
             if account.recently_released_bytes.is_none() {
                 // The releases under earlier rules have no deadline.
-                account.released_bytes = 0;
+                account.limit_released_bytes(0);
             }
             // A collection in the same interval can hide growth from the comparison with `expected_bytes`.
             account.existing_bytes =
@@ -125,7 +135,7 @@ impl Tenant {
 
     pub(crate) fn expire_released_bytes(&mut self, context: &ApplyContext) {
         let recent_bytes = self.storage.recently_released_bytes.take().unwrap_or(0);
-        self.storage.released_bytes = self.storage.released_bytes.min(recent_bytes);
+        self.storage.limit_released_bytes(recent_bytes);
         self.schedule_release_expiry(context);
     }
 

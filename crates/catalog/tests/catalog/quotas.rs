@@ -252,6 +252,35 @@ fn count_growth_beyond_the_charges_that_coincided_with_a_collection() {
     }
 }
 
+#[test]
+fn release_at_most_one_quota_too_much_for_compressible_branches() {
+    let mut fixture = Fixture::new();
+    let max_bytes = 10 * create_pages([0]).as_bytes().len() as u64;
+    set_quota(&mut fixture, "max_storage_bytes", max_bytes);
+    let fill_quota = |fixture: &mut Fixture, name: &str| {
+        std::iter::from_fn(|| fixture.write_branch(name, 1).ok()).count()
+    };
+    let names = ["a", "b", "c", "d", "e"];
+    for name in names {
+        fixture.fork_branch(name, "main").unwrap();
+        fill_quota(&mut fixture, name);
+        apply_measurement(&mut fixture, 0);
+    }
+    let mut commit_count = fill_quota(&mut fixture, "main");
+    for name in names {
+        // The new branch's compression looks like the collection of the purged one.
+        fixture.delete_branch(name, true).unwrap();
+        fixture.fork_branch(name, "main").unwrap();
+        fill_quota(&mut fixture, name);
+        apply_measurement(&mut fixture, max_bytes);
+    }
+    for name in names {
+        fixture.delete_branch(name, true).unwrap();
+        commit_count += fill_quota(&mut fixture, "main");
+    }
+    assert_eq!(commit_count, 20);
+}
+
 /// A known issue: a measurement does not tell whose small updates took more than their charge.
 #[test]
 #[should_panic(expected = "the purged branch still counts")]
