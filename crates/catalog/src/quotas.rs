@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::{RulesVersion, Tenant, access::Permission, timelines::BranchState};
 
 /// A tenant may have this many unpacked timelines without a live branch, or `max_branches` if that is more.
-const MIN_RETIRED_TIMELINE_LIMIT: u64 = 100_000;
+const MIN_RETIRED_TIMELINE_LIMIT: u64 = if cfg!(test) { 10 } else { 100_000 };
 /// It may have this many times more packed ones, which take less than a tenth of the memory.
 const PACKED_TIMELINE_LIMIT_FACTOR: u64 = 6;
+/// The factor for forks with a TTL. The unpacked timelines can add two to the factor above, so only a tenant that
+/// keeps removing the TTLs of new branches reaches this one.
+const THROWAWAY_FORK_LIMIT_FACTOR: u64 = PACKED_TIMELINE_LIMIT_FACTOR + 2;
 const MAX_REVOKED_TOKEN_COUNT: usize = 1_000_000;
 /// Beyond its storage quota, a tenant can write this much plus twice its storage to delete data.
 const MIN_STORAGE_RESERVE_BYTES: u64 = 64 << 20;
@@ -147,15 +150,15 @@ impl Tenant {
         }
     }
 
-    pub(crate) fn get_packed_timeline_limit(&self) -> u64 {
-        self.settings
-            .quota
-            .max_branches
-            .max(MIN_RETIRED_TIMELINE_LIMIT)
-            .saturating_mul(PACKED_TIMELINE_LIMIT_FACTOR)
+    fn get_retired_timeline_limit(&self) -> u64 {
+        self.settings.quota.max_branches.max(MIN_RETIRED_TIMELINE_LIMIT)
     }
 
-    /// Such a fork leaves no restorable timeline.
+    pub(crate) fn get_packed_timeline_limit(&self) -> u64 {
+        self.get_retired_timeline_limit().saturating_mul(PACKED_TIMELINE_LIMIT_FACTOR)
+    }
+
+    /// Such a fork leaves no restorable timeline, unless its TTL is removed.
     fn is_throwaway_fork(&self, record: &Record) -> bool {
         let (Record::Fork(fork) | Record::ReplaceBranch(fork)) = record else { return false };
         fork.ttl_seconds.or(self.settings.default_ttl_seconds).is_some()
@@ -201,19 +204,22 @@ impl Tenant {
         );
         let retired_count = self.timelines.len() as u64 - self.usage.branch_count;
         ensure!(
-            !adds_timeline || retired_count < max_branches.max(MIN_RETIRED_TIMELINE_LIMIT),
+            !adds_timeline || retired_count < self.get_retired_timeline_limit(),
             QuotaExceeded,
             "the tenant keeps {retired_count} deleted or replaced branches, the most that its quota \
              max_branches={max_branches} allows; give throwaway branches a TTL, or purge them"
         );
         let packed_count = self.packed_timelines.get_timeline_count();
+        let (factor, advice) = match self.is_throwaway_fork(record) {
+            true => (THROWAWAY_FORK_LIMIT_FACTOR, ""),
+            false => (PACKED_TIMELINE_LIMIT_FACTOR, "fork with a TTL, or "),
+        };
         ensure!(
             !adds_timeline
-                || packed_count < self.get_packed_timeline_limit()
-                || self.is_throwaway_fork(record),
+                || packed_count < self.get_retired_timeline_limit().saturating_mul(factor),
             QuotaExceeded,
             "the tenant keeps {packed_count} restorable branches, the most that its quota \
-             max_branches={max_branches} allows; fork with a TTL, or run `pagefork branch purge`"
+             max_branches={max_branches} allows; {advice}run `pagefork branch purge`"
         );
         Ok(())
     }
@@ -270,5 +276,52 @@ impl Tenant {
         account.charge_bytes(bytes);
         self.usage.written_bytes += pages.as_bytes().len() as u64;
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_protocol::{
+        record::Fork,
+        tenant::{Position, TenantSettings},
+    };
+    use pagefork_types::{ErrorCode, TenantId, TenantLayout, Timestamp};
+
+    use super::*;
+    use crate::tenant::ApplyContext;
+
+    #[test]
+    fn limit_restorable_branches_that_were_forked_with_a_ttl() {
+        let context = &mut ApplyContext {
+            now: Timestamp(1),
+            rules_version: RulesVersion::CURRENT,
+            settings: &Default::default(),
+            effects: &mut Default::default(),
+        };
+        let layout = TenantLayout { page_size: 64, pages_per_segment: 10 };
+        let settings = TenantSettings {
+            quota: Quota { max_branches: 10, ..Default::default() },
+            ..Default::default()
+        };
+        let mut tenant =
+            Tenant::new(TenantId(1), Engine::Sqlite, layout, settings, context).unwrap();
+        for (ttl_seconds, expected_count) in [(None, 60), (Some(9), 80)] {
+            let fork = Fork {
+                name: Some("a".into()),
+                parent: "main".into(),
+                position: Position::Head,
+                ttl_seconds,
+                if_not_exists: false,
+            };
+            let records = [
+                Record::Fork(fork),
+                Record::UpdateBranch { name: "a".into(), ttl_seconds: Some(None), protected: None },
+                Record::DeleteBranch { name: "a".into(), purge: false },
+            ];
+            let error = (records.into_iter().cycle().take(1000))
+                .find_map(|record| tenant.dispatch_record(Principal::Admin, record, context).err());
+            assert_eq!(error.map(|error| error.code), Some(ErrorCode::QuotaExceeded));
+            assert_eq!(tenant.packed_timelines.get_timeline_count(), expected_count);
+        }
     }
 }

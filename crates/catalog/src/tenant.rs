@@ -264,7 +264,7 @@ impl Tenant {
         Ok(outcome)
     }
 
-    fn dispatch_record(
+    pub(crate) fn dispatch_record(
         &mut self,
         principal: Principal,
         record: Record,
