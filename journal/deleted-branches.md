@@ -35,6 +35,15 @@ One run of `bench deleted-branches`, on tmpfs and without link-time optimization
 `answer_like_a_catalog_that_packs_no_timeline` compares 2,500 random records under the former and the current rules. The simulator issues bulk purges, and sets
 `LogConfig::checks_invariants`, so that each replica recomputes its indexes after every entry. That takes time in proportion to the catalog, so real nodes leave it off.
 
+## Review
+
+- **The limit had a bypass.** A loop that forked with a TTL, removed the TTL and deleted the branch was never refused. Refusing the removal would let a branch
+  expire that its user wants to keep. Forks with a TTL now have a limit of 8 × N instead, which a tenant reaches only through such a loop.
+- **A bulk purge selected by the time of its arrival.** A retry without an idempotency key, or a late answer to the command's question, also purged the branches
+  that were deleted in between. The request now requires `deleted_before`, and the command takes its default from its own start time.
+- `read_no_lost_commit_after_repeated_forced_recoveries` found no fault. It applies 3,000 random records with TTLs, leases, pins, bulk purges, an upgrade and
+  forced recoveries. It compares every live branch with a model of the stored pages, lost commits included, and decodes a snapshot before each record.
+
 ## Not covered
 
 A restorable timeline with a child, or with over 127 history entries, keeps its former size and limit. Storage nodes still keep about 160 bytes for each timeline.

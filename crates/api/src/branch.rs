@@ -170,10 +170,10 @@ pub struct DeleteBranchOptions {
 pub struct PurgeBranchesRequest {
     /// Selects the names that start with this text. An empty one selects all.
     pub prefix: String,
-    /// Selects those that were deleted or replaced before this time.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub deleted_before: Option<Timestamp>,
+    /// Selects those that were deleted or replaced before this time. It is required, so that a retried or delayed
+    /// request spares later deletions.
+    #[schema(value_type = String, format = DateTime)]
+    pub deleted_before: Timestamp,
     /// The previous response's `next_cursor`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,

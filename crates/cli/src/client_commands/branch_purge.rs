@@ -14,6 +14,8 @@ use super::{
 };
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// Without `--deleted-before`, this includes the latest deletions if the cluster's clock is ahead.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct PurgeCommand {
@@ -29,6 +31,8 @@ pub struct PurgeCommand {
 impl PurgeCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
         let Self { tenant, prefix, deleted_before } = self;
+        // The answer must not apply to a branch that is deleted while the question is open.
+        let start_time = jiff::Timestamp::now();
         let options = ListOptions { limit: Some(1), deleted: true, ..ListOptions::default() };
         let first_entry = client.list_branches(&tenant, &options).await?.branches.pop();
         let mut action =
@@ -39,7 +43,7 @@ impl PurgeCommand {
 
         let request = PurgeBranchesRequest {
             prefix: prefix.unwrap_or_default(),
-            deleted_before,
+            deleted_before: deleted_before.unwrap_or(start_time + MAX_CLOCK_SKEW),
             cursor: None,
         };
         let purged_count = match first_entry {

@@ -145,9 +145,9 @@ async fn apply_an_answer_only_to_what_the_question_described() {
     for (arguments, commands) in [
         ("branch delete acme a", &replace_branch[..]),
         ("branch reset acme a --source main", &replace_branch),
-        ("branch delete acme a", &["branch update acme a --ttl 1h"]),
         ("tenant delete acme --purge", &replace_tenant),
         ("token rotate acme", &replace_tenant),
+        ("branch delete acme a", &["tenant update acme --retention 0s --yes"]),
     ] {
         let (_, is_success) =
             answer_question(&fixture, token, arguments, interfere(commands), "y\n").await;
@@ -155,7 +155,7 @@ async fn apply_an_answer_only_to_what_the_question_described() {
         fixture.admin.get_branch("acme", "a").await.unwrap();
     }
 
-    interfere(&["branch delete acme a"]).await;
+    interfere(&["tenant update acme --retention 1h", "branch delete acme a"]).await;
     let create_successor = interfere(&["branch create acme a --ttl 1h"]);
     assert!(
         answer_question(&fixture, token, "branch delete acme a --purge", create_successor, "y\n")
@@ -167,6 +167,24 @@ async fn apply_an_answer_only_to_what_the_question_described() {
         answer_question(&fixture, token, "branch delete acme a", async {}, "y\n").await;
     assert_contains(&question, "cannot be undone");
     assert!(is_success);
+}
+
+#[tokio::test]
+async fn spare_a_branch_that_is_deleted_during_the_question_of_a_bulk_purge() {
+    let fixture = Fixture::start().await;
+    let token = str::from_utf8(fixture.admin.get_token()).unwrap();
+    create_branch(&fixture, "earlier").await;
+    create_branch(&fixture, "later").await;
+    fixture.admin.delete_branch("acme", "earlier", false).await.unwrap();
+    let delete_later_branch = async {
+        // Exceeds the command's tolerance for clock skew.
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        fixture.admin.delete_branch("acme", "later", false).await.unwrap();
+    };
+    let (output, is_success) =
+        answer_question(&fixture, token, "branch purge acme", delete_later_branch, "y\n").await;
+    assert!(is_success, "{output}");
+    assert_eq!(fixture.list_branch_names(true).await, ["later"]);
 }
 
 #[tokio::test]

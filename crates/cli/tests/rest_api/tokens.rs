@@ -20,7 +20,11 @@ const MANAGEMENT_ROUTES: [Route; 9] = [
     ("POST", "/branches/work/reset", r#"{"source": "work"}"#),
     ("DELETE", "/branches/work", ""),
     ("POST", "/branches/work/undelete", ""),
-    ("POST", "/deleted-branches/purge", r#"{"prefix": ""}"#),
+    (
+        "POST",
+        "/deleted-branches/purge",
+        r#"{"prefix": "", "deleted_before": "2100-01-01T00:00:00Z"}"#,
+    ),
 ];
 const OTHER_ROUTES: [Route; 4] = [
     ("GET", "/branches", ""),

@@ -44,8 +44,7 @@ fn parse_purge(request: PurgeBranchesRequest) -> Result<BulkPurge> {
         InvalidArgument,
         "prefix, and the name in cursor, must have at most {MAX_BRANCH_NAME_BYTES} bytes"
     );
-    let max_deleted_at = request.deleted_before.map_or(max_deleted_at, |time| {
-        max_deleted_at.min(Timestamp(convert_from_api_time(time).0.saturating_sub(1)))
-    });
+    let max_deleted_at = max_deleted_at
+        .min(Timestamp(convert_from_api_time(request.deleted_before).0.saturating_sub(1)));
     Ok(BulkPurge { name_prefix: request.prefix, max_deleted_at, start })
 }
