@@ -31,7 +31,8 @@ def get_statement_error(cluster: Cluster, statement: str) -> str:
 
 def main() -> None:
     with create_temporary_directory() as root_directory, ExitStack() as mounts, start_cluster() as cluster:
-        directories = [move_to_small_disk(cluster, node, root_directory, mounts, 260) for node in cluster.list_nodes("storage")]
+        for node in cluster.list_nodes("storage"):
+            move_to_small_disk(cluster, node, root_directory, mounts, 260)
         cluster.call_api("POST", "/v1/tenants", {"name": "acme", "engine": "postgres"}, timeout=120)
         if error := get_statement_error(
             cluster,
