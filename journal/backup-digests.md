@@ -77,3 +77,24 @@ Uploads of growing size can. In virtual time, a silent server now fails the comm
 Multipart uploads would not help, because a part has at least 5 MiB.
 
 Objects are deleted one by one, because some S3-compatible servers are reported to lack `DeleteObjects`. Only SeaweedFS was tested.
+
+## The review
+
+| Defect | Fix |
+|---|---|
+| A tenant was deleted, undeleted, and then failed. `--keep` removed its only copy at once, because a backup in between recorded the deletion | A failure in the newest backup retains the last copy of that name |
+| A wrong full backup and one increment replaced the last right backup. `--keep` took a block that it had already read for a shared one, and skipped the digests | It records verified blocks and verified segments separately |
+| A replica that died during a listing in parts failed the tenant | The listing starts again on another replica |
+| A segment's digests are stored with its reference, so nothing covered a missing segment | A manifest must have each segment of its description |
+
+Eight random runs made 344 backups, 24 of them with 94ad23a before an upgrade. They mixed writes, truncations, forks, resets, deletions, undeletes and settings,
+also during the copy, with a collection sweep every 100 ms. Each run had two rollbacks of every disk, the second with `--force-recovery`.
+Every restore equalled its source, and `--keep 1` retained the last backup before each rollback.
+With `--verify-interval 10s` and `--keep 1` after each `create`, all 24 damaged copies were found by the first `create` after that interval, or earlier.
+
+Defects were also planted in the writer. `verify` and `restore` both refused an omitted page, a stale page, an omitted segment, a size of 0 and a size one page too small.
+`restore` refused the original truncation. Neither noticed a size one page too large, which adds only zeros.
+
+**Not covered.** If the writer produces a wrong *incremental* backup, `--keep` does not notice it, and can remove the last right one before the next verification.
+No such defect is known. Verifying each changed segment would download most active tenants in every run. A 4-byte digest for each page in the index would let
+`create` check itself without that download, but each changed segment would then upload 0.1% of its size, and `delete` would read that for every backup.

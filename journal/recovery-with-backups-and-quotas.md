@@ -18,3 +18,5 @@ original's pages. In `charge_the_pages_that_a_child_reads_after_a_recovery_and_a
 
 The charge now stays with an original that the copy forks from. A catalog that has already released such a charge is not corrected: it errs in the tenant's favor,
 and the catalog no longer knows the amount.
+
+A review tried all 64 sequences of three recoveries, each with or without a confirmation and a commit before it. The charge never changed, and fell to 0 with the last purge.
