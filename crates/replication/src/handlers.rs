@@ -106,6 +106,9 @@ async fn request_vote(
         Unavailable,
         "{target:?} may have acknowledged entries up to {fence:?}, which the candidate lacks"
     );
+    if is_pre_vote {
+        replica.log.check_pre_vote_allowed()?;
+    }
     let vote =
         async { if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await } };
     replica.handle_checked_request(&generations, vote.map_err(convert_raft_error)).await

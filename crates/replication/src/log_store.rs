@@ -8,6 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use openraft::{
@@ -16,7 +17,7 @@ use openraft::{
 };
 use pagefork_types::{Error, Result, ensure};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     generations::Generations,
@@ -28,6 +29,10 @@ use crate::{
 
 /// One append request carries entries until it has this size.
 const MAX_APPEND_BYTES: usize = 1024 * 1024;
+/// The number of consecutive syncs that an election can need after one replica has stored its vote.
+const ELECTION_SYNC_COUNT: u32 = 3;
+/// Bounds the delay of the next election after a sync that stalled.
+const MAX_ELECTION_SYNC_DURATION: Duration = Duration::from_secs(3);
 
 pub(crate) struct LogStore {
     node: Arc<Node>,
@@ -43,6 +48,8 @@ pub(crate) struct LogStore {
     pub first_relocated_index: Mutex<Option<u64>>,
     /// Notified when the vote changes, and when the first entry of a term is applied.
     pub term_changed: Notify,
+    /// Until this time, the election of the latest vote may be waiting for disks.
+    election_sync_deadline: Mutex<Instant>,
 }
 
 impl LogStore {
@@ -58,6 +65,7 @@ impl LogStore {
             has_read_error,
             first_relocated_index: Mutex::default(),
             term_changed,
+            election_sync_deadline: Mutex::new(Instant::now()),
         })
     }
 
@@ -225,7 +233,23 @@ impl LogStore {
             self.node.wal.set_state(self.replica_id, content, state);
         }
         self.term_changed.notify_one();
+        let start_time = Instant::now();
+        *self.election_sync_deadline.lock() = start_time + MAX_ELECTION_SYNC_DURATION;
         self.node.wal.flush().await;
+        let delay = (start_time.elapsed() * ELECTION_SYNC_COUNT).min(MAX_ELECTION_SYNC_DURATION);
+        *self.election_sync_deadline.lock() = Instant::now() + delay;
+    }
+
+    /// Fails while this replica must neither request nor grant a pre-vote. If syncs take about as long as
+    /// the election timeout, each election would otherwise be replaced before its votes are stored.
+    pub fn check_pre_vote_allowed(&self) -> Result<()> {
+        ensure!(
+            Instant::now() >= *self.election_sync_deadline.lock(),
+            Unavailable,
+            "the previous election of replica_id={} may be waiting for slow disks",
+            self.replica_id
+        );
+        Ok(())
     }
 
     /// Appends an entry without a leader. Raft must not be running.

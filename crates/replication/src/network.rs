@@ -120,7 +120,10 @@ impl Peer {
         is_pre_vote: bool,
     ) -> RaftResult<VoteResponse<RaftTypes>> {
         let generations = match is_pre_vote {
-            true => self.replica.log.get_generations(),
+            true => {
+                self.replica.log.check_pre_vote_allowed().map_err(convert_error)?;
+                self.replica.log.get_generations()
+            }
             false => self
                 .replica
                 .get_vote_generations(request.vote.leader_id.term)

@@ -337,3 +337,26 @@ fn refuse_a_tenant_id_that_its_partition_has_with_another_creation_nonce() {
         }
     });
 }
+
+#[test]
+fn found_partitions_on_disks_that_are_slower_than_the_election_timeout() {
+    for seed in 0..3 {
+        run_simulation(seed, async |simulation| {
+            let [controllers, log_nodes] = [NodeRole::Controller, NodeRole::Log]
+                .map(|role| [0, 1, 2].map(|index| TestNode::new(&simulation, role, index)));
+            let mut clusters = join_all(controllers.iter().map(TestNode::start_process)).await;
+            for node in &log_nodes {
+                node.start_process();
+                node.host.set_job_delay(Duration::from_millis(250)..=Duration::from_millis(500));
+            }
+            let mut maps = clusters.remove(0).unwrap().subscribe_to_map();
+            let founding = maps.wait_for(|map| {
+                !map.partitions.is_empty() && map.unfounded_partition_ids.is_empty()
+            });
+            time::timeout(RECOVERY_TIMEOUT, founding)
+                .await
+                .expect("a partition has no leader")
+                .unwrap();
+        });
+    }
+}
