@@ -1,7 +1,11 @@
 //! Recomputes the catalog's indexes and counters from its timelines, for tests and the simulator.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
+use pagefork_protocol::retention::{RetentionSnapshot, SnapshotBuilder};
 use pagefork_types::{Lsn, TimelineId};
 
 use crate::{
@@ -27,9 +31,60 @@ impl Catalog {
             "expected_deadlines={expected_deadlines:?}"
         );
     }
+
+    /// Panics if a storage node that has the retention snapshots of `previous` would miss a change, or may
+    /// have collected a position that is now retained. No forced recovery may lie between the two catalogs.
+    pub fn check_retention_updates(&self, previous: &Self) {
+        for (tenant_id, previous_tenant) in &previous.tenants {
+            if let Some(tenant) = self.tenants.get(tenant_id)
+                && !Arc::ptr_eq(tenant, previous_tenant)
+            {
+                tenant.check_retention_update(previous_tenant);
+            }
+        }
+    }
+}
+
+/// Returns the leases, and the fork points of the timelines that have a branch.
+fn list_points(snapshot: &RetentionSnapshot) -> BTreeSet<(TimelineId, Lsn)> {
+    (snapshot.timelines.iter().filter(|timeline| timeline.retained_from.is_some()))
+        .filter_map(|timeline| Some((timeline.link.parent_id?, timeline.link.fork_lsn)))
+        .chain(snapshot.leases.iter().copied())
+        .collect()
 }
 
 impl Tenant {
+    fn check_retention_update(&self, previous: &Self) {
+        let (tenant_id, mut builder) = (self.id, SnapshotBuilder::default());
+        let mut fetch_snapshot = |tenant: &Self| {
+            let update = tenant.create_retention_update(builder.get_cursor(), usize::MAX)?;
+            builder.apply_update(update).expect("the update applies to its cursor")
+        };
+        let old_snapshot = fetch_snapshot(previous).expect("an empty builder gets an update");
+        let snapshot = fetch_snapshot(self).unwrap_or_else(|| old_snapshot.clone());
+        assert_eq!(
+            snapshot,
+            self.create_retention_snapshot(),
+            "tenant_id={tenant_id}: the retention update lacks a change"
+        );
+
+        let old_points = list_points(&old_snapshot);
+        let window_starts = (snapshot.timelines.iter())
+            .filter_map(|timeline| Some((timeline.link.id, timeline.retained_from?)));
+        for (id, lsn) in
+            list_points(&snapshot).difference(&old_points).copied().chain(window_starts)
+        {
+            let was_retained = old_snapshot.timelines.get_timeline(id).is_some_and(|timeline| {
+                (timeline.retained_from)
+                    .is_some_and(|min_lsn| lsn >= min_lsn || lsn == timeline.link.fork_lsn)
+            });
+            assert!(
+                was_retained || id.0 > old_snapshot.lsn.0,
+                "tenant_id={tenant_id}: lsn={lsn} of timeline_id={id} is retained again"
+            );
+        }
+    }
+
     fn check_timeline_tree(&self, timelines: &[&Timeline]) {
         let tenant_id = self.id;
         assert!(

@@ -241,6 +241,24 @@ impl Tenant {
         })
     }
 
+    /// Returns the packed timelines below `end_id` with a commit that has left the retention window since the
+    /// cutoff was `old_cutoff_lsn`. Visits only the timelines that were created before the window.
+    pub(crate) fn list_packed_ids_with_expired_commits(
+        &self,
+        old_cutoff_lsn: Lsn,
+        end_id: TimelineId,
+    ) -> impl Iterator<Item = TimelineId> {
+        let cutoff_lsn = self.retention.get_cutoff_lsn();
+        let end_id = if old_cutoff_lsn < cutoff_lsn { end_id.0.min(cutoff_lsn.0) } else { 0 };
+        (self.packed_timelines.rows.list_rows(create_key(TimelineId(0))))
+            .take_while(move |row| row.key.numbers[0] < end_id)
+            .filter_map(move |row| {
+                let (timeline, _) = decode_row(&row, cutoff_lsn);
+                let id = timeline.link.id;
+                (timeline.get_retained_from() > old_cutoff_lsn.max(Lsn(id.0))).then_some(id)
+            })
+    }
+
     /// Has no effect unless the timeline is restorable and has no child or export. A history that fills a block of
     /// the `HeadIndex` stays there, because it counts against the storage quota.
     pub(crate) fn pack_timeline(&mut self, timeline_id: TimelineId, rules_version: RulesVersion) {

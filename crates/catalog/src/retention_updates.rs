@@ -1,7 +1,8 @@
 //! Tells a storage node how the tenant's retention snapshot has changed since the node last asked.
 //!
-//! New timelines need no bookkeeping, because their IDs follow the caller's cursor. Every other change
-//! enters a bounded log. A caller whose cursor is older than that log receives all timelines again.
+//! New timelines need no bookkeeping, because their IDs follow the caller's cursor. Nor does the history of
+//! packed timelines, which depends only on the cutoff. Every other change enters a bounded log. A caller
+//! whose cursor is older than that log receives all timelines again.
 //! Each replica builds the log as it applies entries, and no snapshot of the catalog contains it.
 
 use std::collections::BTreeSet;
@@ -46,8 +47,7 @@ impl Tenant {
     /// Must accompany a timeline's purge, its removal, and each move of its `retained_from`. The same
     /// command must increment the retention version, before or afterwards.
     ///
-    /// The exception is a packed timeline: a storage node keeps its lower `retained_from`, which is safe,
-    /// until it is unpacked.
+    /// The exception is a move of the cutoff past the commits of a packed timeline.
     pub(crate) fn record_retention_change(&mut self, timeline_id: TimelineId) {
         // More changes than timelines would cost more to send than all timelines do.
         let max_count = self.count_timelines().min(MAX_CHANGE_COUNT);
@@ -60,22 +60,42 @@ impl Tenant {
         }
     }
 
+    /// Returns the timelines of `cursor` that have changed, or `None` if they are unknown or too many.
+    fn list_changed_ids(&self, cursor: RetentionCursor) -> Option<BTreeSet<TimelineId>> {
+        let (version, log) = (self.get_retention_version(), &self.retention.change_log);
+        if cursor.version == version {
+            return Some(BTreeSet::new());
+        }
+        if !(log.min_version?..version).contains(&cursor.version) {
+            return None;
+        }
+        // A change under the cursor's own version may have preceded the next increment.
+        let changes = log.changes.range((cursor.version, TimelineId(0))..);
+        let ids: Vec<_> = (changes.map(|&(_, id)| id).filter(|&id| id < cursor.end_id))
+            .chain(self.list_packed_ids_with_expired_commits(cursor.cutoff_lsn, cursor.end_id))
+            .take(MAX_CHANGE_COUNT + 1)
+            .collect();
+        (ids.len() <= MAX_CHANGE_COUNT).then(|| ids.into_iter().collect())
+    }
+
     /// Returns the changes since `cursor` and up to `max_new_count` further timelines, or `None` if the
-    /// caller has the current snapshot.
+    /// caller has the current snapshot. `cursor` is the default one, or was issued in this log's history.
     pub fn create_retention_update(
         &self,
         cursor: RetentionCursor,
         max_new_count: usize,
     ) -> Option<RetentionUpdate> {
-        let (version, log) = (self.get_retention_version(), &self.retention.change_log);
-        let final_cursor = RetentionCursor { version, end_id: TimelineId(self.last_lsn.0 + 1) };
+        let final_cursor = RetentionCursor {
+            version: self.get_retention_version(),
+            end_id: TimelineId(self.last_lsn.0 + 1),
+            cutoff_lsn: self.retention.get_cutoff_lsn(),
+            ..cursor
+        };
         if cursor == final_cursor {
             return None;
         }
-        let min_version = log.min_version.unwrap_or(version).min(version);
-        let is_known = (min_version..=version).contains(&cursor.version)
-            && cursor.end_id <= final_cursor.end_id;
-        let base_cursor = if is_known { cursor } else { RetentionCursor::default() };
+        let (base_cursor, changed_ids) =
+            self.list_changed_ids(cursor).map(|ids| (cursor, ids)).unwrap_or_default();
         let mut update = RetentionUpdate {
             base_cursor,
             cursor: final_cursor,
@@ -86,11 +106,7 @@ impl Tenant {
             pinned_links: Vec::new(),
             leases: Vec::new(),
         };
-        // A change under the cursor's own version may have preceded the next increment.
-        let changes = (log.changes.range((base_cursor.version, TimelineId(0))..))
-            .take_while(|_| is_known && cursor.version < version);
-        let changed_ids = changes.map(|&(_, id)| id).filter(|&id| id < base_cursor.end_id);
-        for id in BTreeSet::from_iter(changed_ids) {
+        for id in changed_ids {
             match self.find_timeline(id) {
                 Some(timeline) => update.timelines.push(timeline.describe_retention()),
                 None => update.removed_ids.push(id),

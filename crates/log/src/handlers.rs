@@ -15,8 +15,7 @@ use pagefork_protocol::{
         Record, RecordOutcome,
     },
     retention::{
-        GetAncestry, GetRetention, ListReplacedSegments, ListReplicas,
-        MAX_NEW_TIMELINES_PER_RESPONSE, Retention,
+        GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention, RetentionCursor,
     },
     tenant::Principal,
 };
@@ -25,8 +24,10 @@ use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error};
 use tokio::time::{self, Instant};
 
 use crate::{
-    GetPartitionStatistics, PartitionStatistics, change_feed::EventFilter, node::LogNode,
-    partition::Partition,
+    GetPartitionStatistics, PartitionStatistics,
+    change_feed::EventFilter,
+    node::LogNode,
+    partition::{Partition, PartitionState},
 };
 
 /// A write waits this long for its tenant's backlog to drain before the catalog refuses it.
@@ -146,9 +147,8 @@ pub(crate) async fn append_record(
     } = request;
     let partition = find_led_partition(&node, tenant_id)?;
     if let Record::ChangePin { action: action @ PinAction::Create, .. } = &mut record {
-        let term_nonce = partition.machine.0.read().leader.as_ref().map(|leader| leader.term_nonce);
-        let generate_nonce = || node.context.environment.random.generate_u64();
-        *action = PinAction::CreateInTerm { term_nonce: term_nonce.unwrap_or_else(generate_nonce) };
+        let term_nonce = get_term_nonce(&node, &partition.machine.0.read());
+        *action = PinAction::CreateInTerm { term_nonce };
     }
     if let Some(pages) = record.get_pages() {
         let page_bytes = pages.as_bytes().len();
@@ -191,6 +191,12 @@ pub(crate) async fn append_record(
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
 }
 
+/// Returns a new nonce if the term's `LeaderState` is not installed.
+fn get_term_nonce(node: &LogNode, state: &PartitionState) -> u64 {
+    let generate_nonce = || node.context.environment.random.generate_u64();
+    state.leader.as_ref().map_or_else(generate_nonce, |leader| leader.term_nonce)
+}
+
 async fn get_retention(
     node: Arc<LogNode>,
     request: GetRetention,
@@ -199,11 +205,22 @@ async fn get_retention(
     let partition_id = first_tenant_id.get_partition_id();
     let partition = node.find_partition(partition_id)?;
     partition.group.confirm_leadership().await?;
-    let catalog = partition.machine.0.read().catalog.clone();
-    let max_new_count = MAX_NEW_TIMELINES_PER_RESPONSE.div_ceil(request.tenants.len());
-    let describe_retention = move |(tenant_id, cursor)| match catalog.get_tenant(tenant_id) {
-        Some(tenant) => (tenant.create_retention_update(cursor, max_new_count))
-            .map_or(Retention::Unchanged, Retention::Changed),
+    let (catalog, term_nonce) = {
+        let state = partition.machine.0.read();
+        (state.catalog.clone(), get_term_nonce(&node, &state))
+    };
+    let max_new_count = node.max_new_timeline_count.div_ceil(request.tenants.len());
+    let describe_retention = move |(tenant_id, cursor): (_, RetentionCursor)| match catalog
+        .get_tenant(tenant_id)
+    {
+        Some(tenant) => {
+            let cursor = if cursor.term_nonce == term_nonce { cursor } else { Default::default() };
+            let update = tenant.create_retention_update(cursor, max_new_count);
+            update.map_or(Retention::Unchanged, |mut update| {
+                update.cursor.term_nonce = term_nonce;
+                Retention::Changed(update)
+            })
+        }
         None if catalog.is_purged(tenant_id) => Retention::TenantPurged,
         None => Retention::TenantUnknown,
     };

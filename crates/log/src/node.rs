@@ -10,7 +10,7 @@ use std::{
 };
 
 use pagefork_membership::NodeContext;
-use pagefork_protocol::cluster::NodeLoad;
+use pagefork_protocol::{cluster::NodeLoad, retention::MAX_NEW_TIMELINES_PER_RESPONSE};
 use pagefork_replication::{ReplicationConfig, ReplicationHost};
 use pagefork_rpc::Router;
 use pagefork_types::{PartitionId, Result, error};
@@ -41,8 +41,10 @@ pub struct LogConfig {
     /// The minimum time between two entries that confirm LSNs. A forced recovery replays the records
     /// that the survivor received during its last interval.
     pub confirmation_interval: Duration,
-    /// Calls `Catalog::check_invariants` after each entry. Only the simulator sets it, because the check's
-    /// time grows with the catalog. See journal/deleted-branches.md.
+    /// The new timelines in one response to `GetRetention`, for all of its tenants together.
+    pub max_new_timeline_count: usize,
+    /// Checks the catalog and its retention updates after each entry. Only the simulator sets it, because the
+    /// check's time grows with the catalog. See journal/deleted-branches.md.
     pub checks_invariants: bool,
 }
 
@@ -52,6 +54,7 @@ impl Default for LogConfig {
             adjust_replication: Arc::new(|_| ()),
             replica_stall_timeout: Duration::from_secs(45),
             confirmation_interval: Duration::from_millis(100),
+            max_new_timeline_count: MAX_NEW_TIMELINES_PER_RESPONSE,
             checks_invariants: false,
         }
     }
@@ -59,6 +62,8 @@ impl Default for LogConfig {
 
 pub(crate) struct LogNode {
     pub context: NodeContext,
+    /// See [`LogConfig::max_new_timeline_count`].
+    pub max_new_timeline_count: usize,
     partitions: RwLock<FxHashMap<PartitionId, OpenPartition>>,
 }
 
@@ -148,7 +153,11 @@ pub async fn start_log_node(
         })
     });
     let mut map_receiver = context.cluster.subscribe_to_map();
-    let node = Arc::new(LogNode { context, partitions: RwLock::default() });
+    let node = Arc::new(LogNode {
+        context,
+        max_new_timeline_count: config.max_new_timeline_count,
+        partitions: RwLock::default(),
+    });
     add_routes(&node, router);
     crate::quotas::add_routes(&node, router);
     crate::replica_status::add_routes(&node, router);

@@ -141,6 +141,7 @@ impl StateMachine for PartitionMachine {
         let PartitionState { catalog, leader, needs_erasure, checks_invariants } =
             &mut *self.0.write();
         let mut effects = Effects::default();
+        let previous_catalog = checks_invariants.then(|| catalog.clone());
         catalog.advance_time(time, &mut effects);
         let outputs = commands
             .into_iter()
@@ -153,8 +154,9 @@ impl StateMachine for PartitionMachine {
                 output
             })
             .collect();
-        if *checks_invariants {
+        if let Some(previous_catalog) = previous_catalog {
             catalog.check_invariants();
+            catalog.check_retention_updates(&previous_catalog);
         }
         *needs_erasure.get_mut() |= !effects.purged_tenants.is_empty();
         if let Some(LeaderState { change_feed, delivery, confirmations, .. }) = leader {

@@ -79,6 +79,7 @@ impl RetentionCache {
     }
 
     /// Stores the result of a request with `request_cursor`, unless a concurrent request got further.
+    /// Otherwise the result replaces even a higher version, which describes entries that the log has lost.
     fn insert_tenant(
         &self,
         tenant_id: TenantId,
@@ -92,14 +93,14 @@ impl RetentionCache {
         match tenants.get(&tenant_id) {
             Some(CachedRetention::Purged) => return,
             Some(CachedRetention::Live(cached)) => {
-                let cached_version = cached.rules.as_ref().map(|rules| rules.get_version());
-                match &tenant.rules {
-                    Some(rules) if Some(rules.get_version()) >= cached_version => {}
-                    None if cached.builder.get_cursor() == request_cursor => {
-                        tenant.rules = cached.rules.clone();
-                    }
-                    _ => return,
+                let get_version =
+                    |tenant: &TenantRetention| Some(tenant.rules.as_ref()?.get_version());
+                if cached.builder.get_cursor() != request_cursor
+                    && get_version(&tenant) <= get_version(cached)
+                {
+                    return;
                 }
+                tenant.rules = tenant.rules.or_else(|| cached.rules.clone());
             }
             None => {}
         }

@@ -102,6 +102,7 @@ impl Fixture {
 
     /// Appends an entry at each deadline, as a leader does.
     pub fn advance_time(&mut self, duration: Duration) {
+        let previous_catalog = self.catalog.clone();
         let end_time: Timestamp = self.catalog.get_time() + duration;
         while let Some(deadline) =
             self.catalog.get_next_deadline().filter(|&deadline| deadline <= end_time)
@@ -109,6 +110,7 @@ impl Fixture {
             self.catalog.advance_time(deadline, &mut self.effects);
         }
         self.catalog.advance_time(end_time, &mut self.effects);
+        self.catalog.check_retention_updates(&previous_catalog);
     }
 
     pub fn create_command(&self, record: Record) -> RecordCommand {
@@ -129,9 +131,11 @@ impl Fixture {
         let mut replica: Catalog = codec::decode(&snapshot).unwrap();
         let replica_outcome =
             replica.apply_command(Command::Record(command.clone()), &mut Effects::default());
+        let previous_catalog = self.catalog.clone();
         let outcome =
             self.catalog.apply_command(Command::Record(command.clone()), &mut self.effects);
         self.catalog.check_invariants();
+        self.catalog.check_retention_updates(&previous_catalog);
         let new_snapshot = codec::encode(&self.catalog);
         assert_eq!((&outcome, &new_snapshot), (&replica_outcome, &codec::encode(&replica)));
         assert!(

@@ -5,7 +5,7 @@ use pagefork_protocol::{
     backup::PinAction,
     record::Record,
     retention::{RetentionCursor, RetentionSnapshot, SnapshotBuilder},
-    tenant::{Position, Principal},
+    tenant::Position,
 };
 use pagefork_types::{Timestamp, codec};
 use proptest::{collection::vec, prelude::*};
@@ -31,19 +31,8 @@ fn create_forks(fixture: &mut Fixture, count: usize) {
     }
 }
 
-/// Only a restorable timeline may differ from the catalog's, by a lower `retained_from`.
 fn check_snapshot(snapshot: &RetentionSnapshot, tenant: &Tenant) {
-    let expected = tenant.create_retention_snapshot();
-    let deleted_branches = tenant.list_deleted_branches(Principal::Admin, None, u32::MAX).unwrap();
-    let timelines = snapshot.timelines.iter().map(|mut timeline| {
-        let id = timeline.link.id;
-        if deleted_branches.iter().any(|deleted| deleted.branch.timeline_id == id) {
-            let expected_lsn = expected.timelines.get_timeline(id).unwrap().retained_from.unwrap();
-            timeline.retained_from = timeline.retained_from.map(|lsn| lsn.max(expected_lsn));
-        }
-        timeline
-    });
-    assert_eq!(RetentionSnapshot { timelines: timelines.collect(), ..snapshot.clone() }, expected);
+    assert_eq!(*snapshot, tenant.create_retention_snapshot());
 }
 
 proptest! {
@@ -132,4 +121,19 @@ fn send_all_timelines_again_after_a_forced_recovery() {
     let update = fixture.get_tenant().create_retention_update(builder.get_cursor(), 100).unwrap();
     assert_eq!(update.base_cursor, RetentionCursor::default());
     check_snapshot(&builder.apply_update(update).unwrap().unwrap(), fixture.get_tenant());
+}
+
+#[test]
+fn release_the_history_of_a_deleted_branch_before_its_purge() {
+    let (mut fixture, mut builder) = (Fixture::new(), SnapshotBuilder::default());
+    let timeline_id = fixture.fork_branch("deleted", "main").unwrap().timeline_id;
+    fixture.write_branch("deleted", 1).unwrap();
+    let head_lsn = fixture.write_branch("deleted", 1).unwrap();
+    fixture.advance_time(RETENTION);
+    fixture.delete_branch("deleted", false).unwrap();
+    complete_snapshot(&mut builder, fixture.get_tenant()).unwrap();
+
+    fixture.advance_time(RETENTION / 2);
+    let snapshot = complete_snapshot(&mut builder, fixture.get_tenant()).unwrap();
+    assert_eq!(snapshot.timelines.get_timeline(timeline_id).unwrap().retained_from, Some(head_lsn));
 }

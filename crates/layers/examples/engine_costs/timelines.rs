@@ -54,7 +54,11 @@ pub fn measure_timelines() {
         timeline_count += timelines.len() as u64;
         let update = RetentionUpdate {
             base_cursor: builder.get_cursor(),
-            cursor: RetentionCursor { version: record.lsn.0, end_id: TimelineId(record.lsn.0 + 1) },
+            cursor: RetentionCursor {
+                version: record.lsn.0,
+                end_id: TimelineId(record.lsn.0 + 1),
+                ..Default::default()
+            },
             lsn: record.lsn,
             timelines: std::mem::take(&mut timelines),
             removed_ids: Vec::new(),

@@ -533,6 +533,41 @@ fn refuse_commits_of_other_tenants_on_a_log_that_has_lost_entries() {
     });
 }
 
+/// The lost entry has no pages, so no segment diverges. It also leaves the number of timelines unchanged.
+#[test]
+fn keep_the_commits_of_a_branch_whose_purge_the_log_has_lost() {
+    for commit_count in [1, 4] {
+        run_simulation(1, async |simulation| {
+            let mut fixture = Fixture::start(&simulation).await;
+            fixture.fork_branch("parent", "main", None).await;
+            fixture.fork_branch("child", "parent", None).await;
+            time::sleep(Duration::from_secs(1)).await;
+            let log_disks = fixture.copy_log_disks();
+            fixture
+                .append_record(Record::DeleteBranch { name: "parent".into(), purge: true })
+                .await;
+            fixture.fork_branch("lost", "main", None).await;
+            fixture.append_record(Record::DeleteBranch { name: "lost".into(), purge: true }).await;
+            time::sleep(SETTLING_DURATION).await;
+            fixture.restore_log_disks(&log_disks).await;
+
+            let mut address = fixture.tenant.get_main_address();
+            address.name = "parent".to_owned();
+            let attributes =
+                TimelineAttributes { page_count: fixture.tenant.page_count, engine_tag: 0 };
+            for version in 1..=commit_count {
+                let base = fixture.tenant.client.open_snapshot(&address, Position::Head).await;
+                let mut commit = CommitBuilder::new(base.unwrap(), Principal::Admin, Vec::new());
+                commit.write_page(0, generate_page(0, version)).await.unwrap();
+                commit.commit(attributes, None).await.unwrap();
+            }
+            time::sleep(SETTLING_DURATION).await;
+            fixture.compact_replicas().await;
+            fixture.check_versions("parent", &[commit_count, 0]).await;
+        });
+    }
+}
+
 #[test]
 fn repair_a_full_disk_with_a_corrupt_manifest() {
     run_simulation(1, async |simulation| {

@@ -17,6 +17,11 @@ pub const MAX_NEW_TIMELINES_PER_RESPONSE: usize = 65_536;
 pub struct RetentionCursor {
     pub version: u64,
     pub end_id: TimelineId,
+    /// As of `version`, the commits up to this LSN had left the retention window.
+    pub cutoff_lsn: Lsn,
+    /// Identifies the term of the leader that issued the cursor. No other leader accepts it, because a log
+    /// that has lost entries uses their versions again.
+    pub term_nonce: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

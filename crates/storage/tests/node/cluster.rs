@@ -128,7 +128,7 @@ fn describe_retention(snapshot: RetentionSnapshot, cursor: RetentionCursor) -> R
     let end_id = new_timelines.next().map_or(TimelineId(lsn.0 + 1), |timeline| timeline.link.id);
     Retention::Changed(RetentionUpdate {
         base_cursor,
-        cursor: RetentionCursor { version, end_id },
+        cursor: RetentionCursor { version, end_id, ..Default::default() },
         lsn,
         timelines: sent_timelines,
         removed_ids: Vec::new(),
