@@ -165,7 +165,7 @@ fn add_page_garbage(
                     u64::from(entry.block.length) + ENTRY_BYTES
                 };
             } else if rule.retains_all_from(run.key.lsn) {
-                dependencies.add_window_position(timeline_id, run.key.lsn);
+                dependencies.add_run_start(timeline_id, run.key.lsn);
             } else if let Some(scan) = &mut deep_scan {
                 let mut versions = Vec::new();
                 scan.load_run(run, &mut versions)?;

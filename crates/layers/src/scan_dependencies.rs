@@ -20,12 +20,31 @@ use crate::{
 const MAX_WINDOW_POSITIONS: usize = 256;
 
 #[derive(Default)]
+struct WindowPositions(BTreeSet<(Lsn, TimelineId)>);
+
+impl WindowPositions {
+    fn add_position(&mut self, timeline_id: TimelineId, lsn: Lsn) {
+        self.0.insert((lsn, timeline_id));
+        if self.0.len() > MAX_WINDOW_POSITIONS {
+            self.0.pop_last();
+        }
+    }
+
+    fn are_retained(&self, rules: &RetentionRules) -> bool {
+        self.0.iter().all(|&(lsn, id)| rules.get_rule(id).retains_all_from(lsn))
+    }
+}
+
+#[derive(Default)]
 pub struct ScanDependencies {
     /// The live timelines with a version or discard in the segment. Their heads are witnesses, and
     /// their writes mask those of their ancestors once they are deleted.
     live_ids: RoaringTreemap,
     /// The witnesses of superseded versions inside the retention window.
-    window_positions: BTreeSet<(Lsn, TimelineId)>,
+    window_positions: WindowPositions,
+    /// The first positions of the runs inside that window. However low its LSN, one stays retained until its
+    /// timeline's next commit leaves the window, so these must not displace `window_positions`.
+    run_starts: WindowPositions,
     /// The witnesses that are leases or fork points.
     points: BTreeSet<Position>,
     /// The positions at or below which any lease or fork point is a witness.
@@ -37,12 +56,12 @@ pub struct ScanDependencies {
 impl ScanDependencies {
     /// Returns whether a scan of the same layers under `rules` could find more garbage.
     pub fn is_outdated(&self, rules: &RetentionRules) -> bool {
-        let is_in_window = |&(lsn, id)| rules.get_rule(id).retains_all_from(lsn);
         let has_point =
             |&(id, lsn): &Position| rules.get_rule(id).is_needed(lsn..Lsn(lsn.0 + 1), &[]);
         self.has_uncovered_version
             || !rules.are_timelines_live(&self.live_ids)
-            || !self.window_positions.iter().all(is_in_window)
+            || !self.window_positions.are_retained(rules)
+            || !self.run_starts.are_retained(rules)
             || !self.points.iter().all(|&position| rules.is_point(position))
             || !self.subtrees.iter().all(has_point)
     }
@@ -61,17 +80,14 @@ impl ScanDependencies {
         match witness {
             Witness::Uncovered => self.has_uncovered_version = true,
             Witness::Head => {}
-            Witness::Window(lsn) => self.add_window_position(rule.timeline_id, lsn),
+            Witness::Window(lsn) => self.window_positions.add_position(rule.timeline_id, lsn),
             Witness::Subtree(position) => drop(self.subtrees.insert(position)),
             Witness::Point(position) => drop(self.points.insert(position)),
         }
         true
     }
 
-    pub(crate) fn add_window_position(&mut self, timeline_id: TimelineId, lsn: Lsn) {
-        self.window_positions.insert((lsn, timeline_id));
-        if self.window_positions.len() > MAX_WINDOW_POSITIONS {
-            self.window_positions.pop_last();
-        }
+    pub(crate) fn add_run_start(&mut self, timeline_id: TimelineId, lsn: Lsn) {
+        self.run_starts.add_position(timeline_id, lsn);
     }
 }

@@ -74,6 +74,13 @@ pub(crate) struct SweptSegments {
     deep_scan_bytes: AtomicU64,
 }
 
+impl SweptSegments {
+    /// Makes the next sweep scan a segment whose layers were replaced with those of a peer.
+    pub fn remove_segment(&self, key: SegmentKey) {
+        self.by_key.lock().remove(&key);
+    }
+}
+
 impl Node {
     pub async fn run_sweeps(self: Arc<Self>) {
         loop {

@@ -111,6 +111,48 @@ fn bound_the_memory_for_a_page_that_every_fork_has_written() {
 }
 
 #[test]
+fn rescan_when_history_expires_beside_many_branches_with_older_heads() {
+    let (mut model, replica) = create_tenant(2);
+    let ids = [(); 300].map(|()| fork_at_head(&mut model, ROOT_ID));
+    ids.iter().for_each(|&id| _ = model.edit_pages(id, [0]));
+    let expiring_id = fork_at_head(&mut model, ROOT_ID);
+    for id in [expiring_id; 2].into_iter().chain(ids) {
+        model.edit_pages(id, [0]);
+    }
+    replica.flush_all(&model).unwrap();
+    let segment = replica.store.list_segments().remove(0);
+    let scan = GarbageScan::new(&segment, replica.create_rules(model.create_snapshot()));
+    let dependencies = run_job(scan).unwrap().into_dependencies();
+
+    // The cutoff passes both commits of `expiring_id`, and only the first of each other branch.
+    drop_history(&mut model, expiring_id);
+    assert!(dependencies.is_outdated(&replica.create_rules(model.create_snapshot())));
+}
+
+#[test]
+fn bound_the_collected_set_under_continuous_churn() {
+    let (mut model, replica) = create_tenant(2);
+    let mut live_ids = std::collections::VecDeque::new();
+    for round in 0..300 {
+        model.edit_pages(ROOT_ID, 0..2);
+        drop_history(&mut model, ROOT_ID);
+        let parent_id = fork_at_head(&mut model, ROOT_ID);
+        model.edit_pages(parent_id, [0]);
+        let child_id = fork_at_head(&mut model, parent_id);
+        model.edit_pages(child_id, 0..round % 3);
+        model.set_retained_from(parent_id, None);
+        live_ids.push_back(child_id);
+        if live_ids.len() > 5 {
+            model.set_retained_from(live_ids.remove(round as usize % 4).unwrap(), None);
+        }
+        replica.collect_all(&model).unwrap();
+        let set_bytes = replica.store.list_segments()[0].get_collected_set_bytes();
+        assert!(set_bytes < 200, "round={round}, set_bytes={set_bytes}");
+    }
+    replica.check_retained_positions(&model).unwrap();
+}
+
+#[test]
 fn read_each_layer_once_when_merging_many() {
     let (mut model, replica) = create_tenant(200);
     for _ in 0..30 {

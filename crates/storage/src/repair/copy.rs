@@ -213,7 +213,10 @@ impl BatchCopy<'_> {
         if node.environment.run_blocking(move || import.install_copies(&guards)).await? {
             node.change_incarnation();
         }
-        copies.iter().for_each(|&(key, ..)| node.signal_progress(key));
+        for &(key, ..) in &copies {
+            node.swept_segments.remove_segment(key);
+            node.signal_progress(key);
+        }
         node.counters.repair_count.fetch_add(copies.len() as u64, Ordering::Relaxed);
         Ok(None)
     }

@@ -168,6 +168,26 @@ fn fail_a_read_of_a_corrupt_block_and_repair_the_segment() {
 }
 
 #[test]
+fn collect_the_garbage_that_a_repair_copies() {
+    run_simulation(1, async |simulation| {
+        let mut cluster = TestCluster::start(&simulation, |_| ()).await;
+        cluster.config.baselines.disable_garbage_collection = true;
+        cluster.restart_node(1).await;
+        cluster.overwrite_pages(1, 0..100);
+        let position = write_to_both_nodes(&cluster).await;
+        cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(position.1));
+        let is_collected = async || cluster.get_statistics(0).await.store.version_count == 100;
+        wait_until("only the head remains", is_collected).await;
+        time::sleep(3 * cluster.config.idle_duration).await;
+
+        corrupt_data_file(&cluster, 0, 5000);
+        cluster.read_position(0, 1, position).await.unwrap_err();
+        wait_for_repair(&cluster, 0).await;
+        wait_until("only the head of the copy remains", is_collected).await;
+    });
+}
+
+#[test]
 fn keep_a_segment_after_transient_read_errors() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, |config| {
