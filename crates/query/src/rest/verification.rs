@@ -24,7 +24,7 @@ use pagefork_types::{
     ErrorCode, Lsn, NodeId, PartitionId, Result, SegmentIndex, SegmentKey, TenantId, TimelineId,
     ensure, error,
 };
-use tokio::time::Instant;
+use tokio::{sync::OnceCell, time::Instant};
 
 use super::{
     error::RestResult,
@@ -35,6 +35,9 @@ const MAX_SEGMENTS_PER_RESPONSE: u16 = 1024;
 const MAX_CONCURRENT_SEGMENTS: usize = 8;
 /// After this long, a response starts no more segments.
 const RESPONSE_DURATION: Duration = Duration::from_secs(5);
+
+/// The ranges of a tenant, which its segments in one response share. `None` if the tenant is purged.
+type SharedRanges = OnceCell<Option<Vec<DigestRange>>>;
 
 /// Compare the replicas of the next segments, and check their checksums (admin)
 #[utoipa::path(get, path = "/v1/cluster/verify", params(VerifyOptions),
@@ -52,11 +55,12 @@ pub(super) async fn verify_cluster(
     let segments = list_segments(cluster, start, MAX_SEGMENTS_PER_RESPONSE + 1).await?;
     let keys: Vec<_> = segments.iter().map(|segment| segment.key).collect();
 
+    let ranges = BTreeMap::from_iter(keys.iter().map(|key| (key.tenant_id, SharedRanges::new())));
     let deadline = Instant::now() + RESPONSE_DURATION;
     let mut results = stream::iter(keys.clone())
         .take(MAX_SEGMENTS_PER_RESPONSE.into())
         .take_while(|_| std::future::ready(Instant::now() < deadline))
-        .map(|key| verify_segment(cluster, key))
+        .map(|key| verify_segment(cluster, key, &ranges[&key.tenant_id]))
         .buffered(MAX_CONCURRENT_SEGMENTS);
     let (mut total, mut next_index) = (Verification::default(), 0);
     while let Some(result) = results.next().await {
@@ -100,10 +104,10 @@ async fn list_segments(
 }
 
 /// Returns `None` if the partition does not have the tenant.
-async fn fetch_retention_snapshot(
+async fn fetch_digest_ranges(
     cluster: &Cluster,
     tenant_id: TenantId,
-) -> Result<Option<RetentionSnapshot>> {
+) -> Result<Option<Vec<DigestRange>>> {
     let mut builder = SnapshotBuilder::default();
     loop {
         let request = GetRetention { tenants: vec![(tenant_id, builder.get_cursor())] };
@@ -111,30 +115,34 @@ async fn fetch_retention_snapshot(
             cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
         let Some(Retention::Changed(update)) = responses.pop() else { return Ok(None) };
         if let Some(snapshot) = builder.apply_update(update)? {
-            return Ok(Some(snapshot));
+            return Ok(Some(list_digest_ranges(&snapshot)));
         }
     }
 }
 
 /// Returns an empty result if the tenant has been purged meanwhile.
-async fn verify_segment(cluster: &Cluster, key: SegmentKey) -> Result<Verification> {
+async fn verify_segment(
+    cluster: &Cluster,
+    key: SegmentKey,
+    shared_ranges: &SharedRanges,
+) -> Result<Verification> {
     let find_placement = async || {
         Ok::<_, pagefork_types::Error>(
             list_segments(cluster, key, 1).await?.pop().filter(|segment| segment.key == key),
         )
     };
-    let snapshot = fetch_retention_snapshot(cluster, key.tenant_id).await?;
+    let ranges =
+        shared_ranges.get_or_try_init(|| fetch_digest_ranges(cluster, key.tenant_id)).await?;
     // The placement is read second, so that its `last_write_lsn` covers the snapshot's positions.
-    let (Some(snapshot), Some(placement)) = (snapshot, find_placement().await?) else {
+    let (Some(ranges), Some(placement)) = (ranges, find_placement().await?) else {
         return Ok(Verification::default());
     };
-    let ranges = list_digest_ranges(&snapshot);
     let requests = placement
         .replicas
         .iter()
-        .map(|&node_id| fetch_digests(cluster, node_id, &placement, &ranges));
+        .map(|&node_id| fetch_digests(cluster, node_id, &placement, ranges));
     let responses = join_all(requests).await;
-    let mut result = compare_replicas(&placement, &ranges, responses);
+    let mut result = compare_replicas(&placement, ranges, responses);
     if !result.problems.is_empty() {
         // A replica that was replaced or purged during the check may rightly be gone.
         let replicas = find_placement().await?.map(|segment| segment.replicas).unwrap_or_default();
