@@ -51,7 +51,7 @@ build had no link-time optimization and contained other changes.
 | 4 GB with 150,000 branches, 50 jobs/s for 60 s: disk reads | 314 MB | 4.6 MB | Scan dependencies |
 | The same: bytes from the log, with the records | 29.2 MB | 1.0 MB | Deltas |
 | The same: storage CPU | 6.2 s | 4.4 s | Both |
-| The same: log CPU | 27 s | 39 s | Not investigated |
+| The same: log CPU | 27 s | 39 s | Not retention: see the review |
 | Growth of one replica after collecting a branch that wrote all 16 segments | 11.8 MB | 0.08 MB | Collected set |
 
 `engine_costs timelines` runs the engine alone with 4.65 million timelines that have all written one page. Its peak memory was 275 MiB,
@@ -66,6 +66,36 @@ the outputs of merges that lacked CPU. It needs a run on a quiet machine.
 
 - Preparing a snapshot still makes a pass over all timelines in memory: 2 s in that run. A snapshot is reused for 5 µs per timeline.
 - During a backup, and after a forced recovery, the leader visits the tenant's unpacked timelines for each update, outside the apply lock.
-- `cluster verify` still fetches all timelines for each segment, in pages.
+- `cluster verify` asks each replica of each segment about all of its tenant's timelines.
 - A segment that is written, or loses a timeline that wrote it, is scanned whole.
 - A page with more than 16,384 runs in one layer is merged in batches, and can keep versions that a deleted descendant in another batch masks.
+
+## Independent review
+
+The review found no counterexample to the collected set or to the batches of a page. It found four other faults. Each now has a test that
+failed first.
+
+| Fault | Fix |
+|---|---|
+| All log disks were restored from copies that lacked one purge. The log reused the lost versions, and sent deltas against a storage node's copy from the lost history. The node then dropped new commits of the live branch. The count of timelines did not show it, because the purged timeline had a child | A cursor carries the nonce of the leader's term, and each new leader sends all timelines once. A node also accepts a snapshot with a lower version |
+| A deleted branch kept its history until its purge: up to twice the retention period, and longer after the period was lowered | A cursor carries the cutoff. When that has moved, the leader visits the packed timelines that were created before it. An index by expiry would have cost memory for every deleted branch |
+| A repair copied a peer's garbage into a checked segment with the same durable LSN, and nothing scanned it again | A repair removes the result of the last scan |
+| A scan kept its 256 lowest positions in the window. The old heads of 256 branches displaced the position that expired first | The first positions of runs have their own list |
+
+`Catalog::check_retention_updates` now follows every record in the catalog's tests and every entry in the simulator. It compares the delta
+with a full snapshot, and checks that no position is retained again. The simulator sends 1, 4 or 1,000 new timelines per message.
+`cluster verify` fetches a tenant's timelines once per response.
+
+Nine of the change's tests were run against code with their rules broken by hand, and each failed. Over 300 rounds of forks, deleted parents and
+collections with five live branches, the collected set stayed below 200 bytes.
+
+The log's CPU time was measured again, with both builds side by side on a machine with a load of 55. Each had 150,000 branches and ran 50 jobs/s.
+
+| CPU seconds in four windows of 40 s | 94ad23a | New build, without link-time optimization |
+|---|---|---|
+| Log nodes | 26.2, 28.4, 23.0, 29.0 | 32.9, 35.3, 28.2, 34.1 |
+| Controllers, which handle no retention | 6.8, 7.4, 7.0, 7.2 | 8.7, 9.4, 8.8, 9.0 |
+
+Every role used about a quarter more. Functions of retention had 9 of the log nodes' 14,798 profile samples. The kernel's samples were equal, and
+the new profile had functions such as `Mutex::lock` that were not inlined. So retention is not the cause. The build setting is the likely one,
+but two builds with the same settings were not compared.
