@@ -41,8 +41,12 @@ One run of `bench deleted-branches`, on tmpfs and without link-time optimization
   expire that its user wants to keep. Forks with a TTL now have a limit of 8 × N instead, which a tenant reaches only through such a loop.
 - **A bulk purge selected by the time of its arrival.** A retry without an idempotency key, or a late answer to the command's question, also purged the branches
   that were deleted in between. The request now requires `deleted_before`, and the command takes its default from its own start time.
-- `read_no_lost_commit_after_repeated_forced_recoveries` found no fault. It applies 3,000 random records with TTLs, leases, pins, bulk purges, an upgrade and
+- `read_no_lost_commit_after_repeated_forced_recoveries` found no fault in the packing. It applies 3,000 random records with TTLs, leases, pins, bulk purges, an upgrade and
   forced recoveries. It compares every live branch with a model of the stored pages, lost commits included, and decodes a snapshot before each record.
+  Its first version compared only the newest page, and missed a planted bug. Comparing every visible commit found an older fault, below.
+- **A third forced recovery could reuse lost LSNs.** A recovery continues the LSNs from the time in microseconds, and moved the unconfirmed records by a constant
+  offset. If those included an earlier recovery, its gap was repeated, and the LSNs passed the time. The next recovery then reused lost timeline IDs, so a
+  branch showed another branch's lost commits. The replayed records now get consecutive LSNs. This does not repair LSNs that have already passed the time.
 
 ## Not covered
 

@@ -23,16 +23,30 @@ use crate::{
 
 pub(crate) struct ReplayedTail {
     common_lsn: Lsn,
-    /// Added to each LSN after `common_lsn`.
-    lsn_offset: u64,
+    /// The new LSNs follow this one.
+    base_lsn: Lsn,
+    /// The tail's LSNs that identify a timeline, record or stage, ascending. They get consecutive new LSNs. A constant
+    /// offset would repeat the gap of an earlier recovery in the tail, and so move the LSNs beyond the time.
+    /// `None` under the rules that move every LSN by such an offset.
+    used_lsns: Option<Vec<Lsn>>,
     /// The copy of each timeline that the tail created or wrote. A copy has no branch.
     copy_ids: BTreeMap<TimelineId, TimelineId>,
     pub dropped_commits: DroppedCommits,
 }
 
 impl ReplayedTail {
+    /// Returns the last new LSN of the tail up to `lsn`.
+    fn find_new_lsn(&self, lsn: Lsn) -> Lsn {
+        Lsn(match &self.used_lsns {
+            Some(lsns) => {
+                self.base_lsn.0 + lsns.partition_point(|&used_lsn| used_lsn <= lsn) as u64
+            }
+            None => self.base_lsn.0 - self.common_lsn.0 + lsn.0,
+        })
+    }
+
     fn map_lsn(&self, lsn: Lsn) -> Lsn {
-        if lsn > self.common_lsn { Lsn(lsn.0 + self.lsn_offset) } else { lsn }
+        if lsn > self.common_lsn { self.find_new_lsn(lsn) } else { lsn }
     }
 
     /// Returns the position that has the content which the surviving log gives `lsn` of `timeline_id`.
@@ -123,24 +137,43 @@ impl Tenant {
         context: &mut ApplyContext,
     ) -> ReplayedTail {
         let dropped_commits = self.find_dropped_commits(common_lsn);
-        let mut tail =
-            ReplayedTail { common_lsn, lsn_offset: 0, copy_ids: BTreeMap::new(), dropped_commits };
+        let used_lsns = (context.rules_version.compacts_replayed_lsns())
+            .then(|| self.list_used_lsns(common_lsn));
+        let mut tail = ReplayedTail {
+            common_lsn,
+            base_lsn: Lsn::ZERO,
+            used_lsns,
+            copy_ids: BTreeMap::new(),
+            dropped_commits,
+        };
         let timelines = self.timelines.clone();
         for (&id, timeline) in timelines.range(..=TimelineId(common_lsn.0)) {
             if timeline.get_head_lsn() > common_lsn {
                 tail.copy_ids.insert(id, self.create_copy(id, (Some(id), common_lsn), context));
             }
         }
-        tail.lsn_offset = self.last_lsn.0 - common_lsn.0;
+        tail.base_lsn = self.last_lsn;
         for (&id, timeline) in timelines.range(TimelineId(common_lsn.0 + 1)..) {
             let link = timeline.link;
             let parent = link.parent_id.map(|id| tail.map_position(id, link.fork_lsn));
             let base = parent.map_or((None, link.fork_lsn), |(id, lsn)| (Some(id), lsn));
-            self.last_lsn = Lsn(id.0 + tail.lsn_offset - 1);
+            self.last_lsn = Lsn(tail.map_lsn(Lsn(id.0)).0 - 1);
             tail.copy_ids.insert(id, self.create_copy(id, base, context));
         }
-        self.replay_records(&tail, Lsn(surviving_lsn.0 + tail.lsn_offset), context);
+        self.replay_records(&tail, tail.find_new_lsn(surviving_lsn), context);
         tail
+    }
+
+    fn list_used_lsns(&self, common_lsn: Lsn) -> Vec<Lsn> {
+        let timelines = self.timelines.range(TimelineId(common_lsn.0 + 1)..);
+        let mut lsns: BTreeSet<_> = timelines.map(|(id, _)| Lsn(id.0)).collect();
+        for (_, segment) in self.list_segments() {
+            for record in segment.list_records_after(common_lsn) {
+                lsns.insert(record.lsn);
+                lsns.extend(get_committed_stage(&record.change).map(|id| Lsn(id.0)));
+            }
+        }
+        lsns.into_iter().collect()
     }
 
     /// Creates a timeline at the next LSN. It never gets a branch, and its attributes are not valid.
@@ -181,7 +214,7 @@ impl Tenant {
         for record in records {
             let (index, lsn) = (record.segment.index, tail.map_lsn(record.lsn));
             let map_stage = |id: StageId| match committed_stages.contains(&(index, id)) {
-                true => StageId(id.0 + tail.lsn_offset),
+                true => StageId(tail.find_new_lsn(Lsn(id.0)).0),
                 false => id,
             };
             let mut change = record.change.clone();

@@ -58,6 +58,7 @@ pub enum RulesVersion {
     /// - A forced recovery leaves the charge for a timeline's pages with the timeline that holds them.
     /// - After an upgrade from the rules before V3, keys are refused until the last earlier entry is ten minutes old.
     /// - A purge releases the whole charge of a timeline without expired history, and each release expires.
+    /// - A forced recovery gives the replayed records consecutive LSNs.
     V5,
 }
 
@@ -66,6 +67,10 @@ impl RulesVersion {
     pub const CURRENT: Self = Self::V5;
 
     pub(crate) fn waits_for_legacy_keys(self) -> bool {
+        self >= Self::V5
+    }
+
+    pub(crate) fn compacts_replayed_lsns(self) -> bool {
         self >= Self::V5
     }
 

@@ -11,6 +11,8 @@ use crate::{
     random_records::{NAMES, create_tagged_page, generate_record},
 };
 
+const UPGRADE_STEP: u64 = 150;
+
 /// Every version of page 0 that storage nodes have received, also from lost entries.
 type PageVersions = BTreeMap<(TimelineId, Lsn), Vec<u8>>;
 
@@ -22,21 +24,30 @@ fn receive_records(fixture: &mut Fixture, versions: &mut PageVersions) {
     }
 }
 
-/// Checks that each live branch reads the page of its last commit, through timelines that are retained.
-fn check_branch_contents(fixture: &Fixture, versions: &PageVersions, step: u64) {
+/// Checks that each live branch sees exactly the commits that its head was built on, through retained timelines.
+/// `base_tags` maps each commit's `engine_tag` to that of its base.
+fn check_visible_commits(
+    fixture: &Fixture,
+    versions: &PageVersions,
+    base_tags: &BTreeMap<u64, u64>,
+    step: u64,
+) {
     let retention = fixture.get_tenant().create_retention_snapshot();
     for name in NAMES {
         let Ok(snapshot) = fixture.open_snapshot(name, Position::Head) else { continue };
-        let mut lsn = snapshot.lsn;
-        let ancestry = fixture.get_tenant().list_ancestry(snapshot.timeline.id).unwrap();
-        let page = ancestry.iter().find_map(|link| {
-            assert!(retention.timelines.iter().any(|it| it.link == *link), "step={step}, {link:?}");
-            let end_lsn = std::mem::replace(&mut lsn, link.fork_lsn);
-            Some(versions.range((link.id, Lsn::ZERO)..=(link.id, end_lsn)).next_back()?.1.clone())
-        });
-        let tag = snapshot.attributes.engine_tag;
-        let expected_page = (tag != 0).then(|| create_tagged_page(tag).as_bytes().to_vec());
-        assert_eq!(page, expected_page, "step={step}, name={name}");
+        let (mut lsn, mut pages) = (snapshot.lsn, Vec::new());
+        for link in fixture.get_tenant().list_ancestry(snapshot.timeline.id).unwrap() {
+            assert!(retention.timelines.iter().any(|it| it.link == link), "step={step}, {link:?}");
+            let visible_versions = versions.range((link.id, Lsn::ZERO)..=(link.id, lsn));
+            pages.extend(visible_versions.rev().map(|(_, page)| page.clone()));
+            lsn = link.fork_lsn;
+        }
+        let expected_pages = std::iter::successors(Some(snapshot.attributes.engine_tag), |tag| {
+            base_tags.get(tag).copied()
+        })
+        .take_while(|&tag| tag != 0)
+        .map(|tag| create_tagged_page(tag).as_bytes().to_vec());
+        assert!(expected_pages.eq(pages), "name={name} sees other commits at step={step}");
     }
 }
 
@@ -58,13 +69,17 @@ fn read_no_lost_commit_after_repeated_forced_recoveries() {
     let mut fixture = Fixture::with_rules(RulesVersion::V4);
     let (mut survivor, mut versions) = (fixture.catalog.clone(), PageVersions::new());
     let (mut recovery_lsns, mut undelete_counts) = (Vec::new(), [0; 3]);
+    let mut base_tags = BTreeMap::new();
     for step in 0..3000 {
         fixture.advance_time(Duration::from_millis(1 + mix_bits(step) % 1500));
-        if step >= 150 {
+        if step >= UPGRADE_STEP {
             fixture.set_rules(RulesVersion::CURRENT);
         }
         let (record, name) = generate_record(&fixture, step);
         let snapshot = fixture.open_snapshot(name, Position::Head).ok();
+        if let (Record::Commit(commit), Some(base)) = (&record, &snapshot) {
+            base_tags.insert(commit.attributes.engine_tag, base.attributes.engine_tag);
+        }
         let undelete_lsn = snapshot.and_then(|snapshot| snapshot.undelete_lsn);
         let command = RecordCommand { undelete_lsn, ..fixture.create_command(record.clone()) };
         if fixture.apply_command(command).is_ok()
@@ -75,8 +90,9 @@ fn read_no_lost_commit_after_repeated_forced_recoveries() {
         }
         match mix_bits(!step) % 24 {
             0..4 => confirm_and_trim_records(&mut fixture),
+            _ if step == UPGRADE_STEP => survivor = fixture.catalog.clone(),
             4..6 => survivor = fixture.catalog.clone(),
-            6 => {
+            6 if step >= UPGRADE_STEP => {
                 let time = std::mem::replace(&mut fixture.catalog, survivor.clone()).get_time();
                 recovery_lsns.push(fixture.get_tenant().get_last_lsn());
                 fixture.catalog.start_new_history(time, &mut fixture.effects);
@@ -86,11 +102,25 @@ fn read_no_lost_commit_after_repeated_forced_recoveries() {
             _ => {}
         }
         receive_records(&mut fixture, &mut versions);
-        check_branch_contents(&fixture, &versions, step);
+        check_visible_commits(&fixture, &versions, &base_tags, step);
     }
     // The index is the number of recoveries that left the undeleted timeline packed.
     assert!(
         undelete_counts.iter().all(|&count| count >= 10),
         "undelete_counts={undelete_counts:?}"
     );
+}
+
+#[test]
+fn reuse_no_lost_lsn_after_the_recovery_of_an_unconfirmed_recovery() {
+    let mut fixture = Fixture::new();
+    for _ in 0..3 {
+        let survivor = fixture.catalog.clone();
+        let lost_lsn = (0..20).map(|_| fixture.write_branch("main", 1).unwrap()).max().unwrap();
+        fixture.catalog = survivor;
+        fixture.advance_time(Duration::from_secs(1));
+        fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+        let timeline_id = fixture.get_tenant().get_timeline_id("main").unwrap();
+        assert!(timeline_id.0 > lost_lsn.0, "timeline_id={timeline_id}, lost_lsn={lost_lsn}");
+    }
 }
