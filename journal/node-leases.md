@@ -65,6 +65,7 @@ A log with one replica was not tested.
 |---|---|---|
 | Every query node is cut from one segment, which the controller reaches | A takeover in all four seeds, by a node that could not read the segment either. The owner trusted the controller's list of healthy nodes | Another query node must reach the replica |
 | A query node and the storage nodes run for 5 ms in every 2 s | Storage counted as unreachable, which fails `/healthz` and releases locks | The timeout in steps |
+| The owner is paused for 2.6 s while no query node reaches a segment | A takeover, because each renewal waited 1 s for the pings to silent replicas | Pings run concurrently with renewals |
 
 ## Tests
 

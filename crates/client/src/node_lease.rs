@@ -27,7 +27,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 /// An owner repeats a failed read at once, and the next timeout follows within this time.
 const FAILED_READ_TTL: Duration = Duration::from_secs(11);
-/// These pings delay the next renewal, so their timeout is below `MAX_RENEWAL_GAP`.
 const REPLICA_PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -44,6 +43,10 @@ struct LeaseState {
     expiry_times: Mutex<BTreeMap<String, watch::Sender<Option<Instant>>>>,
     /// When the partition's last read timed out, and its segment's replicas.
     failed_read: Mutex<Option<(Instant, Vec<NodeId>)>>,
+    /// From the leader's last response.
+    suspected_replica_ids: Mutex<Vec<NodeId>>,
+    /// The result of the last round of pings, which each renewal carries.
+    replica_report: Mutex<ReplicaReport>,
 }
 
 impl Client {
@@ -58,9 +61,11 @@ impl Client {
                 last_use_time: Instant::now().into(),
                 expiry_times: Mutex::default(),
                 failed_read: Mutex::default(),
+                suspected_replica_ids: Mutex::default(),
+                replica_report: Mutex::default(),
             });
             *entry = Arc::downgrade(&state);
-            self.0.runtime.spawn(run_renewals(self.clone(), state.clone()));
+            self.0.runtime.spawn(maintain_lease(self.clone(), state.clone()));
             state
         }))
     }
@@ -97,10 +102,26 @@ impl Drop for NodeLease {
     }
 }
 
-async fn run_renewals(client: Client, state: Arc<LeaseState>) {
+/// Pings run concurrently with renewals, so that a silent replica delays none.
+async fn maintain_lease(client: Client, state: Arc<LeaseState>) {
+    let run_pings = async {
+        let mut ping_failure_times = BTreeMap::new();
+        loop {
+            let report = state.ping_replicas(&client, &mut ping_failure_times).await;
+            *state.replica_report.lock() = report;
+            time::sleep(NODE_LEASE_RENEWAL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = run_renewals(&client, &state) => {}
+        () = run_pings => {}
+    }
+}
+
+async fn run_renewals(client: &Client, state: &Arc<LeaseState>) {
     let (mut response_time, mut failure_time) = (Instant::now(), None);
-    let (mut replicas, mut ping_failure_times) = (ReplicaReport::default(), BTreeMap::new());
-    while !client.0.node_leases.remove_if_idle(&state) {
+    while !client.0.node_leases.remove_if_idle(state) {
         let storage = client.0.storage_monitor.get_reachability();
         failure_time = failure_time
             .max(storage.last_failure_time)
@@ -110,35 +131,29 @@ async fn run_renewals(client: Client, state: Arc<LeaseState>) {
             Some(time) if time.elapsed() < RECOVERY_DURATION => NodeCondition::Recovering,
             _ => NodeCondition::Healthy,
         };
-        let suspected_ids = state.send_renewal(&client, condition, replicas).await;
+        let suspected_ids = state.send_renewal(client, condition).await;
         if suspected_ids.is_none() || response_time.elapsed() > MAX_RENEWAL_GAP {
             failure_time = Some(Instant::now());
         }
         response_time = Instant::now();
-        (replicas, ()) = tokio::join!(
-            state.ping_replicas(
-                &client,
-                suspected_ids.unwrap_or_default(),
-                &mut ping_failure_times
-            ),
-            time::sleep(NODE_LEASE_RENEWAL_INTERVAL),
-        );
+        *state.suspected_replica_ids.lock() = suspected_ids.unwrap_or_default();
+        time::sleep(NODE_LEASE_RENEWAL_INTERVAL).await;
     }
 }
 
 impl LeaseState {
-    /// Pings the replicas of this node's failed read, and `suspected_ids`. One of the latter counts as reached
+    /// Pings the replicas of this node's failed read, and the suspected ones. One of the latter counts as reached
     /// only `RECOVERY_DURATION` after its entry in `ping_failure_times`.
     async fn ping_replicas(
         &self,
         client: &Client,
-        mut suspected_ids: Vec<NodeId>,
         ping_failure_times: &mut BTreeMap<NodeId, Instant>,
     ) -> ReplicaReport {
         let required_ids = match &*self.failed_read.lock() {
             Some((time, replica_ids)) if time.elapsed() < FAILED_READ_TTL => replica_ids.clone(),
             _ => Vec::new(),
         };
+        let mut suspected_ids = self.suspected_replica_ids.lock().clone();
         let monitor = &client.0.storage_monitor;
         let (silent_ids, failed_ids) = tokio::join!(
             monitor.list_silent_nodes(&required_ids, REPLICA_PING_TIMEOUT),
@@ -151,12 +166,7 @@ impl LeaseState {
     }
 
     /// Returns the leader's `suspected_replica_ids`, or `None` if it has not responded.
-    async fn send_renewal(
-        &self,
-        client: &Client,
-        condition: NodeCondition,
-        replicas: ReplicaReport,
-    ) -> Option<Vec<NodeId>> {
+    async fn send_renewal(&self, client: &Client, condition: NodeCondition) -> Option<Vec<NodeId>> {
         let (partition_id, start_time) = (self.partition_id, Instant::now());
         self.expiry_times.lock().retain(|_, sender| !sender.is_closed());
         let watched_addresses = self.expiry_times.lock().keys().cloned().collect();
@@ -164,7 +174,7 @@ impl LeaseState {
             partition_id,
             address: self.address.clone(),
             condition,
-            replicas,
+            replicas: self.replica_report.lock().clone(),
             watched_addresses,
         };
         let response = (client.0.cluster.query_partition(partition_id, &request).await)

@@ -187,6 +187,27 @@ fn keep_the_owner_while_no_query_node_reaches_a_segment() {
     });
 }
 
+#[test]
+fn keep_a_briefly_paused_owner_that_pings_silent_replicas() {
+    run_simulation(1, async |simulation| {
+        let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+        add_empty_storage_node(&simulation, &cluster).await;
+        let (head, _lease) = owner.take_ownership(&branch).await.unwrap();
+        let query_hosts = [owner.host.clone(), other_node.host.clone()];
+        simulation.partition_network(&query_hosts, &list_hosts(&cluster.storage_nodes));
+        let takeover = other_node.take_ownership(&branch);
+        owner.host.spawn_task(async move { while head.read_page_uncached(0).await.is_err() {} });
+        time::sleep(SETTLING_TIME).await;
+        for index in 0..10 {
+            owner.host.pause_process();
+            time::sleep(NODE_LEASE_DURATION - Duration::from_millis(400)).await;
+            owner.host.resume_process();
+            time::sleep(Duration::from_millis(2000 + 130 * index)).await;
+            assert!(!takeover.is_finished(), "index={index}");
+        }
+    });
+}
+
 /// The other node has not seen the outage, and the owner's connections wait for their next retransmission.
 #[test]
 fn keep_the_owner_when_the_first_login_follows_a_log_partition() {
