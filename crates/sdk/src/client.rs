@@ -239,14 +239,20 @@ impl ApiClient {
         self.run_with_timeout(self.send_without_timeout(request)).await
     }
 
-    /// Repeats the request while its query node is overloaded, and returns the last refusal at the client's timeout.
+    /// Repeats a JSON `request` while its query node is overloaded, and returns the last refusal at the client's timeout.
     pub(crate) async fn send_until_admitted(
         &self,
-        create_request: impl Fn() -> Request<RequestBody>,
+        request: Request<RequestBody>,
     ) -> Result<RawResponse> {
         let start_time = tokio::time::Instant::now();
+        // All attempts share one idempotency key, because a proxy's copy of a refused one can still be applied.
+        let (head, body) = request.into_parts();
+        let Either::Left(body) = body else {
+            unreachable!("the body of a JSON request is buffered")
+        };
         loop {
-            let response = self.send_request(create_request()).await?;
+            let request = Request::from_parts(head.clone(), Either::Left(body.clone()));
+            let response = self.send_request(request).await?;
             // The random factor separates the clients that were refused together.
             match response.get_overload_delay().map(|it| it.mul_f64(rand::random_range(1.0..2.0))) {
                 Some(delay) if start_time.elapsed() + delay < self.0.timeout => {

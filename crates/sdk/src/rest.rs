@@ -81,8 +81,8 @@ impl ApiClient {
         request: &CreateBranchRequest,
     ) -> Result<Branch> {
         let uri = self.create_uri(&format_tenant_path(tenant, "/branches"))?;
-        let create_request = || self.create_json_request(Method::POST, &uri, request);
-        self.send_until_admitted(create_request).await?.check_status()?.parse_json()
+        let request = self.create_json_request(Method::POST, &uri, request);
+        self.send_until_admitted(request).await?.check_status()?.parse_json()
     }
 
     pub async fn list_branches(&self, tenant: &str, options: &ListOptions) -> Result<BranchList> {

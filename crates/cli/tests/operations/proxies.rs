@@ -26,7 +26,7 @@ pub enum ProxyFault {
     ReplaceResponse(&'static str, StatusCode),
     /// Replaces the branch `pr-1` by a permanent one before the first change whose path has this suffix.
     ReplaceBranch(&'static str),
-    /// Answers this many forks as an overloaded query node does.
+    /// Answers this many forks as an overloaded query node does. A delayed copy of each is applied nevertheless.
     RefuseForks(u32),
 }
 
@@ -46,6 +46,7 @@ pub fn start_proxy(
             && path.ends_with("/branches")
             && fork_count.fetch_add(1, Ordering::SeqCst) < count
         {
+            client.send_raw(method, &path, &headers, body).await.unwrap();
             let body = r#"{"code": "overloaded", "message": "repeat the request"}"#;
             return (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")], body).into_response();
         }
