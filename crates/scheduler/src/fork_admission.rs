@@ -118,8 +118,10 @@ impl ForkAdmission {
         // A standing queue must not become part of the minimum. If a longer path is the cause of the pressure
         // instead, the limit falls until this condition holds.
         let read_count = self.samples.values().map(|it| it.sum_seconds).sum::<f64>() / seconds;
+        let has_pressure = self.node_rate.has_pressure()
+            || self.samples.keys().all(|tenant_id| self.tenant_rates.contains_key(tenant_id));
         if now - self.window_start >= MIN_DELAY_WINDOW
-            && (!self.node_rate.has_pressure() || read_count <= 2.0 * MIN_QUEUE_LENGTH)
+            && (!has_pressure || read_count <= 2.0 * MIN_QUEUE_LENGTH)
         {
             self.window_start = now;
             self.min_delay_seconds.values_mut().for_each(|it| *it = [f64::INFINITY, it[0]]);
@@ -145,6 +147,10 @@ impl ForkAdmission {
                 self.tenant_rates.entry(tenant_id).or_insert_with(create_rate);
                 tenant_pressures.insert(tenant_id, pressure);
             }
+        }
+        // A single tenant's delay may come from a queue of its own, so only that tenant's limit reacts to it.
+        if delay_ratios.len() == 1 {
+            delay_ratios.clear();
         }
         let pressure =
             compute_lower_median(&mut delay_ratios).min(node_queue_length / MIN_QUEUE_LENGTH);
@@ -282,6 +288,16 @@ mod tests {
             node.reads_per_step = reads_per_step;
             assert_eq!(node.run_load(&[100; 5], seconds).refusal_count, 0);
         }
+    }
+
+    #[test]
+    fn limit_only_its_own_forks_if_a_single_tenant_reads() {
+        let mut node = NodeModel::new();
+        node.run_load(&[3000], 15);
+        let Outcome { admitted_rates, max_delay, .. } = node.run_load(&[3000], 300);
+        assert!(admitted_rates[0] > 970.0, "{admitted_rates:?}");
+        assert!(max_delay < STEP * 30, "max_delay={max_delay:?}");
+        assert!((0..100).all(|_| node.admission.try_admit_fork(node.now, TenantId(1))));
     }
 
     #[test]

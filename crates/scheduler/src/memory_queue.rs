@@ -7,6 +7,7 @@
 //! Invariants:
 //! - Tenants take turns. Within a tenant, the statements that have come furthest go first.
 //! - A reservation expires, so a statement that does not end blocks nobody.
+//! - A tenant below `heavy_tenant_bytes` waits only for reservations, never for memory that others keep.
 //! - A request that cannot be granted is released without a reservation after [`STALL_TIMEOUT`].
 
 use std::{
@@ -39,6 +40,8 @@ use MemoryRequestKind::{Growth, Statement, Transaction};
 pub struct MemoryQueueConfig {
     pub max_node_bytes: usize,
     pub max_tenant_bytes: usize,
+    /// A tenant that uses less than this can also allocate beyond `max_node_bytes`.
+    pub heavy_tenant_bytes: usize,
     pub small_reservation_bytes: usize,
     pub large_reservation_bytes: usize,
     /// Beyond this many waiting `Growth` requests, their tenants start no statement, because waiters hold memory too.
@@ -193,8 +196,8 @@ impl<T> MemoryQueue<T> {
     ) -> Option<(usize, MemoryRequestKind)> {
         let free_node_bytes = self.config.max_node_bytes.saturating_sub(usage.get_node_bytes());
         for (index, tenant_id) in self.tenant_order.iter().enumerate() {
-            let free_bytes =
-                self.config.max_tenant_bytes.saturating_sub(usage.get_tenant_bytes(*tenant_id));
+            let tenant_bytes = usage.get_tenant_bytes(*tenant_id);
+            let free_bytes = self.config.max_tenant_bytes.saturating_sub(tenant_bytes);
             let reserved_bytes = self.tenant_reserved_bytes.get(tenant_id).copied().unwrap_or(0);
             for (kind, list) in
                 [Growth, Statement, Transaction].into_iter().zip(&self.wait_lists[tenant_id])
@@ -209,6 +212,9 @@ impl<T> MemoryQueue<T> {
                     // The tenant keeps its turn while a running statement can free memory.
                     if self.reserved_bytes > 0 {
                         return None;
+                    }
+                    if tenant_bytes < self.config.heavy_tenant_bytes {
+                        return Some((index, kind));
                     }
                 }
                 if kind == Growth && self.growth_waiter_count > self.config.max_growth_waiter_count
@@ -248,13 +254,14 @@ mod tests {
     const CONFIG: MemoryQueueConfig = MemoryQueueConfig {
         max_node_bytes: 300,
         max_tenant_bytes: 200,
+        heavy_tenant_bytes: 12,
         small_reservation_bytes: 1,
         large_reservation_bytes: 8,
         max_growth_waiter_count: 2,
     };
 
     /// Indexed by tenant ID.
-    impl MemoryUsage for [usize; 2] {
+    impl<const TENANT_COUNT: usize> MemoryUsage for [usize; TENANT_COUNT] {
         fn get_node_bytes(&self) -> usize {
             self.iter().sum()
         }
@@ -273,7 +280,11 @@ mod tests {
         queue
     }
 
-    fn grant_all(queue: &mut MemoryQueue<usize>, now: Instant, usage: [usize; 2]) -> Vec<usize> {
+    fn grant_all(
+        queue: &mut MemoryQueue<usize>,
+        now: Instant,
+        usage: impl MemoryUsage,
+    ) -> Vec<usize> {
         queue.release_expired_reservations(now);
         std::iter::from_fn(|| Some(queue.grant_reservation(now, &usage)?.0)).collect()
     }
@@ -296,6 +307,15 @@ mod tests {
         queue.release_reservation(id);
         assert_eq!(grant_all(queue, now, [145, 145]), [1]);
         assert_eq!(grant_all(queue, now + RESERVATION_DURATION, [145, 145]), [2]);
+    }
+
+    #[test]
+    fn grant_to_a_light_tenant_while_idle_transactions_of_others_fill_the_node() {
+        let now = Instant::now();
+        for kind in [Growth, Statement, Transaction] {
+            let queue = &mut create_queue(now, &[(0, kind), (2, kind)]);
+            assert_eq!(grant_all(queue, now, [150, 150, 7]), [1], "kind={kind:?}");
+        }
     }
 
     #[test]

@@ -31,6 +31,11 @@ pub struct Limit {
 }
 
 impl Limit {
+    /// Returns the usage above which a tenant is heavy.
+    pub(crate) fn get_heavy_tenant_threshold(&self) -> usize {
+        self.per_node / HEAVY_TENANT_DIVISOR
+    }
+
     /// Returns the part of `per_node` into which heavy tenants can grow.
     pub(crate) fn get_heavy_tenants_limit(&self) -> usize {
         self.per_node - self.per_node / RESERVE_DIVISOR
@@ -120,7 +125,7 @@ impl Permit {
             QuotaExceeded,
             "the tenant has reached its limit of {per_tenant} {unit} on this query node"
         );
-        if tenant_usage > per_node / HEAVY_TENANT_DIVISOR {
+        if tenant_usage > self.limiter.limit.get_heavy_tenant_threshold() {
             per_node = self.limiter.limit.get_heavy_tenants_limit();
         } else {
             per_node -= (tenant_usage - increase) * (HEAVY_TENANT_DIVISOR / RESERVE_DIVISOR);

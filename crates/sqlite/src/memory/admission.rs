@@ -46,6 +46,7 @@ impl MemoryAdmission {
         let config = MemoryQueueConfig {
             max_node_bytes: limit.get_heavy_tenants_limit(),
             max_tenant_bytes: limit.per_tenant,
+            heavy_tenant_bytes: limit.get_heavy_tenant_threshold(),
             small_reservation_bytes,
             large_reservation_bytes,
             max_growth_waiter_count: limit.per_node / 16 / small_reservation_bytes,
