@@ -7,7 +7,7 @@ Twice a second, the leader polled every incomplete segment, and walked every cur
 
 ## Decision
 
-- **An export is a batch.** The source takes up to 16 MiB of small segments, or one large or damaged segment, and defers the rest. A read returns many objects.
+- **An export is a batch.** The source takes up to 16 MiB of small segments, or one large segment, and defers the rest. A read returns many objects.
   The target writes one file and one manifest record. A large segment is a batch of one, so there is one code path.
 - **A batch is installed whole.** If a segment fails verification or needs no copy any more, the others are copied again. Installing a part would leave
   bytes in the file that the manifest attributes to no tenant, and a purge would miss them.
@@ -36,3 +36,12 @@ both including the queries. It has not been measured on an idle machine.
 A repeated repair resumed the previous write limit, and nothing ever raised it. With a replica that needed one repair after another, the tenant had a limit in 840 of 1,000 samples.
 After a repeated repair, a period with a limit now earns nine times as long without one. Limiting only every 2^n-th attempt was rejected, because a tenant with many segments
 could then wait without bound for its third replica. The test is `rarely_limit_a_tenant_whose_slow_replica_needs_one_repair_after_another`.
+
+## Independent review
+
+**One bad sector stopped the repair of a whole batch.** The source exported a damaged segment alone, but an I/O error does not mark a segment as damaged.
+With no other source, the segments beside it were never copied. A read now returns an error for each part, and the target copies the rest of the batch again.
+The special case for damaged segments is gone. `copy_the_rest_of_a_batch_without_a_segment_that_the_source_cannot_read` failed before.
+
+New tests of a fence on either node, and of a crash at each disk operation of a batch, passed at once. Reading the code for purges, moves, dropped cursors and trim candidates found no defect.
+The window is now `LogConfig::max_requested_repairs`, and the simulator chooses among 1, 4 and 4,096. With batches of one segment, both tests of the file count fail.

@@ -14,3 +14,6 @@ rejected, and continue until the segments that are not being flushed hold half o
 peaks at 37 layers, where it exceeded 40. The isolated run peaks at 27, so the test's bound fell from 40 to 30.
 
 **Test.** `free_memory_after_every_rejection_without_waiting_for_the_flush_age` failed before the fix.
+
+**Independent review.** The bound of 30 layers is stricter for the isolated run, and the control run still exceeds it. One delay remains, found by reading the code: if the largest segments
+belong to tenants whose flushes wait for compaction, another rejected tenant waits with them. Each such wait is at most 1.6 s.

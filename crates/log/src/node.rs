@@ -38,6 +38,8 @@ pub struct LogConfig {
     /// A replica that makes no progress for this long stops holding back the backlog, and is later
     /// repaired from a peer.
     pub replica_stall_timeout: Duration,
+    /// The repair of an idle segment waits while a storage node has this many of the partition's requested.
+    pub max_requested_repairs: usize,
     /// The minimum time between two entries that confirm LSNs. A forced recovery replays the records
     /// that the survivor received during its last interval.
     pub confirmation_interval: Duration,
@@ -53,6 +55,7 @@ impl Default for LogConfig {
         Self {
             adjust_replication: Arc::new(|_| ()),
             replica_stall_timeout: Duration::from_secs(45),
+            max_requested_repairs: 4096,
             confirmation_interval: Duration::from_millis(100),
             max_new_timeline_count: MAX_NEW_TIMELINES_PER_RESPONSE,
             checks_invariants: false,

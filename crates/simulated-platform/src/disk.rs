@@ -62,6 +62,7 @@ struct DiskState {
     crash_mutation_count: Option<u64>,
     error_probabilities: BTreeMap<DiskOperation, f64>,
     unreadable_paths: BTreeSet<PathBuf>,
+    inodes_with_bad_sectors: Vec<Inode>,
 }
 
 /// A create, rename or remove. It is atomic in a power loss.
@@ -99,6 +100,7 @@ impl SimulatedDisk {
             crash_mutation_count: None,
             error_probabilities: BTreeMap::new(),
             unreadable_paths: BTreeSet::new(),
+            inodes_with_bad_sectors: Vec::new(),
         })))
     }
 
@@ -204,6 +206,13 @@ impl SimulatedDisk {
         self.0.lock().unreadable_paths.insert(path.to_owned());
     }
 
+    /// Makes every read of `path` fail with an I/O error.
+    pub fn mark_sectors_bad(&self, path: &Path) {
+        let mut state = self.0.lock();
+        let inode = state.get_inode(path).expect("the file exists");
+        state.inodes_with_bad_sectors.push(inode);
+    }
+
     /// Growing a file past a total of `capacity_bytes` fails with `StorageFull`.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = capacity_bytes;
@@ -214,6 +223,7 @@ impl SimulatedDisk {
         let mut state = self.0.lock();
         state.error_probabilities.clear();
         state.unreadable_paths.clear();
+        state.inodes_with_bad_sectors.clear();
         state.capacity_bytes = DEFAULT_CAPACITY_BYTES;
         state.crash_mutation_count = None;
     }
@@ -445,7 +455,10 @@ impl SimulatedFile {
 impl File for SimulatedFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.assert_alignment(buffer, offset);
-        let _state = self.disk.start_operation(DiskOperation::Read)?;
+        let state = self.disk.start_operation(DiskOperation::Read)?;
+        if state.inodes_with_bad_sectors.iter().any(|inode| Arc::ptr_eq(inode, &self.inode)) {
+            return Err(io::Error::other(format!("bad sector at offset={offset}")));
+        }
         let content = self.inode.lock();
         if !buffer.is_empty() && offset.saturating_add(buffer.len() as u64) > content.get_length() {
             return Err(ErrorKind::UnexpectedEof.into());

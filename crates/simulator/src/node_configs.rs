@@ -59,6 +59,7 @@ pub fn create_log_config(scenario: &Scenario, random: &mut SeededRandom) -> LogC
     LogConfig {
         adjust_replication: create_replication_adjustment(scenario.size_unit_bytes, random),
         replica_stall_timeout: choose_duration(&[1000, 5000], random),
+        max_requested_repairs: choose_value(&[1, 4, 4096], random),
         max_new_timeline_count: choose_value(&[1, 4, 1000], random),
         checks_invariants: true,
         ..LogConfig::default()

@@ -36,13 +36,13 @@ pub(crate) enum ExportOutcome {
     Failed(Error),
 }
 
-/// Returns one part for each of the first `positions`. Every part but the last ends its object.
+/// Returns one part, or its read error, for each of the first `positions`. Every part but the last ends its object.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadExport {
     pub export_id: u64,
     pub positions: Vec<ExportPosition>,
 }
-define_request!(311, ReadExport => Vec<Bytes>);
+define_request!(311, ReadExport => Vec<Result<Bytes>>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EndExport {
@@ -67,14 +67,13 @@ impl Exports {
 }
 
 impl Node {
-    /// Returns which of `keys` one export takes. A large segment is exported alone, so that it gets its own
-    /// file. So is a damaged one, whose read errors would fail the copies of the others.
+    /// Returns which of `keys` one export takes. A large segment is exported alone, so that it gets its own file.
     fn select_exported_keys(&self, keys: impl Iterator<Item = SegmentKey>) -> Vec<bool> {
         let mut free_bytes = BATCH_SIZE_FACTOR * self.config.small_rewrite_bytes;
         let select_key = |(index, key)| {
             let segment = self.store.get_segment(key);
             let size_bytes = segment.map_or(0, |it| it.get_summary().get_physical_bytes());
-            let is_alone = size_bytes >= self.config.small_rewrite_bytes || self.is_damaged(key);
+            let is_alone = size_bytes >= self.config.small_rewrite_bytes;
             let cost_bytes = if is_alone { u64::MAX } else { size_bytes };
             let is_selected = index == 0 || cost_bytes < free_bytes;
             if is_selected {
@@ -142,7 +141,7 @@ impl Node {
         Ok((export_id, outcomes))
     }
 
-    pub async fn read_export(self: Arc<Self>, request: ReadExport) -> Result<Vec<Bytes>> {
+    pub async fn read_export(self: Arc<Self>, request: ReadExport) -> Result<Vec<Result<Bytes>>> {
         let ReadExport { export_id, positions } = request;
         let export = self.exports.0.lock().get_mut(&export_id).map(|(export, use_time)| {
             *use_time = Instant::now();
@@ -157,10 +156,16 @@ impl Node {
                 let key = position.key;
                 let segment = (export.get(&key))
                     .ok_or_else(|| error!(InvalidArgument, "the export lacks segment {key}"))?;
-                let (part, is_last) = (segment.read_part(position))
-                    .inspect_err(|error| node.report_error(key, error))?;
+                let (part, is_last) = match segment.read_part(position) {
+                    Ok(result) => result,
+                    Err(error) => {
+                        node.report_error(key, &error);
+                        parts.push(Err(error));
+                        continue;
+                    }
+                };
                 cost_bytes += part.len();
-                parts.push(part);
+                parts.push(Ok(part));
                 if !is_last || cost_bytes >= node.config.store.step_bytes {
                     break;
                 }

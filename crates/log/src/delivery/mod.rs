@@ -189,6 +189,7 @@ pub(crate) async fn run_delivery(
                     delivery.clone(),
                     partition.machine.clone(),
                     cluster.clone(),
+                    config.max_requested_repairs,
                 );
                 senders.spawn(sender.run());
             }

@@ -17,8 +17,6 @@ use super::{
     trimmer::PRESSURE_BACKLOG_SHARE,
 };
 
-/// No waiting repair starts while this many are requested. It also bounds one request.
-const MAX_REQUESTED_REPAIRS: usize = 4096;
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long, an idle segment waits again, so that those without a source do not block others.
 const REPAIR_TURN_DURATION: Duration = Duration::from_secs(30);
@@ -58,7 +56,13 @@ impl Cursor {
 
 impl Cursors {
     /// Returns the repairs to request from `node_id` now, the least recently requested first.
-    pub fn plan_repairs(&mut self, catalog: &Catalog, node_id: NodeId) -> Vec<SegmentRepair> {
+    /// No waiting repair starts while `max_count` are requested, which also bounds the result.
+    pub fn plan_repairs(
+        &mut self,
+        catalog: &Catalog,
+        node_id: NodeId,
+        max_count: usize,
+    ) -> Vec<SegmentRepair> {
         let now = Instant::now();
         let get_segment =
             |key| catalog.get_segment(key).filter(|segment| segment.replicas.contains(&node_id));
@@ -74,7 +78,7 @@ impl Cursors {
             }
             true
         });
-        while segments.len() < MAX_REQUESTED_REPAIRS
+        while segments.len() < max_count
             && let Some(key) = self.waiting_repairs.take_next_key()
         {
             let segment = get_segment(key).filter(|_| !self.by_segment.contains_key(&key));
@@ -85,7 +89,7 @@ impl Cursors {
             request.is_none_or(|request| now - request.last_time >= REPAIR_RETRY_INTERVAL)
         });
         segments.sort_by_key(|(.., request)| request.map(|request| request.last_time));
-        segments.truncate(MAX_REQUESTED_REPAIRS);
+        segments.truncate(max_count);
         let repairs = segments.into_iter().map(|(key, segment, request)| {
             let cursor = self.track_segment(key, Lsn::ZERO);
             let first_time = request.map_or(now, |request| request.first_time);
@@ -125,6 +129,7 @@ mod tests {
     use super::{super::cursors::Report, *};
 
     const NODE_ID: NodeId = NodeId(0);
+    const MAX_REQUESTED_REPAIRS: usize = 4096;
     const SEGMENT_COUNT: usize = 3 * MAX_REQUESTED_REPAIRS;
 
     /// Returns a catalog of segments without a backlog, and the cursors of a node that lacks them all.
@@ -203,7 +208,7 @@ mod tests {
     async fn poll_each_segment_once_while_a_node_copies_them_all() {
         let ((catalog, mut cursors), mut repaired_count) = (create_empty_replica(), 0);
         for _ in 0..4 {
-            let repairs = cursors.plan_repairs(&catalog, NODE_ID);
+            let repairs = cursors.plan_repairs(&catalog, NODE_ID, MAX_REQUESTED_REPAIRS);
             assert_eq!(cursors.by_segment.len(), repairs.len());
             repaired_count += repairs.len();
             for SegmentRepair { segment: key, min_lsn, .. } in repairs {
@@ -227,7 +232,7 @@ mod tests {
         let ((catalog, mut cursors), mut requested_keys) =
             (create_empty_replica(), BTreeSet::new());
         for _ in 0..3 {
-            let repairs = cursors.plan_repairs(&catalog, NODE_ID);
+            let repairs = cursors.plan_repairs(&catalog, NODE_ID, MAX_REQUESTED_REPAIRS);
             requested_keys.extend(repairs.iter().map(|repair| repair.segment));
             assert_eq!(cursors.by_segment.len(), MAX_REQUESTED_REPAIRS);
             tokio::time::advance(REPAIR_TURN_DURATION).await;

@@ -39,6 +39,7 @@ pub(super) struct Sender {
     delivery: Arc<Delivery>,
     machine: Arc<PartitionMachine>,
     cluster: Cluster,
+    max_requested_repairs: usize,
     incarnation: Option<Incarnation>,
     next_status_time: Instant,
     /// When the node last had a cursor, as each of its segments has at every full check.
@@ -54,6 +55,7 @@ impl Sender {
         delivery: Arc<Delivery>,
         machine: Arc<PartitionMachine>,
         cluster: Cluster,
+        max_requested_repairs: usize,
     ) -> Self {
         Self {
             node_id,
@@ -61,6 +63,7 @@ impl Sender {
             delivery,
             machine,
             cluster,
+            max_requested_repairs,
             incarnation: None,
             next_status_time: Instant::now(),
             last_use_time: Instant::now(),
@@ -214,7 +217,11 @@ impl Sender {
     fn request_repairs(&self) {
         let repairs = {
             let catalog = &self.machine.0.read().catalog;
-            self.queue.cursors.lock().plan_repairs(catalog, self.node_id)
+            self.queue.cursors.lock().plan_repairs(
+                catalog,
+                self.node_id,
+                self.max_requested_repairs,
+            )
         };
         if let Some(repair) = repairs.first() {
             let leader_partition = self.get_leader_partition(repair.segment);

@@ -156,7 +156,8 @@ impl BatchCopy<'_> {
         failures.into_values().collect::<Result<()>>().map(|()| increment)
     }
 
-    /// Ends the export in any case. Returns the synced import, and the segments that fail verification.
+    /// Ends the export in any case. Returns the import, and the segments that the source cannot read or that
+    /// fail verification. If there are none, the import is synced.
     async fn receive_export(
         &self,
         export_id: u64,
@@ -169,10 +170,17 @@ impl BatchCopy<'_> {
             loop {
                 let positions = import.list_next_positions();
                 if positions.is_empty() {
-                    return Ok(import);
+                    return Ok((import, Exclusions::new()));
                 }
-                let parts = self.call_source(&ReadExport { export_id, positions }).await?;
+                let request = ReadExport { export_id, positions };
+                let parts = self.call_source(&request).await?;
                 ensure!(!parts.is_empty(), Corrupt, "export_id={export_id} returned no part");
+                let failures: Exclusions = (request.positions.iter().zip(&parts))
+                    .filter_map(|(position, part)| Some((position.key, Err(part.clone().err()?))))
+                    .collect();
+                let Ok(parts) = parts.into_iter().collect::<Result<Vec<_>>>() else {
+                    return Ok((import, failures));
+                };
                 let append_parts = move || {
                     parts.iter().try_for_each(|part| import.append_part(part))?;
                     Ok((import, parts.iter().map(|part| part.len() as u64).sum()))
@@ -180,10 +188,13 @@ impl BatchCopy<'_> {
                 import = node.run_step(pacer, tenant_id, append_parts).await?;
             }
         };
-        let import: Result<SegmentImport> = download.await;
+        let result: Result<_> = download.await;
         // The export expires by itself if this request is lost.
         drop(node.repairs.rpc.send_request(&self.source_address, &EndExport { export_id }));
-        let mut import = import?;
+        let (mut import, failures) = result?;
+        if !failures.is_empty() {
+            return Ok((import, failures));
+        }
 
         let finish_file = move || import.finish_file().map(|scrub| (import, scrub));
         let (import, scrub) = node.environment.run_blocking(finish_file).await?;

@@ -8,5 +8,6 @@ mod durability;
 mod isolation;
 mod reads;
 mod repair;
+mod repair_batches;
 mod reports;
 mod write_limits;

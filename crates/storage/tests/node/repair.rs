@@ -30,7 +30,7 @@ async fn wait_for_repair(cluster: &TestCluster, index: usize) {
 }
 
 /// Asks the second node to copy the first segment of each of `tenants`, up to its head.
-async fn request_repairs(cluster: &TestCluster, tenants: Range<u64>) {
+pub async fn request_repairs(cluster: &TestCluster, tenants: Range<u64>) {
     let repairs = tenants.map(|tenant| {
         let model = cluster.get_tenant(tenant);
         let (segment, (_, min_lsn)) =
