@@ -114,7 +114,10 @@ fn read_no_lost_commit_after_repeated_forced_recoveries() {
 #[test]
 fn reuse_no_lost_lsn_after_the_recovery_of_an_unconfirmed_recovery() {
     let mut fixture = Fixture::new();
-    for _ in 0..3 {
+    for is_confirmed in [false, false, true] {
+        if is_confirmed {
+            confirm_and_trim_records(&mut fixture);
+        }
         let survivor = fixture.catalog.clone();
         let lost_lsn = (0..20).map(|_| fixture.write_branch("main", 1).unwrap()).max().unwrap();
         fixture.catalog = survivor;
