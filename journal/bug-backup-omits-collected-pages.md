@@ -10,6 +10,6 @@
 
 **Rejected.** A separate read could reach a replica that has not collected yet. Omitting the branch would make the newest backup lack what an older one has.
 
-**Test.** `refuse_to_list_the_versions_of_a_collected_timeline` in `crates/layers/src/tests/scenarios.rs`.
+**Test.** `refuse_to_list_the_versions_of_a_collected_timeline` in `crates/store/layers/src/tests/scenarios.rs`.
 
 **Cost.** `create` fails until such a branch is deleted. The request is larger by one link and LSN for each timeline.

@@ -12,6 +12,6 @@ removal, the LSN stays withheld until a new manifest snapshot is durable. A remo
 
 **Rejected.** Taking the segment out of the store first lets a repair create a successor, whose manifest record the pending removal would then delete.
 
-**Tests.** `report_nothing_durable_during_a_slow_removal` and `report_nothing_durable_until_a_failed_removal_is_undone` in `crates/storage/tests/node/reports.rs`.
+**Tests.** `report_nothing_durable_during_a_slow_removal` and `report_nothing_durable_until_a_failed_removal_is_undone` in `crates/store/storage/tests/node/reports.rs`.
 
 **Cost.** A move that reverses during a removal copies the segment again.

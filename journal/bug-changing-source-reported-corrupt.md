@@ -7,4 +7,4 @@ before the integrity check.
 
 **Fix.** The integrity check compares it too, and a change takes precedence over its result.
 
-**Test.** `report_a_change_during_the_integrity_check` in `pagefork-transfer`.
+**Test.** `report_a_change_during_the_integrity_check` in `pagefork-sqlite-transfer`.

@@ -8,7 +8,7 @@
 
 **Fix.** Expired entries that a running replica has not applied are copied to the end of the WAL, as those of a waiting replica already were.
 
-**Test.** `trim_the_wal_beside_a_running_replica_with_uncommitted_entries` in `crates/replication/tests/groups/disks.rs`.
+**Test.** `trim_the_wal_beside_a_running_replica_with_uncommitted_entries` in `crates/store/replication/tests/groups/disks.rs`.
 
 **Cost.** Those entries are written once per window.
 

@@ -12,7 +12,7 @@ FTS5 runs a pragma before it caches its index structure, so this also ends false
 sibling's write, which the same tester found.
 
 **Tests.** `discard_statements_that_were_compiled_with_deferred_keys` and `check_a_full_text_index_after_a_sibling_changed_it` in
-`crates/sqlite/tests/engine/pooling.rs`. Both failed without the fix.
+`crates/query/sqlite/tests/engine/pooling.rs`. Both failed without the fix.
 
 **Cost.** Each transaction with such a pragma or with FTS5 parses the schema. Setting a flag such as `foreign_keys` outside a
 transaction still uses the pool.

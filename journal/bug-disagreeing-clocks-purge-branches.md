@@ -11,6 +11,6 @@ clocks both are the median, so the result looked precise however far apart they 
 **Fix.** A majority of the clocks must lie within 500 ms of the result. Otherwise only the earliest clock is a bound, and writes are refused. Each second, a
 replica drops the reports that the result contradicts. Dropping every report of a stopped node lost: a correct one keeps writes going beside one wrong clock.
 
-**Tests.** `consensus::refuse_commands_while_all_clocks_differ` and `consensus::forget_the_wrong_clock_of_a_stopped_member` in `crates/replication` failed before the fix.
+**Tests.** `consensus::refuse_commands_while_all_clocks_differ` and `consensus::forget_the_wrong_clock_of_a_stopped_member` in `crates/store/replication` failed before the fix.
 
 **Cost.** A node with a wrong clock is asked for it every second instead of every 10 s.

@@ -10,7 +10,7 @@ the old node once it is no voter. If it cancels a move just as the swap commits,
 
 **Option that lost.** Shortening the member list itself hides the old node from founding and from a forced recovery, in which it may be the survivor.
 
-**Tests.** `moves::keep_the_quorum_when_the_domain_of_a_move_fails` in `crates/node`, which failed before the fix, and
-`replace_a_lost_replica_that_a_cancelled_move_has_swapped_out` in `crates/controller`.
+**Tests.** `moves::keep_the_quorum_when_the_domain_of_a_move_fails` in `crates/store/node`, which failed before the fix, and
+`replace_a_lost_replica_that_a_cancelled_move_has_swapped_out` in `crates/store/controller`.
 
 **Cost.** If the successor fails right after the swap, it is replaced like any failed voter, and the old node does not simply stay.

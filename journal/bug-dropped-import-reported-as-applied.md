@@ -10,6 +10,6 @@
 
 **Rejected.** Storing an error instead would make the client choose a new key.
 
-**Test.** `drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery` in `crates/catalog`.
+**Test.** `drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery` in `crates/store/catalog`.
 
 **Cost.** None. A fork or reset after the dropped commit still exists, so it keeps its outcome.

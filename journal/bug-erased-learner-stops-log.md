@@ -20,7 +20,7 @@ founding. Groups that earlier releases founded share one such ID. A reset is als
 | The leader remembers the learners that it is adding | The question can overtake the response that tells the leader the learner's ID |
 | Only the leader orders an erasure | A node that is down during its removal would keep its data |
 
-**Tests.** In `crates/replication`, `removal::keep_a_new_learner_whose_member_list_omits_it` and
+**Tests.** In `crates/store/replication`, `removal::keep_a_new_learner_whose_member_list_omits_it` and
 `removal::erase_no_replica_for_the_leader_of_another_history` fail without the fix.
 
 A late answer was suspected of erasing the only voter of a group of one. It does: without the fix,

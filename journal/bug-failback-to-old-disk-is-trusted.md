@@ -12,7 +12,7 @@ each read names its witnesses' generations, so the first disk completes no quoru
 killed process still takes part at once. [replica-generations.md](replica-generations.md) has the argument, the options that lost, and the costs.
 
 **Tests.** `old_disks::distrust_the_first_machine_after_a_run_on_a_second` and `old_disks::confirm_no_deposed_leader_from_the_first_machine` in
-`crates/replication` failed before the fix. The model in `fence/model.rs` finds the loss without generations.
+`crates/store/replication` failed before the fix. The model in `fence/model.rs` finds the loss without generations.
 
 **Limit.** A virtual machine that is reverted together with its memory continues its generation. Its state and messages are those of a machine that was
 paused, so no protocol among the members can tell them apart.

@@ -11,7 +11,7 @@ partition's time then stood still, so TTLs did not expire, and a fork at the cur
 is a quorum, entries are dated by a majority of the members that have responded. Refusing writes until the voters are complete lost, because a sole
 survivor must be able to continue. Remembering the survivors lost, because a restart would forget them.
 
-**Test.** `forced_recovery::date_no_entry_by_the_wrong_clock_of_the_only_voter` in `crates/replication` failed before the fix.
+**Test.** `forced_recovery::date_no_entry_by_the_wrong_clock_of_the_only_voter` in `crates/store/replication` failed before the fix.
 
 **Cost.** Two survivors whose clocks disagree wait until one is corrected. A survivor refuses writes for up to 0.6 s after its start, while it asks the members.
 A sole survivor still has only its own clock.

@@ -9,7 +9,7 @@ a new tenant read a lost one's row.
 **Cause.** The controllers judge the log nodes' reports by the replicas in the reporter's own map, which can be old.
 
 **Fix, for emptied log nodes.** A report without a map [no longer counts](bug-controller-waits-for-empty-log-nodes.md).
-`controllers::elect_no_controller_beside_an_empty_one_when_most_log_disks_are_empty` in `crates/node` has the steps of a test that required the election before.
+`controllers::elect_no_controller_beside_an_empty_one_when_most_log_disks_are_empty` in `crates/store/node` has the steps of a test that required the election before.
 
 **Fix, for a rolled-back log node.** A's and B's old maps are a majority of the old partition, so the storage nodes are a second source. A controller is removed only
 once most storage nodes have synced its drain, and controllers recover beside an empty disk only once half of those in the log nodes' map have reported. Draining and
@@ -46,7 +46,7 @@ Otherwise they would elect a leader and append to A's diverged log.
 **Fix, for the reused tenant ID.** Each term of the controller numbers its tenants from a random start among about 3 billion, and the state keeps the used ranges. Only the founding term
 starts at 1. A term that creates M tenants meets a lost term's N with a probability of about (M + N) / 3 billion. A number from the clock lost: 32 bits allow about one tenant a second.
 
-**Tests.** `crates/node/tests/faults/revivals.rs`, and the unit tests in `crates/replication/src/history.rs`.
+**Tests.** `crates/store/node/tests/faults/revivals.rs`, and the unit tests in `crates/store/replication/src/history.rs`.
 
 **Cost.** The snapshot file has version 2 and the controller's state version 4. Tenant IDs no longer follow the order of creation.
 

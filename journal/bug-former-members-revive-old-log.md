@@ -16,7 +16,7 @@ keeps the others waiting. If a voter's address has no replica at all, the nodes 
 Writing the test showed a hang beside it: a disk that names only nodes that are gone never found the current members. A leader now gives its address
 when it asks for a status.
 
-**Tests.** `old_disks::revive_no_former_membership` and `old_disks::rejoin_from_a_disk_that_names_only_former_members` in `crates/replication`
+**Tests.** `old_disks::revive_no_former_membership` and `old_disks::rejoin_from_a_disk_that_names_only_former_members` in `crates/store/replication`
 failed before the fix. The model in `fence/model.rs` finds the loss without tombstones.
 
 **Limit.** If the former member's directory has been emptied as well, two of the former membership's three disks are bad. A log node still

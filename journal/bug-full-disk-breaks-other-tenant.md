@@ -21,7 +21,7 @@ No limit for those files. `pg_notify` alone can grow to 8 GiB.
 
 ## Test
 
-`reserve_memory_for_server_files_when_pages_cannot_spill` in `crates/pagefs/tests`.
+`reserve_memory_for_server_files_when_pages_cannot_spill` in `crates/query/pagefs/tests`.
 
 ## Cost and limits
 

@@ -10,7 +10,7 @@
 
 **Rejected.** A ballast file: whatever filled the disk can take its space. Deletion without a marker looks like damage at the next start.
 
-**Test.** `remove_a_purged_tenant_after_a_restart_on_a_full_disk` in `crates/storage/tests/node/collection.rs`.
+**Test.** `remove_a_purged_tenant_after_a_restart_on_a_full_disk` in `crates/store/storage/tests/node/collection.rs`.
 
 **Cost.** A new kind of file in the data directory.
 

@@ -21,7 +21,7 @@ A larger reserve, which a longer queue fills too.
 
 ## Test
 
-`keep_the_reserve_from_notifications_and_permit_a_shutdown_without_it` in `crates/pagefs`.
+`keep_the_reserve_from_notifications_and_permit_a_shutdown_without_it` in `crates/query/pagefs`.
 
 ## Cost and limits
 

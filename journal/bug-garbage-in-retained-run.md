@@ -12,7 +12,7 @@ A segment has at most one deep scan in 60 s, and all of a node's together keep t
 
 **Rejected.** Counting ambiguous runs as garbage rewrites a segment forever if they are needed. Ending runs at fork points would store more images, and forks come after the flush.
 
-**Test.** `collect_deltas_in_the_run_of_a_version_that_a_fork_point_sees` and `collect_the_expired_discards_of_a_live_timeline` in `crates/storage/tests/node/collection.rs`.
+**Test.** `collect_deltas_in_the_run_of_a_version_that_a_fork_point_sees` and `collect_the_expired_discards_of_a_live_timeline` in `crates/store/storage/tests/node/collection.rs`.
 The model test checks that a deep scan finds nothing after a collection.
 
 **Cost.** Up to 8 MiB/s of background reads. With 100 GB of such segments on a node, one waits 3.3 hours for its deep scan.

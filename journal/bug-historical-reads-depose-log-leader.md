@@ -12,4 +12,4 @@ In the same run, the memory then grew to 151 MiB, and the leader stayed.
 
 **Cost.** A query node that is further behind reads the affected branches' pages from storage again, as it did after 4,096 events.
 
-**Test.** `limit_a_response_to_the_newest_large_events` in `crates/log/src/change_feed.rs`.
+**Test.** `limit_a_response_to_the_newest_large_events` in `crates/store/log/src/change_feed.rs`.

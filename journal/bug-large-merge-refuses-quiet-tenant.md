@@ -11,7 +11,7 @@ and a later one merges the layers that fit.
 
 **Rejected.** Undoing the reservation lets layers accumulate without bound. A cap of a quarter of the free space postpones merges that fit.
 
-**Test.** `cancel_a_compaction_before_it_and_the_flushes_fill_the_disk` in `crates/storage/tests/node/compaction.rs`.
+**Test.** `cancel_a_compaction_before_it_and_the_flushes_fill_the_disk` in `crates/store/storage/tests/node/compaction.rs`.
 
 **Cost.** A compaction may take seven eighths of the free space instead of all, and a cancelled one is wasted work.
 

@@ -9,6 +9,6 @@ a voter that reaches more of them twice in a row. The preferred member gets lead
 
 **Option that lost.** Resigning after any failure of delivery would move leadership in circles while a storage node is cut from every log node.
 
-**Test.** `partitions::move_leadership_off_a_node_while_it_is_cut_from_storage_nodes` in `crates/node`, which failed before the fix.
+**Test.** `partitions::move_leadership_off_a_node_while_it_is_cut_from_storage_nodes` in `crates/store/node`, which failed before the fix.
 
 **Cost.** A return to the preferred member takes one more round of pings.

@@ -10,6 +10,6 @@
 expires, so every such stall would cost an election and the partition's locks.
 
 **Tests.** `reachability::replace_a_leader_that_reaches_only_a_minority` and `replace_a_leader_whose_round_trips_exceed_its_lease` in
-`crates/replication`. Both failed before the fix.
+`crates/store/replication`. Both failed before the fix.
 
 **Cost.** A quorum that returns during the pause can wait for up to 1.5 s more.

@@ -8,6 +8,6 @@
 
 **Fix.** It also asks the listed survivors, and dates no entry before half as many nodes as the list has have responded.
 
-**Test.** `date_no_entry_by_a_wrong_clock_before_the_listed_successors_are_members` in `crates/replication/tests/groups/forced_recovery.rs`.
+**Test.** `date_no_entry_by_a_wrong_clock_before_the_listed_successors_are_members` in `crates/store/replication/tests/groups/forced_recovery.rs`.
 
 **Not covered.** An only voter that restarts without the list, and reaches no member, uses its own clock.

@@ -27,7 +27,7 @@ Two voters that reboot at once while a third is down still wait, as [they must](
 the same number, and the leader completes a quorum with the forgotten acknowledgement. The model gained this interruption, and loses a commit under `Rule::NoTermEnd`.
 
 **Tests.** `rejoin_after_each_reboot_while_one_of_five_voters_is_down` and `distrust_two_first_machines_beside_a_voter_that_missed_both_moves` in
-`crates/replication/tests/groups/old_disks.rs` stalled before the fix. The model finds no violation with two rolled-back disks among five voters (1,406,442 states), with two returns to a first machine (5,813,662), or with an interrupted verification (246,297).
+`crates/store/replication/tests/groups/old_disks.rs` stalled before the fix. The model finds no violation with two rolled-back disks among five voters (1,406,442 states), with two returns to a first machine (5,813,662), or with an interrupted verification (246,297).
 The model takes both rounds in one step, so the third point rests on the argument.
 
 `lose_no_commit_whose_quorum_includes_a_forgotten_acknowledgement` had required that the proposal succeeds and that the rolled-back voter stays out. It now also accepts an unknown outcome, and checks that every leader has every acknowledged commit.

@@ -13,6 +13,6 @@ missing domain even while a replica is unreachable. During the move of a segment
 trim lets one node's failure stop the writes of a cluster with two domains.
 
 **Tests.** `placement::keep_the_replica_of_a_domain_that_becomes_unreachable_during_a_move` and `add_a_missing_domain_while_a_replica_is_unreachable`
-in `crates/catalog`, and `moves::trim_no_record_that_only_the_domain_of_a_move_holds` in `crates/node`. Each failed before the fix.
+in `crates/store/catalog`, and `moves::trim_no_record_that_only_the_domain_of_a_move_holds` in `crates/store/node`. Each failed before the fix.
 
 **Cost.** A drain can wait for another node's replacement timeout.

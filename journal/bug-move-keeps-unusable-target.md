@@ -13,5 +13,5 @@ and is kept if it completes. A log target that is draining and not ready counts 
 **Later, for log nodes.** Heartbeats report low space, and the map records it. Such a node is the last choice for a replacement and no choice for balancing, and a move leaves it
 once another node can take its place. `finish_a_drain_beside_a_small_log_target` shows it.
 
-**Tests.** `placement::replace_a_target_that_is_draining_or_full` in `crates/catalog`, and `moves::leave_a_drained_log_target_that_is_low_on_space`
-in `crates/node`. Both failed before the fix.
+**Tests.** `placement::replace_a_target_that_is_draining_or_full` in `crates/store/catalog`, and `moves::leave_a_drained_log_target_that_is_low_on_space`
+in `crates/store/node`. Both failed before the fix.

@@ -17,7 +17,7 @@ Either the garbage is below the debt, or the rate falls until the size stops gro
 - Capping the debt's increase per update, instead of the limit's decrease, forgot the growth during slow scans. A test of 300 s hid that, and one of 1,200 s showed it.
 - Giving collections precedence over a segment's compactions made an existing test of a light tenant's garbage fail.
 
-**Test.** `crates/storage/tests/node/write_limits.rs`: 2 MiB that are overwritten at the quota for 40 virtual minutes level off at 3.7 MB, and reach 273 MB without the limit.
+**Test.** `crates/store/storage/tests/node/write_limits.rs`: 2 MiB that are overwritten at the quota for 40 virtual minutes level off at 3.7 MB, and reach 273 MB without the limit.
 `finish_a_repair_while_writes_reach_two_fifths_of_the_copy_rate` covers the path to the query node.
 
 **Cost.** The tenant's commits wait, and get `quota_exceeded` if earlier ones need over 30 s. Its slowest responding replica sets the rate. A restore uses no quota, and is not slowed.

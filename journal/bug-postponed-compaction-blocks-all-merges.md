@@ -10,7 +10,7 @@
 
 **Rejected.** A fixed share per merge postpones merges that fit. Measuring the disk before installing the output delays every merge on a busy disk.
 
-**Test.** `crates/storage/tests/node/compaction.rs`. The wait of a collection has no test.
+**Test.** `crates/store/storage/tests/node/compaction.rs`. The wait of a collection has no test.
 
 **Cost.** The written part of a running merge counts as both used and reserved, so on a nearly full disk another compaction can be postponed until a later flush or sweep. A tenant that grows during a merge of nearly all the free space can fill the disk until that merge ends.
 

@@ -11,7 +11,7 @@ branch's first commit may have been its own history, and is not subtracted again
 
 **Rejected.** Subtracting everything that a branch ever wrote would let a tenant store without bound. Changing the measurement itself would last only until the next one.
 
-**Test.** `release_a_purged_branch_once_after_history_was_collected` in `crates/catalog/tests/catalog/quotas.rs`.
+**Test.** `release_a_purged_branch_once_after_history_was_collected` in `crates/store/catalog/tests/catalog/quotas.rs`.
 
 **Cost.** Rules and snapshot V4, and 8 bytes for each branch with a commit.
 
@@ -27,7 +27,7 @@ instead of 10. And a release ended only when a measurement fell. If other growth
 | Release the whole charge for 100 to 200 s, up to one quota (chosen) | Both tests count exactly. A compressible branch is released by too much for that time |
 
 A timeline with commits that have left the retention window keeps the former rule, because the collected history may be its own. A measurement now also
-raises the written bytes to what it found, less the releases. The tests in `crates/catalog/tests/catalog/quotas.rs` run each history under both rules.
+raises the written bytes to what it found, less the releases. The tests in `crates/store/catalog/tests/catalog/quotas.rs` run each history under both rules.
 
 **Review.** The limit of one quota did not hold. When a new branch was compressed during an excessive release, the lower measurement was taken for the
 collection of the purged branch. The new branch then seemed uncompressed, and its own release had no limit. Five such branches let a tenant store six quotas.

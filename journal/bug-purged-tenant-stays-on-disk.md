@@ -11,7 +11,7 @@ a tenant that moved away before its purge. After the upgrade, files of up to 64 
 
 **Rejected.** Emptying the files that the purged segments refer to misses their earlier, dead layers, and a list in memory misses a restart.
 
-**Test.** `remove_the_dead_objects_of_a_purged_tenant_from_a_shared_file` in `crates/storage/tests/node/collection.rs`.
+**Test.** `remove_the_dead_objects_of_a_purged_tenant_from_a_shared_file` in `crates/store/storage/tests/node/collection.rs`.
 
 **Cost.** Format version 3 of the storage manifest. A purge or move rewrites the small layers that shared files with the tenant.
 

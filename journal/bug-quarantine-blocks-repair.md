@@ -8,9 +8,9 @@
 
 **Fix.** The files are released once every segment has two complete replicas, or one if it has only two. Their removal writes nothing.
 
-**Test.** `repair_a_full_disk_with_a_corrupt_manifest` and `delete_quarantined_files_without_a_manifest_write` in `crates/node/tests/faults/segment_replicas.rs`.
+**Test.** `repair_a_full_disk_with_a_corrupt_manifest` and `delete_quarantined_files_without_a_manifest_write` in `crates/store/node/tests/faults/segment_replicas.rs`.
 
 **Cost.** The files are gone before the copy has verified a peer's blocks.
 
 **Elsewhere.** A start on a full disk adopted the log's last record without counting it, so later damage to it looked like a torn write. A format 1 log that was missing, or ended in an invalid
-record, lost its files without a quarantine. `crates/layers/src/tests/manifest_damage.rs` tests both fixes.
+record, lost its files without a quarantine. `crates/store/layers/src/tests/manifest_damage.rs` tests both fixes.

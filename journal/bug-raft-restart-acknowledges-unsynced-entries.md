@@ -7,6 +7,6 @@ A read error ended that follower's Raft instance. Its successor acknowledged the
 
 **Fix.** `Replica::start_raft` flushes the WAL first, which covers every reason for a restart.
 
-**Test.** `disks::acknowledge_no_unsynced_entry_after_a_restart_of_raft` in `crates/replication`, which failed before the fix.
+**Test.** `disks::acknowledge_no_unsynced_entry_after_a_restart_of_raft` in `crates/store/replication`, which failed before the fix.
 
 **Cost.** A replica starts Raft only once its node's queued WAL writes have succeeded.

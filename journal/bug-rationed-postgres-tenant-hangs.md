@@ -29,7 +29,7 @@ A model sampled the tenant's counters and the nodes' reports during that script,
 3. Once an attempt succeeds, the tenant exceeds its share for deletions, or the disks have only their reserve. The WAL of `DROP` is then refused.
 
 **Fix of the second step.** A refused commit of at least 1 MiB of table pages waits 10 s before its next attempt. Commits of WAL do not wait.
-In three runs, `written_bytes` reached 85, 128 and 161 MiB. `delay_only_staged_data_that_full_disks_refuse` in `crates/volume` tests the rule.
+In three runs, `written_bytes` reached 85, 128 and 161 MiB. `delay_only_staged_data_that_full_disks_refuse` in `crates/query/volume` tests the rule.
 After space returns, a write that waits for that commit can take 10 s longer.
 
 **Still open.** The third step remains, and one of those runs hung. The refusal also ends briefly after a flush or an abort, and that run's

@@ -13,6 +13,6 @@ A and B have the same disks and messages in both. If they serve in the first, th
 [replication.md](replication.md#a-reboot-while-a-member-is-absent) lists the other sources of evidence, and why each fails.
 
 **What was removed.** Five voters [waited in more cases](bug-minority-reboot-stops-five-replicas.md) than this argument requires. `wait_exactly_while_a_quorum_may_have_left_no_witness` in
-`crates/replication/src/fence/tests.rs` checks that groups of 1, 3 and 5 wait in no other case.
+`crates/store/replication/src/fence/tests.rs` checks that groups of 1, 3 and 5 wait in no other case.
 
 `tests/known_issues/rebooted_majority_waits_for_operator.py` shows the wait.

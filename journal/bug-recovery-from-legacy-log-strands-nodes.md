@@ -10,6 +10,6 @@ The controller recognized them by the missing founding ID, which a new recovery 
 
 **Rejected.** Applying both rules when the founding ID arrives. A partition that is created before then would reuse a lost ID.
 
-**Test.** `readmit_only_the_nodes_that_a_forced_recovery_lost` in `crates/controller/src/state/tests.rs`, which failed without the fix.
+**Test.** `readmit_only_the_nodes_that_a_forced_recovery_lost` in `crates/store/controller/src/state/tests.rs`, which failed without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** For a tenant whose LSNs show a recovery, the new set is the intersection of both. A newer timeline stays in it only if its fork point does.
 
-**Test.** `refuse_collected_positions_that_a_forced_recovery_retains_again` in `crates/layers/src/tests/scenarios.rs`.
+**Test.** `refuse_collected_positions_that_a_forced_recovery_retains_again` in `crates/store/layers/src/tests/scenarios.rs`.
 
 **Cost.** Such a tenant's segments no longer share one set in memory.

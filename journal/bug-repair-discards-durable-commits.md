@@ -11,6 +11,6 @@ still in the backlog, or durable on two other nodes.
 
 **Rejected.** Refusing an older copy never ends for a segment that is written steadily. Locking the segment during the copy would block the batches of other segments that wait for its lock.
 
-**Test.** `lower_no_reported_durable_lsn_in_a_slow_repair` in `crates/storage/tests/node/reports.rs`.
+**Test.** `lower_no_reported_durable_lsn_in_a_slow_repair` in `crates/store/storage/tests/node/reports.rs`.
 
 **Cost.** The segment's backlog can grow during the copy.

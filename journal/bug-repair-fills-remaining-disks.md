@@ -9,7 +9,7 @@ declines a copy that, with its running ones, would reach the last tenth of its s
 
 **Option that lost.** Applying that check to every copy would keep a damaged or wiped replica on a nearly full disk from being repaired.
 
-**Tests.** `placement::assign_no_repair_to_a_full_node` in `crates/catalog`, and `moves::copy_no_segment_into_the_last_space_of_a_new_replica`
-in `crates/node`. Both failed before the fix.
+**Tests.** `placement::assign_no_repair_to_a_full_node` in `crates/store/catalog`, and `moves::copy_no_segment_into_the_last_space_of_a_new_replica`
+in `crates/store/node`. Both failed before the fix.
 
 **Cost.** Segments that do not fit keep two replicas until a node returns or is added. `RepairSegment` has a new field.

@@ -10,7 +10,7 @@
 
 **Rejected.** Holding the backlog lets one slow node stop the tenant's writes.
 
-**Test.** `finish_a_repair_during_which_the_backlog_reaches_its_limit` in `crates/simulator/tests/slow_repair.rs`.
+**Test.** `finish_a_repair_during_which_the_backlog_reaches_its_limit` in `crates/testing/simulator/tests/slow_repair.rs`.
 
 **Cost.** One more export request after a long copy.
 

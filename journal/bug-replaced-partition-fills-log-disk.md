@@ -12,6 +12,6 @@ The window for this is at least three times the size of those entries, which bou
 
 **Rejected.** Erasing a group that the map lacks. A rolled-back map or controller also lacks partitions, and their logs hold the only catalog of their tenants.
 
-**Test.** `disks::trim_the_wal_beside_a_waiting_group_without_members` in `crates/replication/tests/groups`, which failed without the fix.
+**Test.** `disks::trim_the_wal_beside_a_waiting_group_without_members` in `crates/store/replication/tests/groups`, which failed without the fix.
 
 **Cost.** The group's snapshot and last entries stay on the disk, and a waiting replica keeps logging that it waits.

@@ -6,4 +6,4 @@
 
 **Fix.** It begins at the epoch, the earliest time to which Linux sets a clock.
 
-**Test.** `tls::tests::complete_a_handshake_with_clocks_at_the_epoch` in `crates/rpc`.
+**Test.** `tls::tests::complete_a_handshake_with_clocks_at_the_epoch` in `crates/common/rpc`.

@@ -10,7 +10,7 @@
 
 **Rejected.** Sharing alone does not bound segments that were collected at different times.
 
-**Test.** `bound_the_memory_of_the_retained_sets_of_many_segments` in `crates/storage/tests/node/collection.rs`.
+**Test.** `bound_the_memory_of_the_retained_sets_of_many_segments` in `crates/store/storage/tests/node/collection.rs`.
 
 **Cost.** A read whose set was evicted reads and decodes it again.
 

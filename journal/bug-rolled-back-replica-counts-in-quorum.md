@@ -12,7 +12,7 @@ next term. [replica-generations.md](replica-generations.md) has the argument and
 
 **Cost.** With five voters, a rebooted one waited while another was absent, until [a later fix](bug-minority-reboot-stops-five-replicas.md).
 
-**Tests.** `old_disks::lose_no_commit_whose_quorum_includes_a_forgotten_acknowledgement` in `crates/replication` failed before the fix.
+**Tests.** `old_disks::lose_no_commit_whose_quorum_includes_a_forgotten_acknowledgement` in `crates/store/replication` failed before the fix.
 
 The tester also suspected that a forgotten vote allows two leaders in one term. The model in `fence/model.rs` confirms it under the old rule, and
 finds none under the new one. It was not reproduced with real nodes, where the voter must reboot while the first candidate's election is still open.

@@ -10,7 +10,7 @@
 
 **Rejected.** `object_store` reports no progress of a request's body, and socket buffers and proxies would falsify it. A fixed minimum rate fails slow links.
 
-**Test.** `repeat_an_unanswered_upload` and `repeat_only_the_first_upload_on_a_slow_link` in `crates/backup/src/repository.rs`, in virtual time.
+**Test.** `repeat_an_unanswered_upload` and `repeat_only_the_first_upload_on_a_slow_link` in `crates/clients/backup/src/repository.rs`, in virtual time.
 
 **Cost.** On a link that needs more than 30 s for a pack, the first packs are sent up to four times.
 

@@ -9,6 +9,6 @@
 **Fix.** A replica whose WAL has worked on one batch for 5 s is not healthy, so it is neither ready nor a successor for the leader. Refusing its entries too
 lost, because a slow disk on every member would then fail commits instead of delaying them.
 
-**Test.** `disks::report_a_voter_with_a_stalled_disk_as_not_ready` in `crates/replication` failed before the fix.
+**Test.** `disks::report_a_voter_with_a_stalled_disk_as_not_ready` in `crates/store/replication` failed before the fix.
 
 **Limit.** A stall shows only once the node has something to write.

@@ -7,6 +7,6 @@
 **Fix.** A voter is required unless the other ready voters are a quorum. A serving storage replica without a status is required unless two others are complete.
 
 **Tests.** `moves::refuse_the_stop_of_a_required_voter_that_is_low_on_space` and `refuse_the_stop_of_a_required_storage_node_that_responds_late`
-in `crates/node`. Both failed before the fix.
+in `crates/store/node`. Both failed before the fix.
 
 **Cost.** While too few others are ready, the stop of a node that is already dead is refused too. So is that of every log node while all their disks are low.

@@ -8,6 +8,6 @@
 
 **Fix.** The scrubber creates the directory, and replaces the handle of every spare.
 
-**Test.** `restore_a_wal_whose_files_were_replaced_or_whose_directory_was_removed` in `crates/replication/tests/groups/scrubbing.rs`.
+**Test.** `restore_a_wal_whose_files_were_replaced_or_whose_directory_was_removed` in `crates/store/replication/tests/groups/scrubbing.rs`.
 
 **Cost.** A spare that was replaced by a shorter file is not preallocated again.

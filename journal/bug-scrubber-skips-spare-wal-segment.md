@@ -10,6 +10,6 @@ finished rename, and kept its handle as a spare.
 **Fix.** The scrubber opens each spare by name, and creates a missing one again. A recycled segment is opened under its new name. Treating a missing
 spare as a damaged segment lost: the writer would pass through it, and acknowledge commits from it, even if nothing else was damaged.
 
-**Test.** `scrubbing::restore_a_wal_whose_spare_segments_were_removed_too` in `crates/replication` failed before the fix.
+**Test.** `scrubbing::restore_a_wal_whose_spare_segments_were_removed_too` in `crates/store/replication` failed before the fix.
 
 **Cost.** One `open` per segment and scrub, and one per recycled segment, off the commit path.

@@ -12,7 +12,7 @@ and deletes them only when every partition reports that no segment lacks a repli
 
 **Rejected.** Looking for a valid record after an invalid one misses damage in the last record, and truncation. Logs of format 1 have no count, so they get only that check, at their one start.
 
-**Tests.** `crates/layers/src/tests/manifest_damage.rs` flips, truncates and removes at every byte. `keep_the_files_of_a_corrupt_manifest_until_the_repair_ends` runs a whole cluster.
+**Tests.** `crates/store/layers/src/tests/manifest_damage.rs` flips, truncates and removes at every byte. `keep_the_files_of_a_corrupt_manifest_until_the_repair_ends` runs a whole cluster.
 
 **Suspected, but not a bug.** A read error on the manifest at startup is `Internal`, not `Corrupt`, so the node exits and deletes nothing. `change_nothing_after_a_read_error_at_startup` keeps it so.
 

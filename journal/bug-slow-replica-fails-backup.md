@@ -10,7 +10,7 @@
 
 **Rejected.** A timeout would fail a request that is slow on every replica.
 
-**Test.** `bypass_a_slow_replica_and_ask_it_last_afterwards` in `crates/query/src/rest/backup/replica_selector.rs`.
+**Test.** `bypass_a_slow_replica_and_ask_it_last_afterwards` in `crates/query/query/src/rest/backup/replica_selector.rs`.
 
 **Cost.** A request that needs over 2 s runs on all three replicas.
 

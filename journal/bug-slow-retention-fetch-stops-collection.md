@@ -8,6 +8,6 @@
 
 **Fix.** A sweep waits as long as any request to the log, 10 s.
 
-**Test.** `collect_garbage_when_a_snapshot_takes_longer_than_the_retention_timeout` in `crates/storage/tests/node/collection.rs`.
+**Test.** `collect_garbage_when_a_snapshot_takes_longer_than_the_retention_timeout` in `crates/store/storage/tests/node/collection.rs`.
 
 **Cost.** Sweeps take longer while a partition is unavailable.

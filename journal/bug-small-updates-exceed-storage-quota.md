@@ -11,6 +11,6 @@ active tenant above 1/128 of its quota is measured every 30 s. A measurement is 
 
 **Rejected.** Measuring unflushed memory would refuse a tenant for overhead that the next flush removes.
 
-**Test.** `count_the_stored_size_of_deltas` in `crates/catalog/tests/catalog/quotas.rs`.
+**Test.** `count_the_stored_size_of_deltas` in `crates/store/catalog/tests/catalog/quotas.rs`.
 
 **Cost.** Rules V4, and more status requests. What exceeds the charge counts only after the next flush and measurement.

@@ -7,7 +7,7 @@ only in a statement that opens a table.
 
 **Fix.** The retagging is deleted. A schema change clears the statement cache at once, and the connection is not pooled.
 
-**Test.** `discard_statements_on_a_redefined_view_without_tables` in `crates/sqlite/tests/engine/pooling.rs`, which failed without the fix.
+**Test.** `discard_statements_on_a_redefined_view_without_tables` in `crates/query/sqlite/tests/engine/pooling.rs`, which failed without the fix.
 
 **Cost.** The first transaction after a schema change opens a connection and parses the schema. A script of many autocommit schema
 changes does so for each.

@@ -9,6 +9,6 @@
 **Fix.** Once a purge has waited for 2 s, the leader fails the appends to each follower that still needs those entries, and that follower later gets a snapshot.
 A timeout per append lost, because it misses a follower that answers in time but is slower than the writes.
 
-**Test.** `disks::trim_the_wal_while_the_disk_of_a_follower_is_stalled` in `crates/replication` failed before the fix.
+**Test.** `disks::trim_the_wal_while_the_disk_of_a_follower_is_stalled` in `crates/store/replication` failed before the fix.
 
 **Cost.** A follower that stays behind the WAL's retention for 2 s needs a snapshot.

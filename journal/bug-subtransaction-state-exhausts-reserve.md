@@ -9,6 +9,6 @@
 **Fix.** Both are in the `Data` domain, whose pages are committed when they cannot spill. Existing directories keep their stored role, which
 is ignored for these two names. A local server also keeps these files across a crash. A larger reserve lost, because any bound ends alike.
 
-**Test.** `commit_subtransaction_state_when_pages_cannot_spill` in `crates/pagefs`.
+**Test.** `commit_subtransaction_state_when_pages_cannot_spill` in `crates/query/pagefs`.
 
 **Cost.** These files are persisted and count in `logical_bytes`: 4 bytes for each transaction since the oldest open one, and at least one page.

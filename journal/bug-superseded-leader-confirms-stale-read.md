@@ -11,6 +11,6 @@ before the next term. The first machine resumed, that follower confirmed it, and
 
 **Rejected.** Naming only the leader's generation too. With five voters, a deposed leader could still count a superseded witness beside one that knows of its successor.
 
-**Test.** `confirm_no_read_of_a_leader_that_has_missed_a_generation` in `crates/replication/tests/groups/old_disks.rs` failed before the fix.
+**Test.** `confirm_no_read_of_a_leader_that_has_missed_a_generation` in `crates/store/replication/tests/groups/old_disks.rs` failed before the fix.
 
 **Cost.** A read is retried if it arrives while a reboot has been recorded on only one of the leader and its witness.

@@ -10,6 +10,6 @@
 
 **Rejected.** Dropping the reports would forget the clock of a failed replica just when the leader's own becomes wrong. `CLOCK_BOOTTIME` need not count the pause of a virtual machine.
 
-**Test.** `date_no_entry_before_its_proposal_after_a_suspension` in `crates/replication/tests/groups/consensus.rs` failed before the fix. No real machine was suspended.
+**Test.** `date_no_entry_before_its_proposal_after_a_suspension` in `crates/store/replication/tests/groups/consensus.rs` failed before the fix. No real machine was suspended.
 
 **Cost.** Writes wait for one heartbeat after such a step.

@@ -11,7 +11,7 @@ of a discard counts as 16 bytes of the step, so steps stay short and are charged
 
 **Rejected.** Charging alone keeps every pass quadratic.
 
-**Test.** `charge_discards_only_at_pages_where_they_change` in `crates/layers/src/tests/scenarios.rs`. The model tests fail if a change of the masks or a discard's end is missed.
+**Test.** `charge_discards_only_at_pages_where_they_change` in `crates/store/layers/src/tests/scenarios.rs`. The model tests fail if a change of the masks or a discard's end is missed.
 In the tester's case, the other tenant's highest latency is now 0.32 s.
 
 **Cost.** A pass is still quadratic if the forks truncate to thousands of different sizes, or in a merge if their discards mask nothing. Its steps are now paced.

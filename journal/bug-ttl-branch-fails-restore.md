@@ -10,6 +10,6 @@
 
 **Rejected.** Skipping the missing branch would restore a tenant without it.
 
-**Test.** `start_ttls_at_the_end_of_a_restore` in `crates/catalog/tests/catalog/backups.rs`.
+**Test.** `start_ttls_at_the_end_of_a_restore` in `crates/store/catalog/tests/catalog/backups.rs`.
 
 **Cost.** Rules V4. The last step visits every branch in one entry.

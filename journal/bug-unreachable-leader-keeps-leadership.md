@@ -8,9 +8,9 @@
 
 **Fix.** A leader whose write has taken 5 s hands over to a healthy voter. A voter that cannot connect to the leader also probes the voters that the leader cannot reach, and takes over if they are a quorum.
 
-**Test.** `replace_an_unusable_leader_whose_link_to_one_follower_is_cut` in `crates/replication/tests/groups/reachability.rs`.
+**Test.** `replace_an_unusable_leader_whose_link_to_one_follower_is_cut` in `crates/store/replication/tests/groups/reachability.rs`.
 
 **Cost.** From reading: if B responds but cannot vote, each such handover fails and costs an election.
 
 **Not covered.** A leader that reaches no storage node, and only a follower that reaches none either, does not yield to the third voter.
-`expect_failure_leader_and_its_only_reachable_follower_lack_storage_links` in `crates/node/tests/faults/partitions.rs` shows it.
+`expect_failure_leader_and_its_only_reachable_follower_lack_storage_links` in `crates/store/node/tests/faults/partitions.rs` shows it.

@@ -11,7 +11,7 @@ For a WAL segment it empties the `disk` file too, because an empty last segment 
 
 **Rejected.** Doing so for `EIO`. A transient fault on most nodes would then need a forced recovery.
 
-**Test.** `empty_only_the_corrupt_files_also_after_an_interruption` in `crates/launcher/src/corrupt_inodes.rs`. It replaces the file system's verdict, which needs root to produce.
+**Test.** `empty_only_the_corrupt_files_also_after_an_interruption` in `crates/tools/launcher/src/corrupt_inodes.rs`. It replaces the file system's verdict, which needs root to produce.
 
 **Cost.** One `lstat` per file at each start.
 

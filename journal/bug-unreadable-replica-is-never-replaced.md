@@ -10,7 +10,7 @@
 
 **Rejected.** Treating the error as corruption, which is durable. A passing fault of shared storage would then need a forced recovery, and lose entries.
 
-**Tests.** `replace_a_replica_that_cannot_read_its_snapshot_or_entries` in `crates/replication/tests/groups/scrubbing.rs` failed before the fix.
+**Tests.** `replace_a_replica_that_cannot_read_its_snapshot_or_entries` in `crates/store/replication/tests/groups/scrubbing.rs` failed before the fix.
 `keep_every_replica_through_read_errors_on_all_members` checks that nothing is erased without a leader.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ The second way needs no space, so nodes that restart on full disks can still be 
 
 **Rejected.** Refusing to start would end reads on a full disk. A sync without the rewrite proves nothing, because a failed sync can leave the pages marked as clean.
 
-**Test.** `report_no_unsynced_flush_as_durable_after_a_restart` in `crates/storage/tests/node/reports.rs` crashes a flush at each of its writes and syncs.
+**Test.** `report_no_unsynced_flush_as_durable_after_a_restart` in `crates/store/storage/tests/node/reports.rs` crashes a flush at each of its writes and syncs.
 
 **Cost.** A node that restarts while its syncs fail counts as no durable replica until one succeeds. It still serves reads.

@@ -11,7 +11,7 @@ therefore unverified, and asks every voter. Those that synced it must form a quo
 
 **Rejected.** Without the change of the mark, the model loses a commit: the voter restarts, and forms a quorum with the peer's disk on its first machine.
 
-**Test.** `rejoin_after_a_reboot_while_another_voter_cannot_write` in `crates/replication/tests/groups/old_disks.rs`. The model's `stay_safe_when_a_stalled_voter_forgets_a_generation` finds no violation in 12
+**Test.** `rejoin_after_a_reboot_while_another_voter_cannot_write` in `crates/store/replication/tests/groups/old_disks.rs`. The model's `stay_safe_when_a_stalled_voter_forgets_a_generation` finds no violation in 12
 scenarios with three voters. Five voters rest on the argument.
 
 **Cost.** A restart of such a voter before its sync acts as a reboot.

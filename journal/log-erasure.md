@@ -3,7 +3,7 @@
 **Problem.** A model reviewer found a purged tenant's row as plain text in all three log nodes' WAL files, 600 s after the purge. The WAL dropped bytes only when
 128 MiB of newer ones arrived. Pages also stayed in a snapshot that was taken while they were in the backlog, and in recycled segments until new batches overwrote them.
 
-**Design.** A partition requests an erasure, and `crates/replication/src/erasure.rs` performs it for the node's whole WAL. The WAL fills its spares with zeros and moves to one.
+**Design.** A partition requests an erasure, and `crates/store/replication/src/erasure.rs` performs it for the node's whole WAL. The WAL fills its spares with zeros and moves to one.
 After 20 s, all earlier segments expire. The existing compaction then takes snapshots and purges their entries, and the WAL removes each segment or overwrites it.
 The purge's own entry is in an expired segment, so the snapshot that replaces it lacks the tenant.
 
@@ -30,12 +30,12 @@ the writes under continuous purges. A follower that lags by more than the delay 
 **The same change for disk use.** After a backlog of large commits, a node [kept up to 304 MiB](bug-log-disk-stays-used-after-purge.md). The window now counts bytes instead of segments, a recycled segment
 returns to 16 MiB, and an idle WAL writes one empty batch to release the segments that no entry needs.
 
-**Tests.** Three tests in `crates/node/tests/faults/log_disk_use.rs` use the default settings. Every simulator seed searches the log nodes' files for the random pages of purged tenants, once after the faults
+**Tests.** Three tests in `crates/store/node/tests/faults/log_disk_use.rs` use the default settings. Every simulator seed searches the log nodes' files for the random pages of purged tenants, once after the faults
 and once at its end.
 
 **Not covered.** A purged branch is garbage like any other, [as on the storage nodes](bug-purged-tenant-stays-on-disk.md).
 
-**Review.** A model reviewer found two ways in which an erasure stalled the WAL of a full disk until space returned. Each has a test in `crates/replication/src/wal/tests.rs` that failed before its fix.
+**Review.** A model reviewer found two ways in which an erasure stalled the WAL of a full disk until space returned. Each has a test in `crates/store/replication/src/wal/tests.rs` that failed before its fix.
 
 | Stall | Fix |
 |---|---|

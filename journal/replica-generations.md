@@ -54,7 +54,7 @@ that reboots while it replaces a dead voter would wait for that voter.
 
 ## The model
 
-`crates/replication/src/fence/model.rs` searches every state of a small Raft with one joint membership change, tombstones, and disks that are
+`crates/store/replication/src/fence/model.rs` searches every state of a small Raft with one joint membership change, tombstones, and disks that are
 rolled back, emptied, or left on a first machine. It calls the real `compute_fence`. Steps 1 to 4 are one step in it, so the two rounds, and the
 lowering of a fence, rest on the argument alone.
 

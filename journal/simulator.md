@@ -57,7 +57,7 @@ while the fault mix was still growing.
 | Lookups skip the quorum round | 4 of 60 (0 of 40 before the scripted "stale leader" sequence) |
 | Garbage collection ignores leases | 5 in mode `model`; 0 in mode `faults`, where an outage excuses a lapsed lease |
 
-Six of them are kept as patches in `crates/simulator/planted-bugs/`. With the final fault mix, of 100 seeds that pass unpatched,
+Six of them are kept as patches in `crates/testing/simulator/planted-bugs/`. With the final fault mix, of 100 seeds that pass unpatched,
 they failed 78 (no fsync), 55 (wiped replica), 3 (rolled-back replica), 12 (early trim), 33 (read does not wait) and 78 (unfenced
 commit).
 

@@ -8,7 +8,7 @@ request is a quarter of the budget. Thousands of sessions may wait for one branc
 may never end.
 
 All figures are from a shared 32-core VM at a load average of 70 to 95, with four runtime workers and
-the in-memory store of `crates/sqlite/tests/engine` in the same process, over loopback. They are ranges
+the in-memory store of `crates/query/sqlite/tests/engine` in the same process, over loopback. They are ranges
 over three runs unless stated, from a throwaway driver. The load inflates every thread wake-up, so the
 thread figures are pessimistic. CPU is that of the whole process, the store included.
 

@@ -18,7 +18,7 @@ and accepting a formerly permanent branch. With three values it refuses only `up
 
 A throwaway cannot be undeleted, so it never changes its name. That removed the scan of all live branches from the list of deleted ones.
 
-**Tests.** `crates/catalog/tests/catalog/ttl.rs` runs the same history under the former and the current rules. The simulator's model checks `ttl_origin` in
+**Tests.** `crates/store/catalog/tests/catalog/ttl.rs` runs the same history under the former and the current rules. The simulator's model checks `ttl_origin` in
 every outcome, and undeletes expired branches.
 
 **Review.** The catalog keeps the outcomes of idempotency keys in encoded form, and those in an earlier snapshot lacked the new field. For ten minutes after an

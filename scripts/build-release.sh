@@ -15,7 +15,7 @@ if [[ -z $binary ]]; then
 fi
 if [[ -z ${PAGEFORK_EXTENSION:-} ]]; then
   # Cargo finds .cargo/config.toml through the working directory, not through --manifest-path.
-  (cd "$repository" && cargo build --release --locked --package pagefork-extension --target-dir target)
+  (cd "$repository" && cargo build --release --locked --package pagefork-sqlite-extension --target-dir target)
 fi
 
 version=$("$binary" --version)

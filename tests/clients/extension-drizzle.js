@@ -1,4 +1,4 @@
-// crates/cli/tests/extension/drivers.rs provides the cluster and the environment variables.
+// crates/tools/cli/tests/extension/drivers.rs provides the cluster and the environment variables.
 
 import assert from "node:assert/strict";
 import Database from "better-sqlite3";

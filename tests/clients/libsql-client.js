@@ -1,5 +1,5 @@
 // Usage: node libsql-client.js http|ws
-// crates/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
+// crates/tools/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
 
 import assert from "node:assert/strict";
 import { createClient } from "@libsql/client";

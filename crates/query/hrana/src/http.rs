@@ -1,0 +1,192 @@
+//! The HTTP entry point: routing, authentication, and the request and response bodies.
+
+use std::sync::Arc;
+
+use axum::{
+    body::{Body, BodyDataStream, HttpBody},
+    extract::Request,
+    http::{HeaderName, HeaderValue, Method, StatusCode, Version, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use bytes::{Bytes, BytesMut};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use pagefork_auth::{Access, parse_bearer_token};
+use pagefork_sqlite::SqlResult;
+use pagefork_store_client::BranchAddress;
+use pagefork_types::{Result, ensure, error};
+use tokio::time::{self, Duration};
+
+use crate::{
+    Service,
+    client_kind::ClientKind,
+    http_stream::{HttpRequest, Reply, serve_request},
+    limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
+    path::{
+        DatabasePath, create_ambiguity_error, may_lack_last_segment, parse_database_path,
+        split_endpoint,
+    },
+    session_url::{SessionUrl, split_baton},
+    websocket,
+};
+
+const LSN_HEADER: HeaderName = HeaderName::from_static("pagefork-lsn");
+/// The body of a refused request is discarded for this long. Otherwise a client that is still
+/// sending would get a connection reset instead of the error.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub async fn handle_request(service: &Arc<Service>, request: Request) -> Response {
+    let (mut parts, body) = request.into_parts();
+    let mut body = body.into_data_stream();
+    let upgrade = parts.headers.get(header::UPGRADE);
+    let result = if upgrade.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
+    {
+        Box::pin(websocket::accept_upgrade(service.clone(), &mut parts)).await
+    } else {
+        serve_endpoint(service, &parts, &mut body).await
+    };
+    result.unwrap_or_else(|error| {
+        let mut response = Reply::from(error).into_response();
+        if !body.is_end_stream() {
+            // A long body may outlast the timeout, which closes the connection under the next request.
+            if response.status() == StatusCode::PAYLOAD_TOO_LARGE {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            let discard_body = async move { while let Some(Ok(_)) = body.next().await {} };
+            tokio::spawn(time::timeout(DISCARD_TIMEOUT, discard_body));
+        }
+        response
+    })
+}
+
+async fn serve_endpoint(
+    service: &Arc<Service>,
+    parts: &Parts,
+    body: &mut BodyDataStream,
+) -> SqlResult<Response> {
+    let (path, endpoint) = split_endpoint(parts.uri.path())?;
+    let (path, url_baton) = split_baton(path);
+    let DatabasePath { tenant_name, branch_name, position } = parse_database_path(path)?;
+    let endpoint = match (endpoint, &parts.method) {
+        (Some(endpoint), &Method::POST) => endpoint,
+        (None, &Method::GET | &Method::HEAD) => return Ok(StatusCode::OK.into_response()),
+        _ => return Ok(refuse_method(&parts.method, endpoint.map_or("GET, HEAD", |_| "POST"))),
+    };
+    let authorization = parts.headers.get(header::AUTHORIZATION);
+    let token = authorization.and_then(|value| parse_bearer_token(value.as_bytes()));
+    let Access { tenant_id, principal, .. } =
+        service.authenticator.authenticate(token, &tenant_name).await?;
+    if position == pagefork_protocol::tenant::Position::Head
+        && may_lack_last_segment(parts.uri.path())
+        && service.authenticator.has_nested_name(tenant_id, principal, &branch_name).await?
+    {
+        return Err(create_ambiguity_error(&tenant_name, &branch_name).into());
+    }
+    let branch = BranchAddress { tenant_id, principal, name: branch_name };
+    let target = service.create_target(branch, position, token.unwrap_or_default());
+    let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
+    let body = tokio::select! {
+        biased;
+        body = read_body(body, &mut permit) => body?,
+        error = target.token.renew_until_invalid() => return Err(error.into()),
+    };
+    let client_kind = ClientKind::from_request(parts);
+    let session_url = match client_kind.needs_session_url() || url_baton.is_some() {
+        true => {
+            let host = parts.headers.get(header::HOST).and_then(|host| host.to_str().ok());
+            let origin = service.public_origin.resolve_origin(host.unwrap_or_default())?;
+            let database_url = origin + path.trim_end_matches('/');
+            Some(SessionUrl { database_url, baton: url_baton.map(str::to_owned) })
+        }
+        false => None,
+    };
+    let request = HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
+    let mut reply = serve_request(service, request).await?;
+    if parts.version == Version::HTTP_10
+        && let Some(chunks) = reply.remainder.take()
+    {
+        reply.remainder = Some(delay_line_ends(split_line_end(&mut reply.body), chunks));
+    }
+    Ok(reply.into_response())
+}
+
+fn split_line_end(lines: &mut Bytes) -> Bytes {
+    lines.split_off(lines.len().saturating_sub("}\n".len()))
+}
+
+/// Sends the end of each chunk's last line with the next chunk, so that a cursor that is cut off ends in
+/// invalid JSON. An HTTP/1.0 body has no end marker, and a TCP relay can hide the connection's reset.
+fn delay_line_ends(
+    line_end: Bytes,
+    chunks: BoxStream<'static, Result<Bytes>>,
+) -> BoxStream<'static, Result<Bytes>> {
+    stream::try_unfold(Some((line_end, chunks)), |state| async {
+        let Some((line_end, mut chunks)) = state else { return Ok(None) };
+        let Some(chunk) = chunks.try_next().await? else { return Ok(Some((line_end, None))) };
+        let mut lines = Bytes::from([line_end, chunk].concat());
+        let line_end = split_line_end(&mut lines);
+        Ok(Some((lines, Some((line_end, chunks)))))
+    })
+    .boxed()
+}
+
+fn refuse_method(method: &Method, allowed_methods: &'static str) -> Response {
+    let error = error!(InvalidArgument, "this endpoint accepts {allowed_methods}, not {method}");
+    let headers = [(header::ALLOW, allowed_methods)];
+    let reply = Reply::from(pagefork_sqlite::SqlError::from(error));
+    (StatusCode::METHOD_NOT_ALLOWED, headers, reply).into_response()
+}
+
+/// Does not copy a body that arrives in one piece.
+async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<Bytes> {
+    let mut reserve_bytes = |length: usize| {
+        ensure!(
+            length <= MAX_REQUEST_BYTES,
+            TooLarge,
+            "the body exceeds {MAX_REQUEST_BYTES} bytes"
+        );
+        permit.grow_to(REQUEST_OVERHEAD_BYTES + length)
+    };
+    let declared_length = usize::try_from(HttpBody::size_hint(body).lower()).unwrap_or(usize::MAX);
+    reserve_bytes(declared_length)?;
+    let mut buffer = BytesMut::new();
+    while let Some(bytes) = body.next().await {
+        let bytes =
+            bytes.map_err(|cause| error!(InvalidArgument, "cannot read the body: {cause}"))?;
+        reserve_bytes(buffer.len() + bytes.len())?;
+        if buffer.is_empty() && body.is_end_stream() {
+            return Ok(bytes);
+        }
+        buffer.extend_from_slice(&bytes);
+    }
+    Ok(buffer.freeze())
+}
+
+impl IntoResponse for Reply {
+    fn into_response(self) -> Response {
+        let (content_type, body) = match self.remainder {
+            // `@libsql/client` reads an error only if the content type has no parameters.
+            None => ("application/json", Body::from(self.body)),
+            Some(remainder) => {
+                let chunks = stream::iter([Ok(self.body)]).chain(remainder);
+                ("application/x-ndjson", Body::from_stream(chunks))
+            }
+        };
+        let status = StatusCode::from_u16(self.status).expect("a reply has a valid status");
+        let mut response = Response::new(body);
+        *response.status_mut() = status;
+        let headers = response.headers_mut();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+        if let Some(lsn) = self.lsn {
+            headers.insert(LSN_HEADER, lsn.0.into());
+        }
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

@@ -1,0 +1,151 @@
+//! The Hrana protocol, versions 1 to 3 in the JSON encoding, over HTTP and WebSocket.
+//!
+//! A *stream* is one SQL connection. Over HTTP, a *baton* identifies it between requests.
+//!
+//! Invariants:
+//! - A stream that its baton can describe completely leaves nothing on any node.
+//! - A statement that the client sent inside a transaction never runs outside it because of a
+//!   failure of this system.
+
+mod baton;
+mod client_kind;
+mod connection_table;
+mod control_statements;
+mod cursor;
+mod forwarding;
+mod held_chunks;
+mod http;
+mod http_stream;
+mod limits;
+mod output;
+mod path;
+mod pinned_streams;
+mod request;
+mod session_url;
+mod sql_store;
+mod stream;
+mod supervision;
+mod websocket;
+
+use std::sync::Arc;
+
+pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
+use pagefork_auth::{Authenticator, TokenLease};
+use pagefork_membership::Cluster;
+use pagefork_protocol::tenant::Position;
+use pagefork_rpc::{JoinSecret, Router};
+use pagefork_sqlite::SqliteEngine;
+use pagefork_store_client::{BranchAddress, TenantQuota};
+use pagefork_types::RequestScope;
+pub use path::format_branch_path;
+pub use session_url::PublicOrigin;
+use tokio::time::{self, Duration};
+use tokio_util::task::TaskTracker;
+
+use crate::{
+    baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
+    pinned_streams::PinnedStreams,
+};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct HranaConfig {
+    pub engine: SqliteEngine,
+    pub authenticator: Authenticator,
+    pub cluster: Cluster,
+    /// The address at which other nodes reach this one.
+    pub address: String,
+    pub public_origin: PublicOrigin,
+    pub join_secret: JoinSecret,
+    /// Bounds requests, responses and stored SQL. One tenant may use half of it.
+    pub memory_budget_bytes: u64,
+    /// Counts the streams that run a statement or have an open transaction.
+    pub work_tracker: TaskTracker,
+}
+
+struct Service {
+    engine: SqliteEngine,
+    authenticator: Authenticator,
+    cluster: Cluster,
+    address: String,
+    public_origin: PublicOrigin,
+    baton_cipher: BatonCipher,
+    stream_limiter: Arc<Limiter>,
+    memory_limiter: Arc<Limiter>,
+    pinned_streams: Arc<PinnedStreams<HttpStream>>,
+    forwarded_replies: ForwardedReplies,
+    work_tracker: TaskTracker,
+}
+
+/// The database that a request addresses, and its authenticated caller.
+struct Target {
+    branch: BranchAddress,
+    position: Position,
+    token: TokenLease,
+    quota: TenantQuota,
+}
+
+impl Service {
+    fn create_target(&self, branch: BranchAddress, position: Position, token: &str) -> Arc<Target> {
+        let quota = self.engine.get_tenant_quota(branch.tenant_id);
+        let token = self.authenticator.create_lease(token, branch.tenant_id, branch.principal);
+        Arc::new(Target { branch, position, token, quota })
+    }
+}
+
+/// Serves the paths under `/db/`. They bypass the HTTP router, because they are nearly all requests.
+#[derive(Clone)]
+pub struct HranaService(Arc<Service>);
+
+impl HranaService {
+    pub fn serves_path(path: &str) -> bool {
+        path.starts_with("/db/")
+    }
+
+    pub fn handle_request(
+        &self,
+        request: axum::extract::Request,
+    ) -> impl Future<Output = axum::response::Response> {
+        RequestScope::new(http::handle_request(&self.0, request))
+    }
+}
+
+/// Adds to `rpc_router` the routes by which query nodes forward requests to each other. Requires a
+/// Tokio runtime.
+pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> HranaService {
+    let HranaConfig {
+        engine,
+        authenticator,
+        cluster,
+        address,
+        public_origin,
+        join_secret,
+        memory_budget_bytes,
+        work_tracker,
+    } = config;
+    let service = Arc::new(Service {
+        engine,
+        authenticator,
+        cluster,
+        address,
+        public_origin,
+        baton_cipher: BatonCipher::new(&join_secret),
+        stream_limiter: Limiter::new(limits::STREAM_LIMIT),
+        memory_limiter: Limiter::new(limits::create_memory_limit(memory_budget_bytes)),
+        pinned_streams: Arc::default(),
+        forwarded_replies: ForwardedReplies::default(),
+        work_tracker,
+    });
+    forwarding::add_routes(&service, rpc_router);
+    tokio::spawn(run_sweeps(service.clone()));
+    HranaService(service)
+}
+
+async fn run_sweeps(service: Arc<Service>) {
+    loop {
+        time::sleep(SWEEP_INTERVAL).await;
+        service.pinned_streams.remove_expired_streams(HttpStream::release_lock);
+        service.forwarded_replies.remove_abandoned_replies();
+        service.pinned_streams.remove_idle_streams(HttpStream::has_invalid_token);
+    }
+}

@@ -1,0 +1,156 @@
+//! Bounds the WAL that a fork of a running branch replays, with checkpoints that all its forks
+//! share. This only saves time: a fork is exact without it.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use pagefork_protocol::{cluster::Ping, define_request, ownership::NodeLeaseState, tenant::Engine};
+use pagefork_rpc::Router;
+use pagefork_store_client::BranchAddress;
+use pagefork_types::{Result, TenantId, TimelineId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::{self, Instant};
+
+use crate::{Service, server::Server};
+
+/// With more WAL than this to replay, a fork starts a checkpoint for later forks. The measurements
+/// behind both sizes are in journal/postgres-forks.md.
+const CHECKPOINT_REDO_BYTES: u64 = 8 << 10;
+/// With more than this, the checkpoint takes less time than the replay, so the fork waits for it.
+const WAIT_REDO_BYTES: u64 = 128 << 10;
+/// A branch with more than [`WAIT_REDO_BYTES`] takes a checkpoint once it has written no WAL for the
+/// first interval, and at the latest after the second.
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const BUSY_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// `CREATE DATABASE` fails if a session stays in its template for 5 s. The checkpoint outlasts the statement.
+const REQUEST_CHECKPOINT: &str = "SET statement_timeout = '1s'; CHECKPOINT";
+/// A checkpoint that has failed is requested again after this time.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// While a fork waits for another node, it pings that node at this interval, which is also the timeout.
+const PING_INTERVAL: Duration = Duration::from_millis(200);
+/// After a ping has timed out, forks do not wait for that node for this long.
+const SILENCE_DURATION: Duration = Duration::from_secs(5);
+
+/// When each owner's address last missed a ping. An owner can keep its lease although this node cannot reach it.
+#[derive(Default)]
+pub struct SilentOwners(Mutex<FxHashMap<String, Instant>>);
+
+#[derive(Serialize, Deserialize)]
+pub struct PrepareFork(TenantId, TimelineId);
+define_request!(424, PrepareFork => ());
+
+pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    router.add_route(service.clone(), |service, request| async move {
+        prepare_local_fork(&service, request).await;
+        Ok(())
+    });
+}
+
+pub async fn prepare_fork(service: &Service, parent: &BranchAddress) {
+    let Ok(info) = service.client.find_owner(parent).await else { return };
+    if info.snapshot.engine == Engine::Sqlite {
+        return service.sqlite_tenants.insert(parent.tenant_id, ());
+    }
+    let request = PrepareFork(parent.tenant_id, info.snapshot.timeline.id);
+    match info.owner {
+        Some(owner) if owner.address == service.address => {
+            prepare_local_fork(service, request).await
+        }
+        Some(owner) if info.owner_lease == NodeLeaseState::Current => {
+            prepare_remote_fork(service, owner.address, request).await
+        }
+        _ => {}
+    }
+}
+
+async fn prepare_remote_fork(service: &Service, address: String, request: PrepareFork) {
+    let (rpc_client, silent_owners) = (service.cluster.get_rpc_client(), &service.silent_owners.0);
+    if silent_owners.lock().get(&address).is_some_and(|time| time.elapsed() < SILENCE_DURATION) {
+        return;
+    }
+    let wait_for_silence = async {
+        time::sleep(PING_INTERVAL).await;
+        while rpc_client.call(&address, &Ping, PING_INTERVAL).await.is_ok() {
+            time::sleep(PING_INTERVAL).await;
+        }
+        silent_owners.lock().insert(address.clone(), Instant::now());
+    };
+    tokio::select! {
+        _ = rpc_client.call(&address, &request, PREPARATION_TIMEOUT) => {}
+        () = wait_for_silence => {}
+    }
+}
+
+async fn prepare_local_fork(service: &Service, PrepareFork(tenant_id, timeline_id): PrepareFork) {
+    let Some(server) = service.registry.find_server((tenant_id, timeline_id)) else { return };
+    let redo_bytes = server.volume.get_redo_bytes();
+    if redo_bytes <= CHECKPOINT_REDO_BYTES {
+        return;
+    }
+    let checkpoint = start_checkpoint(&server);
+    if redo_bytes > WAIT_REDO_BYTES {
+        let _ = time::timeout(PREPARATION_TIMEOUT, checkpoint).await;
+    }
+}
+
+/// Takes checkpoints before any fork asks for one. A fork at the head of an idle branch then need not
+/// wait, and one at an earlier position replays little. A new fork is left alone, because a checkpoint
+/// would copy its parent's changes.
+pub async fn run_checkpoints(server: &Arc<Server>) -> Infallible {
+    let (mut previous_bytes, mut deadline) = (0, Instant::now() + BUSY_CHECKPOINT_INTERVAL);
+    loop {
+        time::sleep(IDLE_INTERVAL).await;
+        let redo_bytes = server.volume.get_redo_bytes();
+        let is_idle = redo_bytes == std::mem::replace(&mut previous_bytes, redo_bytes);
+        if redo_bytes > WAIT_REDO_BYTES && server.volume.is_persisting() {
+            if !is_idle && Instant::now() < deadline {
+                continue;
+            }
+            start_checkpoint(server).await;
+        }
+        deadline = Instant::now() + BUSY_CHECKPOINT_INTERVAL;
+    }
+}
+
+/// Joins a running checkpoint, if there is one. It continues if the result is dropped.
+fn start_checkpoint(server: &Arc<Server>) -> Shared<BoxFuture<'static, ()>> {
+    let spawn_task = || {
+        let server = server.clone();
+        let task = tokio::spawn(async move {
+            let checkpoint = async {
+                take_checkpoint(&server).await?;
+                server.volume.persist().await
+            };
+            if let Err(error) = checkpoint.await {
+                tracing::debug!(%error, "cannot take a checkpoint");
+            }
+            server.checkpoint.lock().take();
+        });
+        task.map(drop).boxed().shared()
+    };
+    server.checkpoint.lock().get_or_insert_with(spawn_task).clone()
+}
+
+async fn take_checkpoint(server: &Server) -> Result<()> {
+    let previous_position = server.volume.get_redo_position();
+    let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+    let error = match server.run_admin_sql(REQUEST_CHECKPOINT).await {
+        Err(error) if error.message.contains("statement timeout") => error,
+        result => return result.map(drop),
+    };
+    while server.volume.get_redo_position() == previous_position {
+        server.volume.check_is_unfenced()?;
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        time::sleep(CHECKPOINT_POLL_INTERVAL).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! A client's connection up to its authentication.
+//!
+//! Invariant: on a node with a certificate, no password is requested without TLS.
+
+use std::{net::IpAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use pagefork_platform::Stream;
+use pagefork_store_client::BranchAddress;
+use pagefork_types::{Result, TenantId, ensure, error};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{
+    Service, cancellation,
+    session::{SessionRequest, serve_session},
+    user_name::{DEFAULT_DATABASE, parse_user_name},
+    wire::{self, Packet, Parameters, send_bytes},
+};
+
+/// Bounds the whole handshake. `psql` reconnects after it has prompted for a password.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Refusals of GSS and of TLS can precede the startup packet, once each.
+const MAX_PACKET_COUNT: usize = 3;
+
+pub async fn serve_connection(
+    service: &Arc<Service>,
+    mut stream: Box<dyn Stream>,
+    client_ip: IpAddr,
+    mut has_tls: bool,
+    set_tenant: impl FnOnce(TenantId),
+) {
+    let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+    for _ in 0..MAX_PACKET_COUNT {
+        let Ok(packet) = timeout_at(deadline, wire::read_packet(&mut stream)).await else { return };
+        let error = match (packet, &service.tls_acceptor) {
+            (Ok(Packet::SslRequest), Some(acceptor)) if !has_tls => {
+                let Ok(()) = send_bytes(&mut stream, b"S").await else { return };
+                let handshake = Box::pin(timeout_at(deadline, acceptor.accept(stream)));
+                let Ok(Ok(tls_stream)) = handshake.await else { return };
+                (stream, has_tls) = (Box::new(tls_stream), true);
+                continue;
+            }
+            (Ok(Packet::SslRequest | Packet::GssRequest), _) => {
+                let Ok(()) = send_bytes(&mut stream, b"N").await else { return };
+                continue;
+            }
+            // Clients before version 17 send it without TLS. It has no response.
+            (Ok(Packet::Cancel(key)), _) => {
+                let _ =
+                    timeout_at(deadline, cancellation::cancel_statement(service, key, client_ip))
+                        .await;
+                return wire::close_stream(&mut stream).await;
+            }
+            (Ok(Packet::Startup { .. }), Some(_)) if !has_tls => {
+                error!(PermissionDenied, "this port requires TLS; connect with sslmode=verify-full")
+            }
+            (Ok(Packet::Startup { minor_version, parameters }), _) => {
+                let start =
+                    authenticate_client(service, &mut stream, client_ip, minor_version, parameters);
+                match timeout_at(deadline, start).await {
+                    Ok(Ok(request)) => {
+                        set_tenant(request.branch.tenant_id);
+                        return serve_session(service, stream, request).await;
+                    }
+                    Ok(Err(error)) => error,
+                    Err(_) => error!(Unavailable, "no login within {HANDSHAKE_TIMEOUT:?}"),
+                }
+            }
+            (Err(error), _) => error,
+        };
+        return wire::send_fatal_error(&mut stream, &error).await;
+    }
+}
+
+/// Returns the session that the client asks for.
+async fn authenticate_client(
+    service: &Service,
+    stream: &mut Box<dyn Stream>,
+    client_ip: IpAddr,
+    minor_version: u16,
+    mut parameters: Parameters,
+) -> Result<SessionRequest> {
+    let user_name = remove_parameter(&mut parameters, "user").unwrap_or_default();
+    let (tenant_name, branch_name) = parse_user_name(&user_name)?;
+    // libpq's default database name is the user name.
+    let database = remove_parameter(&mut parameters, "database")
+        .filter(|name| !name.is_empty() && *name != user_name)
+        .unwrap_or(DEFAULT_DATABASE.into());
+    let replication = remove_parameter(&mut parameters, "replication");
+    ensure!(
+        replication.is_none_or(|value| matches!(&value[..], b"false" | b"off" | b"no" | b"0")),
+        InvalidArgument,
+        "replication connections are not supported; fork the branch, or use pg_dump"
+    );
+
+    let options = Vec::from_iter(parameters.extract_if(.., |(name, _)| name.starts_with(b"_pq_.")));
+    let mut response = wire::encode_password_request();
+    if minor_version > 0 || !options.is_empty() {
+        response = [wire::encode_version_negotiation(&options), response].concat();
+    }
+    send_bytes(stream, &response).await?;
+    let (message_type, body) = wire::read_message(stream).await?;
+    ensure!(message_type == wire::PASSWORD_MESSAGE, InvalidArgument, "expected a password message");
+    let password = body.strip_suffix(b"\0").unwrap_or(&body);
+    let token = String::from_utf8_lossy(password).trim().to_owned();
+    let access = service.authenticator.authenticate(Some(&token), tenant_name).await?;
+    let (tenant_id, principal) = (access.tenant_id, access.principal);
+    Ok(SessionRequest {
+        branch: BranchAddress { tenant_id, principal, name: branch_name },
+        token: Some(token),
+        client_ip: Some(client_ip),
+        database,
+        settings: parameters,
+        forward_count: 0,
+    })
+}
+
+/// Removes every occurrence, and like PostgreSQL returns the last.
+fn remove_parameter(parameters: &mut Parameters, name: &str) -> Option<Bytes> {
+    parameters.extract_if(.., |parameter| parameter.0 == name).last().map(|(_, value)| value)
+}

@@ -1,0 +1,259 @@
+//! Serves branches on the installed, unmodified PostgreSQL.
+//!
+//! A proxy authenticates each connection and brings it to the query node that owns its branch. That
+//! node runs one instance for the branch, in a sandbox, with its data directory on the page file
+//! system.
+//!
+//! Invariants:
+//! - The catalog decides a token's access, and with it the session's role. No client is a superuser.
+//! - A node that has lost a branch acknowledges no commit and returns no stale read.
+//! - The node itself never accesses the page file system's mount, because it also serves it.
+
+mod backend;
+mod cancellation;
+mod collations;
+mod fork_preparation;
+mod forwarding;
+mod handshake;
+mod initdb_check;
+mod installation;
+mod instance;
+mod metrics;
+mod options;
+mod pacing;
+mod protocol_state;
+mod registry;
+mod relay;
+mod runtime;
+mod sandbox;
+mod server;
+mod session;
+mod start_queue;
+mod tenant;
+mod token_lease;
+mod user_name;
+mod wire;
+
+use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use pagefork_auth::Authenticator;
+use pagefork_membership::Cluster;
+use pagefork_platform::Stream;
+use pagefork_protocol::{
+    record::{Fork, Record},
+    tenant::{Engine, Position, Principal},
+};
+use pagefork_rpc::Router;
+use pagefork_scheduler::Isolation;
+use pagefork_store_client::{BranchAddress, Client};
+use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};
+use quick_cache::sync::Cache;
+use tokio::sync::OnceCell;
+use tokio_rustls::TlsAcceptor;
+
+use crate::{
+    cancellation::CancelKeys, fork_preparation::SilentOwners, forwarding::ForwardedSessions,
+    metrics::Metrics, registry::Registry, runtime::Runtime, start_queue::StartQueue,
+};
+pub use crate::{
+    installation::{Installation, find_installations, select_installation},
+    options::PostgresOptions,
+    sandbox::{SPAWNER_SUBCOMMAND, run_sandbox_spawner},
+};
+
+/// The first byte that a client sends without TLS: the high byte of a length. No HTTP method and no
+/// TLS record starts with it, so the protocols can share a port.
+pub const FIRST_BYTE: u8 = 0;
+pub const ALPN_PROTOCOL: &str = "postgresql";
+const MAX_KNOWN_SQLITE_TENANTS: usize = 200_000;
+
+pub struct PostgresConfig {
+    pub options: PostgresOptions,
+    pub isolation: Isolation,
+    pub client: Client,
+    pub cluster: Cluster,
+    pub authenticator: Authenticator,
+    /// With one, clients must use TLS.
+    pub tls_acceptor: Option<TlsAcceptor>,
+    /// The node's RPC address.
+    pub address: String,
+    /// Holds mount points and temporary files.
+    pub directory: PathBuf,
+    /// The memory for file data that is not in the log yet.
+    pub volume_memory_bytes: u64,
+}
+
+/// One per query node. Clones share the state.
+#[derive(Clone)]
+pub struct PostgresService(Arc<Service>);
+
+struct Service {
+    options: PostgresOptions,
+    client: Client,
+    cluster: Cluster,
+    authenticator: Authenticator,
+    tls_acceptor: Option<TlsAcceptor>,
+    address: String,
+    directory: PathBuf,
+    volume_memory_bytes: u64,
+    idle_timeout: Duration,
+    max_instance_count: usize,
+    core_count: u64,
+    start_queue: StartQueue,
+    runtime: OnceCell<Runtime>,
+    registry: Registry,
+    cancel_keys: CancelKeys,
+    forwarded_sessions: ForwardedSessions,
+    silent_owners: SilentOwners,
+    /// Their forks need no preparation. A tenant's engine never changes.
+    sqlite_tenants: Cache<TenantId, ()>,
+    metrics: Metrics,
+}
+
+impl Service {
+    async fn get_runtime(&self) -> Result<&Runtime> {
+        self.runtime.get_or_try_init(|| Box::pin(Runtime::start(self))).await
+    }
+}
+
+impl PostgresService {
+    pub fn new(
+        config: PostgresConfig,
+        router: &mut Router,
+        registry: &mut prometheus_client::registry::Registry,
+    ) -> Self {
+        let max_instance_count = config.options.get_max_instances();
+        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u64);
+        let service = Arc::new(Service {
+            idle_timeout: Duration::from_secs(config.options.idle_timeout_seconds.into()),
+            max_instance_count,
+            core_count,
+            start_queue: StartQueue::new(config.isolation, core_count, max_instance_count),
+            options: config.options,
+            client: config.client,
+            cluster: config.cluster,
+            authenticator: config.authenticator,
+            tls_acceptor: config.tls_acceptor,
+            address: config.address,
+            directory: config.directory,
+            volume_memory_bytes: config.volume_memory_bytes,
+            runtime: OnceCell::new(),
+            registry: Registry::default(),
+            cancel_keys: CancelKeys::new(),
+            forwarded_sessions: ForwardedSessions::default(),
+            silent_owners: SilentOwners::default(),
+            sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
+            metrics: Metrics::register(registry),
+        });
+        cancellation::add_routes(&service, router);
+        fork_preparation::add_routes(&service, router);
+        forwarding::add_routes(&service, router);
+        Self(service)
+    }
+
+    /// Stops the running instances cleanly, so that their unlogged tables keep their rows.
+    pub async fn stop_instances(&self) {
+        self.0.client.disable_write_throttling();
+        self.0.registry.stop_instances().await;
+    }
+
+    /// Waits until no other query node forwards a session to this one.
+    pub async fn wait_for_forwarded_sessions(&self) {
+        self.0.forwarded_sessions.wait_until_ended().await;
+    }
+
+    /// Waits for the stop of each instance that would lose unlogged rows if the node exited.
+    pub async fn wait_for_unlogged_data(&self) {
+        self.0.registry.wait_for_unlogged_data().await;
+    }
+
+    /// Serves a client until its connection ends. `has_tls` is whether `stream` is already encrypted.
+    /// `set_tenant` is called once the client has authenticated.
+    pub async fn serve_connection(
+        &self,
+        stream: Box<dyn Stream>,
+        client_ip: IpAddr,
+        has_tls: bool,
+        set_tenant: impl FnOnce(TenantId),
+    ) {
+        RequestScope::new(handshake::serve_connection(
+            &self.0, stream, client_ip, has_tls, set_tenant,
+        ))
+        .await;
+    }
+
+    /// Returns a branch's URL. `http_host` is the `Host` header of a request to the same port, and
+    /// `has_tls` is whether clients reach that port with TLS, which a proxy may terminate.
+    pub fn format_url(
+        &self,
+        http_host: &str,
+        has_tls: bool,
+        tenant_name: &str,
+        branch_name: &str,
+    ) -> String {
+        let address = self.0.options.public_address.as_deref().unwrap_or(http_host);
+        user_name::format_url(address, has_tls, tenant_name, branch_name)
+    }
+
+    /// Returns the engine of a new tenant, or what the machine lacks to run it. `None` selects the
+    /// default version.
+    pub async fn select_engine(&self, major_version: Option<u8>) -> Result<Engine> {
+        let runtime = self.0.get_runtime().await?;
+        runtime.get_sandbox_pool().await?;
+        let installation = select_installation(&runtime.installations, major_version)?;
+        // A sandbox mounts its own `/tmp`.
+        let paths = installation::list_sandbox_paths(std::slice::from_ref(installation));
+        if let Some(path) = paths.iter().find(|path| path.starts_with("/tmp")) {
+            return Err(error!(
+                InvalidArgument,
+                "a sandbox cannot see {}; install PostgreSQL outside /tmp and restart the node",
+                path.display()
+            ));
+        }
+        runtime.initdb_check.check_installation(runtime, installation).await?;
+        Ok(Engine::Postgres { major_version: installation.major_version })
+    }
+
+    /// Creates the data directory of a new tenant, so that its forks share it. Otherwise the first
+    /// connection to each branch would.
+    pub async fn initialize_tenant(&self, tenant_id: TenantId) -> Result<()> {
+        let request = session::SessionRequest {
+            branch: BranchAddress {
+                tenant_id,
+                principal: Principal::Admin,
+                name: MAIN_BRANCH.into(),
+            },
+            token: None,
+            client_ip: None,
+            database: user_name::DEFAULT_DATABASE.into(),
+            settings: Vec::new(),
+            forward_count: 0,
+        };
+        session::route_session(&self.0, &request).await.map(drop)
+    }
+
+    /// Must precede every record from a client. Shortens the first start of a fork at a branch's head.
+    /// For a SQLite tenant that the node has seen before, it costs one lookup in memory.
+    pub async fn prepare_record(&self, tenant_id: TenantId, record: &Record) {
+        if let Record::Fork(Fork { parent, position: Position::Head, .. })
+        | Record::ReplaceBranch(Fork { parent, position: Position::Head, .. })
+        | Record::ResetBranch { source: parent, position: Position::Head, .. } = record
+            && !self.0.sqlite_tenants.contains_key(&tenant_id)
+        {
+            // A fork token cannot read its parent, and the lookup reveals nothing to the client.
+            let parent =
+                BranchAddress { tenant_id, principal: Principal::Admin, name: parent.clone() };
+            Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).await;
+        }
+    }
+}
+
+fn get_major_version(engine: Engine) -> Result<u8> {
+    match engine {
+        Engine::Postgres { major_version } => Ok(major_version),
+        Engine::Sqlite => Err(error!(
+            InvalidArgument,
+            "this tenant's engine is sqlite; connect to the branch's url with a libSQL client"
+        )),
+    }
+}

@@ -1,0 +1,194 @@
+//! An authenticated session: finds or becomes the branch's owner, and logs in to its instance.
+
+use std::{
+    future,
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use pagefork_platform::Stream;
+use pagefork_protocol::{ownership::NodeLeaseState, tenant::Principal};
+use pagefork_store_client::{BranchAddress, ConnectionPermit};
+use pagefork_types::{Error, ErrorCode, Result, TenantId, ensure, error};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    time,
+};
+
+use crate::{
+    Service,
+    forwarding::RemoteSession,
+    protocol_state::ProtocolState,
+    registry::{InstanceLease, acquire_instance, create_stopping_error},
+    relay::relay_session,
+    server::{Login, Role},
+    token_lease::TokenLease,
+    wire::{Parameters, close_stream},
+};
+
+/// Bounds the attempts to find an owner while the ownership keeps changing.
+const MAX_ROUTING_ATTEMPTS: usize = 8;
+const MAX_FORWARD_COUNT: u8 = 3;
+/// Bounds the attempts to reach an owner whose lease does not expire. After an outage, an expiry takes 10 s.
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(30);
+const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Its buffer has one byte, which suffices to notice the end of the connection.
+type ClientStream = BufReader<Box<dyn Stream>>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SessionRequest {
+    #[serde(with = "BranchAddressFields")]
+    pub branch: BranchAddress,
+    /// Absent if a node opens the session only to start the instance.
+    pub token: Option<String>,
+    pub client_ip: Option<IpAddr>,
+    pub database: Bytes,
+    /// The other parameters of the startup packet.
+    pub settings: Parameters,
+    /// How many nodes have forwarded it.
+    pub forward_count: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "BranchAddress")]
+struct BranchAddressFields {
+    tenant_id: TenantId,
+    principal: Principal,
+    name: String,
+}
+
+pub enum Route {
+    Local { lease: InstanceLease, role: Role, permit: ConnectionPermit },
+    Remote(RemoteSession),
+}
+
+/// Serves `client` until either side closes the connection or the token becomes invalid.
+pub async fn serve_session(
+    service: &Arc<Service>,
+    client: Box<dyn Stream>,
+    request: SessionRequest,
+) {
+    let mut client = BufReader::with_capacity(1, client);
+    let (token, protocol) = (TokenLease::new(service, &request), ProtocolState::default());
+    let result = tokio::select! {
+        biased;
+        error = token.renew_until_invalid() => Err(error),
+        result = run_session(service, &mut client, &request, &token, &protocol) => result,
+    };
+    match result {
+        // Without a response to the login, the forwarding node looks the owner up again.
+        Err(error)
+            if request.forward_count > 0
+                && !protocol.is_logged_in()
+                && error == create_stopping_error() => {}
+        Err(error) => protocol.send_fatal_error(&mut client, error).await,
+        Ok(()) => close_stream(&mut client).await,
+    }
+}
+
+async fn run_session(
+    service: &Arc<Service>,
+    client: &mut ClientStream,
+    request: &SessionRequest,
+    token: &TokenLease<'_>,
+    protocol: &ProtocolState,
+) -> Result<()> {
+    let route = run_until_disconnect(client, Box::pin(route_session(service, request))).await?;
+    let (lease, role, _permit) = match route {
+        Route::Local { lease, role, permit } => (lease, role, permit),
+        Route::Remote(session) => return session.forward_client(client, protocol).await,
+    };
+    let (server, start_time) = (&lease.server, Instant::now());
+    let login = server.open_client_connection(role, &request.database, &request.settings);
+    let login = run_until_disconnect(client, Box::pin(login)).await;
+    // A backend on a fenced volume reports an I/O error, unless it is killed first.
+    let Login { mut backend, response, cancel_key } =
+        server.volume.check_is_unfenced().and(login)?;
+    let Some(cancel_key) = cancel_key else {
+        // A deposed owner's refusal may come from outdated catalogs.
+        server.volume.confirm_ownership(start_time).await?;
+        return protocol.send_response(client, &response).await;
+    };
+    if let Some(lease) = &token.lease {
+        backend.register_client(&server.volume, lease.clone());
+    }
+    let _registration =
+        service.cancel_keys.add_key(cancel_key, backend.process.clone(), request.client_ip);
+    let _session_count = service.metrics.count_session();
+    protocol.send_response(client, &response).await?;
+    relay_session(client, backend.get_stream(), &lease, token, protocol).await
+}
+
+/// Cancels `operation` if the client closes its connection before it has sent a request.
+async fn run_until_disconnect<T>(
+    client: &mut ClientStream,
+    operation: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let wait_for_disconnect = async {
+        if let Ok([_, ..]) = client.fill_buf().await {
+            future::pending().await
+        }
+    };
+    tokio::select! {
+        result = operation => result,
+        () = wait_for_disconnect => Err(error!(Unavailable, "the client disconnected during the login")),
+    }
+}
+
+/// Checks the token's scope. Takes the branch over from an owner whose lease has expired. That is safe
+/// even if the owner still runs, because the catalog fences it.
+pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> Result<Route> {
+    ensure!(
+        request.forward_count <= MAX_FORWARD_COUNT,
+        Unavailable,
+        "the branch's owner changed {MAX_FORWARD_COUNT} times during the connection attempt"
+    );
+    let tenant_id = request.branch.tenant_id;
+    let (mut attempt_count, mut failure_count, mut first_failure_time) = (0, 0, None);
+    while attempt_count < MAX_ROUTING_ATTEMPTS {
+        let info = service.client.find_owner(&request.branch).await?;
+        crate::get_major_version(info.snapshot.engine)?;
+        match info.owner.as_ref().filter(|owner| owner.address != service.address) {
+            Some(owner) if info.owner_lease != NodeLeaseState::Expired => {
+                let node_lease =
+                    service.client.hold_node_lease(tenant_id.get_partition_id(), &service.address);
+                let result = tokio::select! {
+                    result = RemoteSession::open(service, &owner.address, request, failure_count) => result,
+                    () = node_lease.wait_for_peer_expiry(&owner.address) => continue,
+                };
+                match result {
+                    Ok(session) => return Ok(Route::Remote(session)),
+                    Err(error) => tracing::debug!(owner.address, %error, "cannot forward a login"),
+                }
+                ensure!(
+                    first_failure_time.get_or_insert_with(Instant::now).elapsed()
+                        < FORWARDING_TIMEOUT,
+                    Unavailable,
+                    "the query node that runs the branch has accepted no login within {FORWARDING_TIMEOUT:?}"
+                );
+                failure_count += 1;
+                time::sleep(FORWARDING_RETRY_DELAY).await;
+                continue;
+            }
+            Some(owner) => tracing::info!(
+                owner.address,
+                "taking over a branch whose owner's lease has expired"
+            ),
+            None => {}
+        }
+        attempt_count += 1;
+        let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
+        let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
+        match acquire_instance(service, tenant_id, info).await {
+            Ok(lease) => return Ok(Route::Local { lease, role, permit }),
+            // The instance may have begun to start before a reset that preceded this login.
+            Err(Error { code: ErrorCode::HeadMoved | ErrorCode::TimelineReplaced, .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Err(error!(Unavailable, "the branch had no stable owner in {MAX_ROUTING_ATTEMPTS} attempts"))
+}

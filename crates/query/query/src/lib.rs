@@ -1,0 +1,191 @@
+//! The query node: the REST API, the SQL endpoints and the web console on one HTTP listener.
+//!
+//! Invariant: a query node keeps nothing that matters, so any of them can serve any request.
+
+mod console;
+mod limited_input;
+mod readiness;
+mod rest;
+mod server;
+mod shutdown;
+mod timeout_body;
+mod tls;
+
+use std::sync::Arc;
+
+use axum::http::Uri;
+use pagefork_auth::{Authenticator, PublicCertificate};
+use pagefork_hrana::{HranaConfig, PublicOrigin, create_hrana_service};
+use pagefork_membership::NodeContext;
+use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
+use pagefork_rpc::{JoinSecret, Router};
+use pagefork_sqlite::{EngineConfig, SqliteEngine};
+use pagefork_store_client::Client;
+use pagefork_types::{Result, ensure};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+pub use crate::shutdown::QueryNode;
+use crate::{
+    readiness::Readiness,
+    rest::{AuditQueue, RestState},
+    server::{HttpMetrics, HttpServer},
+    shutdown::ShutdownState,
+};
+
+/// Shares of the memory budget, in parts of 32. The page cache's indexes take the other 3.
+const PAGE_CACHE_SHARE: u64 = 12;
+const SQLITE_SHARE: u64 = 12;
+const REQUEST_SHARE: u64 = 5;
+
+pub struct QueryConfig {
+    pub http_listener: TcpListener,
+    /// `None` serves clients without TLS.
+    pub certificate: Option<PublicCertificate>,
+    /// The base of every `url` in a response. `None` uses each request's `Host` header, which is
+    /// right for a wildcard listener and for port mappings, but not behind a TLS proxy.
+    pub public_url: Option<String>,
+    pub join_secret: JoinSecret,
+    /// Replaces the page cache's share of the memory budget.
+    pub page_cache_bytes: Option<u64>,
+    pub sql_thread_count: usize,
+    /// Transfers the pages of scans and large commits.
+    pub bulk_runtime: tokio::runtime::Handle,
+    pub postgres: PostgresOptions,
+}
+
+/// Registers the node's RPC routes and starts to serve HTTP.
+pub async fn start_query_node(
+    context: NodeContext,
+    config: QueryConfig,
+    router: &mut Router,
+) -> Result<QueryNode> {
+    let NodeContext {
+        environment,
+        cluster,
+        address,
+        data_directory,
+        memory_budget_bytes,
+        isolation,
+    } = context;
+    let QueryConfig {
+        http_listener,
+        certificate,
+        public_url,
+        join_secret,
+        page_cache_bytes,
+        sql_thread_count,
+        bulk_runtime,
+        postgres,
+    } = config;
+    let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
+
+    let mut registry = Registry::default();
+    let http_metrics = HttpMetrics::register(&mut registry);
+    let get_share_bytes = |share| memory_budget_bytes / 32 * share;
+    let cache_bytes = page_cache_bytes.unwrap_or(get_share_bytes(PAGE_CACHE_SHARE));
+    let client = Client::create_with_bulk_runtime(
+        environment.clone(),
+        cluster.clone(),
+        cache_bytes,
+        &mut registry,
+        Some(bulk_runtime),
+    );
+    let engine_config = EngineConfig {
+        isolation,
+        thread_count: sql_thread_count,
+        ..EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE))
+    };
+    let authenticator =
+        Authenticator::start(&join_secret, &environment, cluster.clone(), &data_directory).await;
+    let audit_queue =
+        AuditQueue::start(environment.clone(), cluster.clone(), &data_directory, &mut registry)
+            .await;
+
+    let protocols = ["http/1.1", pagefork_postgres::ALPN_PROTOCOL];
+    let tls_acceptor = certificate.as_ref().map(|it| it.create_acceptor(&protocols));
+
+    let postgres_config = PostgresConfig {
+        options: postgres,
+        isolation,
+        client: client.clone(),
+        cluster: cluster.clone(),
+        authenticator: authenticator.clone(),
+        tls_acceptor: tls_acceptor.clone(),
+        address: address.clone(),
+        directory: data_directory.join("postgres"),
+        volume_memory_bytes: get_share_bytes(SQLITE_SHARE),
+    };
+    let postgres = PostgresService::new(postgres_config, router, &mut registry);
+    let shutdown = ShutdownState::default();
+    let engine = SqliteEngine::new(client.clone(), engine_config)?;
+    let hrana_config = HranaConfig {
+        engine: engine.clone(),
+        authenticator: authenticator.clone(),
+        cluster: cluster.clone(),
+        address: address.clone(),
+        public_origin: PublicOrigin {
+            public_url: public_url.clone(),
+            has_tls: tls_acceptor.is_some(),
+        },
+        join_secret,
+        work_tracker: shutdown.sql_work.clone(),
+        memory_budget_bytes: get_share_bytes(REQUEST_SHARE),
+    };
+    client.start_storage_monitor(address.clone());
+    let readiness = Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone());
+    let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
+    let hrana = create_hrana_service(hrana_config, router);
+    let server = HttpServer::new(
+        authenticator.clone(),
+        hrana,
+        postgres.clone(),
+        memory_budget_bytes,
+        http_metrics,
+    );
+    let state = RestState {
+        initial_url: rest::get_published_url(&cluster.get_map(), &address).map(str::to_owned),
+        environment,
+        cluster: cluster.clone(),
+        address,
+        client,
+        authenticator,
+        audit_queue,
+        engine,
+        postgres: postgres.clone(),
+        public_url,
+        url_prefix,
+        routes: Default::default(),
+        registry,
+        readiness,
+    };
+    let routes = rest::create_router(Arc::new(state));
+    tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
+    Ok(QueryNode { cluster, shutdown, postgres })
+}
+
+/// Returns `url` without a trailing slash.
+fn normalize_public_url(url: &str) -> Result<String> {
+    let is_valid = url.parse().is_ok_and(|uri: Uri| {
+        matches!(uri.scheme_str(), Some("http" | "https")) && !url.contains(['@', '?', '#'])
+    });
+    ensure!(
+        is_valid,
+        InvalidArgument,
+        "public_url must have the form http[s]://HOST[:PORT][/PATH], without credentials"
+    );
+    Ok(url.trim_end_matches('/').to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validate_public_url() {
+        assert_eq!(normalize_public_url("https://db.test/x/").unwrap(), "https://db.test/x");
+        for url in ["db.test:80", "ftp://db.test", "http://a:b@db.test", "http://db.test/?a", ""] {
+            assert!(normalize_public_url(url).is_err(), "url={url:?}");
+        }
+    }
+}

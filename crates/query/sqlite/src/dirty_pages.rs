@@ -1,0 +1,195 @@
+//! The pages that a transaction has written. Memory holds a bounded number of them. The others are
+//! in a sparse unlinked file, each at its offset in the database.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::{Bytes, BytesMut};
+use pagefork_store_client::CommitBuilder;
+use pagefork_types::{PageNumber, TenantId};
+use roaring::RoaringBitmap;
+
+use crate::{
+    Permit, SqlResult, coroutine,
+    memory::charge_buffer,
+    spill_file::{ScratchSpace, SpillFile},
+};
+
+const MAX_MEMORY_BYTES: usize = 2 << 20;
+/// The most consecutive pages in one system call.
+const MAX_PAGES_PER_TRANSFER: usize = 64;
+
+pub(crate) struct DirtyPages {
+    space: Arc<ScratchSpace>,
+    tenant_id: TenantId,
+    page_size: usize,
+    /// Takes precedence over `file`.
+    memory: BTreeMap<PageNumber, Bytes>,
+    memory_permit: Permit,
+    file: Option<SpillFile>,
+    spilled_pages: RoaringBitmap,
+}
+
+impl DirtyPages {
+    pub fn new(space: Arc<ScratchSpace>, tenant_id: TenantId, page_size: usize) -> Self {
+        Self {
+            memory_permit: space.memory_budget.create_permit(tenant_id),
+            space,
+            tenant_id,
+            page_size,
+            memory: BTreeMap::new(),
+            file: None,
+            spilled_pages: RoaringBitmap::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.memory.is_empty() && self.spilled_pages.is_empty()
+    }
+
+    pub fn contains_page(&self, page_number: PageNumber) -> bool {
+        self.memory.contains_key(&page_number) || self.spilled_pages.contains(page_number)
+    }
+
+    /// May return a number twice.
+    pub fn list_page_numbers(&self) -> impl Iterator<Item = PageNumber> {
+        self.memory.keys().copied().chain(&self.spilled_pages)
+    }
+
+    /// Passes every page to `modify`, which returns whether it has changed it. Copies no page that is in
+    /// memory.
+    pub fn modify_pages(
+        &mut self,
+        modify: impl Fn(PageNumber, &mut [u8]) -> bool,
+    ) -> SqlResult<()> {
+        for (&page_number, page) in &mut self.memory {
+            let mut bytes = BytesMut::from(std::mem::take(page));
+            modify(page_number, &mut bytes);
+            *page = bytes.freeze();
+        }
+        let Some(file) = &mut self.file else { return Ok(()) };
+        let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
+        for run in split_into_runs(self.spilled_pages.iter()) {
+            coroutine::move_to_background()?;
+            let offset = u64::from(run.start) * self.page_size as u64;
+            let buffer = &mut buffer[..run.len() * self.page_size];
+            file.read_exact_at(buffer, offset)?;
+            let pages = run.zip(buffer.chunks_mut(self.page_size));
+            if pages.fold(false, |is_changed, (number, page)| is_changed | modify(number, page)) {
+                file.write_all_at(buffer, offset)?;
+            }
+            coroutine::yield_if_due()?;
+        }
+        Ok(())
+    }
+
+    pub fn read_page(&self, page_number: PageNumber) -> SqlResult<Option<Bytes>> {
+        if let Some(page) = self.memory.get(&page_number) {
+            return Ok(Some(page.clone()));
+        }
+        let Some(file) = self.file.as_ref().filter(|_| self.spilled_pages.contains(page_number))
+        else {
+            return Ok(None);
+        };
+        coroutine::move_to_background()?;
+        let mut page = vec![0; self.page_size];
+        file.read_exact_at(&mut page, self.get_offset(page_number))?;
+        Ok(Some(page.into()))
+    }
+
+    pub fn write_page(&mut self, page_number: PageNumber, page: Bytes) -> SqlResult<()> {
+        charge_buffer(&mut self.memory_permit, self.memory.len() * self.page_size)?;
+        self.memory.insert(page_number, page);
+        if self.memory.len() * self.page_size > MAX_MEMORY_BYTES {
+            self.spill_pages()?;
+        }
+        Ok(())
+    }
+
+    pub fn remove_page(&mut self, page_number: PageNumber) {
+        self.memory.remove(&page_number);
+        self.spilled_pages.remove(page_number);
+    }
+
+    pub fn clear(&mut self) {
+        self.truncate(0);
+        self.file = None;
+        self.memory_permit.shrink_to(0);
+    }
+
+    /// Forgets the pages from `page_count` on.
+    pub fn truncate(&mut self, page_count: PageNumber) {
+        self.memory.split_off(&page_count);
+        self.spilled_pages.remove_range(page_count..);
+    }
+
+    /// Passes every page to `builder`, in ascending order.
+    pub fn drain_into(&mut self, builder: &mut CommitBuilder) -> SqlResult<()> {
+        if self.file.is_none() {
+            return write_pages(builder, std::mem::take(&mut self.memory));
+        }
+        self.spill_pages()?;
+        let file = self.file.as_ref().expect("pages were spilled");
+        let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
+        for run in split_into_runs(self.spilled_pages.iter()) {
+            let buffer = &mut buffer[..run.len() * self.page_size];
+            file.read_exact_at(buffer, self.get_offset(run.start))?;
+            // Separate allocations, because the page cache may keep any one of them.
+            let pages = buffer.chunks(self.page_size).map(Bytes::copy_from_slice);
+            write_pages(builder, run.zip(pages))?;
+            coroutine::yield_if_due()?;
+        }
+        Ok(())
+    }
+
+    fn spill_pages(&mut self) -> SqlResult<()> {
+        coroutine::move_to_background()?;
+        if self.file.is_none() {
+            self.file = Some(self.space.create_file(self.tenant_id)?);
+        }
+        let page_count = self.spilled_pages.len() + self.memory.len() as u64;
+        let file = self.file.as_mut().expect("the file exists");
+        file.reserve_space(page_count * self.page_size as u64)?;
+        let mut buffer = Vec::new();
+        for run in split_into_runs(self.memory.keys().copied()) {
+            buffer.clear();
+            self.memory.range(run.clone()).for_each(|(_, page)| buffer.extend_from_slice(page));
+            let offset = self.get_offset(run.start);
+            self.file.as_mut().expect("the file exists").write_all_at(&buffer, offset)?;
+            self.spilled_pages.insert_range(run);
+        }
+        self.memory.clear();
+        Ok(())
+    }
+
+    fn get_offset(&self, page_number: PageNumber) -> u64 {
+        u64::from(page_number) * self.page_size as u64
+    }
+}
+
+fn write_pages(
+    builder: &mut CommitBuilder,
+    pages: impl IntoIterator<Item = (PageNumber, Bytes), IntoIter: Send>,
+) -> SqlResult<()> {
+    let pages = pages.into_iter();
+    coroutine::block_on(async {
+        for (page_number, page) in pages {
+            builder.write_page(page_number, page).await?;
+        }
+        Ok(())
+    })?
+}
+
+/// Groups ascending page numbers into ranges of at most `MAX_PAGES_PER_TRANSFER`.
+fn split_into_runs(
+    page_numbers: impl Iterator<Item = PageNumber>,
+) -> impl Iterator<Item = std::ops::Range<PageNumber>> {
+    let mut page_numbers = page_numbers.peekable();
+    std::iter::from_fn(move || {
+        let start = page_numbers.next()?;
+        let mut run = start..start + 1;
+        while run.len() < MAX_PAGES_PER_TRANSFER && page_numbers.next_if_eq(&run.end).is_some() {
+            run.end += 1;
+        }
+        Some(run)
+    })
+}

@@ -1,0 +1,129 @@
+//! Divides CPU time between tenants. A *task* is one request, with its decoding and encoding.
+//!
+//! A task is polled on a foreground thread while it is short. After it has used up a few time slices, it
+//! continues on a background thread, which has a lower priority. Both kinds of poll queue by their tenant's
+//! cost. journal/sql-isolation.md has the alternatives.
+//!
+//! Invariant: SQLite never runs on a thread that serves connections. Such a thread polls a small request once, to
+//! decode it and to send its lookup.
+
+mod executor;
+mod task_owner;
+mod thread_id;
+mod thread_pool;
+mod time_slice;
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::Arc,
+    task::Poll,
+    time::{Duration, Instant},
+};
+
+use pagefork_protocol::quota::Rate;
+use pagefork_scheduler::Isolation;
+use pagefork_store_client::TenantQuota;
+use pagefork_types::{Result, TenantId};
+
+pub(crate) use self::time_slice::{check_expiry, request_background, set_task_priority};
+pub use self::time_slice::{reach_sql_thread, yield_after_slice};
+use self::{
+    executor::{BACKGROUND, Executor, FOREGROUND},
+    task_owner::{TaskOwner, ThreadKind},
+    thread_id::ThreadId,
+    time_slice::run_slice,
+};
+
+/// A task whose polls have taken this long moves to the background when its slice expires. A typical migration
+/// stays below it, because background threads get little time on a saturated node.
+const MAX_FOREGROUND_DURATION: Duration = Duration::from_millis(10);
+
+pub(crate) struct Scheduler(Arc<Executor>);
+
+impl Drop for Scheduler {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+/// Collects the time of short polls, so that a short task charges its tenant once.
+struct CpuAccount {
+    quota: TenantQuota,
+    uncharged_time: Duration,
+}
+
+impl CpuAccount {
+    fn take_micros(&mut self) -> u64 {
+        std::mem::take(&mut self.uncharged_time).as_micros() as u64
+    }
+}
+
+impl Drop for CpuAccount {
+    fn drop(&mut self) {
+        let micros = self.take_micros();
+        self.quota.charge_work(Rate::SqlCpuMicros, micros);
+    }
+}
+
+impl Scheduler {
+    /// Requires a Tokio runtime.
+    pub fn start(isolation: Isolation, thread_count: usize) -> Result<Self> {
+        Executor::start(isolation, thread_count).map(Self)
+    }
+
+    pub async fn run_task<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        tenant_id: TenantId,
+        quota: &TenantQuota,
+        is_small: bool,
+        task: Pin<Box<F>>,
+    ) -> F::Output {
+        let owner = TaskOwner::new(tenant_id);
+        let thread_kind = if is_small { ThreadKind::Caller } else { ThreadKind::Foreground };
+        let future = run_slices(owner.clone(), quota.clone(), thread_kind, task);
+        self.0.spawn_task(owner, thread_kind, future).await
+    }
+}
+
+async fn run_slices<F: Future>(
+    owner: Arc<TaskOwner>,
+    quota: TenantQuota,
+    mut thread_kind: ThreadKind,
+    mut task: Pin<Box<F>>,
+) -> F::Output {
+    let mut account = CpuAccount { quota, uncharged_time: Duration::ZERO };
+    let (mut total_duration, mut needs_background) = (Duration::ZERO, false);
+    loop {
+        if account.uncharged_time >= FOREGROUND.slice {
+            let (micros, priority) = (account.take_micros(), owner.get_priority());
+            Box::pin(account.quota.throttle_work(Rate::SqlCpuMicros, micros, priority)).await;
+        }
+        let is_in_background = owner.is_in_background();
+        if is_in_background {
+            thread_kind = ThreadKind::Background;
+        }
+        // A background thread is often preempted, so its wall time would overcharge the tenant.
+        let read_cpu_time = || ThreadId::get_current().read_cpu_time();
+        let (start, start_cpu_time) = (Instant::now(), is_in_background.then(read_cpu_time));
+        let deadline = start + if is_in_background { BACKGROUND.slice } else { FOREGROUND.slice };
+        let slice = poll_fn(|context| {
+            Poll::Ready(run_slice(deadline, thread_kind, || task.as_mut().poll(context)))
+        })
+        .await;
+        let duration =
+            start_cpu_time.map_or_else(|| start.elapsed(), |time| read_cpu_time() - time);
+        account.uncharged_time += duration;
+        total_duration += duration;
+        if let Poll::Ready(output) = slice.output {
+            return output;
+        }
+        slice.priority.inspect(|&priority| owner.set_priority(priority));
+        needs_background |= slice.needs_background;
+        owner.set_background(
+            needs_background || slice.has_yielded && total_duration >= MAX_FOREGROUND_DURATION,
+        );
+        thread_kind = ThreadKind::Foreground;
+        futures_util::pending!();
+    }
+}

@@ -1,0 +1,245 @@
+//! One client's view of a branch: settings, counters and at most one transaction.
+//!
+//! Invariants:
+//! - A session holds a snapshot, a branch lock and a connection only while a transaction is open.
+//!   The exception is a connection with state that cannot be copied, such as temporary tables.
+//! - The snapshot changes only while SQLite has read nothing in the transaction.
+
+mod actions;
+mod idle_lock;
+mod optimistic_write;
+mod transactions;
+mod unused_state;
+
+use std::{sync::Arc, time::Instant};
+
+use pagefork_protocol::tenant::{Position, Principal};
+use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
+use pagefork_types::Lsn;
+use serde::{Deserialize, Serialize};
+
+use self::{actions::Action, unused_state::UnusedState};
+use crate::{
+    Arguments, ExecutionSummary, Interrupt, RowVisitor, SqlResult, SqliteEngine,
+    StatementDescription,
+    connection::Connection,
+    counters::SessionCounters,
+    pragma::PragmaSettings,
+    sql_text::{StatementKind, classify_statement, parse_flag_assignment, split_first_statement},
+};
+
+const DEFAULT_BUSY_TIMEOUT_MILLIS: u32 = 5_000;
+
+/// What a session remembers between transactions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionState {
+    settings: PragmaSettings,
+    busy_timeout_millis: Option<u32>,
+    counters: SessionCounters,
+}
+
+impl SessionState {
+    fn get_busy_timeout_millis(&self) -> u32 {
+        self.busy_timeout_millis.unwrap_or(DEFAULT_BUSY_TIMEOUT_MILLIS)
+    }
+}
+
+/// The state of one SQL connection. Dropping it rolls back its transaction.
+///
+/// A server runs statements inside [`SqliteEngine::run_task`]. Dropping the future of one stops it and ends the session:
+/// every later call fails until [`Self::restore_state`].
+pub struct Session {
+    engine: SqliteEngine,
+    branch: Arc<BranchAddress>,
+    position: Position,
+    state: SessionState,
+    connection: Option<Box<Connection>>,
+    transaction: TransactionState,
+    /// Replaces the next lookup.
+    guessed_head: Option<(Snapshot, BranchLock)>,
+    /// Whether a lookup has followed the last guess.
+    is_head_confirmed: bool,
+    commit_lsn: Option<Lsn>,
+    read_lsn: Option<Lsn>,
+    is_cancelled: bool,
+    interrupt: Interrupt,
+    unused_state: UnusedState,
+}
+
+#[derive(Default)]
+struct TransactionState {
+    /// A deferred BEGIN reaches SQLite with the next statement, which decides the kind of lookup.
+    has_pending_begin: bool,
+    is_read_only: bool,
+    validated_at: Option<Instant>,
+}
+
+impl Session {
+    pub(crate) fn new(
+        engine: SqliteEngine,
+        branch: BranchAddress,
+        position: Position,
+        state: SessionState,
+    ) -> Self {
+        Self {
+            engine,
+            branch: Arc::new(branch),
+            position,
+            state,
+            connection: None,
+            transaction: TransactionState::default(),
+            guessed_head: None,
+            is_head_confirmed: false,
+            commit_lsn: None,
+            read_lsn: None,
+            is_cancelled: false,
+            interrupt: Interrupt::default(),
+            unused_state: UnusedState::default(),
+        }
+    }
+
+    /// Runs exactly one statement.
+    pub async fn execute(
+        &mut self,
+        sql: &str,
+        arguments: Arguments<'_>,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<ExecutionSummary> {
+        let kind = classify_statement(sql);
+        self.update_unused_state(sql);
+        let has_arguments = !arguments.positional.is_empty() || !arguments.named.is_empty();
+        match kind {
+            _ if has_arguments || self.is_cancelled => {}
+            StatementKind::BeginDeferred { is_read_only } if self.is_autocommit() => {
+                self.transaction = TransactionState {
+                    has_pending_begin: true,
+                    is_read_only,
+                    ..TransactionState::default()
+                };
+                visitor.visit_columns(&[]);
+                return Ok(ExecutionSummary::default());
+            }
+            StatementKind::EndTransaction if self.transaction.has_pending_begin => {
+                self.transaction = TransactionState::default();
+                visitor.visit_columns(&[]);
+                return Ok(ExecutionSummary::default());
+            }
+            // The next statement takes a connection that has the new settings.
+            StatementKind::Other { .. } if self.is_autocommit() && self.connection.is_none() => {
+                if let Some((name, value)) = parse_flag_assignment(sql) {
+                    self.unused_state.add_setting_name(&name);
+                    self.state.settings.0.insert(name, value);
+                    visitor.visit_columns(&[]);
+                    return Ok(ExecutionSummary::default());
+                }
+            }
+            _ => {}
+        }
+        if kind == StatementKind::RowChange
+            && let Some(result) = self.try_optimistic_write(sql, arguments).await
+        {
+            result?;
+            visitor.visit_columns(&[]);
+        } else {
+            self.schedule_action(sql, kind, Action::Execute(arguments, visitor)).await?;
+        }
+        let SessionCounters { last_insert_rowid, change_count, .. } = self.state.counters;
+        Ok(match kind {
+            StatementKind::RowChange => ExecutionSummary {
+                affected_row_count: change_count as u64,
+                last_insert_rowid: Some(last_insert_rowid),
+            },
+            _ => ExecutionSummary::default(),
+        })
+    }
+
+    /// Runs statements separated by semicolons until one fails, and discards their rows.
+    pub async fn execute_sequence(&mut self, mut sql: &str) -> SqlResult<()> {
+        while let Some((statement, remainder)) = split_first_statement(sql) {
+            self.execute(statement, Arguments::default(), &mut ()).await?;
+            sql = remainder;
+        }
+        Ok(())
+    }
+
+    pub async fn describe(&mut self, sql: &str) -> SqlResult<StatementDescription> {
+        let mut description = None;
+        let kind = StatementKind::Other { is_write: false };
+        self.schedule_action::<()>(sql, kind, Action::Describe(&mut description)).await?;
+        Ok(description.expect("a successful action sets the description"))
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        !self.transaction.has_pending_begin
+            && self.connection.as_ref().is_none_or(|connection| connection.is_autocommit())
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.is_cancelled
+    }
+
+    /// Discards everything but the LSNs and the interrupt, and continues from a result of [`Self::export_state`].
+    pub fn restore_state(&mut self, state: SessionState) {
+        let session = Self::new(self.engine.clone(), (*self.branch).clone(), self.position, state);
+        let interrupt = self.interrupt.clone();
+        *self = Self { commit_lsn: self.commit_lsn, read_lsn: self.read_lsn, interrupt, ..session };
+    }
+
+    /// Returns the argument for [`Self::restore_settings`]. Unlike [`Self::export_state`], it may not
+    /// describe the whole session.
+    pub fn copy_settings(&self) -> SessionState {
+        self.state.clone()
+    }
+
+    /// Undoes the pragmas since [`Self::copy_settings`], and keeps temporary objects.
+    pub fn restore_settings(&mut self, state: SessionState) {
+        self.state = SessionState { counters: self.state.counters, ..state };
+    }
+
+    /// Returns a handle that fails the running statement and later ones without ending the session.
+    pub fn get_interrupt(&mut self) -> Interrupt {
+        self.interrupt.create_handle()
+    }
+
+    /// Fails between a request of the [`Interrupt`] and [`Self::clear_interrupt`].
+    pub fn check_interrupt(&self) -> SqlResult<()> {
+        self.interrupt.check_request()
+    }
+
+    pub fn clear_interrupt(&mut self) {
+        self.interrupt = Interrupt::default();
+    }
+
+    /// Returns the LSN of the last commit since the previous call, else of the last snapshot read.
+    pub fn take_lsn(&mut self) -> Option<Lsn> {
+        self.commit_lsn.take().or(self.read_lsn.take())
+    }
+
+    /// Later statements and commits run as `principal`, those of the open transaction too. Returns `false`
+    /// if that transaction has the branch lock, and `principal` is not known to be allowed to write.
+    pub async fn set_principal(&mut self, principal: Principal) -> bool {
+        if self.branch.principal == principal {
+            return true;
+        }
+        Arc::make_mut(&mut self.branch).principal = principal;
+        self.transaction.validated_at = None;
+        let mut has_lock = false;
+        if let Some(connection) = &self.connection
+            && let Some(mut transaction) = connection.get_transaction()
+            && let Some(access) = &mut transaction.write_access
+        {
+            access.branch = self.branch.clone();
+            has_lock = access.lock.is_some();
+        }
+        !has_lock
+            || (self.engine.0.client.open_snapshot(&self.branch, Position::Head).await)
+                .is_ok_and(|head| head.get_info().is_writable)
+    }
+
+    /// Returns `None` if the session cannot leave this node: it is in a transaction, has temporary
+    /// objects, or was cancelled.
+    pub fn export_state(&self) -> Option<SessionState> {
+        let is_movable = self.is_autocommit() && self.connection.is_none() && !self.is_cancelled;
+        is_movable.then(|| self.state.clone())
+    }
+}

@@ -1,0 +1,324 @@
+//! An attached branch: its file system, and the committed pages under it.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use pagefork_pagefs::{
+    Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource,
+    Transaction,
+};
+use pagefork_protocol::{ownership::OwnershipClaim, tenant::PostgresTag};
+use pagefork_store_client::{Client, Snapshot, TenantQuota};
+use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, error};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    backends::ClientBackends, commits::Commits, cpu_meter::CpuMeter, policy::PersistPolicy,
+};
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A read of this size comes from the kernel's readahead, and so from a scan.
+const SCAN_READ_BYTES: u32 = 64 << 10;
+const PREFETCH_WINDOW_BYTES: u64 = 1 << 20;
+/// How many windows a prefetch is ahead of the scan, at most.
+const MAX_PREFETCH_DISTANCE: u64 = 8;
+
+pub(crate) struct Branch {
+    pub client: Client,
+    pub quota: TenantQuota,
+    pub cpu_meter: Arc<CpuMeter>,
+    pub claim: OwnershipClaim,
+    pub uid: u32,
+    pub gid: u32,
+    pub state: Mutex<BranchState>,
+    pub commits: Commits,
+    pub backends: ClientBackends,
+    /// Held during an ownership check, so that concurrent callers share the next one.
+    pub check_lock: tokio::sync::Mutex<()>,
+    pub fenced: CancellationToken,
+    fence_cause: OnceLock<Error>,
+}
+
+pub(crate) struct BranchState {
+    pub file_system: FileSystem,
+    /// It changes atomically with `FileSystem::release_changes`.
+    pub head: Head,
+    pub policy: PersistPolicy,
+    /// The next commit of WAL records it in the branch's history.
+    pub schema_change_count: u32,
+    /// The number of the first commit of WAL that can contain the last commit record of a client.
+    pub transaction_commit_number: u64,
+    pub operation_count: u64,
+    /// This node was the owner at some later time.
+    pub confirmed_time: Instant,
+}
+
+/// The pages that one operation has fetched, each with the LSN at which it was read. The operation holds
+/// them because the cache might not.
+#[derive(Default)]
+pub(crate) struct FetchedPages(FxHashMap<PageNumber, (Lsn, Bytes)>);
+
+impl FetchedPages {
+    fn find_page(&self, head: &Head, page_number: PageNumber) -> Option<Bytes> {
+        match self.0.get(&page_number) {
+            Some((lsn, page)) if *lsn >= head.get_change_lsn(page_number) => Some(page.clone()),
+            _ => head.snapshot.get_cached_page(page_number),
+        }
+    }
+
+    fn add_pages(&mut self, snapshot: &Snapshot, page_numbers: &[PageNumber], pages: Vec<Bytes>) {
+        let lsn = snapshot.get_info().lsn;
+        self.0.extend(page_numbers.iter().copied().zip(pages.into_iter().map(|page| (lsn, page))));
+    }
+}
+
+/// The last commit.
+pub(crate) struct Head {
+    pub snapshot: Snapshot,
+    /// The last commit of the `Data` domain. Commits of WAL are far more frequent.
+    pub data_lsn: Lsn,
+    /// The number of the last commit of the `Wal` domain.
+    pub wal_commit_count: u64,
+}
+
+impl Head {
+    pub fn new(snapshot: Snapshot) -> Self {
+        Self { data_lsn: snapshot.get_info().lsn, wal_commit_count: 0, snapshot }
+    }
+
+    pub fn get_lsn(&self) -> Lsn {
+        self.snapshot.get_info().lsn
+    }
+
+    pub fn get_tag(&self) -> PostgresTag {
+        self.snapshot.get_info().attributes.engine_tag.into()
+    }
+
+    /// Returns an LSN after which the page has not changed.
+    fn get_change_lsn(&self, page_number: PageNumber) -> Lsn {
+        let is_data = Domain::from_page_number(page_number) == Domain::Data;
+        if is_data { self.data_lsn } else { self.get_lsn() }
+    }
+}
+
+/// The inner result is the operation's. The outer one fails once the branch is fenced.
+pub(crate) type OperationResult<T> = Result<FileResult<T>>;
+
+pub(crate) fn convert_file_error(error: FileError) -> Error {
+    let code = match error {
+        FileError::Corrupt(_) => ErrorCode::Corrupt,
+        FileError::NoSpace => ErrorCode::StorageFull,
+        _ => ErrorCode::Internal,
+    };
+    Error::new(code, error.to_string())
+}
+
+pub(crate) async fn open_file_system(
+    head: &Head,
+    budget: &Arc<MemoryBudget>,
+) -> Result<FileSystem> {
+    let page_size = head.snapshot.get_info().layout.page_size;
+    if page_size as usize != PAGE_SIZE {
+        return Err(error!(InvalidArgument, "page_size={page_size}, expected {PAGE_SIZE}"));
+    }
+    let mut fetched = FetchedPages::default();
+    loop {
+        match FileSystem::open(budget.clone(), &|number| fetched.find_page(head, number)) {
+            Err(FileError::MissingPages(numbers)) => {
+                let pages = head.snapshot.read_pages(numbers.iter().copied()).await?;
+                fetched.add_pages(&head.snapshot, &numbers, pages);
+            }
+            result => return result.map_err(convert_file_error),
+        }
+    }
+}
+
+impl Branch {
+    pub fn new(
+        client: Client,
+        claim: OwnershipClaim,
+        user: (u32, u32),
+        state: BranchState,
+    ) -> Self {
+        let quota = client.get_tenant_quota(claim.tenant_id);
+        Self {
+            cpu_meter: CpuMeter::new(quota.clone()),
+            quota,
+            client,
+            claim,
+            uid: user.0,
+            gid: user.1,
+            state: Mutex::new(state),
+            commits: Commits::default(),
+            backends: ClientBackends::default(),
+            check_lock: tokio::sync::Mutex::new(()),
+            fenced: CancellationToken::new(),
+            fence_cause: OnceLock::new(),
+        }
+    }
+
+    /// Forces a recovery if `pg_control` records a clean shutdown of an ancestor, so that a fork's
+    /// unlogged tables are empty whether or not its parent was running. Each shutdown writes a new
+    /// checkpoint position to that file, so the timeline's own differs from the fork point's.
+    pub async fn discard_inherited_shutdown(&self) -> Result<()> {
+        let head = self.get_snapshot();
+        let is_shut_down = self.state.lock().policy.committed_control.is_shut_down;
+        if !is_shut_down || head.get_info().timeline.parent_id.is_none() {
+            return Ok(());
+        }
+        let control_page = self.run_transaction(|files| files.find_control_page()).await?;
+        if let Some((page_number, page)) = control_page.map_err(convert_file_error)?
+            && head.get_fork_point().read_pages([page_number]).await? == [page]
+        {
+            let result = self.run_transaction(|files| files.force_recovery()).await?;
+            result.map_err(convert_file_error)?;
+        }
+        Ok(())
+    }
+
+    /// Makes every operation fail from now on. Returns the first cause.
+    pub fn fence_branch(&self, cause: Error) -> Error {
+        let cause = self.fence_cause.get_or_init(|| cause).clone();
+        self.fenced.cancel();
+        self.commits.fail_waiters(&cause);
+        cause
+    }
+
+    pub fn check_is_unfenced(&self) -> Result<()> {
+        self.fence_cause.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub async fn wait_until_fenced(&self) -> Error {
+        self.fenced.cancelled().await;
+        self.check_is_unfenced().expect_err("a fenced branch has a cause")
+    }
+
+    /// Repeats `attempt` while its error is transient. Any final error fences the branch. PostgreSQL then
+    /// recovers as after a crash, which empties its unlogged tables, so an outage has no timeout.
+    pub async fn retry_or_fence<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        use ErrorCode::{OutcomeUnknown, QuotaExceeded, StorageFull, Unavailable};
+        let outage_codes = [OutcomeUnknown, QuotaExceeded, StorageFull, Unavailable];
+        self.retry_request(attempt, &outage_codes).await.map_err(|error| self.fence_branch(error))
+    }
+
+    /// Repeats `attempt` while its error is transient: without a timeout for `outage_codes`, and otherwise
+    /// for up to [`RETRY_TIMEOUT`].
+    pub async fn retry_request<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut attempt: impl FnMut() -> F,
+        outage_codes: &[ErrorCode],
+    ) -> Result<T> {
+        use ErrorCode::{HeadMoved, InvalidArgument, TenantNotFound, TimelineReplaced, TooLarge};
+        let mut deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            // A process cannot be killed while it waits for a reply, so fencing ends the wait.
+            let error = match self.fenced.run_until_cancelled(attempt()).await {
+                Some(Ok(output)) => return Ok(output),
+                Some(Err(error)) => error,
+                None => return Err(self.wait_until_fenced().await),
+            };
+            let is_final = matches!(
+                error.code,
+                HeadMoved | TimelineReplaced | TenantNotFound | InvalidArgument | TooLarge
+            );
+            if outage_codes.contains(&error.code) {
+                deadline = Instant::now() + RETRY_TIMEOUT;
+                self.state.lock().operation_count += 1;
+            } else if is_final || Instant::now() > deadline {
+                return Err(error);
+            }
+            time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Fails with `MissingPages` instead of waiting.
+    pub fn try_operation<T>(
+        &self,
+        fetched: &FetchedPages,
+        operation: impl FnOnce(&mut FileSystem, &mut PersistPolicy, PageSource<'_>) -> FileResult<T>,
+    ) -> OperationResult<T> {
+        self.check_is_unfenced()?;
+        let BranchState { file_system, head, policy, operation_count, .. } =
+            &mut *self.state.lock();
+        *operation_count += 1;
+        match operation(file_system, policy, &|number| fetched.find_page(head, number)) {
+            Err(error @ (FileError::Spill(_) | FileError::Corrupt(_))) => {
+                Err(self.fence_branch(convert_file_error(error)))
+            }
+            result => Ok(result),
+        }
+    }
+
+    /// Repeats `operation` until it has all its pages.
+    pub async fn run_operation<T>(
+        &self,
+        operation: impl Fn(&mut FileSystem, &mut PersistPolicy, PageSource<'_>) -> FileResult<T>,
+    ) -> OperationResult<T> {
+        let mut fetched = FetchedPages::default();
+        loop {
+            let page_numbers = match self.try_operation(&fetched, &operation)? {
+                Err(FileError::MissingPages(page_numbers)) => page_numbers,
+                result => return Ok(result),
+            };
+            let fetch = self.retry_or_fence(|| self.fetch_pages(&page_numbers));
+            let (snapshot, pages) = Box::pin(fetch).await?;
+            fetched.add_pages(&snapshot, &page_numbers, pages);
+        }
+    }
+
+    pub async fn run_transaction<T>(
+        &self,
+        operation: impl Fn(&mut Transaction<'_>) -> FileResult<T>,
+    ) -> OperationResult<T> {
+        self.run_operation(|file_system, _, source| file_system.run_transaction(source, &operation))
+            .await
+    }
+
+    pub fn get_snapshot(&self) -> Snapshot {
+        self.state.lock().head.snapshot.clone()
+    }
+
+    async fn fetch_pages(&self, page_numbers: &[PageNumber]) -> Result<(Snapshot, Vec<Bytes>)> {
+        let snapshot = self.get_snapshot();
+        let pages = snapshot.read_pages(page_numbers.iter().copied()).await?;
+        Ok((snapshot, pages))
+    }
+
+    /// Returns the pages that a scan needs soon after this read. There are some once in each window.
+    pub fn list_prefetch_pages(&self, id: InodeId, offset: u64, length: u32) -> Vec<PageNumber> {
+        let window_start = offset.next_multiple_of(PREFETCH_WINDOW_BYTES);
+        if length < SCAN_READ_BYTES || window_start >= offset + u64::from(length) {
+            return Vec::new();
+        }
+        // The distance grows by one window at a time, so that a short scan fetches little extra.
+        let find_prefetch_offset =
+            |index: u64| (index + index.min(MAX_PREFETCH_DISTANCE - 1) + 1) * PREFETCH_WINDOW_BYTES;
+        let window_index = window_start / PREFETCH_WINDOW_BYTES;
+        let (start, end) =
+            (find_prefetch_offset(window_index), find_prefetch_offset(window_index + 1));
+        let result = self.try_operation(&FetchedPages::default(), |file_system, _, source| {
+            file_system.run_transaction(source, |transaction| {
+                transaction.read_file(id, start, (end - start) as u32)
+            })
+        });
+        match result {
+            Ok(Err(FileError::MissingPages(page_numbers))) => page_numbers,
+            _ => Vec::new(),
+        }
+    }
+
+    /// Adds pages to the shared cache. A read that needs them reports any error.
+    pub async fn prefetch_pages(self: Arc<Self>, page_numbers: Vec<PageNumber>) {
+        let _ = self.get_snapshot().read_pages(page_numbers).await;
+    }
+}

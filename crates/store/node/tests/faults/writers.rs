@@ -1,0 +1,205 @@
+//! Writers that are delayed, or that fail while they hold or wait for a branch lock.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pagefork_protocol::{
+    cluster::NodeRole,
+    lookup::LOCK_LEASE_DURATION,
+    record::{MIN_GENERATION_DURATION, STAGE_TIMEOUT},
+    tenant::TimelineAttributes,
+};
+use pagefork_simulated_platform::run_simulation;
+use pagefork_store_client::CommitBuilder;
+use pagefork_types::ErrorCode;
+use tokio::time::{self, Instant};
+
+use crate::{
+    cluster::{TestCluster, TestNode},
+    tenant::{TestTenant, create_client, generate_page},
+};
+
+const LOCK_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[test]
+fn refuse_a_delayed_writer_whichever_log_node_fails_meanwhile() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        for (node, version) in cluster.log_nodes.iter().zip(1..) {
+            let delayed_base = tenant.open_head().await.unwrap();
+            tenant.write_pages(0..1, version).await.unwrap();
+            node.host.get_disk().lose_power();
+            let result = tenant.commit_pages(delayed_base, 0..1, 0).await;
+            assert_eq!(result.unwrap_err().code, ErrorCode::HeadMoved);
+            tenant.verify_pages().await;
+            node.start_process();
+            cluster.wait_until_serving().await;
+        }
+    });
+}
+
+#[test]
+fn release_a_lock_whose_renewal_follows_its_commit() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let (address, delay) = (tenant.get_main_address(), Duration::from_millis(20));
+        simulation.set_network_delay(delay..=delay);
+        // Some of these commits have been applied, and not yet acknowledged, when the first renewal is sent.
+        for hold_ms in (600..900).step_by(10) {
+            let (base, lock) = tenant.client.lock_branch(&address, Duration::ZERO).await.unwrap();
+            time::sleep(Duration::from_millis(hold_ms)).await;
+            let attributes = base.get_info().attributes;
+            let commit = CommitBuilder::new(base, address.principal, Vec::new());
+            commit.commit(attributes, Some(lock)).await.unwrap();
+            time::sleep(10 * delay).await;
+        }
+    });
+}
+
+#[test]
+fn skip_the_lock_waiters_of_failed_query_nodes() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let address = tenant.get_main_address();
+        let (_, lock) = tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+        let nodes = [1, 2, 3].map(|index| TestNode::new(&simulation, NodeRole::Query, index));
+        for node in &nodes {
+            let handle = node.start_process().await.unwrap();
+            let (host, address) = (node.host.clone(), address.clone());
+            node.host.spawn_task(async move {
+                let client = create_client(&host, handle);
+                join_all((0..20).map(|_| client.lock_branch(&address, LOCK_TIMEOUT))).await;
+            });
+        }
+        time::sleep(2 * LOCK_LEASE_DURATION).await;
+
+        nodes[0].host.crash_process();
+        nodes[1].host.pause_process();
+        let log_hosts: Vec<_> = cluster.log_nodes.iter().map(|node| node.host.clone()).collect();
+        simulation.partition_network(std::slice::from_ref(&nodes[2].host), &log_hosts);
+        drop(lock);
+        let start = Instant::now();
+        tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+        let max_wait = LOCK_LEASE_DURATION + Duration::from_millis(200);
+        assert!(start.elapsed() < max_wait, "virtual time: {:?}", start.elapsed());
+    });
+}
+
+#[test]
+fn keep_the_order_of_lock_waiters_for_longer_than_a_lease() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let address = tenant.get_main_address();
+        let grant_times = join_all((0..5).map(async |index| {
+            time::sleep(index * LOCK_LEASE_DURATION).await;
+            let _lock = tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+            let grant_time = Instant::now();
+            time::sleep(LOCK_LEASE_DURATION.mul_f64(2.5)).await;
+            grant_time
+        }))
+        .await;
+        let is_exclusive =
+            |earlier: &Instant, later: &Instant| *earlier + 2 * LOCK_LEASE_DURATION < *later;
+        assert!(grant_times.is_sorted_by(is_exclusive), "{grant_times:?}");
+    });
+}
+
+#[test]
+fn keep_the_stage_of_a_writer_that_waits_for_its_next_page() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let (base, page_count) = (tenant.open_head().await.unwrap(), 400);
+        let mut commit = CommitBuilder::new(base, tenant.get_main_address().principal, Vec::new());
+        for page_number in 0..page_count {
+            commit.write_page(page_number, generate_page(page_number, 1)).await.unwrap();
+        }
+        time::sleep(2 * STAGE_TIMEOUT).await;
+        let head = commit.commit(TimelineAttributes { page_count, engine_tag: 0 }, None).await;
+        assert!(head.unwrap().read_page_uncached(250).await.unwrap() == generate_page(250, 1));
+    });
+}
+
+#[test]
+fn accept_a_writer_that_was_idle_for_several_session_generations() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 0).await.unwrap();
+        let busy_client = create_client(&cluster.query_host, cluster.cluster.clone());
+        let idle_client = std::mem::replace(&mut tenant.client, busy_client);
+        for version in 1..=2 {
+            time::sleep(MIN_GENERATION_DURATION + Duration::from_secs(1)).await;
+            tenant.write_pages(0..1, version).await.unwrap();
+        }
+        tenant.client = idle_client;
+        tenant.write_pages(0..1, 3).await.unwrap();
+    });
+}
+
+#[test]
+fn report_an_expired_stage_as_retryable() {
+    // With more pages, a chunk finds the stage missing. Otherwise the last chunk or the commit does.
+    for remaining_page_count in [0, 2000] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            let base = tenant.open_head().await.unwrap();
+            let mut commit =
+                CommitBuilder::new(base, tenant.get_main_address().principal, Vec::new());
+            for page_number in 0..400 {
+                commit.write_page(page_number, generate_page(page_number, 1)).await.unwrap();
+            }
+            time::sleep(Duration::from_secs(1)).await;
+            let log_hosts = Vec::from_iter(cluster.log_nodes.iter().map(|node| node.host.clone()));
+            simulation.partition_network(std::slice::from_ref(&cluster.query_host), &log_hosts);
+            time::sleep(2 * STAGE_TIMEOUT).await;
+            simulation.heal_network();
+
+            let page_count = 400 + remaining_page_count;
+            let finish_commit = async {
+                for page_number in 400..page_count {
+                    commit.write_page(page_number, generate_page(page_number, 1)).await?;
+                }
+                commit
+                    .commit(TimelineAttributes { page_count, engine_tag: 0 }, None)
+                    .await
+                    .map(drop)
+            };
+            let error = finish_commit.await.unwrap_err();
+            assert!(
+                error.code == ErrorCode::Unavailable && error.message.contains("stage_id="),
+                "{error:?}"
+            );
+            tenant.write_pages(0..page_count, 2).await.unwrap();
+            tenant.verify_pages().await;
+        });
+    }
+}
+
+#[test]
+fn keep_the_lock_while_a_bulk_read_crosses_a_slow_link() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..768, 1).await.unwrap();
+        // The limit applies only to open connections, and this read uses every replica.
+        tenant.open_head().await.unwrap().read_range_uncached(0..768).await.unwrap();
+        for node in &cluster.storage_nodes {
+            simulation.limit_response_rate(&cluster.query_host, &node.host, 200 << 10);
+        }
+        let address = tenant.get_main_address();
+        let (head, lock) = tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+        let checked_head = head.clone();
+        lock.set_stall_check(move || checked_head.has_stalled_read());
+        tokio::select! {
+            biased;
+            _ = tenant.client.lock_branch(&address, LOCK_TIMEOUT) => panic!("the reader lost its lock"),
+            pages = head.read_range_uncached(0..256) => assert!(pages.unwrap()[255] == generate_page(255, 1)),
+        }
+    });
+}

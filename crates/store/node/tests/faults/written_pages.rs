@@ -1,0 +1,44 @@
+//! The lists of written pages, with which a query node shares cached pages between a fork and its parent.
+
+use std::time::Duration;
+
+use pagefork_protocol::tenant::Position;
+use pagefork_simulated_platform::run_simulation;
+use pagefork_store_client::BranchAddress;
+use tokio::time;
+
+use crate::{
+    cluster::TestCluster,
+    tenant::{TestTenant, create_client, generate_page},
+};
+
+#[test]
+fn keep_a_list_that_arrives_after_its_read_has_continued() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..3, 0).await.unwrap();
+        tenant.fork_branch("fork").await.unwrap();
+        let address = BranchAddress { name: "fork".to_owned(), ..tenant.get_main_address() };
+        let base = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
+        tenant.commit_pages(base, 2..3, 1).await.unwrap();
+        // The log sends a new client only the tenant's last 4,096 events.
+        for index in 0..4096 {
+            tenant.fork_branch(&format!("other-{index}")).await.unwrap();
+        }
+
+        tenant.client = create_client(&cluster.query_host, cluster.cluster.clone());
+        let fork = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
+        for node in &cluster.log_nodes {
+            simulation.delay_responses(&cluster.query_host, &node.host, Duration::from_millis(50));
+        }
+        tenant.open_head().await.unwrap().read_pages(1..3).await.unwrap();
+        time::sleep(Duration::from_secs(1)).await;
+        assert!(fork.read_page(0).await.unwrap() == generate_page(0, 0));
+        assert!(fork.get_cached_page(1).is_none(), "the read waited for the list");
+
+        time::sleep(Duration::from_secs(1)).await;
+        assert!(fork.get_cached_page(1) == Some(generate_page(1, 0)), "the list was discarded");
+        assert!(fork.read_page(2).await.unwrap() == generate_page(2, 1));
+    });
+}

@@ -1,0 +1,93 @@
+//! Recognizes the format of an import's input, and reads its locale.
+
+use std::{
+    io::Cursor,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, bail, ensure};
+use pagefork_sqlite_transfer::sql_splitter::BYTE_ORDER_MARK;
+use pagefork_types::sqlite_header::{MAGIC, describe_foreign_format};
+use tempfile::{NamedTempFile, TempPath};
+use tokio::{
+    fs::File,
+    io::{self, AsyncRead, AsyncReadExt},
+};
+
+use super::archive_definition::ArchiveDefinition;
+use crate::client_commands::postgres_properties::{ARCHIVE_MAGIC, DatabaseLocale, EXPORT_HEADER};
+
+const PREFIX_BYTES: u64 = 512;
+/// Bounds the line of a plain export that has its locale.
+const MAX_LOCALE_BYTES: u64 = 1 << 20;
+const TAR_MAGIC_OFFSET: usize = 257;
+
+pub enum DumpSource {
+    Script { input: Box<dyn AsyncRead + Unpin>, locale: Option<DatabaseLocale> },
+    Archive(Archive),
+}
+
+pub struct Archive {
+    pub path: PathBuf,
+    pub definition: ArchiveDefinition,
+    /// Deletes the copy of a stream.
+    _temporary_path: Option<TempPath>,
+}
+
+impl DumpSource {
+    /// `path` is `None` for standard input.
+    pub async fn open_path(path: Option<&Path>) -> Result<Self> {
+        let mut input: Box<dyn AsyncRead + Unpin> = match path {
+            Some(path) if path.is_dir() => return Self::open_archive(path.into(), None).await,
+            Some(path) => Box::new(File::open(path).await?),
+            None => Box::new(io::stdin()),
+        };
+        let mut prefix = Vec::new();
+        (&mut input).take(PREFIX_BYTES).read_to_end(&mut prefix).await?;
+        let is_tar = prefix.get(TAR_MAGIC_OFFSET..).is_some_and(|it| it.starts_with(b"ustar"));
+        if !is_tar && !prefix.starts_with(ARCHIVE_MAGIC) {
+            return Self::open_script(prefix, input).await;
+        }
+        if let Some(path) = path.filter(|path| path.is_file()) {
+            return Self::open_archive(path.into(), None).await;
+        }
+        let (file, path) = NamedTempFile::new()?.into_parts();
+        // `copy` also flushes.
+        io::copy(&mut prefix.as_slice().chain(input), &mut File::from_std(file)).await?;
+        Self::open_archive(path.to_path_buf(), Some(path)).await
+    }
+
+    async fn open_archive(path: PathBuf, temporary_path: Option<TempPath>) -> Result<Self> {
+        let definition = ArchiveDefinition::read_archive(&path).await?;
+        Ok(Self::Archive(Archive { path, definition, _temporary_path: temporary_path }))
+    }
+
+    async fn open_script(
+        mut prefix: Vec<u8>,
+        mut input: Box<dyn AsyncRead + Unpin>,
+    ) -> Result<Self> {
+        ensure!(!prefix.is_empty(), "it is empty");
+        ensure!(!prefix.starts_with(MAGIC), "it is a SQLite database, not a dump");
+        if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = prefix[..] {
+            bail!("it is UTF-16; pipe it through `iconv -f UTF-16 -t UTF-8`, and import -");
+        }
+        if let Some(description) = describe_foreign_format(&prefix) {
+            bail!("it is {description}");
+        }
+        let mut locale = None;
+        if prefix.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&prefix).starts_with(EXPORT_HEADER) {
+            (&mut input).take(MAX_LOCALE_BYTES).read_to_end(&mut prefix).await?;
+            let second_line = prefix.split(|&byte| byte == b'\n').nth(1);
+            locale = DatabaseLocale::parse_comment(second_line.unwrap_or_default())?;
+        }
+        Ok(Self::Script { input: Box::new(Cursor::new(prefix).chain(input)), locale })
+    }
+
+    /// Returns `None` for a script that is not an export.
+    pub fn get_locale(&self) -> Option<&DatabaseLocale> {
+        match self {
+            Self::Script { locale, .. } => locale.as_ref(),
+            Self::Archive(archive) => archive.definition.locale.as_ref(),
+        }
+    }
+}

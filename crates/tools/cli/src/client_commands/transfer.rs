@@ -1,0 +1,200 @@
+//! `pagefork import` and `pagefork export`.
+
+use std::{
+    io::{self, IsTerminal},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use pagefork_sdk::{ApiClient, Branch, ExportOptions, is_postgres_url};
+use pagefork_sqlite::SqliteEngine;
+use pagefork_sqlite_transfer::{
+    ExportFormat, Import, ImportSource, TransferSummary, create_progress_bar, export_to_file,
+    export_to_writer,
+};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{
+    branch::PositionOptions,
+    directory_import::import_directory,
+    output::Output,
+    postgres_export::{ExportSource, export_dump, run_at_position},
+    postgres_import::{PostgresImportOptions, import_dump},
+};
+
+pub const IMPORT_EXAMPLES: &str = "\
+The import is one commit. It never writes to FILE, which may be in use.
+
+Examples:
+  pagefork import acme main app.db
+  pagefork import acme main dump.sql
+  pagefork import acme main - < dump.sql
+  pagefork import shop main shop.dump      # PostgreSQL: any format of pg_dump
+  pagefork import --directory /srv/customers";
+
+pub const EXPORT_EXAMPLES: &str = "\
+Examples:
+  pagefork export acme main app.db
+  pagefork export acme main before.db --timestamp 2027-01-06T08:00:00Z
+  pagefork export shop main shop.dump      # PostgreSQL: an archive, or a script for .sql and -
+  pagefork export acme main - | gzip > app.db.gz";
+
+#[derive(Args)]
+pub struct ImportCommand {
+    #[arg(required_unless_present = "directory")]
+    tenant: Option<String>,
+    #[arg(required_unless_present = "directory")]
+    branch: Option<String>,
+    /// A database file or an SQL dump, or - for standard input.
+    #[arg(required_unless_present = "directory")]
+    file: Option<PathBuf>,
+    /// Import each database under this directory into a tenant named after its file. Requires the
+    /// admin token. Run it again to continue after an interruption.
+    #[arg(long, conflicts_with = "tenant")]
+    directory: Option<PathBuf>,
+    /// With --directory, the number of concurrent imports.
+    #[arg(long, conflicts_with = "tenant", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=256))]
+    jobs: u16,
+    /// Do not run SQLite's integrity_check on the file first.
+    #[arg(long)]
+    skip_integrity_check: bool,
+    #[command(flatten)]
+    postgres_options: PostgresImportOptions,
+}
+
+#[derive(Args)]
+pub struct ExportCommand {
+    tenant: String,
+    branch: String,
+    /// The file to create, or - for standard output.
+    file: PathBuf,
+    #[command(flatten)]
+    position: PositionOptions,
+    /// Replace FILE if it exists.
+    #[arg(long)]
+    force: bool,
+    /// SQLite: copy the pages as they are. It is faster and needs half the disk space, but keeps deleted
+    /// values in full-text indexes and statistics.
+    #[arg(long)]
+    raw: bool,
+    /// PostgreSQL: the database to export. Required if the branch has others than postgres.
+    #[arg(long, value_name = "NAME")]
+    database: Option<String>,
+}
+
+impl ImportCommand {
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        // A dump or an integrity check can evaluate them in the local SQLite.
+        SqliteEngine::provide_math_functions();
+        let checks_integrity = !self.skip_integrity_check;
+        if let Some(directory) = &self.directory {
+            let import = import_directory(client, directory, self.jobs, checks_integrity, output);
+            return run_until_signal(import).await;
+        }
+        let ((tenant, branch), file) =
+            self.tenant.zip(self.branch).zip(self.file).expect("clap requires the arguments");
+        let Branch { url, logical_bytes, .. } = client.get_branch(&tenant, &branch).await?;
+        if is_postgres_url(&url) {
+            let path = (!is_standard_stream(&file)).then_some(file.as_path());
+            let import = import_dump(client, &url, path, &self.postgres_options);
+            let lsn = import.await.with_context(|| format!("cannot import {file:?}"))?;
+            return Ok(
+                output.print_message(&json!({ "lsn": lsn }), &format!("Imported at lsn={lsn}."))?
+            );
+        }
+        ensure!(
+            self.postgres_options == PostgresImportOptions::default(),
+            "--database, --skip-locale and --skip-setting apply only to a PostgreSQL tenant"
+        );
+
+        // The server refuses this too, but only after the source has been read, which can take long.
+        if logical_bytes > 0 {
+            let result = client.execute_sql(&tenant, &branch, SqliteEngine::USER_OBJECT_QUERY);
+            ensure!(
+                result.await?.rows.is_empty(),
+                "branch {branch:?} is not empty; import into a new tenant, or drop all tables and views first"
+            );
+        }
+        let source = match is_standard_stream(&file) {
+            true => ImportSource::StandardInput,
+            false => ImportSource::Path(file.clone()),
+        };
+        let import = async {
+            let import =
+                Import::prepare_source(source, checks_integrity, create_progress_bar()).await?;
+            import.upload_and_verify(client, &tenant, &branch).await
+        };
+        let summary =
+            run_until_signal(import).await.with_context(|| format!("cannot import {file:?}"))?;
+        let Some(row_bytes) = summary.unreadable_row_bytes else {
+            return print_summary("Imported and verified", &summary, output);
+        };
+        eprintln!(
+            "warning: SQL on the branch cannot read a row of {row_bytes} bytes; the extension and an export can"
+        );
+        print_summary("Imported", &summary, output)
+    }
+}
+
+impl ExportCommand {
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        let Self { tenant, branch, file, position, force, raw, database } = self;
+        let description = client.get_branch(&tenant, &branch).await?;
+        if is_postgres_url(&description.url) {
+            ensure!(!raw, "--raw applies only to a SQLite tenant");
+            let path = (!is_standard_stream(&file)).then_some(file.as_path());
+            let export = async |source: ExportSource<'_>| {
+                run_until_signal(export_dump(client, source, database.as_deref(), path, force))
+                    .await
+            };
+            (run_at_position(client, &tenant, description, position, export).await)
+                .with_context(|| format!("cannot export to {file:?}"))?;
+            let Some(path) = path else { return Ok(()) };
+            let size_bytes = path.metadata()?.len();
+            let message = format!("Exported {}.", ByteSize(size_bytes).display().si());
+            return Ok(output.print_message(&json!({ "size_bytes": size_bytes }), &message)?);
+        }
+        ensure!(database.is_none(), "--database applies only to a PostgreSQL tenant");
+        // The schema can name them.
+        SqliteEngine::provide_math_functions();
+        let format = if raw { ExportFormat::Raw } else { ExportFormat::Vacuumed };
+        let PositionOptions { lsn, timestamp } = position;
+        let options = ExportOptions { lsn, timestamp };
+        let export = client.export_database(&tenant, &branch, &options).await?;
+        let progress = create_progress_bar();
+        if is_standard_stream(&file) {
+            ensure!(!io::stdout().is_terminal(), "standard output is a terminal; redirect it");
+            return export_to_writer(export, format, &mut tokio::io::stdout(), &progress)
+                .await
+                .map(drop);
+        }
+        let summary = (run_until_signal(export_to_file(export, format, &file, force, &progress))
+            .await)
+            .with_context(|| format!("cannot export to {file:?}"))?;
+        progress.finish_and_clear();
+        print_summary("Exported", &summary, output)
+    }
+}
+
+fn is_standard_stream(file: &Path) -> bool {
+    file.as_os_str() == "-"
+}
+
+fn print_summary(verb: &str, summary: &TransferSummary, output: &mut Output) -> Result<()> {
+    let size = ByteSize(summary.size_bytes).display().si();
+    Ok(output.print_message(summary, &format!("{verb} {size} at lsn={}.", summary.lsn))?)
+}
+
+/// Drops `task` on SIGINT or SIGTERM, so that it removes its temporary files.
+pub async fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        result = task => result,
+        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
