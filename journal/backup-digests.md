@@ -15,7 +15,7 @@ No check noticed, because each compared the backup with itself.
 | Give the replay's timeline its true size | Not built. It repairs no existing backup, catalogs need a migration, and `list_replay_bases` recognizes these timelines by their empty attributes |
 | **Take sizes only from live branches** | Chosen. Every truncation is also stored as a discard, so a position that nobody can read needs no size. Old backups and catalogs work unchanged |
 
-`crates/tools/cli/tests/backup/format_4_after_recovery` is such a backup, which 94ad23a wrote.
+`tests/system/backup/format_4_after_recovery` is such a backup, which 94ad23a wrote.
 
 ## The independent check
 

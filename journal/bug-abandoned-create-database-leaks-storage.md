@@ -9,7 +9,7 @@
 **Fix.** On such an abort, the preloaded library repeats that callback's steps: it drops the buffers and sync requests, removes the directory, and
 logs the removal for forks and recoveries. Authorizing the commit before the wait lost, because the commit could then follow a revocation.
 
-**Test.** `database_copies::remove_the_copy_of_an_aborted_statement` in `crates/tools/cli/tests/postgres`.
+**Test.** `database_copies::remove_the_copy_of_an_aborted_statement` in `tests/system/postgres`.
 
 **Limits.** A kill of the instance or a fork during the statement keeps the files, as a crash of any PostgreSQL server does.
 After an immediate stop during the statement, stock PostgreSQL 18 kept a directory of 85 MiB that no database used.

@@ -17,7 +17,7 @@ normally arrives in time. Otherwise the WAL is held. Unless the backend ends its
 | Name the tokens in the log record | The catalog would refuse commits that were authorized milliseconds earlier, with the same effect. It knows neither keys nor expiry |
 
 **Tests.** `sessions::discard_authorized_commit_after_a_pause_of_the_owner` and `sessions::keep_the_instance_after_revoking_a_throttled_writer`
-in `crates/tools/cli/tests/postgres`.
+in `tests/system/postgres`.
 
 **Cost and limits.** One more FUSE request for each writing transaction. If a token ends while a pause or a log outage holds its commit, the
 branch's sessions end and its unlogged tables are emptied. A request that is already in a connection's send queue or in the network can still arrive late.

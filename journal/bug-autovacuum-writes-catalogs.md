@@ -22,7 +22,7 @@ A reader's schema ID is derived from its process number.
 
 ## Test
 
-In `crates/tools/cli/tests/postgres`: `autovacuum::apply_hooks_to_index_expressions`, `access::restrict_parallel_workers_of_readers` and
+In `tests/system/postgres`: `autovacuum::apply_hooks_to_index_expressions`, `access::restrict_parallel_workers_of_readers` and
 `access::discard_in_concurrent_readers`.
 
 ## Cost and limits

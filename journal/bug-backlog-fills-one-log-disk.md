@@ -23,4 +23,4 @@ Refusing entries and purging behind a snapshot are always safe in Raft. If the v
 **Why it was reverted.** It passed the simulated case. On real processes it [stopped a partition beside a dead voter](bug-dead-voter-keeps-snapshot-reserve.md), which took a
 second heuristic to correct, and with backlogs in three partitions the follower [still stayed full](bug-own-snapshots-take-snapshot-reserve.md).
 
-**Test.** `expect_failure_follower_fills_its_disk_reserve` in `crates/store/node/tests/faults/log_disk_use.rs` shows the bug.
+**Test.** `expect_failure_follower_fills_its_disk_reserve` in `crates/testing/simulator/tests/faults/log_disk_use.rs` shows the bug.

@@ -6,4 +6,4 @@
 
 **Fix.** For a SQLite fork, it removes the variable if its value is the caller's token. Other variables stay, because a caller may pass a token deliberately.
 
-**Test.** `remove_only_the_callers_token_from_pgpassword` in `crates/tools/cli/tests/operations`.
+**Test.** `remove_only_the_callers_token_from_pgpassword` in `tests/system/api/operations`.

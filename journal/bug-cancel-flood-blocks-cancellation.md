@@ -11,7 +11,7 @@ A request takes one of the node's 32 permits before its key is checked, and a wr
 A request that finds no free permit takes [one of its IP address](bug-cancel-keys-guessed-without-limit.md), and is compared with that address's
 sessions. The requests of 10 ms share one message to each other node, so a flood cannot multiply the messages.
 
-`clients::cancel_after_many_wrong_keys` in `crates/tools/cli/tests/postgres` tests it.
+`clients::cancel_after_many_wrong_keys` in `tests/system/postgres` tests it.
 
 ## Cost and limits
 

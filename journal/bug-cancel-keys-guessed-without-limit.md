@@ -9,6 +9,6 @@ A debug build compared 20,000 keys from one Python thread in 2.8 s. At that rate
 
 **Fix.** Each address has its own 32 permits. A node now compares a session's key with at most 256 wrong ones a second, which gives 194 days for one instance.
 
-**Test.** `clients::limit_wrong_keys_from_the_session_address` in `crates/tools/cli/tests/postgres`.
+**Test.** `clients::limit_wrong_keys_from_the_session_address` in `tests/system/postgres`.
 
 **Cost.** A flood delays the cancel requests of its own address again.

@@ -17,7 +17,7 @@ A database for the node alone: existing tenants have none, and it would add to e
 
 ## Test
 
-`database_copies::disconnect_from_the_template_during_a_slow_checkpoint` in `crates/tools/cli/tests/postgres`.
+`database_copies::disconnect_from_the_template_during_a_slow_checkpoint` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -18,6 +18,6 @@ Recording each transaction's outcome in the log would answer the third case exac
 It was not built. So after a lost response and a node failure together, a `ROLLBACK` still succeeds and says nothing about that commit.
 
 **Tests.** `aborts::report_an_unknown_outcome_for_a_commit_whose_node_is_lost` and `batons::continue_transaction_through_either_node` in
-`crates/tools/cli/tests/hrana`. Both failed without the fix; the second had expected the wrong code.
+`tests/system/sqlite/hrana`. Both failed without the fix; the second had expected the wrong code.
 
 **Cost.** A first `COMMIT` after its node's failure also gets `outcome_unknown`.

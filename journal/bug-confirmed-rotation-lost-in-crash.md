@@ -11,6 +11,6 @@ once a majority of each partition has synced it, and [a rolled-back disk counts 
 
 **Rejected.** Reading from every replica instead would refuse all tokens while the controller and one log node are down.
 
-**Test.** `rotation::confirm_a_rotation_only_once_a_log_majority_has_stored_it` in `crates/tools/cli/tests/access`. Its first version, with one unwritable node, failed without the fix.
+**Test.** `rotation::confirm_a_rotation_only_once_a_log_majority_has_stored_it` in `tests/system/api/access`. Its first version, with one unwritable node, failed without the fix.
 
 **Cost.** While most replicas of a partition cannot write, a rotation applies but returns `"confirmed": false`, and `key retire` returns `outcome_unknown`.

@@ -20,7 +20,7 @@ A checkpoint after each `ALTER`: migrations and imports run thousands. `setval`:
 
 ## Test
 
-`sequences::keep_committed_values_of_copied_sequences` in `crates/tools/cli/tests/postgres`.
+`sequences::keep_committed_values_of_copied_sequences` in `tests/system/postgres`.
 
 ## Cost and limits
 

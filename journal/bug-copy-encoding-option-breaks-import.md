@@ -6,4 +6,4 @@
 
 **Fix.** The option follows the list's opening parenthesis, or else the last token before `WHERE`. Quoted names, `E''` and dollar quotes count.
 
-**Test.** The first script of `imports::match_psql_in_session_state` in `crates/tools/cli/tests/postgres`.
+**Test.** The first script of `imports::match_psql_in_session_state` in `tests/system/postgres`.

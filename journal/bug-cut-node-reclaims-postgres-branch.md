@@ -8,6 +8,6 @@
 
 **Option that lost.** Reading before every claim would add two round trips to the start of each fork.
 
-**Test.** `cut_link::take_no_ownership_while_storage_is_unreachable` in `crates/tools/cli/tests/postgres`.
+**Test.** `cut_link::take_no_ownership_while_storage_is_unreachable` in `tests/system/postgres`.
 
 **Limit.** Logins during the first attempt still fail with it.

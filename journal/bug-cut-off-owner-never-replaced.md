@@ -17,7 +17,7 @@ Taking over after one refusal or after 2 s: an election of the log would depose 
 
 ## Test
 
-`cut_link::commit_while_the_owner_cannot_reach_the_log` in `crates/tools/cli/tests/postgres`.
+`cut_link::commit_while_the_owner_cannot_reach_the_log` in `tests/system/postgres`.
 
 ## Cost and limits
 

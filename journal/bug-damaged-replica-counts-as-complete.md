@@ -10,6 +10,6 @@
 
 **Rejected.** Ignoring damaged replicas in trims too. Their new records are durable, and one corrupt block of a single replica would stop its tenant's writes for good.
 
-**Test.** `count_no_damaged_replica_as_complete` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `count_no_damaged_replica_as_complete` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** A move waits for the repair of a replica that it keeps.

@@ -10,7 +10,7 @@
 
 **Rejected.** Dropping old reports would refuse writes with one replica down and one wrong clock.
 
-**Test.** `confirm_no_wrong_clock_by_the_old_report_of_a_stopped_replica` in `crates/store/node/tests/faults/clocks.rs` failed before the fix.
+**Test.** `confirm_no_wrong_clock_by_the_old_report_of_a_stopped_replica` in `crates/testing/simulator/tests/faults/clocks.rs` failed before the fix.
 
 **Cost.** If one of three replicas has been down for 50 s and the other two clocks disagree, each entry waits for their difference, or for the drift if that is less.
 In one simulated run with a follower's clock an hour ahead, a commit took 151, 266 and 389 ms after 10, 20 and 30 minutes of the outage. After 43 minutes a fork

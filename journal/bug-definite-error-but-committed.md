@@ -23,7 +23,7 @@ Waiting for the statement's result. It would be returned under a token that has 
 
 ## Test
 
-`access::close_sessions_of_invalid_tokens` in `crates/tools/cli/tests/postgres`, which had asserted the wrong code, and
+`access::close_sessions_of_invalid_tokens` in `tests/system/postgres`, which had asserted the wrong code, and
 `send_definite_errors_only_between_requests` in `protocol_state.rs`.
 
 ## Cost and limits

@@ -25,7 +25,7 @@ s has passed. Otherwise it holds the bytes. A client that disconnects during the
 
 ## Test
 
-`sessions::end_logins_of_invalid_tokens` and `sessions::confirm_tokens_after_a_pause_of_the_owner` in `crates/tools/cli/tests/postgres`.
+`sessions::end_logins_of_invalid_tokens` and `sessions::confirm_tokens_after_a_pause_of_the_owner` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -15,4 +15,4 @@ not aborts are those after a constraint, and a failed `COMMIT`. An unknown outco
 The state stayed in the stream, because a session must match stock SQLite in the equivalence tests.
 
 **Tests.** `abort_a_transaction_that_a_description_rolled_back`, `abort_only_the_transaction_that_a_script_leaves_unfinished` and
-`keep_the_pragmas_that_a_script_set_before_its_transaction` in `crates/tools/cli/tests/hrana/aborts.rs`. All failed without the fix, which has no cost.
+`keep_the_pragmas_that_a_script_set_before_its_transaction` in `tests/system/sqlite/hrana/aborts.rs`. All failed without the fix, which has no cost.

@@ -23,7 +23,7 @@ Holding an incomplete message back in the relay. A row can have 1 GB, so some li
 
 ## Test
 
-The last two cases of `sessions::notice_disconnect_behind_unread_requests` in `crates/tools/cli/tests/postgres`.
+The last two cases of `sessions::notice_disconnect_behind_unread_requests` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -10,7 +10,7 @@
 
 **Rejected.** One diverged replica is no proof against the log, and would let one disk stop a partition. Starting a new history automatically would lose acknowledged commits without an operator's decision.
 
-**Test.** `refuse_commits_of_other_tenants_on_a_log_that_has_lost_entries` and `report_a_log_that_reuses_lsns_and_keep_both_histories` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `refuse_commits_of_other_tenants_on_a_log_that_has_lost_entries` and `report_a_log_that_reuses_lsns_and_keep_both_histories` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** The partition is read-only until its current disks return, or the diverged tenants are deleted.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A later report without the divergence removes it.
 
-**Test.** `deliver_no_record_of_a_log_that_has_lost_entries` in `crates/store/node/tests/faults/segment_replicas.rs` now ends with a commit and an uncached read.
+**Test.** `deliver_no_record_of_a_log_that_has_lost_entries` in `crates/testing/simulator/tests/faults/segment_replicas.rs` now ends with a commit and an uncached read.
 
 **Cost.** None.
 

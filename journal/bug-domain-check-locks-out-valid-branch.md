@@ -10,6 +10,6 @@
 
 The planner does not use a domain's constraint, so a skipped one hides no row. A table's can, so a failure of its check still refuses the start.
 
-**Test.** `collations::accept_valid_constraints` in `crates/tools/cli/tests/postgres`.
+**Test.** `collations::accept_valid_constraints` in `tests/system/postgres`.
 
 **Limit.** A violating value is returned, [as on stock PostgreSQL](../docs/inherent-limits.md).

@@ -12,6 +12,6 @@ an old tenant directory. But the log nodes are not the only source: such control
 **Fix.** Every heartbeat says whether its node knows a founded partition, which a tenant needs. The controllers continue if no node of any role does, as many log and storage nodes
 have reported as one partition needs, and no new node has appeared for 2 s. A revival then needs those log and storage nodes to be empty or as old as the founding, which exceeds the fault bounds.
 
-**Tests.** `start_a_new_cluster_whose_controller_was_emptied_before_its_first_partition` and `take_no_cluster_for_new_while_one_node_knows_a_partition` in `crates/store/node/tests/faults/cached_maps.rs`.
+**Tests.** `start_a_new_cluster_whose_controller_was_emptied_before_its_first_partition` and `take_no_cluster_for_new_while_one_node_knows_a_partition` in `crates/testing/simulator/tests/faults/cached_maps.rs`.
 
 **Review,** by reading. The rule founds no group, so it starts no second history. One controller's cached map with a founded partition disables it, and within the fault bounds a majority has one.

@@ -13,7 +13,7 @@ That list replaces `--join`, in which a removed controller or an alias had block
 **Rejected.** Requiring the override whenever a voter is empty would end the automatic recovery from a power loss that destroys one disk.
 
 **Test.** `revive_no_former_membership_whose_tombstone_was_erased` in `crates/store/replication/tests/groups/old_disks.rs`; `revive_no_former_controllers_after_one_of_them_was_erased` and
-`recover_from_a_power_loss_that_destroys_the_disk_of_one_controller` in `crates/store/node/tests/faults/controllers.rs`.
+`recover_from_a_power_loss_that_destroys_the_disk_of_one_controller` in `crates/testing/simulator/tests/faults/controllers.rs`.
 
 **Cost.** Heartbeats and statuses carry a list of addresses. That recovery of the controllers needs a running node of another role, and every controller that is neither draining nor lost.
 

@@ -7,4 +7,4 @@
 **Fix.** They now set both. The owner comes first, because a later change would take over the grants to `postgres`. As for other owners,
 `postgres` becomes a member of that role.
 
-**Test.** `commands::import_and_export_dumps` in `crates/tools/cli/tests/postgres`.
+**Test.** `commands::import_and_export_dumps` in `tests/system/postgres`.

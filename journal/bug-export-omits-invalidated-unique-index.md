@@ -10,4 +10,4 @@
 **Options that lost.** A dump with the index could not be imported, because its rows violate it. A refusal would withhold the data that needs repair, and would
 also follow a failed or running `CREATE INDEX CONCURRENTLY`, which can leave the same flags.
 
-**Test.** `collations::verify_indexes_without_recorded_versions` in `crates/tools/cli/tests/postgres`.
+**Test.** `collations::verify_indexes_without_recorded_versions` in `tests/system/postgres`.

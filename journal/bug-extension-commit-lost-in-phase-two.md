@@ -10,6 +10,6 @@ counter, missed the commit in the first phase, and committed in the second, whos
 **Fix.** A commit from the extension stores the counter. The [refusal](bug-extension-split-transaction.md) of a second persistent
 database alone would have left the same loss for an in-memory one.
 
-**Test.** `recognize_a_commit_after_the_header_was_evicted` in `crates/tools/cli/tests/extension`, which failed without the fix.
+**Test.** `recognize_a_commit_after_the_header_was_evicted` in `tests/system/sqlite/extension`, which failed without the fix.
 
 **Cost.** Each such commit logs one more delta, of a few bytes.

@@ -8,4 +8,4 @@ recognize the commit in the first phase, and the second phase ignored the refusa
 
 **Fix.** Any write of an empty file's header is a commit, and the second phase refuses too.
 
-**Test.** `refuse_a_retry_on_an_empty_branch_again` in `crates/tools/cli/tests/extension`, which failed without the fix. The fix has no cost.
+**Test.** `refuse_a_retry_on_an_empty_branch_again` in `tests/system/sqlite/extension`, which failed without the fix. The fix has no cost.

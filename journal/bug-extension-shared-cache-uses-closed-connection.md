@@ -8,6 +8,6 @@ several connections open one file, and SQLite does not say which one calls it.
 **Fix.** Once a second connection has opened the file, whatever needs the connection is refused. Skipping the check instead would
 bring the split transactions back.
 
-**Test.** `refuse_a_write_through_a_shared_cache` in `crates/tools/cli/tests/extension`, which failed without the fix.
+**Test.** `refuse_a_write_through_a_shared_cache` in `tests/system/sqlite/extension`, which failed without the fix.
 
 **Cost.** Connections that share a cache can only read a main branch.

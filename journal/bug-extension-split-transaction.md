@@ -19,7 +19,7 @@ Such a branch now commits in the second phase, where it is the first and SQLite 
 written, no phase is safe, and the transaction is refused.
 
 **Tests.** `refuse_to_write_a_branch_and_another_persistent_database` and `roll_back_the_branch_when_a_temporary_file_cannot_commit`
-in `crates/tools/cli/tests/extension`. Both failed without the fix.
+in `tests/system/sqlite/extension`. Both failed without the fix.
 
 **Cost.** A documented use is withdrawn: a move takes two transactions. SQLite does not tell a VFS whether a locked database has
 changed, so `BEGIN IMMEDIATE` needs `mode=ro` on a file that is only read.

@@ -28,7 +28,7 @@ branch. Each shutdown writes a new checkpoint position, so the two are equal onl
 
 ## Test
 
-`unlogged::keep_rows_after_failed_start` in `crates/tools/cli/tests/postgres`.
+`unlogged::keep_rows_after_failed_start` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -19,5 +19,5 @@ prepared sandbox whose process has exited.
 
 ## Test
 
-`unlogged::empty_fork_after_failed_start` in `crates/tools/cli/tests/postgres`. No test of the project covers the skipping of dead
+`unlogged::empty_fork_after_failed_start` in `tests/system/postgres`. No test of the project covers the skipping of dead
 sandboxes.

@@ -22,7 +22,7 @@ Invalidating the cache at each change, which costs a notification for each creat
 
 ## Test
 
-`directories::list_all_files_beside_other_scans` in `crates/tools/cli/tests/postgres` makes the three scans in a fixed order.
+`directories::list_all_files_beside_other_scans` in `tests/system/postgres` makes the three scans in a fixed order.
 
 ## Cost and limits
 

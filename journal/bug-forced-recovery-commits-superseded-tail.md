@@ -12,7 +12,7 @@ The first version gave a copy the head of its last segment instead of the highes
 
 **Rejected.** The uncommitted entries cannot be dropped, because they can include acknowledged commits. Truncating replicas would undo the commit of a stage whose chunks have left the backlog.
 
-**Test.** `recover_from_a_log_whose_last_entries_were_superseded` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `recover_from_a_log_whose_last_entries_were_superseded` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** A replayed head gets a new LSN, and the pages that the replay overwrote are kept while its branch exists. If a lost entry purged a branch that had been forked after its last trimmed commit,
 or shortened the retention, the common position may have been collected. Reads that depend on it then fail.

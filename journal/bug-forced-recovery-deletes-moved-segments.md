@@ -11,7 +11,7 @@ placement epoch. If each listed node lacks the segment, is lost or has been remo
 
 **Rejected.** Rebuilding placements during the recovery would have to wait for every storage node. Comparing LSNs between storage nodes cannot relist a holder, and would keep copies with lost entries forever.
 
-**Test.** `find_a_segment_whose_move_the_log_has_lost` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `find_a_segment_whose_move_the_log_has_lost` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** One more request for each removal. A replaced copy stays while a listed replica is down. After such a recovery, the segment is unreadable until its holder's next sweep and the move.
 

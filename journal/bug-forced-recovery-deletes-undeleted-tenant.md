@@ -11,7 +11,7 @@ The controller omits a tenant with a change in progress, whose deletion may have
 
 **Rejected.** Restoring every deleted tenant would make its tokens work again, and nothing would purge it.
 
-**Test.** `purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** A new command and request. After a recovery, purges of deleted tenants wait for the controller.
 

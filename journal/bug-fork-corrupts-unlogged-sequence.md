@@ -22,7 +22,7 @@ Refusing the affected releases. Their full list is not known.
 
 ## Test
 
-`unlogged::persist_init_fork_of_a_sequence` in `crates/tools/cli/tests/postgres`.
+`unlogged::persist_init_fork_of_a_sequence` in `tests/system/postgres`.
 
 ## Cost and limits
 

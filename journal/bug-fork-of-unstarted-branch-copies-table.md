@@ -10,7 +10,7 @@ Its scan then set hint bits, and the fork committed those pages.
 **Options that lost.** Without the scan, `amcheck` misses changed character classes. Without the commit, the fork's second start, which never defers,
 would verify again.
 
-**Test.** `storage::write_little_in_a_fork_without_recorded_versions` in `crates/tools/cli/tests/postgres`.
+**Test.** `storage::write_little_in_a_fork_without_recorded_versions` in `tests/system/postgres`.
 
 **Limits.** Each such fork still waits for its verification. As after the tenant's own scan, a fork commits the hint bits if it later writes much or has unlogged rows.
 One that skipped the commit verifies again at its second start, and commits them with its recovered pages.

@@ -22,7 +22,7 @@ Counting dirty pages. Recovery and hint bits dirty a parent's pages, which a for
 
 ## Test
 
-`storage_quota::count_and_keep_unlogged_rows_of_a_fork` in `crates/tools/cli/tests/postgres`.
+`storage_quota::count_and_keep_unlogged_rows_of_a_fork` in `tests/system/postgres`.
 
 ## Cost and limits
 

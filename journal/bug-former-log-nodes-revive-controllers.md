@@ -46,7 +46,7 @@ Otherwise they would elect a leader and append to A's diverged log.
 **Fix, for the reused tenant ID.** Each term of the controller numbers its tenants from a random start among about 3 billion, and the state keeps the used ranges. Only the founding term
 starts at 1. A term that creates M tenants meets a lost term's N with a probability of about (M + N) / 3 billion. A number from the clock lost: 32 bits allow about one tenant a second.
 
-**Tests.** `crates/store/node/tests/faults/revivals.rs`, and the unit tests in `crates/store/replication/src/history.rs`.
+**Tests.** `crates/testing/simulator/tests/faults/revivals.rs`, and the unit tests in `crates/store/replication/src/history.rs`.
 
 **Cost.** The snapshot file has version 2 and the controller's state version 4. Tenant IDs no longer follow the order of creation.
 

@@ -22,7 +22,7 @@ Checking only on the forwarding node. Its bytes can wait for any time on the way
 
 ## Test
 
-`sessions::end_logins_of_invalid_tokens` in `crates/tools/cli/tests/postgres`.
+`sessions::end_logins_of_invalid_tokens` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -10,7 +10,7 @@
 
 **Rejected.** Bounding the backlog by the former limit would slow every bulk load. That was reasoned, not measured.
 
-**Test.** `read_a_backlog_that_was_acknowledged_before_the_storage_disks_filled` in `crates/store/node/tests/faults/disks.rs`.
+**Test.** `read_a_backlog_that_was_acknowledged_before_the_storage_disks_filled` in `crates/testing/simulator/tests/faults/disks.rs`.
 
 **Cost.** The block cache shrinks until flushes succeed.
 

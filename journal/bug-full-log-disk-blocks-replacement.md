@@ -10,6 +10,6 @@
 
 **Rejected.** Replacing it whenever a member is low on space would repeat for ever if every placement has such a node.
 
-**Test.** `replace_a_log_node_whose_disk_is_too_full_to_found_a_partition` in `crates/store/node/tests/faults/moves.rs`.
+**Test.** `replace_a_log_node_whose_disk_is_too_full_to_found_a_partition` in `crates/testing/simulator/tests/faults/moves.rs`.
 
 **Cost.** None. Until the node is drained or has space, the partition is reported as having no leader.

@@ -15,6 +15,6 @@ plus 16 MiB. It shrinks by what a snapshot lacks, just before that is written, a
 
 **Measured** on a busy machine, with a development build and three full ext4 file systems of 200 MiB. All 6,000 deletions succeeded, also in one run with a program that took every free byte each millisecond.
 
-**Test.** `delete_more_branches_than_the_wal_holds_on_full_disks` in `crates/store/node/tests/faults/log_disk_use.rs` deletes 9,000 branches. Without the reserve, deletion 2,776 failed.
+**Test.** `delete_more_branches_than_the_wal_holds_on_full_disks` in `crates/testing/simulator/tests/faults/log_disk_use.rs` deletes 9,000 branches. Without the reserve, deletion 2,776 failed.
 
 **Open, by reasoning.** A program that keeps taking freed space drains the reserve by one snapshot for each WAL segment. A state that has grown by over 16 MiB since the last snapshot does not fit.

@@ -10,7 +10,7 @@
 
 **Rejected.** Doing so for every draining node would run the copies of ordinary drains at once.
 
-**Test.** `drain_full_storage_nodes_that_have_never_flushed_a_segment` in `crates/store/node/tests/faults/disks.rs`.
+**Test.** `drain_full_storage_nodes_that_have_never_flushed_a_segment` in `crates/testing/simulator/tests/faults/disks.rs`.
 
 **Not covered.** Two draining nodes whose flushes fail despite free space still wait for each other. Stopping one of them makes it count as lost.
 `expect_failure_io_errors_on_two_nodes_block_their_drain` shows it.

@@ -11,7 +11,7 @@
 are duplicates is marked invalid. This cannot lock a branch out: it runs none of the tenant's code, it ignores other errors, and the versions are persisted
 before it begins, so that even a crash of the server does not repeat it.
 
-**Test.** `collations::verify_indexes_without_recorded_versions` in `crates/tools/cli/tests/postgres`. The original case, with glibc 2.36 and 2.39, passes too.
+**Test.** `collations::verify_indexes_without_recorded_versions` in `tests/system/postgres`. The original case, with glibc 2.36 and 2.39, passes too.
 
 **Cost.** That start reads for up to 30 s. So does [each fork of a position before it](bug-fork-of-unstarted-branch-copies-table.md), which may persist the versions only at its second start.
 

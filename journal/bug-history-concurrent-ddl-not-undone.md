@@ -21,7 +21,7 @@ An entry for each transaction. The newest, which the manual's recipe picks, woul
 
 ## Test
 
-`branches::undo_concurrent_schema_changes` in `crates/tools/cli/tests/postgres`.
+`branches::undo_concurrent_schema_changes` in `tests/system/postgres`.
 
 ## Cost and limits
 

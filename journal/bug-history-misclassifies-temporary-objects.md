@@ -10,6 +10,6 @@
 **Option that lost.** Identifying every dropped object with `getObjectIdentityParts`. It raises an error if an object that it names is
 already gone, which would fail the `DROP`.
 
-**Test.** `branches::list_schema_changes` in `crates/tools/cli/tests/postgres`.
+**Test.** `branches::list_schema_changes` in `tests/system/postgres`.
 
 **Limits.** A trigger, policy, default or constraint that depends on a temporary object counts as temporary. It ends with the session anyway.

@@ -18,7 +18,7 @@ Counting every object outside a temporary schema: a temporary table's defaults, 
 
 ## Test
 
-`branches::list_schema_changes` in `crates/tools/cli/tests/postgres`.
+`branches::list_schema_changes` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -19,7 +19,7 @@ Every strategy is checked. So is each partition key and immutable `CHECK` constr
 
 ## Test
 
-`collations::check_every_kind_of_partition` in `crates/tools/cli/tests/postgres`. It has no case for a `CHECK` constraint on a container
+`collations::check_every_kind_of_partition` in `tests/system/postgres`. It has no case for a `CHECK` constraint on a container
 type.
 
 ## Cost and limits

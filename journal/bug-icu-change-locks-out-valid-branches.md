@@ -18,7 +18,7 @@ and commit after each index.
 
 ## Test
 
-`collations::accept_valid_databases` in `crates/tools/cli/tests/postgres`.
+`collations::accept_valid_databases` in `tests/system/postgres`.
 
 ## Cost and limits
 

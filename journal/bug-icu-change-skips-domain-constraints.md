@@ -13,7 +13,7 @@ In a domain's constraint, `VALUE` has the collation of the base type, not the do
 
 **Option that lost.** Casting each value to its domain again. An error would end the check at the first row, before the second `search_path` is tried.
 
-**Tests.** `collations::check_domain_constraints` and `collations::accept_valid_constraints` in `crates/tools/cli/tests/postgres`.
+**Tests.** `collations::check_domain_constraints` and `collations::accept_valid_constraints` in `tests/system/postgres`.
 
 **Cost and limits.** More tables are scanned. A row that violates a checked constraint for another reason, such as a replaced function, a
 third `search_path` or `lower()` of a renamed label, is still refused until it is corrected with the former versions.

@@ -31,7 +31,7 @@ Checking as the superuser, also after `SET ROLE`. A tenant's function could then
 
 ## Test
 
-`collations::accept_valid_constraints` and `collations::skip_checks_with_the_former_libraries` in `crates/tools/cli/tests/postgres`.
+`collations::accept_valid_constraints` and `collations::skip_checks_with_the_former_libraries` in `tests/system/postgres`.
 
 ## Cost and limits
 

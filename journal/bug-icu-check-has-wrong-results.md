@@ -14,7 +14,7 @@ Omitting the owner's schema. A function that exists only there would not be foun
 
 ## Test
 
-`collations::check_constraints_with_casts` and `collations::accept_valid_constraints` in `crates/tools/cli/tests/postgres`.
+`collations::check_constraints_with_casts` and `collations::accept_valid_constraints` in `tests/system/postgres`.
 
 ## Cost and limits
 

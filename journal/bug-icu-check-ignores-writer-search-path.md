@@ -17,7 +17,7 @@ Either order alone refuses the rows of the other writer.
 
 ## Test
 
-`collations::accept_valid_constraints` in `crates/tools/cli/tests/postgres`.
+`collations::accept_valid_constraints` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -17,7 +17,7 @@ Skipping constraints with casts of enums, which [missed real violations](bug-icu
 
 ## Test
 
-`collations::accept_valid_constraints` in `crates/tools/cli/tests/postgres`.
+`collations::accept_valid_constraints` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -29,4 +29,4 @@ file or dump. A `PUT` rebuilds a table that stores its content, and otherwise na
 `import_accepts_stale_fts5_index.py` in `tests/known_issues` shows the first, and the `expect_failure_*` tests of the file below show the others.
 
 **Tests.** `refuse_only_stale_real_tokens_of_external_content` and `rebuild_stale_real_tokens_of_an_upload_with_stored_content` in
-`crates/tools/cli/tests/transfer/full_text.rs`. Both failed without the fix.
+`tests/system/sqlite/transfer/full_text.rs`. Both failed without the fix.

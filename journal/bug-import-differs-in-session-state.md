@@ -10,7 +10,7 @@
 | A `COPY` that is not UTF-8 was refused if it had `ENCODING` | The import added a second one | It adds none then |
 | Any session skipped DDL after the comment of the import's syntax check | The library matched only the text | Only an import's session does |
 
-**Test.** `imports::match_psql_in_session_state` in `crates/tools/cli/tests/postgres`.
+**Test.** `imports::match_psql_in_session_state` in `tests/system/postgres`.
 
 **Not a bug.** A role `Jürgen` that was created in a UTF-8 database is `JÃ¼rgen` in a LATIN1 database, because PostgreSQL does not convert shared
 catalogs. That database's export therefore has this name, for its owner as for those of its tables. An import into a LATIN1 database restores the same bytes.

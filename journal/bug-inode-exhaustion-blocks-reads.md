@@ -10,7 +10,7 @@
 
 **Rejected.** Checking `f_favail` misses user quotas, read-only remounts and I/O errors.
 
-**Test.** `refuse_only_writes_while_flushes_fail_with_free_space` in `crates/store/node/tests/faults/disks.rs`.
+**Test.** `refuse_only_writes_while_flushes_fail_with_free_space` in `crates/testing/simulator/tests/faults/disks.rs`.
 
 **Cost.** Transient write errors on two replicas at once refuse writes until a retry succeeds, a second later at the earliest.
 

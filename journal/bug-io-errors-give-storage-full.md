@@ -11,6 +11,6 @@ with `unavailable`, the node and its error. The status lists each such node.
 
 **Rejected.** Accepting the writes would make them unreadable once the nodes' memory is full.
 
-**Test.** `name_io_errors_as_the_cause_of_a_refusal` and `list_failing_flushes_in_the_status` in `crates/store/node/tests/faults/disks.rs`.
+**Test.** `name_io_errors_as_the_cause_of_a_refusal` and `list_failing_flushes_in_the_status` in `crates/testing/simulator/tests/faults/disks.rs`.
 
 **Cost.** A query node retries `unavailable` for 10 s, so a lasting fault is reported later, and a short one fails no write. An exhausted user quota of the file system counts as an I/O error.

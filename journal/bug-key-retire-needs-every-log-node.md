@@ -14,7 +14,7 @@ missed the change and a rolled-back disk could form a majority with the old keys
 
 **Rejected.** Ignoring the unreachable nodes in the confirmation brings back the old majority. Keys in each partition's log need a new record and snapshot format.
 
-**Tests.** `rotation::confirm_a_rotation_only_once_a_log_majority_has_stored_it` in `crates/tools/cli/tests/access`, and `token_keys` in `crates/store/node/tests/faults`.
+**Tests.** `rotation::confirm_a_rotation_only_once_a_log_majority_has_stored_it` in `tests/system/api/access`, and `token_keys` in `crates/testing/simulator/tests/faults`.
 `keep_a_rotation_that_a_majority_confirmed_beside_a_rolled_back_disk` failed without the verification.
 
 **Cost.** With the controllers down, a rebooted log node and one other of three confirm no keys until the third returns. Their partition waits for it too.

@@ -10,6 +10,6 @@ its key. It rotated again, and ended every token that had been issued meanwhile.
 The repetition of an admin rotation still gets 401 if it uses the token that the rotation ended. Answering it would give the new token to
 any holder of the old one who knows the `Idempotency-Key`. `key recover` prints it.
 
-**Test.** `rotation::return_the_original_key_for_a_repeated_rotation` in `crates/tools/cli/tests/access`, which failed without the fix.
+**Test.** `rotation::return_the_original_key_for_a_repeated_rotation` in `tests/system/api/access`, which failed without the fix.
 
 **Cost.** A new command and a new field in the controller's snapshot.

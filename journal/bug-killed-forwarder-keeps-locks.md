@@ -18,7 +18,7 @@ none is pending while the client does not read.
 
 ## Test
 
-`sessions::end_sessions_with_the_connection_of_their_forwarder` and `sessions::end_session_of_slow_reader_with_its_forwarder` in `crates/tools/cli/tests/postgres`.
+`sessions::end_sessions_with_the_connection_of_their_forwarder` and `sessions::end_session_of_slow_reader_with_its_forwarder` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -21,4 +21,4 @@ Refusing large messages. Branches that have one would stay unusable, and so woul
 
 ## Test
 
-`failover::recover_record_above_half_of_the_memory_limit` in `crates/tools/cli/tests/postgres`.
+`failover::recover_record_above_half_of_the_memory_limit` in `tests/system/postgres`.

@@ -11,6 +11,6 @@ so no removal that begins after the report can succeed. This also covers a curso
 
 **Rejected.** Discarding such a report altogether: delivery needs it to rewind the cursor after a failed batch.
 
-**Test.** `ignore_a_report_from_before_a_replica_was_dropped_and_added_again` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `ignore_a_report_from_before_a_replica_was_dropped_and_added_again` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** After each change of a placement, the next step or trim waits for new reports, which are requested every 500 ms.

@@ -11,7 +11,7 @@ same ID, it adopts the newest such map, unless that [refuses its directory](bug-
 
 **Rejected.** With the ID of any one peer, a former cluster's disk could give the node the wrong ID for good.
 
-**Test.** `receive_the_founding_id_from_peers_while_the_controllers_are_down` in `crates/store/node/tests/faults/upgrades.rs` failed before the fix.
+**Test.** `receive_the_founding_id_from_peers_while_the_controllers_are_down` in `crates/testing/simulator/tests/faults/upgrades.rs` failed before the fix.
 
 **Cost.** Such a node serves after about 2 s.
 

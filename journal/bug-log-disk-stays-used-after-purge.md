@@ -11,7 +11,7 @@ The WAL then also removes the spare segments that the smaller window does not ne
 
 **Rejected.** Periodic snapshots would rewrite a large idle catalog for ever.
 
-**Test.** `crates/store/node/tests/faults/log_disk_use.rs`.
+**Test.** `crates/testing/simulator/tests/faults/log_disk_use.rs`.
 
 **Cost.** One more snapshot after a burst.
 

@@ -17,7 +17,7 @@ leaves no file in doubt.
 
 ## Test
 
-`sessions::hold_statements_during_a_log_outage` in `crates/tools/cli/tests/postgres`.
+`sessions::hold_statements_during_a_log_outage` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -23,4 +23,4 @@ Adopting the new head while the ownership is still valid. That would be a second
 
 ## Test
 
-`sessions::hold_statements_during_a_log_outage` in `crates/tools/cli/tests/postgres`.
+`sessions::hold_statements_during_a_log_outage` in `tests/system/postgres`.

@@ -8,4 +8,4 @@
 
 **Fix.** A login whose instance was fenced during its start resolves the branch's name again.
 
-**Test.** `sessions::log_in_after_an_undelete_during_the_start` in `crates/tools/cli/tests/postgres`.
+**Test.** `sessions::log_in_after_an_undelete_during_the_start` in `tests/system/postgres`.

@@ -3,7 +3,7 @@
 **Found by** [the branch job on separate machines](separate-machines.md): at 5,000 jobs a second the cluster collapsed with idle cores, while the busiest leader sent 173 MB/s.
 The cause was only inferred there.
 
-**Reproduction.** `admission::recover_lookups_after_a_stall_on_a_link_with_limited_bandwidth`, in `crates/store/node/tests/faults`, runs in virtual time. A tenant forks 1,000 times a second,
+**Reproduction.** `admission::recover_lookups_after_a_stall_on_a_link_with_limited_bandwidth`, in `crates/testing/simulator/tests/faults`, runs in virtual time. A tenant forks 1,000 times a second,
 and another query node looks up its head 50 times a second over a link of 40 kB/s. Lookups took under 100 ms until the link stalled for one second.
 Those that began three seconds after the stall still failed with a timeout of 10 s.
 

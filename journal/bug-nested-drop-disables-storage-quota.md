@@ -10,6 +10,6 @@
 
 **Rejected.** Letting only top-level statements set it. A `TRUNCATE` in a function would fail, and a `TRUNCATE` trigger could insert without limit.
 
-**Test.** `storage_quota::accept_only_statements_that_free_space` in `crates/tools/cli/tests/postgres`.
+**Test.** `storage_quota::accept_only_statements_that_free_space` in `tests/system/postgres`.
 
 **Cost.** One more call to the node for each `DROP`, `TRUNCATE` and `VACUUM`, and four for each query of a `TRUNCATE` trigger that writes. The time was not measured.

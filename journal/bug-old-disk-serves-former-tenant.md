@@ -21,8 +21,8 @@ A disk that no release with founding IDs has opened cannot be told from an upgra
 **Rejected.** A check in heartbeats alone leaves a refused node serving, and a node must serve without a controller. Exiting on a mismatch
 would let one emptied controller stop the real cluster. One constant ID for all upgraded clusters would not separate two of them.
 
-**Tests.** `founding::refuse_the_disks_of_a_former_cluster` in `crates/store/node/tests/faults` and
-`rebuilt_cluster::serve_nothing_through_a_query_node_of_a_former_cluster` in `crates/tools/cli/tests/access`. Both failed with a constant ID.
-`crates/tools/cli/tests/upgrade.rs` checks that the clusters of earlier releases receive an ID.
+**Tests.** `founding::refuse_the_disks_of_a_former_cluster` in `crates/testing/simulator/tests/faults` and
+`rebuilt_cluster::serve_nothing_through_a_query_node_of_a_former_cluster` in `tests/system/api/access`. Both failed with a constant ID.
+`tests/system/upgrade.rs` checks that the clusters of earlier releases receive an ID.
 
 **Cost.** New formats of the identity file, the cached map and the controller's snapshot, each with a decoder for the old one.

@@ -11,6 +11,6 @@ its keys, and so its tokens. The first admin token still follows from the join s
 
 **Rejected.** Starting the tenant numbers at a random value leaves a chance of overlap that grows with the clusters.
 
-**Test.** `rebuilt_cluster::refuse_the_tokens_of_a_former_cluster` in `crates/tools/cli/tests/access`, which read the other tenant's row without the salt.
+**Test.** `rebuilt_cluster::refuse_the_tokens_of_a_former_cluster` in `tests/system/api/access`, which read the other tenant's row without the salt.
 
 **Cost.** None.

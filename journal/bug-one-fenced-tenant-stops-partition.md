@@ -10,6 +10,6 @@
 
 **Rejected.** Disabling the check for every recovered tenant would leave it off for good, also when old log disks return much later.
 
-**Test.** `replay_a_superseded_commit_that_precedes_nested_forks` and `accept_commits_of_other_tenants_if_a_recovery_fences_a_segment` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `replay_a_superseded_commit_that_precedes_nested_forks` and `accept_commits_of_other_tenants_if_a_recovery_fences_a_segment` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Not covered.** LSNs mark only a tenant's first recovery, so a fence that a later recovery causes still stops the partition until that tenant is deleted.

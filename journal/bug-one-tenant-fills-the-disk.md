@@ -8,7 +8,7 @@
 
 **Fix.** On a small disk, the limit starts at twice the limit on unflushed data, up to 512 MiB or half of the space. It is checked every 50 ms there, and unflushed bytes count four times, because replicas may share the disk. A refused SQLite tenant may delete rows until those commits have used as much as is still free. Concurrent compactions [reserve their space](bug-postponed-compaction-blocks-all-merges.md).
 
-**Test.** `leave_space_for_other_tenants_after_a_fast_load` in `crates/store/node/tests/faults/disks.rs`.
+**Test.** `leave_space_for_other_tenants_after_a_fast_load` in `crates/testing/simulator/tests/faults/disks.rs`.
 
 **Cost.** A single tenant can use up to 256 MiB less of a small disk.
 

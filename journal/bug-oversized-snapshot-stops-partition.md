@@ -11,7 +11,7 @@ ignores, and the next one captures the state again.
 
 **Rejected.** Returning the error would stop Raft. Limiting the backlog by the disk would not cover space that another program takes.
 
-**Test.** `resume_writes_after_a_backlog_whose_snapshot_did_not_fit` in `crates/store/node/tests/faults/log_disk_use.rs`.
+**Test.** `resume_writes_after_a_backlog_whose_snapshot_did_not_fit` in `crates/testing/simulator/tests/faults/log_disk_use.rs`.
 
 **Cost.** The state is encoded again for each attempt.
 

@@ -8,4 +8,4 @@
 
 **Not built.** Refusing such a snapshot. When all disks are low on space, it can be the one that frees the WAL for the trim.
 
-The reserve was reverted. `expect_failure_follower_fills_its_disk_reserve` in `crates/store/node/tests/faults/log_disk_use.rs` shows the original bug.
+The reserve was reverted. `expect_failure_follower_fills_its_disk_reserve` in `crates/testing/simulator/tests/faults/log_disk_use.rs` shows the original bug.

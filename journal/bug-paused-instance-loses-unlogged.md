@@ -21,7 +21,7 @@ Ending the pause at every stop. A tenant could then run unthrottled by disconnec
 
 ## Test
 
-`unlogged::keep_rows_of_a_paused_instance` in `crates/tools/cli/tests/postgres` stops a node whose instance is paused. One pause lasts at most 30 s, so the
+`unlogged::keep_rows_of_a_paused_instance` in `tests/system/postgres` stops a node whose instance is paused. One pause lasts at most 30 s, so the
 test gives the shutdown 4,000 dirty pages, whose CPU time causes further pauses. Without the fix it finds 0 of 1,000 rows.
 
 ## Cost and limits

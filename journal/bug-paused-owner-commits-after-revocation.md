@@ -23,7 +23,7 @@ token is confirmed or refused. It also refuses a backend that it has sent `SIGTE
 
 ## Test
 
-`sessions::refuse_commit_after_a_pause_of_the_owner` in `crates/tools/cli/tests/postgres`.
+`sessions::refuse_commit_after_a_pause_of_the_owner` in `tests/system/postgres`.
 
 ## Cost and limits
 

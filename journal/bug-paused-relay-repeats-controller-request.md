@@ -13,6 +13,6 @@ time, so no clock can make a change apply twice. This covers tenants, drains, re
 **Rejected.** A deadline from the sender's clock fails if that one clock is wrong. Closing idle connections misses a copy in a paused sender's own queue.
 
 **Tests.** `late_changes::ignore_a_copy_of_a_purge_that_outlasts_its_stored_outcome` and `ignore_a_late_copy_of_a_cancelled_drain`
-in `crates/store/node/tests/faults`. Both failed without the check. `accept_changes_while_any_one_clock_is_wrong` checks availability.
+in `crates/testing/simulator/tests/faults`. Both failed without the check. `accept_changes_while_any_one_clock_is_wrong` checks availability.
 
 **Cost.** One more round trip for each change of the controller.

@@ -18,7 +18,7 @@ session could commit before it.
 
 ## Test
 
-`sessions::resolve_the_branch_again_after_a_pending_login` in `crates/tools/cli/tests/postgres`.
+`sessions::resolve_the_branch_again_after_a_pending_login` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -14,7 +14,7 @@ Deleting the tenant after a failure lost: a paused node could do that after a cl
 
 ## Tests
 
-`refuse_installation_below_tmp` and `create_no_tenant_if_initdb_fails` in `crates/tools/cli/tests/postgres/sandbox.rs`.
+`refuse_installation_below_tmp` and `create_no_tenant_if_initdb_fails` in `tests/system/postgres/sandbox.rs`.
 
 ## Cost and limits
 

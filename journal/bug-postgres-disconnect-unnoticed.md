@@ -24,7 +24,7 @@ Reading ahead into a buffer only moves the threshold. `POLLRDHUP` does not fire 
 
 ## Test
 
-`sessions::notice_disconnect_behind_unread_requests` in `crates/tools/cli/tests/postgres`.
+`sessions::notice_disconnect_behind_unread_requests` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -33,7 +33,7 @@ reserve is used up.
 
 ## Test
 
-`storage_quota::accept_only_statements_that_free_space` and `storage_quota::read_and_drop_without_a_reserve` in `crates/tools/cli/tests/postgres`.
+`storage_quota::accept_only_statements_that_free_space` and `storage_quota::read_and_drop_without_a_reserve` in `tests/system/postgres`.
 
 ## Cost and limits
 

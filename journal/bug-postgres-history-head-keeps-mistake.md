@@ -25,7 +25,7 @@ A transaction counter in the attributes. Retention records each change of them, 
 
 ## Test
 
-`branches::undo_the_last_transaction_after_background_writes` and `branches::undo_the_last_change_after_transactions_without_changes` in `crates/tools/cli/tests/postgres`.
+`branches::undo_the_last_transaction_after_background_writes` and `branches::undo_the_last_change_after_transactions_without_changes` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -8,7 +8,7 @@ through the non-owner took the branch over, and 4 of 4 open transactions on the 
 **Fix.** Logins and cancel requests call `Cluster::find_node_route`, as [Hrana's forwarding](bug-query-link-cut-aborts-transactions.md) does.
 The search counts towards the 2 s after which an owner is replaced.
 
-**Test.** `cut_link::forward_and_cancel_without_a_link_to_the_owner` in `crates/tools/cli/tests/postgres`.
+**Test.** `cut_link::forward_and_cancel_without_a_link_to_the_owner` in `tests/system/postgres`.
 
 **Cost and limits.** At most one ping a second for each owner and partition.
 

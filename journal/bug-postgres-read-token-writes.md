@@ -35,7 +35,7 @@ In `read_only_hooks.h`:
 
 ## Test
 
-`access::keep_read_token_from_writing` in `crates/tools/cli/tests/postgres`.
+`access::keep_read_token_from_writing` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -16,7 +16,7 @@ Those of the page file system use the same check. Each leaves the reserve free, 
 
 ## Test
 
-`unlogged::leave_the_disk_reserve_free` in `crates/tools/cli/tests/postgres`.
+`unlogged::leave_the_disk_reserve_free` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -9,6 +9,6 @@
 **Fix.** The commands' client generates a key for every request that is not a read, so no command can omit it. Resolving the name
 first and sending a precondition would also stop the loss, but the repetition would then report an applied change as refused.
 
-**Test.** `proxies::apply_a_repeated_deletion_once` in `crates/tools/cli/tests/operations`, which failed without the fix.
+**Test.** `proxies::apply_a_repeated_deletion_once` in `tests/system/api/operations`, which failed without the fix.
 
 **Cost.** The log keeps the outcome of each such change for ten minutes.

@@ -8,7 +8,7 @@
 
 **Fix.** The files are released once every segment has two complete replicas, or one if it has only two. Their removal writes nothing.
 
-**Test.** `repair_a_full_disk_with_a_corrupt_manifest` and `delete_quarantined_files_without_a_manifest_write` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `repair_a_full_disk_with_a_corrupt_manifest` and `delete_quarantined_files_without_a_manifest_write` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** The files are gone before the copy has verified a peer's blocks.
 

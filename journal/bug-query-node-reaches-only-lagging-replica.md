@@ -8,4 +8,4 @@
 
 **No fix was tried.** It needs relays for one of the two, which carry the bulk of the cluster's traffic.
 
-**Test.** `expect_failure_log_and_query_nodes_reach_different_storage_replicas` in `crates/store/node/tests/faults/partitions.rs`.
+**Test.** `expect_failure_log_and_query_nodes_reach_different_storage_replicas` in `crates/testing/simulator/tests/faults/partitions.rs`.

@@ -7,4 +7,4 @@ delayed, and its token was revoked. All sessions ended, and unlogged tables were
 
 **Fix.** Each commit of WAL or data also confirms the tokens that wait behind it, and skips the quota's delay while one is invalid.
 
-**Test.** `sessions::keep_the_instance_after_revoking_a_queued_writer` in `crates/tools/cli/tests/postgres`.
+**Test.** `sessions::keep_the_instance_after_revoking_a_queued_writer` in `tests/system/postgres`.

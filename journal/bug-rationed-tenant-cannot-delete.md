@@ -9,6 +9,6 @@
 **Fix.** A chunk has its stage's right to the reserve. A rationed tenant's query nodes get the state of a tenant at its storage quota, so PostgreSQL refuses
 statements that add data, and the log admits its commits within the share for deletions.
 
-**Test.** `stage_a_deletion_of_a_rationed_tenant` and `admit_deletions_of_a_rationed_postgres_tenant` in `crates/store/node/tests/faults/disks.rs`.
+**Test.** `stage_a_deletion_of_a_rationed_tenant` and `admit_deletions_of_a_rationed_postgres_tenant` in `crates/testing/simulator/tests/faults/disks.rs`.
 
 **Cost.** What PostgreSQL has buffered when its statements are refused comes out of the share for deletions.

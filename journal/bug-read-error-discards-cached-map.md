@@ -9,4 +9,4 @@ The controllers waited for the maps of a majority of the log nodes.
 
 **Fix.** A node that has no map reads the file again after each failed heartbeat.
 
-**Test.** `use_a_cached_map_whose_first_read_failed` in `crates/store/node/tests/faults/cached_maps.rs`.
+**Test.** `use_a_cached_map_whose_first_read_failed` in `crates/testing/simulator/tests/faults/cached_maps.rs`.

@@ -9,4 +9,4 @@ After `XACT_EVENT_PRE_COMMIT`, a backend can still wait for a lock, as for `NOTI
 
 **Fix.** That wait is removed, so the earlier bug is open again. It loses nothing, and its entry lists the options.
 
-**Test.** `sessions::serve_requests_while_a_commit_waits_for_a_lock` in `crates/tools/cli/tests/postgres`.
+**Test.** `sessions::serve_requests_while_a_commit_waits_for_a_lock` in `tests/system/postgres`.

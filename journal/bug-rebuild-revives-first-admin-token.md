@@ -21,7 +21,7 @@ The nodes have the same files, arguments and messages in both. The manual's firs
 `cluster init` writes only the secret, and `key recover` prints the token. The founding is a new controller command, so old logs replay to their old keys.
 The controller returns no keys before that command has applied.
 
-**Test.** `refuse_the_admin_token_of_a_former_cluster_with_the_same_secret` in `crates/tools/cli/tests/deployment`.
+**Test.** `refuse_the_admin_token_of_a_former_cluster_with_the_same_secret` in `tests/system/cluster/deployment`.
 
 **Review.** Clusters of 1f8eafa and 94ad23a kept their admin and tenant tokens in an upgrade. A forced recovery of an upgraded cluster, after every controller had lost its whole state,
 salted the admin key. The old token was then refused, and the controllers' current one worked. That is the safe outcome, because the lost state may have held a rotation.

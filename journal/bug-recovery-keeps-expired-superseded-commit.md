@@ -11,7 +11,7 @@ A staged commit is replayed with its confirmed chunks while those are in the bac
 
 **Rejected.** Skipping only to the surviving child's fork point mends one case, and still trusts a commit without evidence.
 
-**Test.** `replay_a_superseded_commit_that_precedes_nested_forks`, `replay_a_superseded_commit_that_is_older_than_the_retention` and `replay_a_superseded_commit_whose_chunks_are_confirmed` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `replay_a_superseded_commit_that_precedes_nested_forks`, `replay_a_superseded_commit_that_is_older_than_the_retention` and `replay_a_superseded_commit_whose_chunks_are_confirmed` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** An unconfirmed commit that was not superseded is now replayed in those cases too, and its reads fail if the base has been collected.
 

@@ -9,6 +9,6 @@
 **Fix.** A map whose version is higher by a million is accepted. A recovery raises the version to the time in microseconds, and an ordinary change by one.
 Storing the recovery's version in the map lost, because it changes a format.
 
-**Test.** `follow_a_map_of_another_history_only_after_a_forced_recovery` in `crates/store/node/tests/faults/revivals.rs`.
+**Test.** `follow_a_map_of_another_history_only_after_a_forced_recovery` in `crates/testing/simulator/tests/faults/revivals.rs`.
 
 **Cost.** A revived history that makes a million changes passes the check too.

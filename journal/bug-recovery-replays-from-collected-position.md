@@ -13,7 +13,7 @@
 - Dropping the unconfirmed entries loses acknowledged commits that the survivor holds.
 - Asking the storage nodes is exact only if they keep the term of each record, through repairs too, and makes the recovery wait for them. It was not built.
 
-**Test.** `keep_a_confirmed_commit_whose_base_was_collected_after_a_lost_entry` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `keep_a_confirmed_commit_whose_base_was_collected_after_a_lost_entry` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** Up to ten more log entries a second in a partition with commits or branch operations, and one LSN per tenant in the snapshot. The effect on speed was not measured.
 

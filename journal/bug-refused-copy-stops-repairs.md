@@ -10,6 +10,6 @@
 
 **Rejected.** A limit per segment needs the segments' sizes in the placement.
 
-**Test.** `repair_a_small_segment_on_a_node_that_has_refused_a_large_one` in `crates/store/node/tests/faults/moves.rs`.
+**Test.** `repair_a_small_segment_on_a_node_that_has_refused_a_large_one` in `crates/testing/simulator/tests/faults/moves.rs`.
 
 **Cost.** Balancing tries the large segment again every five minutes.

@@ -10,6 +10,6 @@
 removals is gone, and so is the client's conversion of a refusal to `outcome_unknown`.
 
 **Tests.** `keep_the_refusal_of_a_removal_for_its_request_key`, `keep_the_refusal_of_a_retirement_for_its_request_key` and `apply_no_late_copy_of_a_refused_removal`
-in `crates/store/node/tests/faults/late_changes.rs`.
+in `crates/testing/simulator/tests/faults/late_changes.rs`.
 
 **Cost.** One controller entry for each refused removal, and two new variants of commands.

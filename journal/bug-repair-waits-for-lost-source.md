@@ -10,6 +10,6 @@
 
 **Rejected.** Omitting the others fails if only they have the segment, or if the map is outdated.
 
-**Test.** `repair_from_a_healthy_source_before_an_unreachable_one` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `repair_from_a_healthy_source_before_an_unreachable_one` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** None.

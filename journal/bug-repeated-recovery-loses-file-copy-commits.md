@@ -20,7 +20,7 @@ Persisting after every `CREATE DATABASE`: each fork with a test database would s
 
 ## Test
 
-`database_copies::keep_file_copies_in_repeated_recoveries` in `crates/tools/cli/tests/postgres`. Either half of the fix satisfies it.
+`database_copies::keep_file_copies_in_repeated_recoveries` in `tests/system/postgres`. Either half of the fix satisfies it.
 `persist_a_recovery_only_after_its_checkpoint` in `crates/query/volume` covers the second.
 
 ## Cost and limits

@@ -10,4 +10,4 @@
 
 **Rejected.** Without the check, the successors' storage nodes adopt a revived map once its version passes theirs, and lose their evidence against the revived leader.
 
-**Test.** `accept_nodes_after_a_rollback_of_the_same_controllers` in `crates/store/node/tests/faults/revivals.rs`.
+**Test.** `accept_nodes_after_a_rollback_of_the_same_controllers` in `crates/testing/simulator/tests/faults/revivals.rs`.

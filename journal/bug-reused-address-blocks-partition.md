@@ -9,6 +9,6 @@ answer. The controller likewise took it as a partition's final answer to a tenan
 **Fix.** That answer is `Unavailable`, so every caller tries the other members. Forgetting a leader that the map no longer lists would
 not help a node whose map is old.
 
-**Test.** `addresses::find_the_leader_after_its_address_has_passed_to_a_storage_node` in `crates/store/node/tests/faults`, which failed without the fix.
+**Test.** `addresses::find_the_leader_after_its_address_has_passed_to_a_storage_node` in `crates/testing/simulator/tests/faults`, which failed without the fix.
 
 **Cost.** None.

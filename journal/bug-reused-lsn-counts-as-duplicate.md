@@ -18,7 +18,7 @@ leadership, it fences the replica, which then fails reads and is neither collect
 - Once a tenant has been through a forced recovery, an unknown LSN below the tenant's last passes for a lost entry. Checksums are still compared.
 - A segment that this release has not written has no checksum.
 
-**Tests.** `report_a_log_that_reuses_lsns_and_keep_both_histories` in `crates/store/node/tests/faults/segment_replicas.rs`, and `reject_the_records_of_another_history_after_a_restart`
+**Tests.** `report_a_log_that_reuses_lsns_and_keep_both_histories` in `crates/testing/simulator/tests/faults/segment_replicas.rs`, and `reject_the_records_of_another_history_after_a_restart`
 in `crates/store/storage/tests/node/reports.rs`.
 
 **Cost.** One CRC-32C over each record on each replica, and over one record for each report of a segment with a backlog; their time was not measured. A diverged tenant is unavailable.

@@ -8,7 +8,7 @@
 
 **Fix.** A leader approves a deletion only if its map and the storage node's list the same replicas of the partition.
 
-**Test.** `approve_no_removal_for_a_node_that_knows_other_log_replicas` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `approve_no_removal_for_a_node_that_knows_other_log_replicas` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** One field in the request. A deletion waits for the next sweep while a partition moves.
 

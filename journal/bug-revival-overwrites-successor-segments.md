@@ -19,7 +19,7 @@
 | Require equal replica lists, as for deletions | A storage node whose map lags would refuse records in an ordinary move |
 | Store the log's history on each storage node | It changes the manifest, and the cached map already has the evidence |
 
-**Test.** `keep_the_segments_on_storage_nodes_of_both_histories` in `crates/store/node/tests/faults/revivals.rs` writes, purges, and lets the revived map overtake.
+**Test.** `keep_the_segments_on_storage_nodes_of_both_histories` in `crates/testing/simulator/tests/faults/revivals.rs` writes, purges, and lets the revived map overtake.
 
 **Cost.** One partition entry per batch of records, and one address per heartbeat. No stored format changes. To keep the revived history, or controllers that
 were all rolled back past a controller's joining, the operator must delete the cached maps of the refused nodes. The effect on speed was not measured.

@@ -8,7 +8,7 @@
 
 **Options that lost.** A grant when a database is created misses existing databases. The server has no hook for the check itself.
 
-**Test.** `access::connect_reader_without_the_public_privilege` in `crates/tools/cli/tests/postgres`.
+**Test.** `access::connect_reader_without_the_public_privilege` in `tests/system/postgres`.
 
 A model tester then saw that grant fail with `tuple concurrently updated` beside a tenant's own `GRANT`. It is now repeated after that error, which
 `access::connect_reader_during_a_grant` tests.

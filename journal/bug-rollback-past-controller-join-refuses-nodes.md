@@ -11,4 +11,4 @@ and a key rotation stayed unconfirmed, while `cluster status` reported health.
 
 **Fix of the status.** It asks the controller's leader whether the query node's map belongs to another history, by the same check that refuses heartbeats.
 
-**Test.** `report_controllers_that_were_restored_to_before_another_joined` in `crates/store/node/tests/faults/cached_maps.rs`.
+**Test.** `report_controllers_that_were_restored_to_before_another_joined` in `crates/testing/simulator/tests/faults/cached_maps.rs`.

@@ -22,11 +22,11 @@ from the controller every 5 s, and accepts the admin token for 60 s from the sta
 
 **Exempt.** Status and metrics, which an operator needs most in that outage. Also a PostgreSQL commit that began under the lease, because other sessions' commits wait behind its WAL.
 
-**Tests.** `crates/query/auth/tests/admin_lease.rs`, and `refuse_token_that_was_rotated_while_node_was_away` in `crates/tools/cli/tests/access`.
+**Tests.** `crates/query/auth/tests/admin_lease.rs`, and `refuse_token_that_was_rotated_while_node_was_away` in `tests/system/api/access`.
 
 **Cost.** One request for each query node every 5 s, and one atomic load and clock read for each check of a token.
 
 **Review.** With all controllers down for over 60 s, `cluster status` and both metrics endpoints worked with the admin token, also after a restart of the query node.
 
 **Open, for signing keys.** The proof above needs a complete partition. If a node reaches both sides, it could pass the keys on, and none does: `expect_failure_keys_do_not_cross_a_partial_partition`
-in `crates/store/node/tests/faults/token_keys.rs`. A fix needs nodes of every role to exchange keys.
+in `crates/testing/simulator/tests/faults/token_keys.rs`. A fix needs nodes of every role to exchange keys.

@@ -10,6 +10,6 @@
 
 **Rejected.** Background probes would keep connections between all followers, and be seconds old.
 
-**Test.** `refuse_the_stop_of_a_leader_whose_followers_cannot_reach_each_other` in `crates/store/node/tests/faults/moves.rs`.
+**Test.** `refuse_the_stop_of_a_leader_whose_followers_cannot_reach_each_other` in `crates/testing/simulator/tests/faults/moves.rs`.
 
 **Cost.** Two more round trips for a status, and 1 s while such a link is cut. The cut is not listed among the cluster's problems.

@@ -26,7 +26,7 @@ it forces a synchronous commit instead.
 
 ## Test
 
-`sequences::keep_committed_values_in_forks` in `crates/tools/cli/tests/postgres`. `sequences::commit_at_wal_boundaries` checks the flush
+`sequences::keep_committed_values_in_forks` in `tests/system/postgres`. `sequences::commit_at_wal_boundaries` checks the flush
 at the end of a WAL page.
 
 ## Cost and limits

@@ -6,4 +6,4 @@
 
 **Fix.** It forwards SIGQUIT too, unless the terminal has already sent it to the command. An ignored SIGQUIT, as in a shell's background job, stays ignored in the command.
 
-**Tests.** `forward_signals_and_delete_fork`, `deliver_each_interrupt_once` and `keep_sigquit_ignored` in `crates/tools/cli/tests/operations`.
+**Tests.** `forward_signals_and_delete_fork`, `deliver_each_interrupt_once` and `keep_sigquit_ignored` in `tests/system/api/operations`.

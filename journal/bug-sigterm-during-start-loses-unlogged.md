@@ -16,7 +16,7 @@ Every server that has started gets a fast shutdown. An instance that still waits
 
 ## Test
 
-`unlogged::keep_rows_after_a_stop_during_the_start` in `crates/tools/cli/tests/postgres`.
+`unlogged::keep_rows_after_a_stop_during_the_start` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -21,4 +21,4 @@ Refusing `OpenSession` at once. The takeover would fence the clean stop before i
 
 ## Test
 
-`unlogged::keep_rows_while_clients_reconnect` in `crates/tools/cli/tests/postgres`.
+`unlogged::keep_rows_while_clients_reconnect` in `tests/system/postgres`.

@@ -18,7 +18,7 @@ Waiting ten minutes for every instance: a log outage would delay stops that can 
 
 ## Test
 
-`unlogged::keep_rows_above_the_write_quota` in `crates/tools/cli/tests/postgres`. No test covers the longer wait.
+`unlogged::keep_rows_above_the_write_quota` in `tests/system/postgres`. No test covers the longer wait.
 
 ## Cost and limits
 

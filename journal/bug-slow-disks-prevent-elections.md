@@ -16,4 +16,4 @@ On a fast disk they end long before the election timeout. A longer fixed timeout
 
 **Limit.** A vote request times out after 2 s, so an election still needs syncs that are faster than that.
 
-**Test.** `found_partitions_on_disks_that_are_slower_than_the_election_timeout` in `crates/store/node/tests/faults/founding.rs`.
+**Test.** `found_partitions_on_disks_that_are_slower_than_the_election_timeout` in `crates/testing/simulator/tests/faults/founding.rs`.

@@ -13,5 +13,5 @@ At 20 Mbit/s, 6 of 6 transactions that scanned 64 MB got `SQLITE_BUSY` beside on
 **Test.** `count_only_successful_reads_as_progress` in `crates/store/store-client/src/snapshot.rs`.
 
 **Fixed later.** A part of a bulk response from one of the read's replicas now counts as progress. The script then passed at 3 Mbit/s, and
-`keep_the_lock_while_a_bulk_read_crosses_a_slow_link` in `crates/store/node/tests/faults` replaces it. Counting answered pings lost, because a replica with a stalled disk answers them too.
+`keep_the_lock_while_a_bulk_read_crosses_a_slow_link` in `crates/testing/simulator/tests/faults` replaces it. Counting answered pings lost, because a replica with a stalled disk answers them too.
 Other reads on the same connection also count, so a stalled bulk read beside a scan can keep its lock until its timeout of 10 s.

@@ -10,7 +10,7 @@
 
 **Rejected.** Longer timeouts for every search would delay each takeover from a paused owner.
 
-**Test.** `find_a_relayed_route_over_slow_links` in `crates/store/node/tests/faults/partitions.rs`, with round trips of up to 140 ms and no TLS.
+**Test.** `find_a_relayed_route_over_slow_links` in `crates/testing/simulator/tests/faults/partitions.rs`, with round trips of up to 140 ms and no TLS.
 
 **Cost.** By the timeouts, a node that reaches no relay searches 0.4 s longer. One whose relays are all slow takes over from a silent owner up to 1.3 s later.
 

@@ -6,4 +6,4 @@
 
 **Fix.** It prints them to standard error, as `psql` does.
 
-**Test.** `commands::run_sql_command` in `crates/tools/cli/tests/postgres`.
+**Test.** `commands::run_sql_command` in `tests/system/postgres`.

@@ -8,5 +8,5 @@ The old baton says yes whether or not the `COMMIT` has run.
 **Fix.** It claims a rollback only if every statement that it sent has a definite result. A cursor that ends early now also counts as an
 unknown outcome.
 
-**Test.** `proxies::report_an_unknown_outcome_when_the_response_to_a_commit_is_lost` in `crates/tools/cli/tests/operations`, which failed
+**Test.** `proxies::report_an_unknown_outcome_when_the_response_to_a_commit_is_lost` in `tests/system/api/operations`, which failed
 without the fix. The fix has no cost.

@@ -18,7 +18,7 @@ controller: the node learns the advertised address from the refused handshake, a
 Resolving names periodically only shortens the window.
 
 **Tests.** `addresses::refuse_another_node_on_direct_and_relayed_connections`, `count_a_storage_node_with_two_names_as_one_replica`,
-`recover_after_nodes_restart_with_permuted_dns_records` and `drain_a_log_node_whose_address_reaches_its_successor` in `crates/store/node/tests/faults`.
+`recover_after_nodes_restart_with_permuted_dns_records` and `drain_a_log_node_whose_address_reaches_its_successor` in `crates/testing/simulator/tests/faults`.
 Each failed without the check.
 
 **Cost.** Protocol version 3. The handshake takes no further round trip. `key recover` must be able to reach a controller's advertised address.

@@ -13,7 +13,7 @@ only after a majority of one partition has reported.
 **Rejected.** Waiting for every node would let one dead query node block the recovery from a power loss.
 
 **Tests.** `revive_no_former_controllers_through_a_node_with_an_old_map` and `remove_a_controller_only_after_the_log_nodes_have_stored_its_drain` in
-`crates/store/node/tests/faults/controllers.rs` failed before the fix.
+`crates/testing/simulator/tests/faults/controllers.rs` failed before the fix.
 
 **Cost.** A log node's heartbeat lists one partition's replicas. That recovery needs most log nodes of a partition, and the removal most of every partition's.
 If C loses its disk before its removal, and most log nodes have missed the move too, two of the three disks have failed, which is beyond the bounds.

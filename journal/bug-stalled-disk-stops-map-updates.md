@@ -10,6 +10,6 @@
 
 **Rejected.** Writing in the background would continue the heartbeats, so that the controller would never replace the node.
 
-**Test.** `follow_the_cluster_map_while_the_disk_is_stalled` in `crates/store/node/tests/faults/moves.rs`.
+**Test.** `follow_the_cluster_map_while_the_disk_is_stalled` in `crates/testing/simulator/tests/faults/moves.rs`.
 
 **Cost.** None.

@@ -32,7 +32,7 @@ backend whose login never ends.
 
 ## Test
 
-`sessions::signal_backends_without_the_postmaster` and `sessions::terminate_paused_backend` in `crates/tools/cli/tests/postgres`.
+`sessions::signal_backends_without_the_postmaster` and `sessions::terminate_paused_backend` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -11,7 +11,7 @@ A move drops a replica only when all that remain are complete, so a leader that 
 
 **Rejected.** Reporting to the controller needs a rule for leaders that disagree.
 
-**Test.** `replace_a_storage_node_that_is_cut_off_only_from_the_log` in `crates/store/node/tests/faults/moves.rs`.
+**Test.** `replace_a_storage_node_that_is_cut_off_only_from_the_log` in `crates/testing/simulator/tests/faults/moves.rs`.
 
 **Cost.** One probe per failing node every 5 to 10 s. From reading: a new leader starts the five minutes again, a new segment can have that node for a minute,
 and `cluster status` counts the moves back as pending until the link returns.

@@ -15,7 +15,7 @@ Later commits that build on it are dropped too, and forks of it get the content 
 | Keep the chunks in the backlog until the confirmation | A transaction could not exceed the log's memory |
 | Keep aborted stages on the storage nodes | A recovery can come at any later time |
 
-**Tests.** `drop_a_superseded_commit_whose_chunks_have_left_the_backlog` and `keep_an_acknowledged_staged_commit_in_a_recovery` in `crates/store/node/tests/faults/segment_replicas.rs`, and
+**Tests.** `drop_a_superseded_commit_whose_chunks_have_left_the_backlog` and `keep_an_acknowledged_staged_commit_in_a_recovery` in `crates/testing/simulator/tests/faults/segment_replicas.rs`, and
 `drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery` in `crates/store/catalog`. Two earlier tests imitated a superseded staged commit with an acknowledged one.
 They now send it to a leader without followers.
 

@@ -10,6 +10,6 @@ by SQLite's source, it reports `CREATE TRIGGER temp.name` on a permanent table a
 
 A statement in a cursor is not refused. A cursor's request cannot close its stream, so the object does outlive it.
 
-**Test.** `refuse_session_state_that_the_close_would_discard` in `crates/tools/cli/tests/hrana`, whose new cases failed without the fix.
+**Test.** `refuse_session_state_that_the_close_would_discard` in `tests/system/sqlite/hrana`, whose new cases failed without the fix.
 
 **Cost.** Two more pragmas for a schema change in a session with a temporary database.

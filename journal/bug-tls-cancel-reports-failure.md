@@ -13,7 +13,7 @@ It shuts the stream down after a cancel request, and at the end of a session.
 
 ## Test
 
-`access::require_tls` in `crates/tools/cli/tests/postgres`.
+`access::require_tls` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Never counting a damaged replica would stop a tenant's writes for good once each replica has one corrupt block.
 
-**Test.** `retain_the_backlog_while_only_one_intact_replica_holds_it` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `retain_the_backlog_while_only_one_intact_replica_holds_it` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** With one replica down and one damaged, writes stop at the backlog limit until the repair ends.

@@ -21,4 +21,4 @@ Exempting each file's first pages. `TRUNCATE` can also extend `pg_class`, and a 
 
 ## Test
 
-`storage_quota::accept_only_statements_that_free_space` in `crates/tools/cli/tests/postgres`.
+`storage_quota::accept_only_statements_that_free_space` in `tests/system/postgres`.

@@ -11,7 +11,7 @@ If one has, it waits up to 15 s for the reports of the others. Otherwise it wait
 
 **Rejected.** Refusing commits until the reports arrive makes each failover depend on the storage nodes.
 
-**Test.** `deliver_no_record_of_a_log_that_has_lost_entries` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `deliver_no_record_of_a_log_that_has_lost_entries` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** A read that needs such a commit fails until the diverged tenant is deleted. A failover while two storage nodes are down delays delivery by 0.5 s.
 

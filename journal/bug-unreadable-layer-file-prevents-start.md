@@ -10,7 +10,7 @@
 
 **Rejected.** Dropping the segments, as for a missing file, would lose them if a transient error hit every node.
 
-**Test.** `repair_a_layer_file_that_is_unreadable_at_startup` and `retain_a_segment_that_is_temporarily_unreadable_on_every_node` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `repair_a_layer_file_that_is_unreadable_at_startup` and `retain_a_segment_that_is_temporarily_unreadable_on_every_node` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** A file that cannot be deleted occupies its space until the file system is repaired.
 

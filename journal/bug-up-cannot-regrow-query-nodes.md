@@ -10,6 +10,6 @@
 
 **Rejected.** Deleting the directory would lose its queued audit events.
 
-**Test.** `lower_and_raise_the_number_of_query_nodes` in `crates/tools/cli/tests/deployment/up.rs`.
+**Test.** `lower_and_raise_the_number_of_query_nodes` in `tests/system/cluster/deployment/up.rs`.
 
 **Cost.** An optional field in `topology.json`.

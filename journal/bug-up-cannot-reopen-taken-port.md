@@ -11,7 +11,7 @@ A second node of a role is still an error, which also keeps a copy of the direct
 
 **Rejected.** Translating addresses in every node and client would let such a copy share the original's high-water marks.
 
-**Test.** `reopen_the_data_while_one_port_of_each_role_is_in_use` in `crates/tools/cli/tests/deployment/up.rs`.
+**Test.** `reopen_the_data_while_one_port_of_each_role_is_in_use` in `tests/system/cluster/deployment/up.rs`.
 
 **Cost.** That run has one replica fewer.
 

@@ -14,4 +14,4 @@ The remaining rebuilds and checks use PostgreSQL's default memory settings. A st
 resolve, because the refused start cannot have rebuilt it.
 
 **Tests.** `collations::start_without_recorded_versions`, `collations::accept_valid_constraints` and
-`storage::rebuild_indexes_for_other_collation_libraries` in `crates/tools/cli/tests/postgres`.
+`storage::rebuild_indexes_for_other_collation_libraries` in `tests/system/postgres`.

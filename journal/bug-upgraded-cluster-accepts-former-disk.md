@@ -21,7 +21,7 @@ and nothing is deleted. Query nodes are included because they cache the tenant d
 | Refuse log nodes and controllers too | A leader already replaces a minority of foreign replicas by their random IDs, and a forced recovery from a copy before the upgrade would become impossible |
 
 **Tests.** `read_no_legacy_directory_of_a_storage_node_that_has_stored_the_founding_id` and `close_a_connection_between_legacy_nodes_when_one_receives_the_founding_id`
-in `crates/store/node/tests/faults/upgrades.rs` failed before the fix.
+in `crates/testing/simulator/tests/faults/upgrades.rs` failed before the fix.
 
 **Cost.** The cached map and the controller's snapshot have version 3, with decoders for versions 1 and 2. A storage or query node that returns to its own copy from
 before the upgrade must be emptied.

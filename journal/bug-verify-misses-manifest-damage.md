@@ -8,7 +8,7 @@
 
 **Fix.** Both checks load the manifest as a restart would, compare it with memory, and replace it if they differ. They create a missing directory, and open each layer file by its name.
 
-**Test.** `find_and_repair_damage_that_only_a_restart_would_read` in `crates/store/node/tests/faults/segment_replicas.rs`.
+**Test.** `find_and_repair_damage_that_only_a_restart_would_read` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
 **Cost.** Flushes wait while the manifest is read, which happens at most once a second. Its time was not measured.
 

@@ -28,7 +28,7 @@ node, so existing branches are protected too. The struct layouts in `server_api.
 
 ## Test
 
-`sandbox::limit_role_privileges` in `crates/tools/cli/tests/postgres`.
+`sandbox::limit_role_privileges` in `tests/system/postgres`.
 
 ## Cost and limits
 

@@ -14,6 +14,6 @@ and the other tenant's median was 3.6 ms.
 **Rejected.** The bulk connection would spare other tenants the one remaining transfer. But a quiet tenant's first read after a restart asks for a list too,
 and would wait behind other tenants' loads there.
 
-**Test.** `keep_a_list_that_arrives_after_its_read_has_continued` in `crates/store/node/tests/faults/written_pages.rs`.
+**Test.** `keep_a_list_that_arrives_after_its_read_has_continued` in `crates/testing/simulator/tests/faults/written_pages.rs`.
 
 **Not covered.** A node whose page cache is under about four times a tenant's lists evicts them and asks again, with one request at a time.

@@ -71,7 +71,7 @@ storage node to apply their tenant's records.
 
 One tenant loaded 23 to 27 MB/s on separate machines, when a commit had 4 chunks in flight instead of 12. In virtual time, with
 1 ms in each direction and no limit on bandwidth or CPU, one commit now loads 574 MB/s and 32 commits 862 MB/s
-(`crates/store/node/tests/faults/bulk_load.rs`). The windows of commits, log admission and delivery therefore do not explain it.
+(`crates/testing/simulator/tests/faults/bulk_load.rs`). The windows of commits, log admission and delivery therefore do not explain it.
 
 Two causes remain, and neither was tested by itself. The leader sends each byte five times, which is 1 Gbit/s at 25 MB/s. A storage
 node's lowest rate of bulk work, 64 MiB/s, leaves about 22 MB/s if flushes and compaction move each byte three times.

@@ -4,7 +4,7 @@ Neon, mvSQLite, Graft and Litestream have published failures in garbage collecti
 changes. Each row stands for a whole kind of failure. Caches hide most of them, so a test must read from layer files or
 through a node that has not seen the page.
 
-`layers` is `crates/store/layers/src/tests/`, `storage` is `crates/store/storage/tests/node/`, and `process` is `crates/tools/cli/tests/`.
+`layers` is `crates/store/layers/src/tests/`, `storage` is `crates/store/storage/tests/node/`, and `process` is `tests/system/`.
 The simulator (`match_the_model_without_faults`, `keep_the_guarantees_under_faults`) also exercises rows 1 to 8 at random.
 
 | # | Failure | Tests |
@@ -34,7 +34,7 @@ The simulator (`match_the_model_without_faults`, `keep_the_guarantees_under_faul
 | 23 | A restored or recreated tenant sees another's data, or an empty ID selects shared data | process `never_show_marker_of_another_tenant`, `refuse_empty_names_and_ids`, `purge_deleted_tenants` |
 | 24 | An idle session expires, inside or outside a transaction, also across a restart | process `keep_idle_clients_working` (`@libsql/client` over HTTP and WebSocket, Python `libsql`), `let_writers_pass_an_idle_transaction`, `let_writers_pass_a_transaction_whose_cursor_is_not_read`, `abort_whole_transaction_when_its_node_is_lost` |
 
-`node` is `crates/store/node/tests/faults/`, and `replication` is `crates/store/replication/tests/groups/`. Rows 18 and 19 use
+`node` is `crates/testing/simulator/tests/faults/`, and `replication` is `crates/store/replication/tests/groups/`. Rows 18 and 19 use
 simulated disks only.
 
 ## Tests that could not fail

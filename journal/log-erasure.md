@@ -30,7 +30,7 @@ the writes under continuous purges. A follower that lags by more than the delay 
 **The same change for disk use.** After a backlog of large commits, a node [kept up to 304 MiB](bug-log-disk-stays-used-after-purge.md). The window now counts bytes instead of segments, a recycled segment
 returns to 16 MiB, and an idle WAL writes one empty batch to release the segments that no entry needs.
 
-**Tests.** Three tests in `crates/store/node/tests/faults/log_disk_use.rs` use the default settings. Every simulator seed searches the log nodes' files for the random pages of purged tenants, once after the faults
+**Tests.** Three tests in `crates/testing/simulator/tests/faults/log_disk_use.rs` use the default settings. Every simulator seed searches the log nodes' files for the random pages of purged tenants, once after the faults
 and once at its end.
 
 **Not covered.** A purged branch is garbage like any other, [as on the storage nodes](bug-purged-tenant-stays-on-disk.md).

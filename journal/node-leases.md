@@ -69,5 +69,5 @@ A log with one replica was not tested.
 
 ## Tests
 
-`crates/store/node/tests/faults/node_leases.rs` simulates outages of random length while another node keeps requesting the branch.
-`cut_link` and `failover` in `crates/tools/cli/tests/postgres` use real servers.
+`crates/testing/simulator/tests/faults/node_leases.rs` simulates outages of random length while another node keeps requesting the branch.
+`cut_link` and `failover` in `tests/system/postgres` use real servers.

@@ -21,5 +21,5 @@ The log forgets an outcome after some generations of client sessions. An owner t
 
 ## Tests
 
-`unlogged::keep_rows_during_a_long_log_outage` and `unlogged::keep_rows_when_a_token_expires_during_its_commit` in `crates/tools/cli/tests/postgres`,
-and `report_an_expired_stage_as_retryable` in `crates/store/node/tests/faults`.
+`unlogged::keep_rows_during_a_long_log_outage` and `unlogged::keep_rows_when_a_token_expires_during_its_commit` in `tests/system/postgres`,
+and `report_an_expired_stage_as_retryable` in `crates/testing/simulator/tests/faults`.

@@ -18,7 +18,7 @@ Only the last option was built. The first two were rejected by reasoning, not by
 A node's share of the balance and the rate is the larger of its fraction of recent use and 1/N. With 1/N alone, a tenant that
 sends nearly everything through one of 20 nodes would be refused within its quota (computed, not run).
 
-Measured in virtual time with real log nodes (`crates/store/node/tests/faults/quotas.rs`), offering ten times the quota for 20 s:
+Measured in virtual time with real log nodes (`crates/testing/simulator/tests/faults/quotas.rs`), offering ten times the quota for 20 s:
 
 | Split of the load between query nodes | Admitted, as a fraction of the quota, burst included |
 |---|---|

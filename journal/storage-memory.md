@@ -29,4 +29,4 @@ between the large, short-lived buffers of ingest and flush, and any delay keeps 
 Returning memory at once makes the kernel zero it again, which was 65% of one storage profile during a load. Setting more aside
 helped less than it should, because the allocator filled the gap. So the process watches its own resident size, and drops the delay only
 within 80 MiB of the budget. An uncompressed page with its header lands in the 5,120-byte size class, so the cache now
-charges that instead of 4,107 bytes. `crates/tools/cli/tests/storage_memory.rs` checks resident memory.
+charges that instead of 4,107 bytes. `tests/system/cluster/storage_memory.rs` checks resident memory.

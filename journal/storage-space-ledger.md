@@ -52,7 +52,7 @@ Deletions on a full disk leave only a quarter of the reserve for collections. A 
 ## Tests
 
 `restrict_no_other_tenant_during_a_collection_that_needs_the_reserve_or_does_not_fit` in `crates/store/storage`, the tests of deletions and drains in
-`crates/store/node/tests/faults/disks.rs`, and `crates/tools/cli/tests/postgres/full_disks.rs`.
+`crates/testing/simulator/tests/faults/disks.rs`, and `tests/system/postgres/full_disks.rs`.
 
 `stage_a_deletion_of_a_rationed_tenant` stopped terminating. Its probe for the refusal rewrote a page with the same content, which the client omits if it has the page cached.
 The probe now writes new content. The former script for a collection that does not fit could no longer load 240 MB onto disks of 420 MiB, presumably because of the room

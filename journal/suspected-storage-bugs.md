@@ -6,7 +6,7 @@ the read of each of the manifest's three files, and a file size limit kept a rep
 | Suspicion | Result | Test |
 |---|---|---|
 | One transient EIO on the manifest at startup deletes all layers | Only a checksum mismatch or a missing file counts as damage. A read error fails the start and changes no file, and the next start finds the segment whole | `change_nothing_after_a_read_error_at_startup` in `crates/store/layers/src/tests/manifest_damage.rs` |
-| Status and `--safe-to-stop` count a damaged replica as complete | A replica with known damage makes its segment degraded, and its peers required. Damage that no read or scrub has found yet cannot be counted | `count_no_damaged_replica_as_complete` in `crates/store/node/tests/faults/segment_replicas.rs` |
+| Status and `--safe-to-stop` count a damaged replica as complete | A replica with known damage makes its segment degraded, and its peers required. Damage that no read or scrub has found yet cannot be counted | `count_no_damaged_replica_as_complete` in `crates/testing/simulator/tests/faults/segment_replicas.rs` |
 | The trimmer counts a damaged replica as durable | [Repeats in a simulation, and is fixed](bug-trimmer-counts-damaged-replica.md) | `retain_the_backlog_while_only_one_intact_replica_holds_it` |
 | A repair restarts indefinitely under heavy writes | [Repeats in a simulation, and is fixed](bug-repair-restarts-under-writes.md) | `finish_a_repair_during_which_the_backlog_reaches_its_limit` |
 | A retention snapshot that takes over 2 s stops collection | [Repeats in a simulation, and is fixed](bug-slow-retention-fetch-stops-collection.md) | `collect_garbage_when_a_snapshot_takes_longer_than_the_retention_timeout` |

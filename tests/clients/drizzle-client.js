@@ -1,4 +1,4 @@
-// crates/tools/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
+// tests/system/sqlite/hrana/stock_clients.rs provides the cluster and the environment variables.
 
 import assert from "node:assert/strict";
 import { eq, sql, TransactionRollbackError } from "drizzle-orm";

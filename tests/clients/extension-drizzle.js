@@ -1,4 +1,4 @@
-// crates/tools/cli/tests/extension/drivers.rs provides the cluster and the environment variables.
+// tests/system/sqlite/extension/drivers.rs provides the cluster and the environment variables.
 
 import assert from "node:assert/strict";
 import Database from "better-sqlite3";

@@ -1,6 +1,6 @@
 """Scenarios for Python's sqlite3 module on the extension, beside Hrana clients on another node.
 
-crates/tools/cli/tests/extension/drivers.rs provides the cluster and the environment variables.
+tests/system/sqlite/extension/drivers.rs provides the cluster and the environment variables.
 """
 
 import ctypes

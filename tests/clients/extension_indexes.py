@@ -1,6 +1,6 @@
 """Indexes that the extension shares with Hrana clients, in the same or another version of SQLite.
 
-crates/tools/cli/tests/extension/indexes.rs runs each scenario with both libraries.
+tests/system/sqlite/extension/indexes.rs runs each scenario with both libraries.
 """
 
 import random

@@ -1,6 +1,6 @@
 // Usage: node idle-client.js URL commit|abort
 // Leaves two clients idle, one of them in a transaction, until a line arrives on standard input.
-// crates/tools/cli/tests/hrana/stock_clients.rs provides the cluster and DATABASE_TOKEN.
+// tests/system/sqlite/hrana/stock_clients.rs provides the cluster and DATABASE_TOKEN.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";

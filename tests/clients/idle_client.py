@@ -1,7 +1,7 @@
 """Usage: idle_client.py DRIVER URL commit|abort
 
 Leaves two connections idle, one of them in a transaction, until a line arrives on standard input.
-crates/tools/cli/tests/hrana/stock_clients.rs provides the cluster and DATABASE_TOKEN.
+tests/system/sqlite/hrana/stock_clients.rs provides the cluster and DATABASE_TOKEN.
 """
 
 import os

@@ -1,5 +1,5 @@
 // Usage: node libsql-client.js http|ws
-// crates/tools/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
+// tests/system/sqlite/hrana/stock_clients.rs provides the cluster and the environment variables.
 
 import assert from "node:assert/strict";
 import { createClient } from "@libsql/client";

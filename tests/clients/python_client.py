@@ -1,6 +1,6 @@
 """Usage: python_client.py libsql|turso_serverless
 
-crates/tools/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
+tests/system/sqlite/hrana/stock_clients.rs provides the cluster and the environment variables.
 """
 
 import os

@@ -2,7 +2,7 @@
 
 Commits pairs of rows on one connection while nodes fail. After each line on standard input, it
 reports its next commit. At the end of that input, it checks the stored rows.
-crates/tools/cli/tests/hrana/stock_clients.rs provides the cluster, the failures and DATABASE_TOKEN.
+tests/system/sqlite/hrana/stock_clients.rs provides the cluster, the failures and DATABASE_TOKEN.
 """
 
 import os

@@ -1,6 +1,6 @@
 """The session of Python's libsql, in the cases that the comparison with a local file omits.
 
-crates/tools/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
+tests/system/sqlite/hrana/stock_clients.rs provides the cluster and the environment variables.
 """
 
 import os

@@ -1,5 +1,5 @@
 // Usage: node interpreter.js DATABASE PROGRAMS_FILE
-// crates/tools/cli/tests/hrana/client_comparison.rs describes the input and the output.
+// tests/system/sqlite/hrana/client_comparison.rs describes the input and the output.
 
 import { readFileSync } from "node:fs";
 import { createClient, LibsqlError } from "@libsql/client";

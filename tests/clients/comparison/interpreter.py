@@ -1,6 +1,6 @@
 """Usage: interpreter.py libsql|turso_serverless DATABASE PROGRAMS_FILE
 
-crates/tools/cli/tests/hrana/client_comparison.rs describes the input and the output.
+tests/system/sqlite/hrana/client_comparison.rs describes the input and the output.
 """
 
 import json

@@ -28,7 +28,7 @@ FIRST_RELEASE_BINARY = INSTALL_DIRECTORY / "1f8eafa/bin/pagefork"
 EXTENSION = BINARY.parent / "libpagefork"
 IS_CONTROL = "--control" in sys.argv
 ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
-# crates/tools/cli/tests/known_issues.rs interprets these.
+# tests/system/known_issues.rs interprets these.
 EXIT_CODE_VIOLATION = 10
 EXIT_CODE_INCONCLUSIVE = 11
 # Errors of the script or the machine, which no timing explains.

@@ -1,4 +1,4 @@
-//! Tests of the engine on an in-memory store. crates/tools/cli/tests/sql_equivalence.rs compares it with
+//! Tests of the engine on an in-memory store. tests/system/sqlite/sql_equivalence.rs compares it with
 //! local SQLite on a real cluster.
 
 mod bulk_runtime;

@@ -1,6 +1,6 @@
 //! Usage: libsql-interpreter DATABASE PROGRAMS_FILE
 //!
-//! crates/tools/cli/tests/hrana/client_comparison.rs describes the input and the output.
+//! tests/system/sqlite/hrana/client_comparison.rs describes the input and the output.
 
 use std::{env, error::Error, fs};
 

@@ -1,8 +1,0 @@
-//! The loadable SQLite extension, in Debian's `sqlite3` shell and `python3`, in Ruby and in Node.js.
-
-mod drivers;
-mod fixture;
-mod indexes;
-mod raw_pages;
-#[path = "../shared/sql_generator.rs"]
-mod sql_generator;

@@ -1,0 +1,53 @@
+//! A name does not identify a branch.
+
+use pagefork_test_support::assert_contains;
+
+use crate::operations::fixture::Fixture;
+
+/// Runs `pagefork branch` with each of the comma-separated `commands`, and checks the tree.
+async fn assert_tree(commands: &str, expected_tree: &str) {
+    let fixture = Fixture::start().await;
+    for command in commands.split(',') {
+        fixture.run_script(&format!("pagefork branch {}", command.trim())).await.unwrap();
+    }
+    assert_eq!(fixture.run_script("pagefork branch tree acme").await.unwrap(), expected_tree);
+}
+
+#[tokio::test]
+async fn keep_a_deleted_parent_after_a_reset_from_the_own_history() {
+    let commands = "create acme staging, create acme child --parent staging, delete acme staging,
+        create acme staging, reset acme child --source child";
+    assert_tree(commands, "main\n└── staging\nchild (from a former staging)\n").await;
+}
+
+#[tokio::test]
+async fn keep_a_deleted_parent_after_the_undelete_of_its_predecessor() {
+    let commands = "create acme old, delete acme old, create acme staging,
+        create acme child --parent staging, delete acme staging, undelete acme old --new-name staging";
+    assert_tree(commands, "main\n└── staging\nchild (from a former staging)\n").await;
+}
+
+#[tokio::test]
+async fn keep_the_parent_after_a_reset_from_a_descendant() {
+    let commands = "create acme a, create acme b --parent a, create acme c --parent b, reset acme a --source c";
+    assert_tree(commands, "main\n└── a\n    └── b\n        └── c\n").await;
+}
+
+#[tokio::test]
+async fn list_each_branch_of_a_cycle_once() {
+    // A reset does not find an ancestor that was both reset and renamed, and so closes a cycle.
+    let commands = "create acme a, create acme former --parent a, create acme c --parent former,
+        reset acme former --source a, delete acme former, undelete acme former --new-name b,
+        reset acme a --source c";
+    assert_tree(commands, "main\na (from c)\n└── b\n    └── c\n").await;
+}
+
+#[tokio::test]
+async fn check_every_precondition_header_line() {
+    let fixture = Fixture::start().await;
+    let script = r#"id=$(pagefork branch create acme job --ttl 1h --json | jq .timeline_id)
+        curl -sS -X DELETE -H "Authorization: Bearer $PAGEFORK_TOKEN" -H "Pagefork-If: timeline_id=$id" \
+            -H "Pagefork-If: restorable=true" "$PAGEFORK_URL/v1/tenants/acme/branches/job""#;
+    assert_contains(&fixture.run_script(script).await.unwrap(), "precondition_failed");
+    assert_eq!(fixture.list_branch_names(false).await, ["job", "main"]);
+}

@@ -1,0 +1,105 @@
+//! Backup and restore on real clusters.
+//!
+//! The S3 test is reported as ignored if SeaweedFS's `weed` is neither on `PATH` nor in
+//! `/opt/seaweedfs/bin`. With `PAGEFORK_REQUIRE_ALL_TESTS` set, as in CI, it fails instead.
+
+mod costs;
+mod digests;
+mod failed_tenants;
+mod failures;
+mod fixture;
+mod forced_recovery;
+mod overlaps;
+mod page_model;
+mod pins;
+mod proxy;
+mod recovery;
+mod s3;
+
+use std::{env, process::ExitCode};
+
+use libtest_mimic::{Arguments, Trial};
+
+fn create_trial<F: Future<Output = ()>>(
+    name: &str,
+    test: impl FnOnce() -> F + Send + 'static,
+) -> Trial {
+    Trial::test(name, move || {
+        tokio::runtime::Runtime::new()?.block_on(test());
+        Ok(())
+    })
+}
+
+macro_rules! create_trial {
+    ($test:path) => {
+        create_trial(stringify!($test), $test)
+    };
+}
+
+fn main() -> ExitCode {
+    let is_s3_skipped =
+        s3::find_server().is_none() && env::var_os("PAGEFORK_REQUIRE_ALL_TESTS").is_none();
+    let trials = vec![
+        create_trial!(costs::read_no_shared_pack_until_its_verification_is_due),
+        create_trial!(costs::store_small_changes_of_branches_as_deltas),
+        create_trial!(costs::divide_the_timelines_of_a_tenant_among_requests),
+        create_trial!(digests::detect_a_page_that_the_backup_omitted),
+        create_trial!(digests::keep_the_backup_that_a_wrong_one_would_replace),
+        create_trial!(digests::detect_a_page_that_the_restore_discarded),
+        create_trial!(digests::compute_digests_after_the_former_head_was_collected),
+        create_trial!(digests::compute_the_digest_of_a_large_segment_in_parts),
+        create_trial!(failed_tenants::restore_a_failed_tenant_from_its_last_backup),
+        create_trial!(failed_tenants::report_a_failed_tenant_that_no_backup_has),
+        create_trial!(failed_tenants::start_the_grace_period_of_a_failed_tenant_at_its_purge),
+        create_trial!(failed_tenants::keep_the_last_backup_of_an_undeleted_tenant_that_fails),
+        create_trial!(failed_tenants::back_up_the_other_tenants_during_a_restore_in_place),
+        create_trial!(failures::refuse_bad_input),
+        create_trial!(failures::report_damaged_objects),
+        create_trial!(failures::replace_damaged_objects),
+        create_trial!(failures::replace_a_damaged_root),
+        create_trial!(failures::remove_partially_written_objects),
+        create_trial!(failures::refuse_a_postgres_tenant_permanently_without_postgres),
+        create_trial!(failures::keep_the_only_intact_backup),
+        create_trial!(failures::separate_nested_locations),
+        create_trial!(failures::outlast_node_restarts),
+        create_trial!(failures::survive_killed_commands),
+        create_trial!(forced_recovery::keep_the_last_backup_of_lost_commits),
+        create_trial!(forced_recovery::keep_the_last_backup_of_a_tenant_that_the_directory_lost),
+        create_trial!(forced_recovery::separate_the_histories_of_a_rolled_back_log),
+        create_trial!(forced_recovery::refuse_to_omit_a_tenant_that_the_log_lost),
+        create_trial!(forced_recovery::keep_the_last_backup_of_a_tenant_that_a_rollback_lost),
+        create_trial!(forced_recovery::keep_the_last_backup_of_a_reverted_undelete),
+        create_trial!(forced_recovery::back_up_without_the_partition_of_a_purged_tenant),
+        create_trial!(forced_recovery::keep_the_grace_period_beside_a_root_with_a_future_mtime),
+        create_trial!(forced_recovery::back_up_the_tenants_of_the_available_partitions),
+        create_trial!(forced_recovery::restore_a_tenant_whose_last_commit_was_replayed),
+        create_trial!(forced_recovery::restore_a_replayed_commit_from_format_4),
+        create_trial!(forced_recovery::back_up_after_a_recovery_of_the_controller),
+        create_trial!(overlaps::back_up_during_a_restore_under_a_reused_name),
+        create_trial!(overlaps::keep_the_last_backup_of_a_purged_tenant_for_a_day),
+        create_trial!(overlaps::detect_a_restore_that_begins_during_the_copy),
+        create_trial!(overlaps::omit_a_tenant_that_is_deleted_after_its_listing),
+        create_trial!(overlaps::stop_retrying_the_reads_of_a_purged_tenant),
+        create_trial!(overlaps::keep_later_commits_of_overlapping_backups),
+        create_trial!(
+            overlaps::keep_the_backup_of_an_undeleted_tenant_that_is_deleted_after_its_copy
+        ),
+        create_trial!(overlaps::omit_only_unnamed_tenants_that_stay_deleted),
+        create_trial!(overlaps::keep_the_source_of_an_incomplete_restore),
+        create_trial!(overlaps::refuse_a_pin_that_lapsed_and_was_created_again),
+        create_trial!(overlaps::renew_a_stage_whose_chunks_are_delayed),
+        create_trial!(overlaps::complete_a_backup_whose_release_was_applied_twice),
+        create_trial!(overlaps::include_a_tenant_that_is_undeleted_during_the_backup),
+        create_trial!(overlaps::keep_the_backup_of_a_tenant_that_is_deleted_twice_in_one_pass),
+        create_trial!(page_model::match_model_after_random_changes),
+        create_trial!(pins::keep_pinned_branch_during_collection),
+        create_trial!(pins::back_up_one_position_under_writes),
+        create_trial!(recovery::recover_from_directory),
+        create_trial!(recovery::restore_parent_ids),
+        create_trial!(recovery::restore_small_changes_as_deltas),
+        create_trial!(recovery::separate_tenants_with_one_name),
+        create_trial!(recovery::share_pages_between_forks),
+        create_trial!(s3::recover_from_bucket).with_ignored_flag(is_s3_skipped),
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}

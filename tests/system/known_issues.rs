@@ -1,0 +1,74 @@
+//! Runs the scripts in tests/known_issues. Each shows an open bug, and is expected to fail.
+//!
+//! They need root and tests/known_issues/install.sh, so they are reported as ignored unless
+//! `PAGEFORK_REQUIRE_ALL_TESTS` is set, as in CI.
+
+use std::{
+    env,
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::{Command, ExitCode, Stdio},
+    thread,
+};
+
+use libtest_mimic::{Arguments, Completion, Failed, Trial};
+use pagefork_test_support::get_extension_path;
+
+const SCRIPT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/known_issues");
+const PYTHON_PATH: &str = "/opt/pagefork-known-issues/venv/bin/python";
+/// Of support/harness.py.
+const EXIT_CODE_VIOLATION: i32 = 10;
+const EXIT_CODE_INCONCLUSIVE: i32 = 11;
+/// The shell stays the first process of the namespaces, which end with it, and reaps orphans.
+const NAMESPACE_SCRIPT: &str =
+    r#"ip link set lo up && mount -t tmpfs tmpfs /dev/shm && timeout -k 60 1200 "$@"; exit $?"#;
+
+fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion, Failed> {
+    if env::var_os("PAGEFORK_REQUIRE_ALL_TESTS").is_none() {
+        return Ok(Completion::ignored_with("needs root and PAGEFORK_REQUIRE_ALL_TESTS"));
+    }
+    let output = Command::new("unshare")
+        .args(["--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c", NAMESPACE_SCRIPT])
+        .args(["sh", PYTHON_PATH])
+        .arg(script_path)
+        .env("PYTHONPATH", Path::new(SCRIPT_DIRECTORY).join("support"))
+        .env("PAGEFORK_BINARY", binary_directory.join("pagefork"))
+        .current_dir(binary_directory)
+        .stdin(Stdio::null())
+        .output()?;
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    let last_line = stdout.trim_end().lines().last().unwrap_or_default();
+    match output.status.code() {
+        Some(EXIT_CODE_VIOLATION) => Ok(Completion::Completed),
+        Some(EXIT_CODE_INCONCLUSIVE) => Ok(Completion::ignored_with(last_line)),
+        Some(0) => Err("the bug is gone; remove its script and its entry in README.md".into()),
+        _ => Err(format!("setup failure, {}:\n{stdout}{stderr}", output.status).into()),
+    }
+}
+
+fn main() -> std::io::Result<ExitCode> {
+    // Some scripts run nodes as another user, who may have no access to the checkout.
+    let directory = tempfile::tempdir()?;
+    for source in [env!("CARGO_BIN_EXE_pagefork"), &get_extension_path()].map(Path::new) {
+        let path = directory.path().join(source.file_name().expect("it is a file"));
+        fs::copy(source, &path)?;
+        fs::set_permissions(path, Permissions::from_mode(0o755))?;
+    }
+    fs::set_permissions(&directory, Permissions::from_mode(0o755))?;
+
+    let mut trials = Vec::new();
+    for entry in walkdir::WalkDir::new(SCRIPT_DIRECTORY).max_depth(1).sort_by_file_name() {
+        let (entry, binary_directory) = (entry?, directory.path().to_owned());
+        if let Some(name) = entry.file_name().to_string_lossy().strip_suffix(".py") {
+            let script_path = entry.path().to_owned();
+            trials.push(Trial::ignorable_test(format!("expect_failure::{name}"), move || {
+                run_script(&script_path, &binary_directory)
+            }));
+        }
+    }
+    let mut arguments = Arguments::from_args();
+    // Each script runs a whole cluster.
+    arguments.test_threads.get_or_insert(thread::available_parallelism()?.get().div_ceil(2));
+    Ok(libtest_mimic::run(&arguments, trials).exit_code())
+}

@@ -1,0 +1,200 @@
+//! PostgreSQL tenants on real clusters.
+//!
+//! A test is reported as ignored if its major version is not installed, or if the machine does not
+//! permit FUSE or sandboxes. With `PAGEFORK_REQUIRE_ALL_TESTS` set, as in CI, it fails instead.
+
+mod access;
+mod autovacuum;
+mod backup;
+mod benchmarks;
+mod branches;
+mod clients;
+mod collations;
+mod commands;
+mod cut_link;
+mod database_copies;
+mod directories;
+mod failover;
+mod fixture;
+mod full_disks;
+mod import_properties;
+mod imports;
+mod local_server;
+mod regression;
+mod sandbox;
+mod sequences;
+mod sessions;
+mod shutdown;
+mod storage;
+mod storage_quota;
+mod unlogged;
+
+use std::{env, process::ExitCode};
+
+use libtest_mimic::{Arguments, Completion, Trial};
+
+use crate::fixture::{Skip, TestResult};
+
+fn create_trial<F: Future<Output = TestResult>>(
+    name: &str,
+    major_version: u8,
+    test: impl FnOnce(u8) -> F + Send + 'static,
+) -> Trial {
+    Trial::ignorable_test(format!("{name}::version_{major_version}"), move || {
+        match tokio::runtime::Runtime::new()?.block_on(test(major_version)) {
+            Ok(()) => Ok(Completion::Completed),
+            Err(Skip(reason)) if env::var_os("PAGEFORK_REQUIRE_ALL_TESTS").is_some() => {
+                Err(reason.into())
+            }
+            Err(Skip(reason)) => Ok(Completion::ignored_with(reason)),
+        }
+    })
+}
+
+macro_rules! list_trials {
+    ($($test:path: $major_versions:expr),* $(,)?) => {
+        [$(Vec::from($major_versions.map(|version| create_trial(stringify!($test), version, $test)))),*]
+    };
+}
+
+fn main() -> ExitCode {
+    let trials = list_trials![
+        regression::match_local_server: [15],
+        shutdown::finish_a_forwarded_session_before_stopping: [15],
+        shutdown::omit_a_draining_node_with_a_public_url: [15],
+        access::refuse_tokens_without_access: [15],
+        access::keep_read_token_from_writing: [15, 18],
+        access::close_sessions_of_invalid_tokens: [15],
+        access::connect_reader_without_the_public_privilege: [15, 18],
+        access::connect_reader_during_a_grant: [15, 18],
+        access::require_tls: [18],
+        access::require_tls_behind_a_proxy: [18],
+        access::refuse_other_engine_and_bad_input: [15],
+        access::restrict_parallel_workers_of_readers: [15, 18],
+        access::discard_in_concurrent_readers: [15, 18],
+        autovacuum::apply_hooks_to_index_expressions: [15, 18],
+        full_disks::log_in_while_another_program_fills_the_disk: [15, 18],
+        full_disks::drop_a_table_whose_load_has_filled_the_disk: [18],
+        backup::restore_running_branches: [18],
+        benchmarks::keep_guarantees_under_faults: [15],
+        benchmarks::run_churn: [15],
+        benchmarks::run_demo: [15],
+        benchmarks::run_jobs_on_templates: [15],
+        benchmarks::run_noisy_neighbors: [15],
+        benchmarks::run_pgbench: [15],
+        branches::isolate_forks: [15, 18],
+        branches::fork_at_timestamp: [15, 18],
+        branches::list_schema_changes: [15, 18],
+        branches::undo_concurrent_schema_changes: [15, 18],
+        branches::undo_the_last_transaction_after_background_writes: [15, 18],
+        branches::undo_the_last_change_after_transactions_without_changes: [15, 18],
+        branches::end_sessions_on_reset_and_delete: [15],
+        branches::stop_idle_instances: [15],
+        branches::bound_instances_and_connections: [15],
+        branches::explain_missing_installation: [15],
+        clients::run_stock_tools: [15, 18],
+        clients::run_psycopg: [15, 18],
+        clients::run_django: [15, 18],
+        clients::cancel_through_any_node: [15, 18],
+        clients::cancel_after_many_wrong_keys: [15],
+        clients::limit_wrong_keys_from_the_session_address: [15],
+        collations::check_every_kind_of_partition: [15, 18],
+        collations::check_domain_constraints: [15, 18],
+        collations::format_bounds_without_the_tenants_settings: [15, 18],
+        collations::evaluate_no_partition_key_as_the_superuser: [15, 18],
+        collations::start_without_recorded_versions: [15, 18],
+        collations::verify_indexes_without_recorded_versions: [15, 18],
+        collations::accept_valid_databases: [15, 18],
+        collations::accept_valid_constraints: [15, 18],
+        collations::check_constraints_with_casts: [15, 18],
+        collations::accept_no_duplicate_into_an_index_that_was_not_rebuilt: [15, 18],
+        collations::serve_what_cannot_be_verified: [15],
+        collations::find_rows_that_violate_a_constraint: [15, 18],
+        collations::rebuild_indexes_for_another_char_signedness: [15],
+        collations::skip_checks_with_the_former_libraries: [15, 18],
+        commands::import_and_export_dumps: [15, 18],
+        commands::refuse_incomplete_exports: [15],
+        commands::run_sql_command: [15],
+        commands::run_command_on_fork: [15],
+        cut_link::commit_while_the_owner_cannot_reach_the_log: [15],
+        cut_link::commit_while_the_owner_cannot_reach_a_log_node: [15],
+        cut_link::read_while_the_owner_cannot_reach_storage: [15],
+        cut_link::take_no_ownership_while_storage_is_unreachable: [15],
+        cut_link::keep_an_owner_that_only_a_slow_relay_reaches: [15],
+        cut_link::continue_a_forwarded_session_after_its_link_is_cut: [15],
+        cut_link::copy_each_byte_once_while_routes_alternate: [15],
+        cut_link::forward_and_cancel_without_a_link_to_the_owner: [15],
+        database_copies::remove_the_copy_of_an_aborted_statement: [15, 18],
+        database_copies::keep_file_copies_in_repeated_recoveries: [15, 18],
+        database_copies::disconnect_from_the_template_during_a_slow_checkpoint: [15, 18],
+        directories::list_all_files_beside_other_scans: [15],
+        failover::keep_commits_of_killed_owner: [15, 18],
+        failover::fork_without_the_paused_owner: [15],
+        failover::fence_paused_owner: [15, 18],
+        failover::release_locks_of_killed_forwarder: [15],
+        failover::recover_record_above_half_of_the_memory_limit: [15, 18],
+        import_properties::keep_locale_and_settings: [15, 18],
+        import_properties::skip_only_named_properties: [15, 18],
+        import_properties::call_no_function_on_search_path: [15, 18],
+        import_properties::name_unsupported_formats: [15],
+        import_properties::prefer_newer_program_on_path: [15],
+        imports::match_psql: [15, 18],
+        imports::match_psql_in_session_state: [15, 18],
+        imports::leave_nothing_after_failure: [15, 18],
+        sandbox::limit_role_privileges: [15, 18],
+        sandbox::limit_memory_and_cpu_without_cgroups: [15],
+        sandbox::create_no_tenant_if_initdb_fails: [15],
+        sandbox::refuse_installation_below_tmp: [15],
+        sandbox::separate_instances: [15],
+        sandbox::limit_memory_and_cpu: [15],
+        sequences::keep_committed_values_in_forks: [15, 18],
+        sequences::keep_committed_values_of_copied_sequences: [15, 18],
+        sequences::commit_at_wal_boundaries: [15, 18],
+        sessions::end_logins_of_invalid_tokens: [15, 18],
+        sessions::resolve_the_branch_again_after_a_pending_login: [15],
+        sessions::end_sessions_with_the_connection_of_their_forwarder: [15],
+        sessions::end_session_of_slow_reader_with_its_forwarder: [15],
+        sessions::discard_authorized_commit_after_a_pause_of_the_owner: [15, 18],
+        sessions::keep_the_instance_after_revoking_a_throttled_writer: [18],
+        sessions::keep_the_instance_after_revoking_a_queued_writer: [18],
+        sessions::log_in_after_an_undelete_during_the_start: [15, 18],
+        sessions::signal_backends_without_the_postmaster: [15, 18],
+        sessions::terminate_paused_backend: [15, 18],
+        sessions::confirm_tokens_after_a_pause_of_the_owner: [15],
+        sessions::refuse_commit_after_a_pause_of_the_owner: [15, 18],
+        sessions::serve_requests_while_a_commit_waits_for_a_lock: [15, 18],
+        sessions::hold_statements_during_a_log_outage: [15],
+        sessions::notice_disconnect_behind_unread_requests: [15, 18],
+        storage::fork_deeply_under_load: [15, 18],
+        storage::write_little_in_a_fork_without_recorded_versions: [15, 18],
+        storage::write_little_in_a_fork_of_a_busy_parent: [15, 18],
+        storage::recover_at_every_lsn: [15, 18],
+        storage::keep_commits_after_a_clean_stop: [15, 18],
+        storage::empty_unlogged_tables_in_a_fork_of_a_stopped_parent: [15, 18],
+        storage::keep_unlogged_tables_of_an_idle_fork: [15, 18],
+        storage::keep_unlogged_tables_of_a_stopped_node: [15],
+        storage::rebuild_indexes_for_other_collation_libraries: [15, 18],
+        storage::recheck_constraints_for_other_collation_libraries: [15, 18],
+        storage::checkpoint_idle_and_busy_branches: [15],
+        storage::keep_temporary_files_out_of_the_log: [15],
+        storage::serve_other_branches_while_reads_wait: [15],
+        storage::collect_dropped_tables_and_old_wal: [15, 18],
+        storage::refuse_growth_at_the_storage_quota: [15, 18],
+        storage_quota::accept_only_statements_that_free_space: [15, 18],
+        storage_quota::read_and_drop_without_a_reserve: [15, 18],
+        storage_quota::cancel_running_statement_that_writes_only_wal: [18],
+        storage_quota::count_and_keep_unlogged_rows_of_a_fork: [18],
+        unlogged::keep_rows_after_failed_start: [15, 18],
+        unlogged::keep_rows_while_clients_reconnect: [15, 18],
+        unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],
+        unlogged::keep_rows_of_a_paused_instance: [15],
+        unlogged::keep_rows_during_a_long_log_outage: [18],
+        unlogged::keep_rows_when_a_token_expires_during_its_commit: [18],
+        unlogged::keep_rows_above_the_write_quota: [18],
+        unlogged::keep_rows_when_pages_cannot_spill: [15, 18],
+        unlogged::leave_the_disk_reserve_free: [15],
+        unlogged::persist_init_fork_of_a_sequence: [15, 18],
+        unlogged::empty_fork_after_failed_start: [15, 18],
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
+}

@@ -1,0 +1,91 @@
+//! A write that follows a commit through the same query node skips its lookup.
+
+use pagefork_sdk::{ResetBranchRequest, UndeleteBranchRequest};
+use serde_json::json;
+
+use crate::hrana::fixture::{Fixture, HttpStream, MAIN_PATH, create_execute, extract_rows};
+
+const TENANT: &str = "acme";
+
+#[tokio::test]
+async fn act_on_the_current_head_after_a_change_through_another_node() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let execute = async |client: &pagefork_sdk::ApiClient, branch: &str, sql: &'static str| {
+        client.execute_sql(TENANT, branch, sql).await.map(|result| result.affected_row_count)
+    };
+    let create_written_branch = async |branch: &str| {
+        let path = fixture.create_branch(branch).await;
+        execute(first, branch, "INSERT INTO items VALUES (1, 'first')").await.unwrap();
+        HttpStream::new(&path)
+    };
+
+    // On the remembered head these would change no row, violate a constraint, and lose a row.
+    for (branch, other_sql, sql, expected_ids) in [
+        (
+            "no-op",
+            "INSERT INTO items VALUES (2, '')",
+            "DELETE FROM items WHERE id = 2",
+            json!([["1"]]),
+        ),
+        ("error", "DELETE FROM items", "INSERT INTO items VALUES (1, '')", json!([["1"]])),
+        (
+            "moved",
+            "INSERT INTO items VALUES (2, '')",
+            "DELETE FROM items WHERE id = 1",
+            json!([["2"]]),
+        ),
+    ] {
+        let mut stream = create_written_branch(branch).await;
+        execute(second, branch, other_sql).await.unwrap();
+        assert_eq!(execute(first, branch, sql).await.unwrap(), 1, "{branch}");
+        assert_eq!(stream.query_rows(second, "SELECT id FROM items").await, expected_ids);
+    }
+
+    create_written_branch("reset").await;
+    let request = ResetBranchRequest { source: "main".into(), lsn: None, timestamp: None };
+    second.reset_branch(TENANT, "reset", &request).await.unwrap();
+    assert_eq!(execute(first, "reset", "DELETE FROM items").await.unwrap(), 0);
+
+    // On the purged predecessor, this statement would never end.
+    create_written_branch("recreated").await;
+    second.delete_branch(TENANT, "recreated", true).await.unwrap();
+    fixture.create_branch("recreated").await;
+    let sql = "WITH RECURSIVE s(n) AS (SELECT id FROM items UNION ALL SELECT n + 1 FROM s)
+        INSERT INTO items (name) SELECT count(*) FROM s";
+    assert_eq!(execute(first, "recreated", sql).await.unwrap(), 1);
+
+    create_written_branch("old-name").await;
+    second.delete_branch(TENANT, "old-name", false).await.unwrap();
+    let request = UndeleteBranchRequest { new_name: Some("new-name".into()), ..Default::default() };
+    second.undelete_branch(TENANT, "old-name", &request).await.unwrap();
+    let error = execute(first, "old-name", "DELETE FROM items").await.unwrap_err();
+    assert!(error.get_code().unwrap().eq_ignore_ascii_case("branch_not_found"), "{error}");
+    assert_eq!(execute(first, "new-name", "DELETE FROM items").await.unwrap(), 1);
+
+    let mut stream = create_written_branch("locked").await;
+    stream.execute_sql(second, "BEGIN IMMEDIATE").await;
+    let script = "PRAGMA busy_timeout = 0; DELETE FROM items";
+    let error = first.execute_script(TENANT, "locked", script).await.unwrap_err();
+    assert_eq!(error.get_code(), Some("SQLITE_BUSY"));
+    stream.execute_sql(second, "INSERT INTO items VALUES (2, '')").await;
+    stream.execute_sql(second, "COMMIT").await;
+    assert_eq!(stream.query_rows(first, "SELECT id FROM items").await, json!([["1"], ["2"]]));
+}
+
+#[tokio::test]
+async fn return_the_rows_of_a_write_that_follows_a_commit() {
+    let fixture = Fixture::start().await;
+    // SQLite ends a numbered parameter at its last digit.
+    for sql in
+        ["DELETE FROM items WHERE id=?1 RETURNING id", "DELETE FROM items WHERE id=?1returning id"]
+    {
+        let statement = json!({"sql": sql, "args": [{"type": "integer", "value": "1"}]});
+        let requests = [
+            create_execute("INSERT INTO items VALUES (1, '')"),
+            json!({"type": "execute", "stmt": statement}),
+        ];
+        let results = HttpStream::new(MAIN_PATH).run_pipeline(&fixture.clients[0], &requests).await;
+        assert_eq!(extract_rows(&results[1]), json!([["1"]]), "{sql}");
+    }
+}
