@@ -1,4 +1,4 @@
-// A searchable list that is usable while the rest of its pages load. See journal/console.md.
+// A searchable list that is usable while the rest of its pages load. See journal/decisions/console.md.
 //
 // Invariant: a change made through `updateEntry` is not undone by a page that was read before it.
 

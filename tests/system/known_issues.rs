@@ -42,7 +42,9 @@ fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion,
     match output.status.code() {
         Some(EXIT_CODE_VIOLATION) => Ok(Completion::Completed),
         Some(EXIT_CODE_INCONCLUSIVE) => Ok(Completion::ignored_with(last_line)),
-        Some(0) => Err("the bug is gone; remove its script and its entry in README.md".into()),
+        Some(0) => {
+            Err("the bug is gone; remove its script and its entry in known-issues.md".into())
+        }
         _ => Err(format!("setup failure, {}:\n{stdout}{stderr}", output.status).into()),
     }
 }

@@ -110,7 +110,7 @@ class NodeCluster(Cluster):
         return False
 
     def power_off_node(self, node: Node) -> None:
-        """Kills a log node or controller and removes its high-water mark, as docs/guarantees.md prescribes for a power loss."""
+        """Kills a log node or controller and removes its high-water mark, as docs/reference/guarantees.md prescribes for a power loss."""
         mark_paths = []
         for descriptor in Path(f"/proc/{node['pid']}/fd").iterdir():
             with suppress(OSError):

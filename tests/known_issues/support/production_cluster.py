@@ -1,4 +1,4 @@
-"""A cluster as docs/deployment.md describes it: separate `pagefork node` processes of an unprivileged user, with client TLS.
+"""A cluster as docs/operations/deployment.md describes it: separate `pagefork node` processes of an unprivileged user, with client TLS.
 
 It needs root, and runs in private mount and network namespaces.
 """

@@ -1,6 +1,6 @@
 //! Runs the shell examples of the README and the manual, and checks their links.
 //!
-//! docs/testing.md describes the comments that an example can contain.
+//! docs/internals/testing.md describes the comments that an example can contain.
 
 use std::{
     env, fs,
@@ -24,8 +24,8 @@ const CREATE_TENANT: &str = r#"pagefork tenant create acme
 
 fn list_pages() -> Vec<PathBuf> {
     let repository = Path::new(REPOSITORY_PATH);
-    let entries = fs::read_dir(repository.join("docs")).unwrap();
-    let paths = entries.map(|entry| entry.unwrap().path());
+    let entries = walkdir::WalkDir::new(repository.join("docs")).into_iter();
+    let paths = entries.map(|entry| entry.unwrap().into_path());
     let pages = paths.filter(|path| path.extension().is_some_and(|extension| extension == "md"));
     pages.chain([repository.join("README.md")]).collect()
 }

@@ -124,7 +124,7 @@ impl ClusterHealth {
         if self.has_revived_controllers {
             problems.push(
                 "the controllers run on old disks and refuse the other nodes; see \"Diverged \
-                 histories\" in docs/replication.md"
+                 histories\" in docs/internals/replication.md"
                     .to_owned(),
             );
         }

@@ -1,5 +1,5 @@
 //! Divides the query nodes among the log partitions, in proportion to the partitions' load. A query
-//! node then talks to few leaders, so its requests form large batches. See journal/separate-machines.md.
+//! node then talks to few leaders, so its requests form large batches. See journal/measurements/separate-machines.md.
 
 use std::cmp::Reverse;
 

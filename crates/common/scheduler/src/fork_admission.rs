@@ -1,5 +1,5 @@
 //! Refuses forks while a query node is overloaded, so that the jobs that it has admitted finish. See
-//! journal/overload-admission.md.
+//! journal/decisions/overload-admission.md.
 //!
 //! The input is the *start delay* of each read: the time until it has its snapshot, its memory and a thread.
 //! It includes the queues of the query node and of the log, but no query's duration and no wait for a lock. The

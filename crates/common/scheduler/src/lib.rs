@@ -29,7 +29,7 @@ pub enum Isolation {
     Enabled,
     /// Queues are first in, first out, and no rate or connection quota applies. It gains nothing,
     /// and lets one tenant stall all others. Use it only as the control run of a benchmark
-    /// (journal/quotas.md).
+    /// (journal/decisions/quotas.md).
     Disabled,
 }
 

@@ -1,5 +1,5 @@
 //! Orders the statements that need memory while it is short. Otherwise all would grow together until none could
-//! finish. See journal/overload-admission.md.
+//! finish. See journal/decisions/overload-admission.md.
 //!
 //! A statement gets a *reservation* before it allocates, and keeps it until it ends. A reservation only delays
 //! others: the memory limits are enforced elsewhere.

@@ -1,7 +1,7 @@
 //! A cache that tenants share.
 //!
 //! Eviction is global, because equal shares waste space on tenants that gain little from it
-//! (journal/page-cache.md). An entry starts on probation, and outlasts a scan if it is read again
+//! (journal/decisions/page-cache.md). An entry starts on probation, and outlasts a scan if it is read again
 //! later, or was evicted recently. In addition, half of the capacity is divided equally: while a tenant is within that share, no other
 //! tenant can evict an entry that it used recently.
 //!

@@ -5,7 +5,7 @@
 //! - `offset + MOVE_FLAG: u16, length: u16, source_offset: u16` copies a range of the saved page. With
 //!   a `length` of 0, it saves the page as it is now.
 //!
-//! A row that grows makes SQLite shift the page's other rows. See journal/delta-chains.md.
+//! A row that grows makes SQLite shift the page's other rows. See journal/decisions/delta-chains.md.
 
 use crate::{Result, error};
 

@@ -1,5 +1,5 @@
 //! Zeros the parts of a SQLite file that hold no data, and so may hold deleted rows:
-//! <https://sqlite.org/fileformat2.html>. See journal/sqlite-deleted-rows.md.
+//! <https://sqlite.org/fileformat2.html>. See journal/decisions/sqlite-deleted-rows.md.
 //!
 //! The file can be any bytes. A page or a freelist that contradicts itself is left as it is.
 
@@ -257,7 +257,7 @@ mod tests {
         assert!(erase_interior_index_page((1 << 25) - 1));
     }
 
-    /// An open bug: see journal/suspected-sqlite-bugs.md.
+    /// An open bug: see journal/bugs/sqlite/suspected-sqlite-bugs.md.
     #[test]
     #[should_panic(expected = "the interior index page keeps its stale byte")]
     fn expect_failure_to_erase_interior_index_page_of_large_file() {

@@ -1,4 +1,4 @@
-//! A query node's copy of the token keys. See journal/key-rotation.md.
+//! A query node's copy of the token keys. See journal/decisions/key-rotation.md.
 //!
 //! Invariants:
 //! - The copy's version never decreases.

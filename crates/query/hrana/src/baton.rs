@@ -1,4 +1,4 @@
-//! Batons: the state of an HTTP stream, kept by its client. See journal/hrana-batons.md.
+//! Batons: the state of an HTTP stream, kept by its client. See journal/decisions/hrana-batons.md.
 //!
 //! Format: unpadded URL-safe Base64 of `nonce: [u8; 12], ciphertext, tag: [u8; 16]`. The plaintext
 //! is a postcard [`Baton`], encrypted with AES-256-GCM-SIV. The associated data is the postcard

@@ -1,4 +1,4 @@
-//! What the stock `libsql` clients assume about a stream. See journal/hrana-session-urls.md.
+//! What the stock `libsql` clients assume about a stream. See journal/decisions/hrana-session-urls.md.
 
 use axum::http::request::Parts;
 use serde::{Deserialize, Serialize};

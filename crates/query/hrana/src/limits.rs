@@ -1,4 +1,4 @@
-//! The limits that docs/clients.md states.
+//! The limits that docs/guide/clients.md states.
 
 use std::time::Duration;
 

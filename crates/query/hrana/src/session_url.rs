@@ -1,4 +1,4 @@
-//! Keeps the session of a Rust or Python `libsql` connection. See journal/hrana-session-urls.md.
+//! Keeps the session of a Rust or Python `libsql` connection. See journal/decisions/hrana-session-urls.md.
 //!
 //! These clients send `close` and drop their baton although their connection continues, but they keep a
 //! response's `base_url`. The stream therefore stays open, and `base_url` becomes a *session URL*, which

@@ -19,7 +19,7 @@ use tokio::time::{self, Instant};
 use crate::{Service, server::Server};
 
 /// With more WAL than this to replay, a fork starts a checkpoint for later forks. The measurements
-/// behind both sizes are in journal/postgres-forks.md.
+/// behind both sizes are in journal/decisions/postgres-forks.md.
 const CHECKPOINT_REDO_BYTES: u64 = 8 << 10;
 /// With more than this, the checkpoint takes less time than the replay, so the fork waits for it.
 const WAIT_REDO_BYTES: u64 = 128 << 10;

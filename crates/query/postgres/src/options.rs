@@ -11,7 +11,7 @@ const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;
 const DESCRIPTORS_PER_INSTANCE: u64 = 6;
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 /// Shared buffers take this fraction of the memory limit. An unprotected branch has fewer, because
-/// initializing them is a part of every start; see journal/postgres-start-time.md.
+/// initializing them is a part of every start; see journal/measurements/postgres-start-time.md.
 const PROTECTED_BUFFER_DIVISOR: u64 = 8;
 const UNPROTECTED_BUFFER_DIVISOR: u64 = 32;
 
@@ -39,7 +39,7 @@ pub struct PostgresOptions {
     /// Create no cgroups. Limit instances by pausing their processes, as a node does that is not
     /// permitted to create any.
     // It gains no speed, and is off because pauses are coarser than the kernel's limits. Turn it on
-    // where another program manages the node's cgroup. See journal/postgres-sandbox.md.
+    // where another program manages the node's cgroup. See journal/decisions/postgres-sandbox.md.
     #[arg(long = "postgres-no-cgroups")]
     pub(crate) has_no_cgroups: bool,
 }

@@ -1,5 +1,5 @@
 //! Limits an instance on a node that has no cgroups: it samples the processes' usage, and pauses them
-//! while their tenant is in debt. See journal/postgres-sandbox.md.
+//! while their tenant is in debt. See journal/decisions/postgres-sandbox.md.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},

@@ -1,5 +1,5 @@
 //! `last_insert_rowid()`, `changes()` and `total_changes()`, which belong to the session and not to
-//! the pooled connection. See journal/sqlite-equivalence.md.
+//! the pooled connection. See journal/decisions/sqlite-equivalence.md.
 //!
 //! SQLite has a setter only for the first. The other two are adjacent fields of its connection object,
 //! which this module locates and verifies at startup, so SQL calls SQLite's own functions.

@@ -1,4 +1,4 @@
-//! The outcomes of requests with an `Idempotency-Key`. See journal/idempotency.md.
+//! The outcomes of requests with an `Idempotency-Key`. See journal/decisions/idempotency.md.
 //!
 //! Invariants:
 //! - The first success or final refusal of a key is its only outcome for [`IDEMPOTENCY_WINDOW`], also if

@@ -1,4 +1,4 @@
-//! Git's rule that no branch name is a directory of another. See journal/hrana-batons.md.
+//! Git's rule that no branch name is a directory of another. See journal/decisions/hrana-batons.md.
 //!
 //! `@libsql/client` drops the last segment of a URL without a trailing slash. Its request for
 //! `/db/t/a/b` is then byte for byte a request for the branch `a`, so `a` must not exist.

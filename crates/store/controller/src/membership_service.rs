@@ -202,7 +202,7 @@ impl Controller {
             Unavailable,
             "controller {} did not issue the cluster map of node {address}, which lists a later \
              controller: old disks have revived the controllers; keep this data directory, and \
-             see \"Diverged histories\" in docs/replication.md",
+             see \"Diverged histories\" in docs/internals/replication.md",
             self.config.address
         );
         // Adopting such nodes would hand out partition and tenant IDs that already hold data.

@@ -8,7 +8,7 @@
 //!
 //! That majority can consist of a removed and a rolled-back log node. The removal therefore also needs a
 //! majority of the storage nodes, and a list needs reports from half of them. These two sets intersect
-//! unless the storage nodes have changed too. See journal/bug-former-log-nodes-revive-controllers.md.
+//! unless the storage nodes have changed too. See journal/bugs/replication/former-log-nodes-revive-controllers.md.
 //!
 //! A new cluster has no partition whose majority could report. It continues once the log and storage nodes
 //! for a first partition have reported, and no node of any role knows a founded one.

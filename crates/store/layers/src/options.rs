@@ -27,7 +27,7 @@ pub struct StoreOptions {
     /// The manifest's log is replaced by a snapshot when it exceeds both this size and the snapshot's.
     pub min_manifest_log_bytes: u64,
     /// Gives each segment of a rewrite its own file, which leaves no dead space to relocate. Off
-    /// because it costs one fsync per segment; see journal/shared-layer-files.md.
+    /// because it costs one fsync per segment; see journal/decisions/shared-layer-files.md.
     pub file_per_segment: bool,
 }
 

@@ -1,7 +1,7 @@
 //! Caches runs, and other encoded blocks, back to back in large buffers.
 //!
 //! The query nodes keep the popular pages, so the hit ratio here is nearly proportional to the capacity.
-//! An allocation for each block would waste a sixth of it (journal/storage-read-cost.md).
+//! An allocation for each block would waste a sixth of it (journal/measurements/storage-read-cost.md).
 //!
 //! Eviction follows S3-FIFO. A block that leaves its queue is copied to the main queue if it was read
 //! again, and so is one that returns soon after its eviction.

@@ -319,7 +319,7 @@ impl Store {
     }
 
     /// Makes reads visit every ancestor in turn, instead of skipping those that did not write the
-    /// page. It gains nothing, and exists as the benchmarks' baseline; see journal/version-lookup.md.
+    /// page. It gains nothing, and exists as the benchmarks' baseline; see journal/decisions/version-lookup.md.
     pub fn set_naive_ancestor_walk(&self, is_enabled: bool) {
         self.files.is_walk_naive.store(is_enabled, Ordering::Relaxed);
     }

@@ -46,7 +46,7 @@ pub struct LogConfig {
     /// The new timelines in one response to `GetRetention`, for all of its tenants together.
     pub max_new_timeline_count: usize,
     /// Checks the catalog and its retention updates after each entry. Only the simulator sets it, because the
-    /// check's time grows with the catalog. See journal/deleted-branches.md.
+    /// check's time grows with the catalog. See journal/decisions/deleted-branches.md.
     pub checks_invariants: bool,
 }
 

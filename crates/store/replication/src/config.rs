@@ -15,7 +15,7 @@ pub struct ReplicationConfig {
     pub high_water_mark_directory: PathBuf,
     /// The operator override, with the addresses of all surviving nodes, or none if every member
     /// responds. A group whose survivors cannot elect a leader continues from their longest log. It is
-    /// off because it loses the commits that only the other members hold; see journal/forced-recovery.md.
+    /// off because it loses the commits that only the other members hold; see journal/decisions/forced-recovery.md.
     pub force_recovery: Option<Vec<String>>,
     pub heartbeat_interval: Duration,
     /// A follower campaigns after a silence of `max_election_timeout` plus a random duration between

@@ -1,4 +1,4 @@
-//! Removes from a node's files the data that a state machine has deleted. See journal/log-erasure.md.
+//! Removes from a node's files the data that a state machine has deleted. See journal/decisions/log-erasure.md.
 //!
 //! Deleted data remains in old entries, in the last snapshot, and in the parts of recycled segments that
 //! have not been overwritten. An erasure removes it in two steps:

@@ -1,4 +1,4 @@
-//! Numbers the runs of a replica that can have forgotten something. See journal/replica-generations.md.
+//! Numbers the runs of a replica that can have forgotten something. See journal/decisions/replica-generations.md.
 //!
 //! Invariants:
 //! - An unverified voter answers no Raft request before every voter, or a verified quorum, has recorded its

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a replica becomes a voter only after its addition is committed. Within one history, the log
 //! of a confirmed leader therefore has the addition of every other log's voters, and of any two logs, one
-//! has those of the other's voters. See journal/bug-former-log-nodes-revive-controllers.md.
+//! has those of the other's voters. See journal/bugs/replication/former-log-nodes-revive-controllers.md.
 
 use std::collections::BTreeMap;
 

@@ -102,7 +102,7 @@ impl Default for StorageConfig {
 }
 
 /// Switches that gain nothing, and exist so that benchmarks can show what the defaults gain; see
-/// journal/garbage-collection.md and journal/version-lookup.md.
+/// journal/decisions/garbage-collection.md and journal/decisions/version-lookup.md.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct Baselines {

@@ -2,7 +2,7 @@
 //!
 //! Invariants: in each step every running process executes up to the same virtual time, in a seeded
 //! order, and what it sends arrives in a later step. The wall clock is constant within a step.
-//! `journal/simulator.md` explains why this is not built on turmoil.
+//! `journal/decisions/simulator.md` explains why this is not built on turmoil.
 
 use std::{cell::Cell, hash::Hasher, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 

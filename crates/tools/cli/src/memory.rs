@@ -1,4 +1,4 @@
-//! The allocator, and when it returns freed memory to the kernel. See journal/storage-memory.md.
+//! The allocator, and when it returns freed memory to the kernel. See journal/decisions/storage-memory.md.
 
 use std::{ffi::c_long, thread, time::Duration};
 
@@ -24,7 +24,7 @@ pub fn delay_memory_release() {
 }
 
 /// The first access to a huge page zeroes 2 MiB. In a VM that has returned its free memory to the host,
-/// that stalls a thread that serves every tenant for 10 ms; see journal/storage-isolation.md.
+/// that stalls a thread that serves every tenant for 10 ms; see journal/decisions/storage-isolation.md.
 pub fn disable_huge_pages() -> std::io::Result<()> {
     Ok(rustix::thread::disable_transparent_huge_pages(true)?)
 }

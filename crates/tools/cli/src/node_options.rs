@@ -66,12 +66,12 @@ pub struct NodeOptions {
     /// Log node or controller: if a group cannot elect a leader, continue from its longest surviving
     /// log. If nodes are gone for good, list the addresses of all others of this role, and give each
     /// of them the same list. Loses the commits that only the lost disks held.
-    // Off by default because it can lose data; see journal/forced-recovery.md.
+    // Off by default because it can lose data; see journal/decisions/forced-recovery.md.
     #[arg(long, value_name = "SURVIVORS", num_args = 0..=1, require_equals = true, value_delimiter = ',')]
     force_recovery: Option<Vec<String>>,
     /// Turns off fair scheduling and the rate and connection quotas, for the control run of a
     /// benchmark. Pass it to every node.
-    // Off by default: it gains nothing, and one tenant can stall all others (journal/quotas.md).
+    // Off by default: it gains nothing, and one tenant can stall all others (journal/decisions/quotas.md).
     #[arg(long)]
     no_isolation: bool,
 

@@ -1,7 +1,7 @@
 //! Gives a thread the small blocks that it freed last, which are still in its core's cache.
 //!
 //! mimalloc allocates from one page until that is full, so in a large heap most new blocks are a cache
-//! miss. journal/request-path.md has the gain.
+//! miss. journal/decisions/request-path.md has the gain.
 //!
 //! Invariant: a block of at most [`MAX_BLOCK_BYTES`] comes from mimalloc with the layout of its class.
 

@@ -1,5 +1,5 @@
 //! The fault test on real processes. Clients use the public API while nodes fail, every request and
-//! reply goes to a history file, and the checker compares that file with docs/guarantees.md.
+//! reply goes to a history file, and the checker compares that file with docs/reference/guarantees.md.
 //!
 //! Invariant: the verdict depends only on the history file. Neither the workload nor the checker
 //! uses the code of a node or its internal protocol.

@@ -50,7 +50,7 @@ async fn install_from_release_archive() {
         archive=$("$0" "output directory")
         (cd "output directory" && sha256sum --check ./*.sha256)
         tar --extract --strip-components=1 --file "$archive"
-        test -s docs/cli.md -a -s lib/libsqlite3.so.0 -a -s .github/actions/branch/action.yml
+        test -s docs/reference/cli.md -a -s lib/libsqlite3.so.0 -a -s .github/actions/branch/action.yml
         bin/pagefork sql acme main "SELECT name FROM users"
         sqlite3 -bail -cmd ".load lib/libpagefork" -cmd ".open file:$PAGEFORK_URL/db/acme/main/?vfs=pagefork" \
             :memory: "SELECT name FROM users"

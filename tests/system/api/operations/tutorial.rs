@@ -4,7 +4,8 @@ use crate::operations::fixture::{Fixture, REPOSITORY_PATH};
 
 /// Returns the tutorial's shell block that contains `marker`.
 fn read_tutorial_block(marker: &str) -> String {
-    let page = std::fs::read_to_string(format!("{REPOSITORY_PATH}/docs/tutorial.md")).unwrap();
+    let page =
+        std::fs::read_to_string(format!("{REPOSITORY_PATH}/docs/guide/tutorial.md")).unwrap();
     let mut blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     blocks.find(|block| block.contains(marker)).unwrap().to_owned()
 }

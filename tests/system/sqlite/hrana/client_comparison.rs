@@ -193,7 +193,7 @@ async fn compare_libsql_client_over_websocket() {
 }
 
 /// Removes the calls between `OR ROLLBACK` and the end of its transaction object. After such a call, the Rust
-/// client's `commit()` sends no request, as docs/inherent-limits.md says.
+/// client's `commit()` sends no request, as docs/reference/inherent-limits.md says.
 fn end_transactions_after_rollback(mut program: Program) -> Program {
     let mut follows_rollback = false;
     program.retain(|(_, statements)| {

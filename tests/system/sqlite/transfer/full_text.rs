@@ -88,7 +88,7 @@ async fn refuse_only_stale_trigrams_of_an_index_without_positions() {
     }
 }
 
-/// For the open cases of journal/bug-import-accepts-stale-fts5-index.md. `final_sql` indexes a stale text.
+/// For the open cases of journal/bugs/import-export/import-accepts-stale-fts5-index.md. `final_sql` indexes a stale text.
 async fn assert_upload_is_refused(module: &str, final_sql: &str) {
     let fixture = Fixture::start().await;
     create_sources(&fixture, "app", module, "rating", final_sql);

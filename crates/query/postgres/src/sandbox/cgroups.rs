@@ -22,7 +22,7 @@ use procfs::process::Process;
 const CPU_PERIOD_MICROS: u64 = 20_000;
 const MIN_CPU_QUOTA_MICROS: u64 = 1000;
 /// All instances together have 1/16 of one thread's weight, on cgroup v2 and v1, so that they do not
-/// delay the node's threads, which serve every tenant. See journal/postgres-sandbox.md.
+/// delay the node's threads, which serve every tenant. See journal/decisions/postgres-sandbox.md.
 const ROOT_CPU_WEIGHT: u64 = 6;
 const ROOT_CPU_SHARES: u64 = 64;
 /// The leaf into which a node moves itself on cgroup v2, where an inner cgroup has no processes.

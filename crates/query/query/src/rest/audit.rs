@@ -1,4 +1,4 @@
-//! The audit log. See journal/audit-log.md.
+//! The audit log. See journal/decisions/audit-log.md.
 //!
 //! Every REST request that can change something and has a genuine token becomes an event, whatever
 //! its outcome. The exceptions are the bulk of all requests: forks, and deletions of branches with a

@@ -1,4 +1,4 @@
-//! Delivers audit events to the controller. See journal/bug-audit-log-misses-deletion.md.
+//! Delivers audit events to the controller. See journal/bugs/access/audit-log-misses-deletion.md.
 //!
 //! Invariants, unless the disk fails or the queue overflows:
 //! - An event has a file from before its request runs until the controller has stored it. A restarted node

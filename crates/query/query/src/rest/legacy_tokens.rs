@@ -1,5 +1,5 @@
 //! Tokens of 0.1.0 do not record their creators, so only a rotation is certain to end the descendants of one.
-//! See journal/bug-revocation-spares-old-descendants.md.
+//! See journal/bugs/access/revocation-spares-old-descendants.md.
 //!
 //! Invariant: a revocation is one record. A missing audit event can make it fail, but never incomplete.
 

@@ -10,7 +10,7 @@ use tower_http::compression::{CompressionLayer, CompressionLevel};
 /// The maximum `limit` of a list of tenants or branches, whose pages are fetched one after another.
 const MAX_NAME_LIST_LIMIT: u32 = 5000;
 
-/// Compresses a page for a client that sends `Accept-Encoding`. See journal/console.md.
+/// Compresses a page for a client that sends `Accept-Encoding`. See journal/decisions/console.md.
 pub(super) fn create_compression_layer() -> CompressionLayer {
     CompressionLayer::new().quality(CompressionLevel::Fastest)
 }

@@ -1,7 +1,7 @@
 //! Refuses a `DROP TABLE` that changes the rows of another table only because foreign keys are on by default.
 //!
 //! A client can lose its `PRAGMA foreign_keys = OFF` without noticing. SQLite's documented way to rebuild
-//! a table would then delete the child rows. See journal/sqlite-equivalence.md.
+//! a table would then delete the child rows. See journal/decisions/sqlite-equivalence.md.
 
 use rusqlite::ffi;
 

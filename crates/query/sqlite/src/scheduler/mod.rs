@@ -2,7 +2,7 @@
 //!
 //! A task is polled on a foreground thread while it is short. After it has used up a few time slices, it
 //! continues on a background thread, which has a lower priority. Both kinds of poll queue by their tenant's
-//! cost. journal/sql-isolation.md has the alternatives.
+//! cost. journal/decisions/sql-isolation.md has the alternatives.
 //!
 //! Invariant: SQLite never runs on a thread that serves connections. Such a thread polls a small request once, to
 //! decode it and to send its lookup.

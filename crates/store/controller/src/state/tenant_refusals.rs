@@ -1,4 +1,4 @@
-//! The idempotency keys that got `TenantNotFound`. See journal/bug-refused-retry-applies-later.md.
+//! The idempotency keys that got `TenantNotFound`. See journal/bugs/replication/refused-retry-applies-later.md.
 //!
 //! Invariant: a key is added only while its tenant is not live and its name has no operation in progress.
 //! The operation that makes a tenant live therefore sees every key that the tenant must refuse.

@@ -276,7 +276,7 @@ fn charge_discards_only_at_pages_where_they_change() {
     );
 }
 
-/// An open bug: see journal/bug-truncations-slow-reads.md.
+/// An open bug: see journal/bugs/storage/truncations-slow-reads.md.
 #[test]
 #[should_panic(expected = "each read decodes the root block again")]
 fn expect_failure_root_with_many_discards_exceeds_a_cache_shard() {

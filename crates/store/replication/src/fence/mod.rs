@@ -1,5 +1,5 @@
 //! Decides whether one round of statuses bounds what an unverified replica can have promised.
-//! The safety argument is in journal/replica-generations.md.
+//! The safety argument is in journal/decisions/replica-generations.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

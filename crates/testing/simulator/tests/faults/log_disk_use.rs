@@ -13,7 +13,7 @@ use crate::{
     tenant::{TestTenant, generate_page},
 };
 
-/// As in docs/security.md.
+/// As in docs/operations/security.md.
 const ERASURE_DEADLINE: Duration = Duration::from_secs(60);
 const PURGED_VERSION: u32 = 1_000_000;
 

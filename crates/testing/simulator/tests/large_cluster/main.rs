@@ -1,5 +1,5 @@
 //! Starts, loads and restarts a whole simulated cluster at once, and counts each node's connections
-//! and traffic. `docs/testing.md` explains how to run the larger sizes.
+//! and traffic. `docs/internals/testing.md` explains how to run the larger sizes.
 
 mod cluster;
 mod growth;

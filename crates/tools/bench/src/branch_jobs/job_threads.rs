@@ -1,7 +1,7 @@
 //! The threads that run jobs. A job stays on one thread, with that thread's connections and timers.
 //!
 //! Jobs use as few threads as their CPU time needs, because a thread that is mostly idle must be woken
-//! for each response. See journal/load-generator.md.
+//! for each response. See journal/measurements/load-generator.md.
 
 use std::{
     io, thread,

@@ -67,7 +67,7 @@ pub struct BranchJobsOptions {
     pub url: Vec<String>,
     /// Send a fork's requests to the query node in its `url`, and a tenant's other requests to its `query_urls`.
     // Off by default, so that results compare with earlier ones. It saves storage reads when there
-    // are more query nodes than a tenant's share. See journal/load-generator.md.
+    // are more query nodes than a tenant's share. See journal/measurements/load-generator.md.
     #[arg(long, conflicts_with = "backend")]
     pub follow_urls: bool,
     /// The admin token for --url.

@@ -1,0 +1,99 @@
+# Journal
+
+Each entry records a problem, the options that were tried with their figures, and the choice. An entry describes the code
+at the time of its writing. The [manual](../README.md#documentation) describes it today.
+
+## Decisions
+
+- [Audit log](decisions/audit-log.md)
+- [Checking a backup against its source, at a cost that follows change](decisions/backup-digests.md)
+- [Backups](decisions/backup.md)
+- [Repairing many small segments](decisions/batched-repair.md)
+- [How the branch job checks every answer](decisions/benchmark-model.md)
+- [Branch ownership](decisions/branch-ownership.md)
+- [Bulk work beside quiet requests, and overload](decisions/bulk-interference.md)
+- [Builds without `.cargo/config.toml`](decisions/cargo-install.md)
+- [Changing the catalog's rules and snapshot](decisions/catalog-versions.md)
+- [The catalog](decisions/catalog.md)
+- [Bounding each node's work in a large cluster](decisions/cells.md)
+- [What a failed check does after a change of libraries](decisions/collation-checks-invalidate.md)
+- [Garbage collection whose cost follows change](decisions/collection-cost-follows-change.md)
+- [Loading a large branch tree in the console](decisions/console.md)
+- [The controller, and starting a cluster](decisions/controller.md)
+- [Cut links, and the return of a leader](decisions/cut-links.md)
+- [Millions of restorable branches in one tenant](decisions/deleted-branches.md)
+- [When a delta becomes an image](decisions/delta-chains.md)
+- [How a page read waits for the disk](decisions/disk-reads.md)
+- [The time of a log entry](decisions/entry-time.md)
+- [Deleted values in exports and uploads](decisions/export-without-deleted-values.md)
+- [Which indexes another version of SQLite may use](decisions/extension-index-allowlist.md)
+- [The recovery override without a timer](decisions/forced-recovery.md)
+- [Full disks](decisions/full-disks.md)
+- [Fuzzing the decoders](decisions/fuzzing.md)
+- [Garbage collection](decisions/garbage-collection.md)
+- [Hrana batons: where an HTTP stream lives](decisions/hrana-batons.md)
+- [What `close` may discard](decisions/hrana-closing-pipelines.md)
+- [Keeping the sessions of the Rust and Python clients](decisions/hrana-session-urls.md)
+- [Idempotency keys](decisions/idempotency.md)
+- [A SQLite import decides by the schema](decisions/import-checks-by-schema.md)
+- [Import and export of SQLite files](decisions/import-export.md)
+- [Key rotation](decisions/key-rotation.md)
+- [Erasing purged tenants from the log nodes](decisions/log-erasure.md)
+- [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
+- [Admission in an overload](decisions/overload-admission.md)
+- [The query node's page cache](decisions/page-cache.md)
+- [The page file system and its mount](decisions/page-file-system.md)
+- [Which panics end a query node](decisions/panics.md)
+- [Indexes on a machine with another libc or ICU](decisions/postgres-collations.md)
+- [Forks of a running PostgreSQL server](decisions/postgres-forks.md)
+- [A PostgreSQL import keeps the locale and the settings](decisions/postgres-import-locale-and-settings.md)
+- [Atomic PostgreSQL imports that keep a dump's meaning](decisions/postgres-import.md)
+- [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)
+- [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
+- [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
+- [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
+- [Quotas and fairness on the log](decisions/quotas.md)
+- [Moving segments and partitions](decisions/rebalancing.md)
+- [Forced recovery together with backups and quotas](decisions/recovery-with-backups-and-quotas.md)
+- [Profile-guided optimization of the release archive](decisions/release-build.md)
+- [Keeping the stored formats of a release readable](decisions/release-formats.md)
+- [Verifying a replica whose disk may be old](decisions/replica-generations.md)
+- [Comparing replicas](decisions/replica-verification.md)
+- [Replication: library, WAL and rejoin safety](decisions/replication.md)
+- [The request path of the branch job](decisions/request-path.md)
+- [One file for many segments](decisions/shared-layer-files.md)
+- [The cluster simulator](decisions/simulator.md)
+- [Where SQLite runs](decisions/sql-execution.md)
+- [Isolating tenants on a query node](decisions/sql-isolation.md)
+- [Where SQL runs on a query node](decisions/sql-threads.md)
+- [Deleted rows in a branch's bytes](decisions/sqlite-deleted-rows.md)
+- [Where a session differed from a SQLite connection](decisions/sqlite-equivalence.md)
+- [The loadable SQLite extension](decisions/sqlite-extension.md)
+- [The SQLite VFS and the connection pool](decisions/sqlite-vfs.md)
+- [Isolating tenants on a storage node](decisions/storage-isolation.md)
+- [Keeping a storage node within its memory budget](decisions/storage-memory.md)
+- [One ledger of a storage node's disk space](decisions/storage-space-ledger.md)
+- [Only a branch that has had a TTL since its creation is a throwaway](decisions/throwaway-branches.md)
+- [Tokens and tenant names](decisions/tokens.md)
+- [Version lookup](decisions/version-lookup.md)
+- [Wire format and transport](decisions/wire-format.md)
+
+## Measurements and audits
+
+- [The independent audit](measurements/audit.md)
+- [The baseline](measurements/baseline.md)
+- [Where the branch job's CPU goes](measurements/branch-job-cost.md)
+- [What the correctness fixes cost the branch job](measurements/cost-of-correctness-fixes.md)
+- [Known failures of similar systems](measurements/known-failures.md)
+- [The load generator's cost, and the counts per job](measurements/load-generator.md)
+- [The log's cost and latency in the branch job](measurements/log-cost.md)
+- [Measuring PostgreSQL beside its peers, and where its time goes](measurements/postgres-benchmarks.md)
+- [The cost of starting a PostgreSQL instance](measurements/postgres-start-time.md)
+- [The branch job on separate machines](measurements/separate-machines.md)
+- [What a page read costs a storage node](measurements/storage-read-cost.md)
+- [The branch job on inputs that nobody tuned for](measurements/untuned-inputs.md)
+
+## Bugs
+
+Each report has the cause, the fix and the attempts that failed. They are sorted by area:
+[access](bugs/access/), [backup](bugs/backup/), [branches](bugs/branches/), [ci](bugs/ci/), [console](bugs/console/), [extension](bugs/extension/), [import-export](bugs/import-export/), [postgres](bugs/postgres/), [replication](bugs/replication/), [sqlite](bugs/sqlite/), [storage](bugs/storage/).

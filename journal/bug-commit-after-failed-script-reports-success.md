@@ -1,10 +1,0 @@
-# `commit()` returned after a script's own transaction was discarded
-
-**Found by** a model tester of [an earlier fix](bug-failed-script-makes-commit-silent.md). A connection's `executescript()` hid an error
-between `BEGIN` and `COMMIT`, and `commit()` stored nothing.
-
-**Cause.** The reply reported autocommit, so Python's `libsql` sent no `COMMIT`.
-
-**Still open.** Reporting the transaction as open was tried and undone, because [a retry applied twice](bug-unknown-script-commit-reports-abort.md).
-No reply serves both methods: see [the rule for closing pipelines](hrana-closing-pipelines.md).
-`tests/known_issues/commit_after_failed_script_reports_success.py` shows it.

@@ -1,0 +1,47 @@
+# Admission in an overload
+
+**Problem.** A review ran the branch job at three times the capacity of six cores, which was 491 jobs/s. Goodput fell to about 100 jobs/s, 85% of the started jobs failed, and query nodes used
+1,265 of their 1,024 MiB. Nothing limited new jobs, and [all statements grew together](../bugs/sqlite/overload-fails-started-statements.md) until none could finish.
+
+## Forks
+
+`ForkAdmission` takes each read's delay from its lookup until it runs. That covers the log, the SQL threads and the wait for memory, and excludes long queries and lock waits.
+The limit is the recent rate of forks divided by the ratio of that delay to its target.
+
+| Option | Result |
+|---|---|
+| A fixed limit on requests in progress | The review's prototype kept 92% of the capacity, but the right number depends on the machine, and lock waits count |
+| The mean delay of all reads | Reasoned only. One tenant's own queue would refuse every tenant's forks. The median over tenants is used, and a tenant with a queue of its own gets its own limit |
+| A target of 2 ms | 88% and 86% of the capacity at 3x and 10x; p99 first row 18 and 21 ms |
+| A target of 5 ms | Chosen: 97% and 96%; 30 and 28 ms |
+
+Those are single runs on 32 idle cores with 2 GB of data. [Performance](../../docs/reference/performance.md#overload) has the standard data. With the review's script on six idle cores, 571 of 944 offered jobs/s
+completed, no started job failed, and query nodes used 846 MiB. That machine differs from the review's.
+
+Wrong guesses:
+- The minimum delay, which stands for the network path, expired after a fixed time. In the unit tests' queue model the standing queue became the minimum, and the delay grew to 385 ms.
+- An interval without reads counted as idle, which raised the limit during a stall.
+- Each refusal prolonged the limit. Bursts larger than its bucket then kept it active after the overload.
+- Waiting for a sustained overload admits a backlog. After a step to 3x, the p99 first row of the next 12 s was 1.0 and 1.6 s in two of three runs. In the slower one, 10 jobs outlived a TTL of 24 s.
+  A growing queue now starts the limit up to twice as early. A further run then failed no job, but still had 1.3 s.
+- Counting updates instead of time took 20 s or more to detect a log that stalls repeatedly.
+
+## Memory
+
+`MemoryQueue` suspends a statement while over half of the SQL memory is used, until 1 MiB is reserved for it, and again until 8 MiB are if it grows further. Fixed slots for all statements were
+rejected by calculation: the branch job keeps more statements waiting for storage and commits than slots of that size fit. Against the reverted attempt, a reservation expires 1 s after the statement last grew,
+small tenants are exempt, and a writer queues before it takes its lock.
+
+| Load, on a busy machine | Before | Now |
+|---|---|---|
+| Twelve tenants with 24 clients each sort 3 MB, without forks | About 80% failed | None of 973 and none of 629 |
+| Point queries beside six long queries of about 40 MB | 9.6 s with the reverted attempt | 6 to 19 ms, unoptimized build |
+| An insert of 600 kB beside its tenant's query of 100 MB | 10 s with the reverted attempt | 0.1 s, unoptimized build |
+
+A first version failed 106 of 192 transactions on a cold cache. Two changes together removed that: prefetching leaves the queue's memory free, and growth renews a reservation.
+
+## What remains
+
+- PostgreSQL sessions, the extension and writes give no delay samples, so an overload of those alone refuses no fork.
+- The node that receives a fork judges only its own load. With over three query nodes, the branch's `url` can name another.
+- A statement that needs over 8 MiB can still reach the memory limit. The limits on request memory and open streams still refuse requests of open transactions.
