@@ -23,7 +23,7 @@ use pagefork_test_support::{
     ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster,
     assert_contains, capture_output, create_client_command, use_single_nodes, wait_until,
 };
-use pagefork_types::{FoundingId, TenantId, TokenId, codec};
+use pagefork_types::{BootstrapId, TenantId, TokenId, codec};
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/releases");
@@ -56,13 +56,13 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
     script.arg(engine).arg(data_directory).env("PAGEFORK_BINARY", BINARY_PATH);
     let result = capture_output(&mut script).await;
     for node in &description.nodes {
-        let has_founding_id = async || {
+        let has_bootstrap_id = async || {
             let map = get_cached_map(cluster.get_rpc_client(), &node.address).await;
             map.is_ok_and(|map| {
-                matches!(map.founding_id, FoundingId::Upgraded(_) | FoundingId::Original(_))
+                matches!(map.bootstrap_id, BootstrapId::Upgraded(_) | BootstrapId::Original(_))
             })
         };
-        wait_until(has_founding_id, TEST_TIMEOUT).await;
+        wait_until(has_bootstrap_id, TEST_TIMEOUT).await;
     }
     cluster.stop().await;
     let previous_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 4 };

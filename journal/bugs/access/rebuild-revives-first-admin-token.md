@@ -13,7 +13,7 @@ The nodes have the same files, arguments and messages in both. The manual's firs
 
 | Option (reasoned) | Why it lost |
 |---|---|
-| Salt the first admin key with the founding ID | The file that `cluster init` writes would never work, which breaks every deployment that follows the released manual |
+| Salt the first admin key with the bootstrap ID | The file that `cluster init` writes would never work, which breaks every deployment that follows the released manual |
 | Let the first token expire, or bind it to a founding soon after `cluster init` | A rebuild with an unrotated token, as before a restore, would lock the operator out, and an early rebuild would still revive it |
 | Record the rotation beside the secret file | That file is often read-only or provisioned anew, and new machines lack the record |
 

@@ -6,7 +6,7 @@ them only with empty directories, although they held the only copies of 12 of 40
 **Cause.** The controller treated every unknown node with a map as a removed one. The recovery also skipped no partition IDs, so a new
 partition took the ID of a lost one whose group still ran.
 
-**Fix.** A heartbeat names the node's ID in its own map, and the handshake proves that it has the cluster's [founding ID](old-disk-serves-former-tenant.md).
+**Fix.** A heartbeat names the node's ID in its own map, and the handshake proves that it has the cluster's [bootstrap ID](old-disk-serves-former-tenant.md).
 If the recovery skipped that node ID and no later removal names it, the controller registers the node under it. A recovery skips partition IDs too.
 
 Neither rule applies to [the recoveries of earlier releases](recovery-from-legacy-log-strands-nodes.md), which must replay to the same state. Partitions and tenants

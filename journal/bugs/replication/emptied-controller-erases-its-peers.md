@@ -8,9 +8,9 @@ list until they have applied their logs. They asked its leader whether they had 
 
 **Fix.**
 
-- Nodes with different [founding IDs](old-disk-serves-former-tenant.md) do not connect. For the moment before a new group has its ID,
+- Nodes with different [bootstrap IDs](old-disk-serves-former-tenant.md) do not connect. For the moment before a new group has its ID,
   an initial membership proves no removal. A replica also checks the history of its own group.
-- A controller that has a founding ID never founds a group.
+- A controller that has a bootstrap ID never founds a group.
 - A sole founder first waits until no node of an existing cluster has sent it a request for 2 s. While any such node runs, it therefore
   stays empty until its peers add it.
 

@@ -31,7 +31,7 @@ No format or message changes.
 
 No rule can separate them before a node with a newer map responds. `tests/known_issues/former_log_nodes_revive_controllers.py` shows the second.
 
-**Fix, for the successors' data.** The revived leader erased D and E, because both histories have one founding ID. Each replica now keeps a history of its log: the index at which
+**Fix, for the successors' data.** The revived leader erased D and E, because both histories have one bootstrap ID. Each replica now keeps a history of its log: the index at which
 each replica ID was added, and the time of the last forced recovery. A voter's addition is committed, so a leader of the same history has it. D and E are missing from the revived
 leader's history, and refuse its reset and its removal, unless it has a later forced recovery. They also treat A as unreachable, because each log has a voter that the other lacks.
 Otherwise they would elect a leader and append to A's diverged log.

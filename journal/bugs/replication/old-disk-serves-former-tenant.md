@@ -6,7 +6,7 @@ names to the former cluster's tenant IDs, and issued tokens for the wrong tenant
 
 **Cause.** Nothing identified a founding. The rebuilt cluster assigned the same node IDs, tenant IDs and LSNs, so every check matched.
 
-**Fix.** The controller commits a random founding ID before it registers a node. A node adopts it with its first map, and stores it in
+**Fix.** The controller commits a random bootstrap ID before it registers a node. A node adopts it with its first map, and stores it in
 its identity file before its role starts. The cached map holds a second copy, in case one file is damaged. Both sides of each connection
 present the ID, and refuse another one. An empty node has none and may talk to any peer. When it adopts one, it closes its connections to
 peers that have not presented it. A query node fails `/healthz` once most of its log nodes present another ID.
@@ -16,7 +16,7 @@ an upgrade, and a copy of a disk from before the upgrade still rejoins. The cont
 reported that they have none. If [most have an ID](former-node-joins-upgraded-cluster.md), the controller adopts it: otherwise a forced recovery from a copy that precedes the upgrade
 would lock out every node.
 
-A disk that no release with founding IDs has opened cannot be told from an upgraded cluster's own.
+A disk that no release with bootstrap IDs has opened cannot be told from an upgraded cluster's own.
 
 **Rejected.** A check in heartbeats alone leaves a refused node serving, and a node must serve without a controller. Exiting on a mismatch
 would let one emptied controller stop the real cluster. One constant ID for all upgraded clusters would not separate two of them.

@@ -5,7 +5,7 @@
 **Symptom.** A cluster of 0.1.0 was rebuilt with its addresses and join secret, and upgraded. Its storage nodes then started on the former cluster's disks,
 and a tenant read a former tenant's rows.
 
-**Cause.** The controller gave the [founding ID](old-disk-serves-former-tenant.md) to any directory that had none, at any time.
+**Cause.** The controller gave the [bootstrap ID](old-disk-serves-former-tenant.md) to any directory that had none, at any time.
 
 **Fix.** The cluster map lists the storage and query nodes that have synced the ID. Such a node gets it for no second `Legacy` directory, so its peers refuse it,
 and nothing is deleted. Query nodes are included because they cache the tenant directory. Two related gaps are closed:
@@ -20,7 +20,7 @@ and nothing is deleted. Query nodes are included because they cache the tenant d
 | Empty the directory | It can be the cluster's own last copy |
 | Refuse log nodes and controllers too | A leader already replaces a minority of foreign replicas by their random IDs, and a forced recovery from a copy before the upgrade would become impossible |
 
-**Tests.** `read_no_legacy_directory_of_a_storage_node_that_has_stored_the_founding_id` and `close_a_connection_between_legacy_nodes_when_one_receives_the_founding_id`
+**Tests.** `read_no_legacy_directory_of_a_storage_node_that_has_stored_the_bootstrap_id` and `close_a_connection_between_legacy_nodes_when_one_receives_the_bootstrap_id`
 in `crates/testing/simulator/tests/faults/upgrades.rs` failed before the fix.
 
 **Cost.** The cached map and the controller's snapshot have version 3, with decoders for versions 1 and 2. A storage or query node that returns to its own copy from

@@ -1,4 +1,4 @@
-//! The founding ID of a running node, which its connections present in their handshakes.
+//! The bootstrap ID of a running node, which its connections present in their handshakes.
 
 use std::{io, sync::Arc};
 
@@ -7,25 +7,25 @@ use futures_util::future::join_all;
 use pagefork_platform::{Listener, Network, Stream};
 use pagefork_protocol::cluster::{ClusterMap, GetCachedMap, NodeRole};
 use pagefork_rpc::RpcClient;
-use pagefork_types::{FoundingId, Result, ensure};
+use pagefork_types::{BootstrapId, Result, ensure};
 use tokio::{sync::watch, time};
 
 /// Clones share the ID. It changes only until it is final.
 #[derive(Clone)]
-pub struct SharedFoundingId(watch::Sender<FoundingId>);
+pub struct SharedBootstrapId(watch::Sender<BootstrapId>);
 
-impl SharedFoundingId {
-    pub fn new(founding_id: FoundingId) -> Self {
-        Self(watch::Sender::new(founding_id))
+impl SharedBootstrapId {
+    pub fn new(bootstrap_id: BootstrapId) -> Self {
+        Self(watch::Sender::new(bootstrap_id))
     }
 
-    pub fn get_id(&self) -> FoundingId {
+    pub fn get_id(&self) -> BootstrapId {
         *self.0.borrow()
     }
 
     /// Adopts the ID of a cluster map, unless the node knows a more precise one. Fails if the map belongs
     /// to another cluster.
-    pub fn adopt_id(&self, map_id: FoundingId) -> Result<()> {
+    pub fn adopt_id(&self, map_id: BootstrapId) -> Result<()> {
         self.0.send_if_modified(|own_id| {
             let can_advance = own_id.can_advance_to(map_id);
             if can_advance {
@@ -37,14 +37,14 @@ impl SharedFoundingId {
         ensure!(
             own_id.is_compatible_with(map_id),
             InvalidArgument,
-            "the cluster map has founding_id={map_id}, but this node has founding_id={own_id}"
+            "the cluster map has bootstrap_id={map_id}, but this node has bootstrap_id={own_id}"
         );
         Ok(())
     }
 
     /// Returns `network` with this ID, for every RPC client and server of the node.
     pub fn attach_to_network(&self, network: Arc<dyn Network>) -> Arc<dyn Network> {
-        Arc::new(MemberNetwork { network, founding_id: self.clone() })
+        Arc::new(MemberNetwork { network, bootstrap_id: self.clone() })
     }
 }
 
@@ -56,7 +56,8 @@ pub(crate) async fn wait_for_upgraded_map(
     own_address: &str,
 ) -> ClusterMap {
     // Upgraded nodes refuse the node's own connections. This client presents no ID, and reads only maps.
-    let rpc = RpcClient::new(SharedFoundingId::new(FoundingId::Unknown).attach_to_network(network));
+    let rpc =
+        RpcClient::new(SharedBootstrapId::new(BootstrapId::Unknown).attach_to_network(network));
     let interval = legacy_map.get_heartbeat_interval();
     let request = GetCachedMap { known_version: Some(legacy_map.version) };
     loop {
@@ -69,8 +70,10 @@ pub(crate) async fn wait_for_upgraded_map(
                 .await;
         let maps = responses.iter().flatten().flatten();
         let has_majority_id = |map: &&Arc<ClusterMap>| {
-            let holder_count = maps.clone().filter(|it| it.founding_id == map.founding_id).count();
-            FoundingId::Legacy.can_advance_to(map.founding_id) && 2 * holder_count > responses.len()
+            let holder_count =
+                maps.clone().filter(|it| it.bootstrap_id == map.bootstrap_id).count();
+            BootstrapId::Legacy.can_advance_to(map.bootstrap_id)
+                && 2 * holder_count > responses.len()
         };
         if let Some(map) = maps.clone().filter(has_majority_id).max_by_key(|map| map.version)
             && map.check_legacy_directory(own_address).is_ok()
@@ -82,7 +85,7 @@ pub(crate) async fn wait_for_upgraded_map(
 
 struct MemberNetwork {
     network: Arc<dyn Network>,
-    founding_id: SharedFoundingId,
+    bootstrap_id: SharedBootstrapId,
 }
 
 #[async_trait]
@@ -95,7 +98,7 @@ impl Network for MemberNetwork {
         self.network.listen(address).await
     }
 
-    fn subscribe_to_founding_id(&self) -> watch::Receiver<FoundingId> {
-        self.founding_id.0.subscribe()
+    fn subscribe_to_bootstrap_id(&self) -> watch::Receiver<BootstrapId> {
+        self.bootstrap_id.0.subscribe()
     }
 }

@@ -12,11 +12,11 @@ use pagefork_protocol::cluster::{
     NodeRole, NodeState, SendHeartbeat,
 };
 use pagefork_rpc::RpcClient;
-use pagefork_types::{ErrorCode, FoundingId, Result};
+use pagefork_types::{BootstrapId, ErrorCode, Result};
 use tokio::sync::watch;
 
 use crate::{
-    Cluster, SharedFoundingId, cell::keep_peers_alive, founding::wait_for_upgraded_map,
+    Cluster, SharedBootstrapId, cell::keep_peers_alive, founding::wait_for_upgraded_map,
     peer_map::wait_for_newer_map,
 };
 
@@ -31,13 +31,13 @@ pub const MAP_FILE_NAME: &str = "cluster-map";
 pub async fn join_cluster(
     environment: &Environment,
     descriptor: NodeDescriptor,
-    founding_id: SharedFoundingId,
+    bootstrap_id: SharedBootstrapId,
     join_addresses: Vec<String>,
     data_directory: &Path,
 ) -> Result<Cluster> {
     let map_path = data_directory.join(MAP_FILE_NAME);
     let cached_map = read_cached_map(environment, &map_path).await.unwrap_or_default();
-    founding_id.adopt_id(cached_map.founding_id)?;
+    bootstrap_id.adopt_id(cached_map.bootstrap_id)?;
     let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
     let rpc = RpcClient::new(environment.network.clone());
     let cluster = Cluster::new(rpc, join_addresses, map_receiver);
@@ -45,7 +45,7 @@ pub async fn join_cluster(
         environment: environment.clone(),
         cluster: cluster.clone(),
         descriptor,
-        founding_id,
+        bootstrap_id,
         map_sender,
         map_path,
         stored_map_version: 0,
@@ -62,7 +62,7 @@ pub async fn join_cluster(
         if cluster.get_map().version == 0
             && let Some(map) = read_cached_map(environment, &heartbeat.map_path).await
         {
-            heartbeat.founding_id.adopt_id(map.founding_id)?;
+            heartbeat.bootstrap_id.adopt_id(map.bootstrap_id)?;
             heartbeat.map_sender.send_replace(Arc::new(map));
         }
     }
@@ -103,7 +103,7 @@ struct Heartbeat {
     environment: Environment,
     cluster: Cluster,
     descriptor: NodeDescriptor,
-    founding_id: SharedFoundingId,
+    bootstrap_id: SharedBootstrapId,
     map_sender: watch::Sender<Arc<ClusterMap>>,
     map_path: PathBuf,
     /// Starts at zero, because the previous process may not have synced the cached map.
@@ -118,7 +118,7 @@ impl Heartbeat {
             .find(|partition| known_node_id.is_some_and(|id| partition.replicas.contains(&id)));
         let request = SendHeartbeat {
             descriptor: self.descriptor.clone(),
-            founding_id: self.founding_id.get_id(),
+            bootstrap_id: self.bootstrap_id.get_id(),
             known_map_version: known_map.version,
             known_node_id,
             newest_known_controller: known_map.find_newest_controller(),
@@ -143,17 +143,17 @@ impl Heartbeat {
         let update = tokio::select! {
             biased;
             update = self.cluster.wait_on_controller(&request) => update?,
-            changes = peer_map, if request.founding_id == FoundingId::Legacy => {
+            changes = peer_map, if request.bootstrap_id == BootstrapId::Legacy => {
                 Some(MapUpdate { changes, removed_node_ids: None })
             }
             // Only a final ID proves that a peer's map belongs to the same cluster.
-            changes = newer_map, if known_map.founding_id.is_final() => {
+            changes = newer_map, if known_map.bootstrap_id.is_final() => {
                 Some(MapUpdate { changes, removed_node_ids: None })
             }
         };
         if let Some(update) = update.filter(|update| update.changes.version > known_map.version) {
             let map = Arc::new(update.apply_to(&known_map));
-            self.founding_id.adopt_id(map.founding_id)?;
+            self.bootstrap_id.adopt_id(map.bootstrap_id)?;
             self.map_sender.send_replace(map);
         }
         self.store_map().await;
@@ -165,7 +165,7 @@ impl Heartbeat {
     async fn follow_peer_maps(&self) -> Infallible {
         loop {
             let known_map = self.cluster.get_map();
-            if !known_map.founding_id.is_final() {
+            if !known_map.bootstrap_id.is_final() {
                 return std::future::pending().await;
             }
             let (rpc, address) = (self.cluster.get_rpc_client(), &self.descriptor.address);

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 
 pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
-pub use founding::SharedFoundingId;
+pub use founding::SharedBootstrapId;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
 pub use heartbeat::{MAP_FILE_NAME, join_cluster};
 use pagefork_platform::Environment;

@@ -31,7 +31,7 @@ pub(crate) async fn wait_for_newer_map(
         while let Some(response) = responses.next().await {
             if let Ok(Some(map)) = response
                 && map.version > known_map.version
-                && map.founding_id == known_map.founding_id
+                && map.bootstrap_id == known_map.bootstrap_id
                 && map.can_follow(known_map)
                 && find_own_id(&map) == find_own_id(known_map)
             {

@@ -1,7 +1,7 @@
 use std::io;
 
 use async_trait::async_trait;
-use pagefork_types::FoundingId;
+use pagefork_types::BootstrapId;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -21,9 +21,9 @@ pub trait Network: Send + Sync + 'static {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 
-    /// Returns the founding ID that this process presents on its connections.
-    fn subscribe_to_founding_id(&self) -> watch::Receiver<FoundingId> {
-        watch::channel(FoundingId::Unknown).1
+    /// Returns the bootstrap ID that this process presents on its connections.
+    fn subscribe_to_bootstrap_id(&self) -> watch::Receiver<BootstrapId> {
+        watch::channel(BootstrapId::Unknown).1
     }
 }
 

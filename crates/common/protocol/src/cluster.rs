@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use pagefork_types::{CellId, FoundingId, NodeId, PartitionId, Result, ensure};
+use pagefork_types::{BootstrapId, CellId, NodeId, PartitionId, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{define_request, keys::TokenKeys};
@@ -109,11 +109,11 @@ pub struct ClusterMap {
     /// Sorted by ID.
     pub partitions: Vec<PartitionInfo>,
     pub token_keys: TokenKeys,
-    pub founding_id: FoundingId,
+    pub bootstrap_id: BootstrapId,
     /// The partitions that have not reported a leader yet. Only these may be founded by empty log nodes,
     /// and only the others receive tenants.
     pub unfounded_partition_ids: BTreeSet<PartitionId>,
-    /// The storage and query nodes that have stored an `Upgraded` founding ID in their data directories.
+    /// The storage and query nodes that have stored an `Upgraded` bootstrap ID in their data directories.
     pub upgraded_node_ids: BTreeSet<NodeId>,
 }
 
@@ -121,18 +121,18 @@ pub struct ClusterMap {
 #[derive(Deserialize)]
 pub struct ClusterMapV2 {
     legacy_map: LegacyClusterMap,
-    founding_id: FoundingId,
+    bootstrap_id: BootstrapId,
     unfounded_partition_ids: BTreeSet<PartitionId>,
 }
 
 impl From<ClusterMapV2> for ClusterMap {
     fn from(map: ClusterMapV2) -> Self {
-        let ClusterMapV2 { legacy_map, founding_id, unfounded_partition_ids } = map;
-        Self { founding_id, unfounded_partition_ids, ..legacy_map.into() }
+        let ClusterMapV2 { legacy_map, bootstrap_id, unfounded_partition_ids } = map;
+        Self { bootstrap_id, unfounded_partition_ids, ..legacy_map.into() }
     }
 }
 
-/// The stored layout of a [`ClusterMap`] in the releases without founding IDs.
+/// The stored layout of a [`ClusterMap`] in the releases without bootstrap IDs.
 #[derive(Deserialize)]
 pub struct LegacyClusterMap {
     version: u64,
@@ -152,7 +152,7 @@ impl From<LegacyClusterMap> for ClusterMap {
             nodes: map.nodes,
             partitions: map.partitions,
             token_keys: map.token_keys,
-            founding_id: FoundingId::Legacy,
+            bootstrap_id: BootstrapId::Legacy,
             unfounded_partition_ids: BTreeSet::new(),
             upgraded_node_ids: BTreeSet::new(),
         }
@@ -233,10 +233,10 @@ impl ClusterMap {
         ensure!(
             self.find_node(address).is_none_or(|node| !self.upgraded_node_ids.contains(&node.id)),
             Unavailable,
-            "node {address} has stored founding_id={}, which its data directory lacks, so that \
+            "node {address} has stored bootstrap_id={}, which its data directory lacks, so that \
              directory precedes the upgrade and may belong to another cluster; start the node on \
              its current directory or an empty one",
-            self.founding_id
+            self.bootstrap_id
         );
         Ok(())
     }
@@ -298,7 +298,7 @@ const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SendHeartbeat {
     pub descriptor: NodeDescriptor,
-    pub founding_id: FoundingId,
+    pub bootstrap_id: BootstrapId,
     pub known_map_version: u64,
     /// The node's ID in that map.
     pub known_node_id: Option<NodeId>,

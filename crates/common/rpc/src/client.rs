@@ -134,11 +134,11 @@ impl RpcClient {
         (advertised_address != address).then_some(advertised_address)
     }
 
-    /// Returns whether the node that advertises `address` last answered with another cluster's founding ID.
+    /// Returns whether the node that advertises `address` last answered with another cluster's bootstrap ID.
     pub fn has_foreign_peer(&self, address: &str) -> bool {
-        let founding_id = *self.network.subscribe_to_founding_id().borrow();
+        let bootstrap_id = *self.network.subscribe_to_bootstrap_id().borrow();
         self.refused_peers.lock().get(address).is_some_and(|peer| {
-            peer.server_address == address && !peer.founding_id.is_compatible_with(founding_id)
+            peer.server_address == address && !peer.bootstrap_id.is_compatible_with(bootstrap_id)
         })
     }
 
@@ -212,10 +212,10 @@ impl RpcClient {
     }
 
     async fn run_connection(self, address: String, connection: Arc<Connection>) {
-        let mut founding_ids = self.network.subscribe_to_founding_id();
+        let mut bootstrap_ids = self.network.subscribe_to_bootstrap_id();
         let handshake = Handshake {
             server_address: address.split_once(' ').map_or(&*address, |parts| parts.0).to_owned(),
-            founding_id: *founding_ids.borrow_and_update(),
+            bootstrap_id: *bootstrap_ids.borrow_and_update(),
             accepts_upgrading_peers: false,
         };
         let connect = async {
@@ -236,7 +236,7 @@ impl RpcClient {
             Ok(Ok((peer, (reader, writer)))) => {
                 let result = tokio::select! {
                     biased;
-                    result = handshake.detect_unverified_peer(&peer, founding_ids) => result,
+                    result = handshake.detect_unverified_peer(&peer, bootstrap_ids) => result,
                     result = connection.frames.write_frames(writer, true) => result,
                     result = connection.read_responses(reader) => result,
                     result = connection.detect_silence() => result,

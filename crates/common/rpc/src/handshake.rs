@@ -8,7 +8,7 @@
 
 use pagefork_platform::Stream;
 use pagefork_protocol::PROTOCOL_VERSION;
-use pagefork_types::{FoundingId, Result, codec, ensure, error};
+use pagefork_types::{BootstrapId, Result, codec, ensure, error};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -22,7 +22,7 @@ pub(crate) struct Handshake {
     /// The address that the server advertises, or that the client expects it to advertise.
     pub server_address: String,
     /// The sender's own.
-    pub founding_id: FoundingId,
+    pub bootstrap_id: BootstrapId,
     /// See [`crate::Router::accept_upgrading_peers`]. False for a client.
     pub accepts_upgrading_peers: bool,
 }
@@ -58,28 +58,28 @@ impl Handshake {
         codec::decode(&body)
     }
 
-    /// Fails once this node's founding ID advances to one that excludes `peer`. That is every peer
+    /// Fails once this node's bootstrap ID advances to one that excludes `peer`. That is every peer
     /// that has not presented the same ID, except that an upgrade keeps the connections to a controller, and
     /// those of peers without an ID. Otherwise it never returns.
     pub async fn detect_unverified_peer(
         &self,
         peer: &Self,
-        mut founding_ids: watch::Receiver<FoundingId>,
+        mut bootstrap_ids: watch::Receiver<BootstrapId>,
     ) -> Result<()> {
-        let mut was_unknown = self.founding_id == FoundingId::Unknown;
-        while !self.founding_id.is_final() && founding_ids.changed().await.is_ok() {
-            let founding_id = *founding_ids.borrow_and_update();
+        let mut was_unknown = self.bootstrap_id == BootstrapId::Unknown;
+        while !self.bootstrap_id.is_final() && bootstrap_ids.changed().await.is_ok() {
+            let bootstrap_id = *bootstrap_ids.borrow_and_update();
             let is_verified = match std::mem::take(&mut was_unknown) {
-                true => peer.founding_id == founding_id,
-                false if peer.founding_id == FoundingId::Legacy => {
+                true => peer.bootstrap_id == bootstrap_id,
+                false if peer.bootstrap_id == BootstrapId::Legacy => {
                     self.accepts_upgrading_peers || peer.accepts_upgrading_peers
                 }
-                false => peer.founding_id.is_compatible_with(founding_id),
+                false => peer.bootstrap_id.is_compatible_with(bootstrap_id),
             };
             ensure!(
                 is_verified,
                 Unavailable,
-                "the connection predates this node's founding_id={founding_id}"
+                "the connection predates this node's bootstrap_id={bootstrap_id}"
             );
         }
         std::future::pending().await
@@ -95,28 +95,28 @@ pub(crate) fn check_handshakes(client: &Handshake, server: &Handshake) -> Result
         server.server_address
     );
     ensure!(
-        client.founding_id.is_compatible_with(server.founding_id),
+        client.bootstrap_id.is_compatible_with(server.bootstrap_id),
         Unavailable,
-        "node {} has founding_id={} and its caller has founding_id={}, so their data directories \
+        "node {} has bootstrap_id={} and its caller has bootstrap_id={}, so their data directories \
          belong to different clusters with the same join secret",
         server.server_address,
-        server.founding_id,
-        client.founding_id
+        server.bootstrap_id,
+        client.bootstrap_id
     );
     // A `Legacy` node cannot tell its cluster's ID from that of another upgraded cluster.
     let is_upgrading = matches!(
-        (client.founding_id, server.founding_id),
-        (FoundingId::Legacy, FoundingId::Upgraded(_))
-            | (FoundingId::Upgraded(_), FoundingId::Legacy)
+        (client.bootstrap_id, server.bootstrap_id),
+        (BootstrapId::Legacy, BootstrapId::Upgraded(_))
+            | (BootstrapId::Upgraded(_), BootstrapId::Legacy)
     );
     ensure!(
         !is_upgrading || server.accepts_upgrading_peers,
         Unavailable,
-        "node {} has founding_id={} and its caller has founding_id={}; the legacy node must first \
+        "node {} has bootstrap_id={} and its caller has bootstrap_id={}; the legacy node must first \
          receive its ID from the controller",
         server.server_address,
-        server.founding_id,
-        client.founding_id
+        server.bootstrap_id,
+        client.bootstrap_id
     );
     Ok(())
 }

@@ -3,7 +3,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagefork_platform::{Listener, Stream};
 use pagefork_protocol::Request;
-use pagefork_types::{Error, FoundingId, Result, codec, error};
+use pagefork_types::{BootstrapId, Error, Result, codec, error};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use tokio::{
@@ -95,12 +95,12 @@ impl Router {
         self.inline_methods.insert(R::METHOD);
     }
 
-    /// The receiver is notified of each request from a node with a founding ID, while this server has none.
+    /// The receiver is notified of each request from a node with a bootstrap ID, while this server has none.
     pub fn subscribe_to_member_requests(&self) -> watch::Receiver<()> {
         self.member_requests.subscribe()
     }
 
-    /// Accepts connections between a `Legacy` and an `Upgraded` founding ID. Only for a controller, which
+    /// Accepts connections between a `Legacy` and an `Upgraded` bootstrap ID. Only for a controller, which
     /// chooses and distributes the ID.
     pub fn accept_upgrading_peers(&mut self) {
         self.accepts_upgrading_peers = true;
@@ -109,16 +109,16 @@ impl Router {
     /// Like [`Self::serve_as_node`], for a server outside any cluster that advertises its bound address.
     pub async fn serve(self, listener: Box<dyn Listener>) {
         let address = listener.get_address().expect("a bound listener has an address");
-        self.serve_as_node(listener, address, watch::channel(FoundingId::Unknown).1).await
+        self.serve_as_node(listener, address, watch::channel(BootstrapId::Unknown).1).await
     }
 
-    /// Serves the clients that expect `advertised_address` and have a compatible founding ID, until the
+    /// Serves the clients that expect `advertised_address` and have a compatible bootstrap ID, until the
     /// returned future is dropped.
     pub async fn serve_as_node(
         mut self,
         listener: Box<dyn Listener>,
         advertised_address: String,
-        founding_ids: watch::Receiver<FoundingId>,
+        bootstrap_ids: watch::Receiver<BootstrapId>,
     ) {
         self.add_route((), async |(), GetProcessCounters| read_process_counters());
         let router = Arc::new(self);
@@ -126,9 +126,9 @@ impl Router {
         loop {
             match listener.accept().await {
                 Ok(stream) => {
-                    let (address, founding_ids) =
-                        (advertised_address.clone(), founding_ids.clone());
-                    let serve = router.clone().serve_connection(stream, address, founding_ids);
+                    let (address, bootstrap_ids) =
+                        (advertised_address.clone(), bootstrap_ids.clone());
+                    let serve = router.clone().serve_connection(stream, address, bootstrap_ids);
                     connections.spawn(absorb_self_wakes(serve));
                     while connections.try_join_next().is_some() {}
                 }
@@ -144,11 +144,11 @@ impl Router {
         self: Arc<Self>,
         mut stream: Box<dyn Stream>,
         server_address: String,
-        mut founding_ids: watch::Receiver<FoundingId>,
+        mut bootstrap_ids: watch::Receiver<BootstrapId>,
     ) {
         let handshake = Handshake {
             server_address,
-            founding_id: *founding_ids.borrow_and_update(),
+            bootstrap_id: *bootstrap_ids.borrow_and_update(),
             accepts_upgrading_peers: self.accepts_upgrading_peers,
         };
         let accept = async {
@@ -160,13 +160,13 @@ impl Router {
             Ok(Err(error)) => return tracing::info!(%error, "refused a connection"),
             Err(_) => return tracing::info!("refused a connection without a handshake"),
         };
-        let reports_requests =
-            handshake.founding_id == FoundingId::Unknown && peer.founding_id != FoundingId::Unknown;
+        let reports_requests = handshake.bootstrap_id == BootstrapId::Unknown
+            && peer.bootstrap_id != BootstrapId::Unknown;
         let (reader, writer) = split_stream(stream);
         let frames = Arc::<FrameQueue>::default();
         let result = tokio::try_join!(
             biased;
-            handshake.detect_unverified_peer(&peer, founding_ids),
+            handshake.detect_unverified_peer(&peer, bootstrap_ids),
             self.read_requests(reader, &frames, reports_requests),
             frames.write_frames(writer, false),
         );

@@ -4,7 +4,7 @@ use futures_util::future::try_join_all;
 use pagefork_platform::{Network, TcpNetwork};
 use pagefork_protocol::{PROTOCOL_VERSION, define_request};
 use pagefork_rpc::{JoinSecret, Router, RpcClient, TlsNetwork};
-use pagefork_types::{ErrorCode, FoundingId, Result, codec};
+use pagefork_types::{BootstrapId, ErrorCode, Result, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -75,7 +75,7 @@ async fn distinguish_unsent_request_from_lost_response() {
 #[tokio::test]
 async fn survive_malformed_frames() {
     let (address, _server) = start_server().await;
-    let body = codec::encode(&(&address, FoundingId::Unknown, false));
+    let body = codec::encode(&(&address, BootstrapId::Unknown, false));
     let length = (body.len() as u16).to_le_bytes();
     let handshake = [&b"PAGEFORK"[..], &PROTOCOL_VERSION.to_le_bytes(), &length, &body].concat();
     let send_bytes = async |bytes: &[u8]| {

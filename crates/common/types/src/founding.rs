@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 /// Names one history of a cluster. A cluster that is rebuilt with the same addresses and join secret
 /// assigns the same node IDs, tenant IDs and LSNs again, and only this ID tells the two apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FoundingId {
+pub enum BootstrapId {
     /// A node that has not joined yet, or a program that is not a node.
     #[default]
     Unknown,
-    /// A release without founding IDs wrote the data.
+    /// A release without bootstrap IDs wrote the data.
     Legacy,
     /// The random ID that a `Legacy` cluster received after its upgrade.
     Upgraded(u64),
@@ -17,7 +17,7 @@ pub enum FoundingId {
     Original(u64),
 }
 
-impl FoundingId {
+impl BootstrapId {
     /// Returns whether a node with this ID may replace it with `successor`.
     pub fn can_advance_to(self, successor: Self) -> bool {
         match self {
@@ -37,7 +37,7 @@ impl FoundingId {
     }
 }
 
-impl fmt::Display for FoundingId {
+impl fmt::Display for BootstrapId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unknown => formatter.write_str("unknown"),
@@ -49,7 +49,7 @@ impl fmt::Display for FoundingId {
 
 #[cfg(test)]
 mod tests {
-    use super::FoundingId::{Legacy, Original, Unknown, Upgraded};
+    use super::BootstrapId::{Legacy, Original, Unknown, Upgraded};
 
     #[test]
     fn accept_legacy_data_only_in_an_upgraded_cluster() {

@@ -16,7 +16,7 @@ mod timestamp;
 
 pub use disk_reserve::check_free_space;
 pub use error::{Error, ErrorCode, Result};
-pub use founding::FoundingId;
+pub use founding::BootstrapId;
 pub use ids::{
     BranchId, CellId, Lsn, NodeId, PartitionId, SegmentIndex, SegmentKey, StageId, TenantId,
     TimelineId, TokenId, mix_bits,

@@ -1,15 +1,15 @@
 //! Founds the cluster and its log partitions, each at most once.
 //!
 //! Invariants:
-//! - A new cluster commits its founding ID before it registers a node.
+//! - A new cluster commits its bootstrap ID before it registers a node.
 //! - A partition receives tenants only after the map forbids founding it again.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pagefork_membership::SharedFoundingId;
+use pagefork_membership::SharedBootstrapId;
 use pagefork_protocol::cluster::{GetPartitionStatus, NodeRole, NodeState, SendHeartbeat};
-use pagefork_types::{FoundingId, NodeId, PartitionId, Result, ensure};
+use pagefork_types::{BootstrapId, NodeId, PartitionId, Result, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -32,13 +32,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A sole founder has no peer to ask whether the cluster exists. The cluster may have grown from it, so it
 /// first waits for requests from that cluster's nodes.
 pub(crate) fn create_founding_check(
-    founding_id: SharedFoundingId,
+    bootstrap_id: SharedBootstrapId,
     is_sole_founder: bool,
     member_requests: watch::Receiver<()>,
 ) -> impl Fn(u32) -> Result<(), String> + Send + Sync {
     let state = Mutex::new((member_requests, None));
     move |_group_id| {
-        if founding_id.get_id() != FoundingId::Unknown {
+        if bootstrap_id.get_id() != BootstrapId::Unknown {
             return Err("this data directory belongs to an existing cluster, and a new cluster \
                         needs an empty one"
                 .to_owned());
@@ -63,65 +63,66 @@ pub(crate) fn create_founding_check(
 ///
 /// Controllers that return to an old copy can lose an ID that the nodes hold. A disk of a former cluster
 /// holds one too, so only a majority's ID is adopted.
-fn choose_founding_id(
+fn choose_bootstrap_id(
     membership: &Membership,
-    reported_ids: &FxHashMap<String, FoundingId>,
+    reported_ids: &FxHashMap<String, BootstrapId>,
     generate_id: impl FnOnce() -> u64,
-) -> Option<FoundingId> {
+) -> Option<BootstrapId> {
     // After a forced recovery, the map may lack running nodes and list removed ones.
     let (map, is_recovered) = (membership.get_map(), membership.has_forced_recovery());
-    let founding_ids: Vec<_> = (reported_ids.iter())
+    let bootstrap_ids: Vec<_> = (reported_ids.iter())
         .filter(|(address, _)| is_recovered || membership.find_node(address).is_some())
-        .map(|(_, &founding_id)| founding_id)
+        .map(|(_, &bootstrap_id)| bootstrap_id)
         .collect();
     let nodes = map.list_nodes(NodeRole::Log).chain(map.list_nodes(NodeRole::Storage));
     let silent_nodes: Vec<_> =
         nodes.filter(|node| !reported_ids.contains_key(&node.descriptor.address)).collect();
     let has_all_reports = silent_nodes.iter().all(|node| node.state == NodeState::Lost);
-    let node_count = founding_ids.len() + silent_nodes.len();
-    let voter_count = if is_recovered && has_all_reports { founding_ids.len() } else { node_count };
+    let node_count = bootstrap_ids.len() + silent_nodes.len();
+    let voter_count =
+        if is_recovered && has_all_reports { bootstrap_ids.len() } else { node_count };
     let (final_ids, other_ids): (Vec<_>, Vec<_>) =
-        founding_ids.into_iter().partition(|id| id.is_final());
+        bootstrap_ids.into_iter().partition(|id| id.is_final());
     let has_majority =
-        |id: &&FoundingId| final_ids.iter().filter(|other| other == id).count() * 2 > voter_count;
+        |id: &&BootstrapId| final_ids.iter().filter(|other| other == id).count() * 2 > voter_count;
     final_ids.iter().find(has_majority).copied().or_else(|| {
         (has_all_reports && other_ids.len() * 2 > node_count)
-            .then(|| FoundingId::Upgraded(generate_id()))
+            .then(|| BootstrapId::Upgraded(generate_id()))
     })
 }
 
 impl Controller {
-    /// Founds the cluster if it is new, and fails if `node_founding_id` belongs to another one.
-    pub(crate) async fn initialize_cluster(&self, node_founding_id: FoundingId) -> Result<()> {
+    /// Founds the cluster if it is new, and fails if `node_bootstrap_id` belongs to another one.
+    pub(crate) async fn initialize_cluster(&self, node_bootstrap_id: BootstrapId) -> Result<()> {
         if self.state_machine.read_state().membership.get_settings().is_none() {
-            let founding_id = match self.founding_id.get_id() {
-                FoundingId::Unknown => {
+            let bootstrap_id = match self.bootstrap_id.get_id() {
+                BootstrapId::Unknown => {
                     *self.min_tenant_number.lock() = Some(1);
-                    FoundingId::Original(self.random.generate_u64())
+                    BootstrapId::Original(self.random.generate_u64())
                 }
                 own_id => own_id,
             };
-            self.group.propose(Command::FoundCluster(founding_id)).await??;
+            self.group.propose(Command::FoundCluster(bootstrap_id)).await??;
             self.group.propose(Command::InitializeCluster(self.initial_settings.clone())).await??;
         }
-        let founding_id = self.get_state_founding_id();
+        let bootstrap_id = self.get_state_bootstrap_id();
         ensure!(
-            founding_id.is_compatible_with(node_founding_id),
+            bootstrap_id.is_compatible_with(node_bootstrap_id),
             Unavailable,
-            "the controller has founding_id={founding_id}, and the node has \
-             founding_id={node_founding_id}"
+            "the controller has bootstrap_id={bootstrap_id}, and the node has \
+             bootstrap_id={node_bootstrap_id}"
         );
         Ok(())
     }
 
-    fn get_state_founding_id(&self) -> FoundingId {
-        self.state_machine.read_state().membership.get_map().founding_id
+    fn get_state_bootstrap_id(&self) -> BootstrapId {
+        self.state_machine.read_state().membership.get_map().bootstrap_id
     }
 
-    /// Records what the releases without founding IDs did not, before a node receives the map. Fails for
+    /// Records what the releases without bootstrap IDs did not, before a node receives the map. Fails for
     /// a node whose ID the cluster has not adopted, or whose directory has lost that ID.
     pub(crate) async fn upgrade_cluster(&self, request: &SendHeartbeat) -> Result<()> {
-        if request.founding_id == FoundingId::Legacy {
+        if request.bootstrap_id == BootstrapId::Legacy {
             self.cluster.get_map().check_legacy_directory(&request.descriptor.address)?;
         }
         let partition_ids: Vec<_> = {
@@ -132,26 +133,26 @@ impl Controller {
         if !partition_ids.is_empty() {
             self.group.propose(Command::MarkFounded(partition_ids)).await??;
         }
-        if self.get_state_founding_id() != FoundingId::Legacy {
+        if self.get_state_bootstrap_id() != BootstrapId::Legacy {
             return Ok(());
         }
         let chosen_id = {
-            let mut reported_ids = self.reported_founding_ids.lock();
+            let mut reported_ids = self.reported_bootstrap_ids.lock();
             if matches!(request.descriptor.role, NodeRole::Log | NodeRole::Storage) {
-                reported_ids.insert(request.descriptor.address.clone(), request.founding_id);
+                reported_ids.insert(request.descriptor.address.clone(), request.bootstrap_id);
             }
             let membership = &self.state_machine.read_state().membership;
-            choose_founding_id(membership, &reported_ids, || self.random.generate_u64())
+            choose_bootstrap_id(membership, &reported_ids, || self.random.generate_u64())
         };
-        if let Some(founding_id) = chosen_id {
-            return self.group.propose(Command::SetFoundingId(founding_id)).await?;
+        if let Some(bootstrap_id) = chosen_id {
+            return self.group.propose(Command::SetBootstrapId(bootstrap_id)).await?;
         }
         ensure!(
-            !request.founding_id.is_final(),
+            !request.bootstrap_id.is_final(),
             Unavailable,
-            "the node has founding_id={}, which most log and storage nodes have not reported; its \
+            "the node has bootstrap_id={}, which most log and storage nodes have not reported; its \
              data directory may belong to another cluster",
-            request.founding_id
+            request.bootstrap_id
         );
         Ok(())
     }
@@ -164,7 +165,7 @@ impl Controller {
         request: &SendHeartbeat,
     ) -> Result<()> {
         if matches!(request.descriptor.role, NodeRole::Storage | NodeRole::Query)
-            && matches!(request.founding_id, FoundingId::Upgraded(_))
+            && matches!(request.bootstrap_id, BootstrapId::Upgraded(_))
             && request.stored_map_version == request.known_map_version
             && !self.cluster.get_map().upgraded_node_ids.contains(&node_id)
         {
@@ -204,7 +205,7 @@ impl Controller {
 #[cfg(test)]
 mod tests {
     use pagefork_types::{
-        FoundingId::{Legacy, Upgraded},
+        BootstrapId::{Legacy, Upgraded},
         Timestamp,
     };
 
@@ -215,15 +216,15 @@ mod tests {
     fn choose_id(
         fixture: &Fixture,
         first_index: usize,
-        reports: &[FoundingId],
-    ) -> Option<FoundingId> {
+        reports: &[BootstrapId],
+    ) -> Option<BootstrapId> {
         let addresses = (first_index..).map(|index| format!("log:{index}"));
         let reported_ids = addresses.zip(reports.iter().copied()).collect();
-        choose_founding_id(&fixture.state.membership, &reported_ids, || 9)
+        choose_bootstrap_id(&fixture.state.membership, &reported_ids, || 9)
     }
 
     #[test]
-    fn adopt_only_the_founding_id_of_a_majority() {
+    fn adopt_only_the_bootstrap_id_of_a_majority() {
         let mut fixture = Fixture::new(3, None);
         fixture.add_log_nodes(&["a", "b", "c"]);
         assert_eq!(choose_id(&fixture, 0, &[Upgraded(1)]), None);

@@ -20,11 +20,11 @@ mod ticket_service;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use pagefork_membership::{Cluster, SharedFoundingId};
+use pagefork_membership::{Cluster, SharedBootstrapId};
 use pagefork_platform::{Environment, RandomSource};
 use pagefork_replication::{Group, ReplicationConfig, ReplicationHost};
 use pagefork_rpc::{Router, RpcClient};
-use pagefork_types::{FoundingId, NodeId, Result, TenantLayout, ensure};
+use pagefork_types::{BootstrapId, NodeId, Result, TenantLayout, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -90,9 +90,9 @@ struct Controller {
     initial_settings: ClusterSettings,
     config: ControllerConfig,
     random: Arc<dyn RandomSource>,
-    founding_id: SharedFoundingId,
+    bootstrap_id: SharedBootstrapId,
     /// By address, what the log and storage nodes have reported while the cluster's ID was `Legacy`.
-    reported_founding_ids: Mutex<FxHashMap<String, FoundingId>>,
+    reported_bootstrap_ids: Mutex<FxHashMap<String, BootstrapId>>,
     /// On the leader, the number of failure checks since each node's last heartbeat.
     missed_check_counts: Mutex<FxHashMap<NodeId, u32>>,
     /// On the leader, what the heartbeats have reported.
@@ -106,7 +106,7 @@ struct Controller {
 pub async fn start_controller(
     environment: Environment,
     config: ControllerConfig,
-    founding_id: SharedFoundingId,
+    bootstrap_id: SharedBootstrapId,
     router: &mut Router,
 ) -> Result<()> {
     config.tenant_layout.validate()?;
@@ -123,12 +123,12 @@ pub async fn start_controller(
     initial_settings.validate()?;
 
     let founding_check = founding::create_founding_check(
-        founding_id.clone(),
+        bootstrap_id.clone(),
         controller_addresses.len() == 1,
         router.subscribe_to_member_requests(),
     );
     let state_machine =
-        Arc::new(ControllerStateMachine::new(controller_addresses, founding_id.clone()));
+        Arc::new(ControllerStateMachine::new(controller_addresses, bootstrap_id.clone()));
     let rpc = RpcClient::new(environment.network.clone());
     let mut replication_config =
         ReplicationConfig::new(config.address.clone(), config.data_directory.join("replication"));
@@ -148,8 +148,8 @@ pub async fn start_controller(
         initial_settings,
         config,
         random: environment.random,
-        founding_id,
-        reported_founding_ids: Mutex::default(),
+        bootstrap_id,
+        reported_bootstrap_ids: Mutex::default(),
         missed_check_counts: Mutex::default(),
         load_tracker: Mutex::default(),
         reported_members,

@@ -82,9 +82,9 @@ impl Controller {
         self.wait_for_change(async { drop(maps.wait_for(|map| map.version > version).await) })
             .await;
         let membership = &self.state_machine.read_state().membership;
-        // A map without the cluster's founding ID may be another cluster's, so it is replaced whole.
-        let has_founding_id = request.founding_id == membership.get_map().founding_id;
-        Ok(membership.create_map_update(if has_founding_id { version } else { 0 }))
+        // A map without the cluster's bootstrap ID may be another cluster's, so it is replaced whole.
+        let has_bootstrap_id = request.bootstrap_id == membership.get_map().bootstrap_id;
+        Ok(membership.create_map_update(if has_bootstrap_id { version } else { 0 }))
     }
 
     /// Returns the map for a query node that was removed between two heartbeats, so that it fails its health check.
@@ -93,8 +93,8 @@ impl Controller {
         let map = membership.get_map();
         let is_removed = request.descriptor.role == NodeRole::Query
             && request.known_node_id.is_some()
-            && map.founding_id.is_final()
-            && request.founding_id == map.founding_id
+            && map.bootstrap_id.is_final()
+            && request.bootstrap_id == map.bootstrap_id
             && request.known_map_version < map.version
             && membership.find_node(&request.descriptor.address).is_none();
         let is_forgotten = request.known_node_id.is_some_and(|id| {
@@ -178,7 +178,7 @@ impl Controller {
 
     /// Proposes a command only if the node is new, has changed or was unreachable.
     async fn register_node(&self, request: &SendHeartbeat) -> Result<NodeId> {
-        let SendHeartbeat { descriptor, founding_id, known_map_version, known_node_id, .. } =
+        let SendHeartbeat { descriptor, bootstrap_id, known_map_version, known_node_id, .. } =
             request;
         let address = &descriptor.address;
         if let Some(node_id) = *known_node_id
@@ -193,7 +193,7 @@ impl Controller {
             self.group.propose(Command::ReadmitNode { node_id, descriptor, map_version }).await??;
         }
         let membership = self.state_machine.read_state().membership.clone();
-        let is_other_history = *founding_id == membership.get_map().founding_id
+        let is_other_history = *bootstrap_id == membership.get_map().bootstrap_id
             && request.newest_known_controller.as_ref().is_some_and(|(node_id, address)| {
                 membership.contradicts_node_id(*node_id, address, *known_map_version)
             });
@@ -216,7 +216,7 @@ impl Controller {
              directory, or the controllers have lost their data",
             self.config.address
         );
-        self.initialize_cluster(*founding_id).await?;
+        self.initialize_cluster(*bootstrap_id).await?;
         if let Some(node_id) = membership.find_registered_node(descriptor) {
             return Ok(node_id);
         }

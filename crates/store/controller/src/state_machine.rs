@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagefork_membership::SharedFoundingId;
+use pagefork_membership::SharedBootstrapId;
 use pagefork_protocol::cluster::ClusterMap;
 use pagefork_replication::StateMachine;
 use pagefork_types::{Result, Timestamp, codec};
@@ -16,7 +16,7 @@ const APPROXIMATE_COMMAND_BYTES: usize = 256;
 
 pub(crate) struct ControllerStateMachine {
     state: RwLock<ControllerState>,
-    founding_id: SharedFoundingId,
+    bootstrap_id: SharedBootstrapId,
     map_sender: watch::Sender<Arc<ClusterMap>>,
     members_sender: watch::Sender<Vec<String>>,
     directory_version_sender: watch::Sender<u64>,
@@ -25,10 +25,10 @@ pub(crate) struct ControllerStateMachine {
 
 impl ControllerStateMachine {
     /// `initial_members` replicate the controller until the state names its members.
-    pub fn new(initial_members: Vec<String>, founding_id: SharedFoundingId) -> Self {
+    pub fn new(initial_members: Vec<String>, bootstrap_id: SharedBootstrapId) -> Self {
         Self {
             state: RwLock::default(),
-            founding_id,
+            bootstrap_id,
             map_sender: watch::Sender::default(),
             members_sender: watch::Sender::new(initial_members),
             directory_version_sender: watch::Sender::default(),
@@ -66,7 +66,7 @@ impl ControllerStateMachine {
     fn publish_changes(&self) {
         let membership = self.read_state().membership.clone();
         if membership.get_map().version != self.map_sender.borrow().version {
-            if let Err(error) = self.founding_id.adopt_id(membership.get_map().founding_id) {
+            if let Err(error) = self.bootstrap_id.adopt_id(membership.get_map().bootstrap_id) {
                 tracing::error!(%error, "the controller's log belongs to another cluster");
             }
             self.map_sender.send_replace(membership.get_map().clone());

@@ -3,7 +3,7 @@
 //! Decoded index and root blocks have a cache of their own, so that runs cannot evict them and a read
 //! from the disk usually costs only its data block. Runs get the space that they leave.
 //!
-//! Invariant: between two calls of [`BlockCache::renew_allowances`], one tenant evicts at most a
+//! Invariant: between two calls of [`BlockCache::reset_eviction_budgets`], one tenant evicts at most a
 //! fixed small share of the index cache. Its further index blocks compete with runs instead, encoded.
 
 use std::sync::Arc;
@@ -119,7 +119,7 @@ impl BlockCache {
         true
     }
 
-    pub fn renew_allowances(&self) {
+    pub fn reset_eviction_budgets(&self) {
         self.used_allowances.lock().clear();
     }
 

@@ -326,7 +326,7 @@ impl Store {
 
     /// Lets each tenant evict a further small share of the cached indexes. Call it about once a second.
     pub fn renew_cache_allowances(&self) {
-        self.files.cache.renew_allowances();
+        self.files.cache.reset_eviction_budgets();
     }
 
     pub fn drop_cache(&self) {

@@ -38,8 +38,8 @@ pub async fn start_node<T>(
     start_role: impl AsyncFnOnce(NodeContext, &mut Router) -> Result<T>,
 ) -> Result<T> {
     let mut identity_file = IdentityFile::open(environment, &config).await?;
-    let (environment, founding_id) =
-        (identity_file.environment.clone(), identity_file.founding_id.clone());
+    let (environment, bootstrap_id) =
+        (identity_file.environment.clone(), identity_file.bootstrap_id.clone());
     let NodeConfig {
         descriptor,
         join_addresses,
@@ -56,16 +56,16 @@ pub async fn start_node<T>(
         _ => listener,
     };
     let cluster =
-        join_cluster(&environment, descriptor, founding_id, join_addresses, &data_directory)
+        join_cluster(&environment, descriptor, bootstrap_id, join_addresses, &data_directory)
             .await?;
     // Only now, so that a mistyped option of a node that never joined can be corrected.
     identity_file.write_changes().await?;
-    tokio::spawn(identity_file.follow_founding_id());
+    tokio::spawn(identity_file.follow_bootstrap_id());
 
     let mut router = Router::default();
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
     add_reachability_route(&mut router, cluster.clone(), address.clone());
-    let founding_ids = environment.network.subscribe_to_founding_id();
+    let bootstrap_ids = environment.network.subscribe_to_bootstrap_id();
     let context = NodeContext {
         environment,
         cluster,
@@ -75,7 +75,7 @@ pub async fn start_node<T>(
         isolation,
     };
     let role = start_role(context, &mut router).await?;
-    tokio::spawn(router.serve_as_node(listener, address, founding_ids));
+    tokio::spawn(router.serve_as_node(listener, address, bootstrap_ids));
     Ok(role)
 }
 
@@ -89,10 +89,10 @@ pub async fn start_controller_node(
     controller_config: ControllerConfig,
 ) -> Result<Cluster> {
     let mut identity_file = IdentityFile::open(environment, &config).await?;
-    let (environment, founding_id) =
-        (identity_file.environment.clone(), identity_file.founding_id.clone());
+    let (environment, bootstrap_id) =
+        (identity_file.environment.clone(), identity_file.bootstrap_id.clone());
     identity_file.write_changes().await?;
-    tokio::spawn(identity_file.follow_founding_id());
+    tokio::spawn(identity_file.follow_bootstrap_id());
     let NodeConfig { descriptor, join_addresses, data_directory, .. } = config;
     let controller_config = ControllerConfig {
         address: descriptor.address.clone(),
@@ -104,13 +104,13 @@ pub async fn start_controller_node(
     router.accept_upgrading_peers();
     let joined_cluster = Arc::new(OnceLock::new());
     add_map_route(&mut router, joined_cluster.clone());
-    start_controller(environment.clone(), controller_config, founding_id.clone(), &mut router)
+    start_controller(environment.clone(), controller_config, bootstrap_id.clone(), &mut router)
         .await?;
     let listener = Box::new(RelayListener::new(listener, environment.network.clone()));
-    let founding_ids = environment.network.subscribe_to_founding_id();
-    tokio::spawn(router.serve_as_node(listener, descriptor.address.clone(), founding_ids));
+    let bootstrap_ids = environment.network.subscribe_to_bootstrap_id();
+    tokio::spawn(router.serve_as_node(listener, descriptor.address.clone(), bootstrap_ids));
     let cluster =
-        join_cluster(&environment, descriptor, founding_id, join_addresses, &data_directory)
+        join_cluster(&environment, descriptor, bootstrap_id, join_addresses, &data_directory)
             .await?;
     Ok(joined_cluster.get_or_init(|| cluster).clone())
 }

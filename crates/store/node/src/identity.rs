@@ -1,6 +1,6 @@
 //! The file that binds a data directory to one role, address, join secret and founding of the cluster.
 //!
-//! Format: a metadata file named `identity` that holds an [`Identity`] and a [`FoundingId`]. A node reads
+//! Format: a metadata file named `identity` that holds an [`Identity`] and a [`BootstrapId`]. A node reads
 //! it first, and its version stands for the whole directory: a release that can store anything that its
 //! predecessor cannot read raises it, so that the predecessor refuses the directory instead of repairing it.
 
@@ -10,10 +10,10 @@ use std::{
     time::Duration,
 };
 
-use pagefork_membership::{MAP_FILE_NAME, SharedFoundingId};
+use pagefork_membership::{MAP_FILE_NAME, SharedBootstrapId};
 use pagefork_platform::{Environment, FileSystem, MetadataFormat};
 use pagefork_protocol::cluster::NodeRole;
-use pagefork_types::{ErrorCode, FoundingId, Result, ensure};
+use pagefork_types::{BootstrapId, ErrorCode, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeConfig, get_role_name};
@@ -45,13 +45,13 @@ struct Identity {
 }
 
 pub(crate) struct IdentityFile {
-    /// Its network presents `founding_id`.
+    /// Its network presents `bootstrap_id`.
     pub environment: Environment,
-    pub founding_id: SharedFoundingId,
+    pub bootstrap_id: SharedBootstrapId,
     path: PathBuf,
     identity: Identity,
     /// `None` unless the file exists and has the current version.
-    stored_founding_id: Option<FoundingId>,
+    stored_bootstrap_id: Option<BootstrapId>,
 }
 
 impl IdentityFile {
@@ -73,14 +73,14 @@ impl IdentityFile {
             for version in SAME_CONTENT_VERSIONS {
                 let format = MetadataFormat { version, ..FORMAT };
                 if let Ok(Some(content)) =
-                    format.read_file::<(Identity, FoundingId)>(&*file_system, &job_path)
+                    format.read_file::<(Identity, BootstrapId)>(&*file_system, &job_path)
                 {
                     content.0.check_match(&expected_identity)?;
                     FORMAT.write_file(&*file_system, &job_path, &content)?;
                 }
             }
             match FORMAT.read_file(&*file_system, &job_path) {
-                // The cached cluster map supplies the founding ID.
+                // The cached cluster map supplies the bootstrap ID.
                 Err(error) if error.code == ErrorCode::Corrupt => {
                     tracing::warn!(%error, "replacing the identity file");
                     Ok(None)
@@ -89,45 +89,45 @@ impl IdentityFile {
             }
         };
         let content = environment.run_blocking(read_content).await?;
-        let founding_id = SharedFoundingId::new(match &content {
-            Some((stored_identity, stored_founding_id)) => {
+        let bootstrap_id = SharedBootstrapId::new(match &content {
+            Some((stored_identity, stored_bootstrap_id)) => {
                 stored_identity.check_match(&identity).map_err(|error| {
                     let directory = config.data_directory.display();
                     error.add_context(format_args!("cannot use data directory {directory}"))
                 })?;
-                stored_founding_id.unwrap_or(FoundingId::Legacy)
+                stored_bootstrap_id.unwrap_or(BootstrapId::Legacy)
             }
-            None => FoundingId::Unknown,
+            None => BootstrapId::Unknown,
         });
-        let network = founding_id.attach_to_network(environment.network.clone());
+        let network = bootstrap_id.attach_to_network(environment.network.clone());
         let environment = Environment { network, ..environment };
-        let stored_founding_id = content.and_then(|(_, founding_id)| founding_id);
-        let mut file = Self { environment, founding_id, path, identity, stored_founding_id };
-        if file.founding_id.get_id() == FoundingId::Legacy {
+        let stored_bootstrap_id = content.and_then(|(_, bootstrap_id)| bootstrap_id);
+        let mut file = Self { environment, bootstrap_id, path, identity, stored_bootstrap_id };
+        if file.bootstrap_id.get_id() == BootstrapId::Legacy {
             file.write_changes().await?;
         }
         Ok(file)
     }
 
     pub async fn write_changes(&mut self) -> Result<()> {
-        let founding_id = self.founding_id.get_id();
-        if self.stored_founding_id != Some(founding_id) {
+        let bootstrap_id = self.bootstrap_id.get_id();
+        if self.stored_bootstrap_id != Some(bootstrap_id) {
             let (file_system, path) = (self.environment.file_system.clone(), self.path.clone());
-            let content = (self.identity.clone(), founding_id);
+            let content = (self.identity.clone(), bootstrap_id);
             let write = move || FORMAT.write_file(&*file_system, &path, &content);
             self.environment.run_blocking(write).await?;
-            self.stored_founding_id = Some(founding_id);
+            self.stored_bootstrap_id = Some(bootstrap_id);
         }
         Ok(())
     }
 
-    /// Writes each later founding ID, until the file holds a final one.
-    pub async fn follow_founding_id(mut self) {
-        let mut founding_ids = self.environment.network.subscribe_to_founding_id();
-        while !self.stored_founding_id.is_some_and(FoundingId::is_final) {
-            let _ = founding_ids.wait_for(|&id| Some(id) != self.stored_founding_id).await;
+    /// Writes each later bootstrap ID, until the file holds a final one.
+    pub async fn follow_bootstrap_id(mut self) {
+        let mut bootstrap_ids = self.environment.network.subscribe_to_bootstrap_id();
+        while !self.stored_bootstrap_id.is_some_and(BootstrapId::is_final) {
+            let _ = bootstrap_ids.wait_for(|&id| Some(id) != self.stored_bootstrap_id).await;
             if let Err(error) = self.write_changes().await {
-                tracing::warn!(%error, "cannot store the founding ID; retrying");
+                tracing::warn!(%error, "cannot store the bootstrap ID; retrying");
                 tokio::time::sleep(WRITE_RETRY_DELAY).await;
             }
         }

@@ -168,7 +168,7 @@ pub async fn start_storage_node(
     tokio::spawn(node.clone().run_cleanup());
     tokio::spawn(node.clone().monitor_disk_space());
     if isolation.is_enabled() {
-        tokio::spawn(node.clone().monitor_collection_debt());
+        tokio::spawn(node.clone().monitor_garbage_backlog());
     }
     Ok(StorageNode(node))
 }

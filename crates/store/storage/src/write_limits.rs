@@ -37,7 +37,7 @@ struct GarbageMeasurement {
     garbage_bytes: u64,
 }
 
-struct CollectionDebt {
+struct GarbageBacklog {
     debt_bytes: u64,
     /// The units of debt from which the current limit was computed.
     unit_count: f64,
@@ -46,7 +46,7 @@ struct CollectionDebt {
     measurements: BTreeMap<SegmentKey, GarbageMeasurement>,
 }
 
-impl CollectionDebt {
+impl GarbageBacklog {
     fn new(segments: &[Arc<Segment>]) -> Self {
         let create_measurement = |segment: &Arc<Segment>| {
             let file_bytes = segment.get_summary().file_bytes;
@@ -72,7 +72,7 @@ impl Node {
         limits
     }
 
-    pub async fn monitor_collection_debt(self: Arc<Self>) {
+    pub async fn monitor_garbage_backlog(self: Arc<Self>) {
         let mut debts = BTreeMap::new();
         loop {
             time::sleep(DEBT_INTERVAL).await;
@@ -88,7 +88,7 @@ impl Node {
                 let debt = debts.remove(&segments[0].key.tenant_id);
                 updates.push(
                     self.update_debt(
-                        debt.unwrap_or_else(|| CollectionDebt::new(segments)),
+                        debt.unwrap_or_else(|| GarbageBacklog::new(segments)),
                         segments,
                     ),
                 );
@@ -100,9 +100,9 @@ impl Node {
     /// Sets the limit of the tenant that has `segments`, and returns its new debt.
     async fn update_debt(
         &self,
-        mut debt: CollectionDebt,
+        mut debt: GarbageBacklog,
         segments: &[Arc<Segment>],
-    ) -> (TenantId, CollectionDebt) {
+    ) -> (TenantId, GarbageBacklog) {
         let (tenant_id, file_bytes) = (segments[0].key.tenant_id, sum_file_bytes(segments));
         let compaction_rate = self.config.compaction_bytes_per_second;
         let base_bytes = debt.file_bytes.saturating_sub(debt.debt_bytes);
@@ -129,7 +129,7 @@ impl Node {
     }
 
     /// Returns the garbage that is due in `segments`, but scans no more of them than the debt requires.
-    async fn measure_garbage(&self, debt: &mut CollectionDebt, segments: &[Arc<Segment>]) -> u64 {
+    async fn measure_garbage(&self, debt: &mut GarbageBacklog, segments: &[Arc<Segment>]) -> u64 {
         let (mut total_bytes, mut changed_segments) = (0, Vec::new());
         for segment in segments {
             let file_bytes = segment.get_summary().file_bytes;

@@ -55,14 +55,14 @@ impl RecentHeads {
 impl Client {
     /// Returns a snapshot that is probably the branch's head, and a lock that only its commit takes.
     /// Nothing that was read from the snapshot may be revealed unless that commit succeeds.
-    pub fn guess_head(&self, branch: &BranchAddress) -> Option<(Snapshot, BranchLock)> {
+    pub fn get_speculative_head(&self, branch: &BranchAddress) -> Option<(Snapshot, BranchLock)> {
         let (tenant_id, key) = (branch.tenant_id, (branch.tenant_id, branch.name.clone()));
         let head @ RecentHead { info, .. } = self.0.recent_heads.get_head(&key)?;
         let view = self.0.views.get_view(tenant_id);
-        let is_plausible = !head.is_guessed
+        let is_cache_current = !head.is_guessed
             && head.principal == branch.principal
             && view.read().changes.get_last_change_lsn(info.timeline.id) == Some(info.lsn);
-        is_plausible.then(|| {
+        is_cache_current.then(|| {
             self.0.recent_heads.0.insert(key, RecentHead { is_guessed: true, ..head });
             let snapshot =
                 Snapshot::new(SnapshotState { client: self.clone(), tenant_id, view, info });

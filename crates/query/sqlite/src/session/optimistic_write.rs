@@ -30,7 +30,7 @@ impl Session {
         if may_return_rows || ignores_schema_errors || !is_plain || self.is_cancelled {
             return None;
         }
-        self.guessed_head = Some(self.engine.0.client.guess_head(&self.branch)?);
+        self.guessed_head = Some(self.engine.0.client.get_speculative_head(&self.branch)?);
         self.is_head_confirmed = false;
         let (counters, commit_lsn, read_lsn) =
             (self.state.counters, self.commit_lsn, self.read_lsn);

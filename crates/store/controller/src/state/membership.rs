@@ -13,7 +13,7 @@ use pagefork_protocol::cluster::{
     PartitionInfo,
 };
 use pagefork_protocol::keys::{ChangeTokenKeys, KeyKind};
-use pagefork_types::{FoundingId, NodeId, PartitionId, Result, Timestamp, ensure, error};
+use pagefork_types::{BootstrapId, NodeId, PartitionId, Result, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -97,7 +97,7 @@ impl Membership {
         let map = Arc::make_mut(&mut membership.map);
         map.unfounded_partition_ids = map.partitions.iter().map(|partition| partition.id).collect();
         if membership.settings.is_none() {
-            map.founding_id = FoundingId::Unknown;
+            map.bootstrap_id = BootstrapId::Unknown;
         }
         membership
     }
@@ -222,8 +222,8 @@ impl Membership {
     pub(super) fn initialize_cluster(&mut self, settings: ClusterSettings) {
         if self.settings.is_none() {
             let map = self.modify_map();
-            if map.founding_id == FoundingId::Unknown {
-                map.founding_id = FoundingId::Legacy;
+            if map.bootstrap_id == BootstrapId::Unknown {
+                map.bootstrap_id = BootstrapId::Legacy;
             }
             map.log_replica_count = settings.log_replica_count;
             map.storage_replica_count = settings.storage_replica_count;
@@ -232,14 +232,14 @@ impl Membership {
         }
     }
 
-    pub(super) fn set_founding_id(&mut self, founding_id: FoundingId, salted_kinds: &[KeyKind]) {
-        if !self.map.founding_id.can_advance_to(founding_id) {
+    pub(super) fn set_bootstrap_id(&mut self, bootstrap_id: BootstrapId, salted_kinds: &[KeyKind]) {
+        if !self.map.bootstrap_id.can_advance_to(bootstrap_id) {
             return;
         }
         let map = self.modify_map();
-        map.founding_id = founding_id;
+        map.bootstrap_id = bootstrap_id;
         // The tokens of a former cluster with the same join secret must not be valid in this one.
-        if let FoundingId::Original(salt) = founding_id {
+        if let BootstrapId::Original(salt) = bootstrap_id {
             let keys = map.token_keys.keys.iter_mut();
             keys.filter(|key| salted_kinds.contains(&key.kind))
                 .for_each(|key| key.salt = salt.into());
@@ -394,7 +394,7 @@ impl Membership {
         match role {
             NodeRole::Query => {}
             NodeRole::Controller => ensure!(
-                self.can_spare_controller(address),
+                self.can_remove_controller(address),
                 NodeRequired,
                 "without node {id}, the controller group would have fewer than {} members or no \
                  healthy majority; add a controller first",
@@ -520,7 +520,7 @@ impl Membership {
     }
 
     /// Returns whether, without `address`, the group keeps its founding size and a healthy majority.
-    fn can_spare_controller(&self, address: &str) -> bool {
+    fn can_remove_controller(&self, address: &str) -> bool {
         let addresses = self.settings.iter().flat_map(|settings| &settings.controller_addresses);
         let others = addresses.filter(|other| *other != address);
         let is_healthy = |other: &&String| self.get_state(other) == Some(NodeState::Healthy);
@@ -536,7 +536,7 @@ impl Membership {
     /// Returns the index of a lost controller that the group can spare.
     pub fn find_replaced_controller(&self) -> Option<usize> {
         self.settings.as_ref()?.controller_addresses.iter().position(|address| {
-            self.get_state(address) == Some(NodeState::Lost) && self.can_spare_controller(address)
+            self.get_state(address) == Some(NodeState::Lost) && self.can_remove_controller(address)
         })
     }
 
@@ -547,7 +547,7 @@ impl Membership {
         }
     }
 
-    /// Excludes the recoveries of the releases without founding IDs.
+    /// Excludes the recoveries of the releases without bootstrap IDs.
     pub fn has_forced_recovery(&self) -> bool {
         self.max_lost_partition_id.is_some()
     }

@@ -28,7 +28,7 @@ use pagefork_protocol::{
     ticket::Ticket,
 };
 use pagefork_types::{
-    Error, ErrorCode, FoundingId, NodeId, PartitionId, Result, Timestamp, codec, ensure,
+    BootstrapId, Error, ErrorCode, NodeId, PartitionId, Result, Timestamp, codec, ensure,
 };
 pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
 use serde::{Deserialize, Serialize};
@@ -90,7 +90,7 @@ pub(crate) enum Command {
         command: Box<Command>,
     },
     /// Ignored unless the cluster's ID can advance to it.
-    SetFoundingId(FoundingId),
+    SetBootstrapId(BootstrapId),
     MarkFounded(Vec<PartitionId>),
     /// Replaces an unfounded partition that has a failed member with a new partition, if one can be placed.
     ReplacePartition(PartitionId),
@@ -106,7 +106,7 @@ pub(crate) enum Command {
         request_key: u64,
         command: Box<Command>,
     },
-    /// Records that the node has stored the cluster's `Upgraded` founding ID.
+    /// Records that the node has stored the cluster's `Upgraded` bootstrap ID.
     MarkUpgraded(NodeId),
     /// Ignored if the tenant is live.
     StoreTenantRefusal(Box<StoreTenantRefusal>),
@@ -122,8 +122,8 @@ pub(crate) enum Command {
     RefuseRequest(Error),
     /// Like `ReplacePartition`, which only old logs hold, and also applies if a member is draining.
     ReplaceBlockedPartition(PartitionId),
-    /// Like `SetFoundingId`, and also salts a new cluster's first admin key.
-    FoundCluster(FoundingId),
+    /// Like `SetBootstrapId`, and also salts a new cluster's first admin key.
+    FoundCluster(BootstrapId),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -326,11 +326,11 @@ impl ControllerState {
                 let ticket = self.ticket_results.keys().find(|ticket| ticket.nonce == nonce);
                 self.apply_once(ticket.copied().unwrap_or(Ticket { deadline, nonce }), *command)?
             }
-            Command::SetFoundingId(founding_id) => {
-                self.membership.set_founding_id(founding_id, &[KeyKind::Signing])
+            Command::SetBootstrapId(bootstrap_id) => {
+                self.membership.set_bootstrap_id(bootstrap_id, &[KeyKind::Signing])
             }
-            Command::FoundCluster(founding_id) => {
-                self.membership.set_founding_id(founding_id, &[KeyKind::Admin, KeyKind::Signing])
+            Command::FoundCluster(bootstrap_id) => {
+                self.membership.set_bootstrap_id(bootstrap_id, &[KeyKind::Admin, KeyKind::Signing])
             }
             Command::MarkUpgraded(node_id) => self.membership.mark_upgraded(node_id),
             Command::StoreTenantRefusal(request) => {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use pagefork_membership::SharedFoundingId;
+use pagefork_membership::SharedBootstrapId;
 use pagefork_protocol::{
     cluster::{ClusterMap, NodeInfo, NodeRole},
     directory::{DirectoryEntry, ListTenants},
@@ -311,7 +311,7 @@ fn remove_a_lost_controller_only_while_another_has_taken_its_place() {
 #[test]
 fn readmit_only_the_nodes_that_a_forced_recovery_lost() {
     let mut fixture = Fixture::create_serving();
-    assert_eq!(fixture.get_map().founding_id, FoundingId::Legacy);
+    assert_eq!(fixture.get_map().bootstrap_id, BootstrapId::Legacy);
     let (node_id, address) = (NodeId(9), "storage:2".to_owned());
     let descriptor = NodeDescriptor { address, ..fixture.get_map().nodes[3].descriptor.clone() };
     let readmit_node = |fixture: &mut Fixture| {
@@ -322,7 +322,7 @@ fn readmit_only_the_nodes_that_a_forced_recovery_lost() {
     };
     assert_eq!(readmit_node(&mut fixture), None);
     let machine =
-        ControllerStateMachine::new(Vec::new(), SharedFoundingId::new(FoundingId::Legacy));
+        ControllerStateMachine::new(Vec::new(), SharedBootstrapId::new(BootstrapId::Legacy));
     machine.restore_snapshot(fixture.state.clone());
     machine.handle_legacy_forced_recovery(Timestamp(500));
     fixture.state = machine.capture_snapshot();
@@ -445,7 +445,7 @@ fn keep_the_encoding_of_commands_that_need_a_larger_cluster() {
 fn decode_snapshots_of_format_versions_2_and_3() {
     let mut fixture = Fixture::create_serving();
     fixture.run_change("acme", get_create_change()).unwrap();
-    fixture.apply_command(Command::SetFoundingId(FoundingId::Upgraded(7))).unwrap();
+    fixture.apply_command(Command::SetBootstrapId(BootstrapId::Upgraded(7))).unwrap();
     fixture.state.membership.skip_lost_partition_ids(Timestamp(1));
     let (expected, map_bytes) = (codec::encode(&fixture.state), codec::encode(fixture.get_map()));
     // Version 3 lacks the directory's last field, which is an empty map here.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_controller::ControllerConfig;
-use pagefork_membership::{ClusterHealth, SharedFoundingId};
+use pagefork_membership::{ClusterHealth, SharedBootstrapId};
 use pagefork_node::start_controller_node;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole, Ping, RemoveNode},
@@ -14,7 +14,7 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_simulated_platform::{Simulation, run_simulation};
-use pagefork_types::{ErrorCode, FoundingId, TenantId, TenantLayout};
+use pagefork_types::{BootstrapId, ErrorCode, TenantId, TenantLayout};
 use tokio::time;
 
 use crate::{
@@ -280,7 +280,7 @@ fn connect_legacy_and_upgraded_nodes_only_through_a_controller() {
     {
         run_simulation(0, async |simulation| {
             let [legacy_id, foreign_id] =
-                [FoundingId::Legacy, FoundingId::Upgraded(1)].map(SharedFoundingId::new);
+                [BootstrapId::Legacy, BootstrapId::Upgraded(1)].map(SharedBootstrapId::new);
             let [server_network, client_network] =
                 [("server", is_server_legacy), ("client", !is_server_legacy)].map(
                     |(name, is_legacy)| {
@@ -293,13 +293,13 @@ fn connect_legacy_and_upgraded_nodes_only_through_a_controller() {
                 router.accept_upgrading_peers();
             }
             let listener = server_network.listen("server:1").await.unwrap();
-            let founding_ids = server_network.subscribe_to_founding_id();
-            tokio::spawn(router.serve_as_node(listener, "server:1".to_owned(), founding_ids));
+            let bootstrap_ids = server_network.subscribe_to_bootstrap_id();
+            tokio::spawn(router.serve_as_node(listener, "server:1".to_owned(), bootstrap_ids));
             let client = RpcClient::new(client_network);
             assert_eq!(client.send_request("server:1", &Ping).await.is_ok(), is_controller);
             assert!(!client.has_foreign_peer("server:1"));
 
-            legacy_id.adopt_id(FoundingId::Upgraded(2)).unwrap();
+            legacy_id.adopt_id(BootstrapId::Upgraded(2)).unwrap();
             time::sleep(Duration::from_secs(1)).await;
             assert!(client.send_request("server:1", &Ping).await.is_err());
             assert!(client.has_foreign_peer("server:1"));

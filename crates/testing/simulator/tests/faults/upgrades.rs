@@ -1,15 +1,15 @@
-//! Data directories of the releases without founding IDs, in a cluster that has received one.
+//! Data directories of the releases without bootstrap IDs, in a cluster that has received one.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use pagefork_controller::{ControllerConfig, start_controller};
-use pagefork_membership::SharedFoundingId;
+use pagefork_membership::SharedBootstrapId;
 use pagefork_platform::MetadataFormat;
 use pagefork_protocol::cluster::{ClusterMap, NodeRole, Ping, SendHeartbeat};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_simulated_platform::{Simulation, run_simulation};
-use pagefork_types::FoundingId;
+use pagefork_types::BootstrapId;
 use tokio::time;
 
 use crate::{
@@ -30,9 +30,9 @@ fn write_legacy_files(node: &TestNode, map: &ClusterMap) {
     map_format.write_file(&*file_system, "/data/cluster-map".as_ref(), &map).unwrap();
 }
 
-const FOUNDING_ID: FoundingId = FoundingId::Upgraded(7);
+const BOOTSTRAP_ID: BootstrapId = BootstrapId::Upgraded(7);
 
-/// The controllers found their group, and receive `FOUNDING_ID` before the first heartbeat.
+/// The controllers found their group, and receive `BOOTSTRAP_ID` before the first heartbeat.
 async fn start_upgraded_cluster(simulation: &Simulation) -> TestCluster {
     let [controllers, log_nodes, storage_nodes] =
         [NodeRole::Controller, NodeRole::Log, NodeRole::Storage]
@@ -47,9 +47,9 @@ async fn start_upgraded_cluster(simulation: &Simulation) -> TestCluster {
                 data_directory: config.data_directory,
                 ..Default::default()
             };
-            let founding_id = SharedFoundingId::new(FoundingId::Unknown);
+            let bootstrap_id = SharedBootstrapId::new(BootstrapId::Unknown);
             let mut router = Router::default();
-            start_controller(environment, config, founding_id, &mut router).await.unwrap();
+            start_controller(environment, config, bootstrap_id, &mut router).await.unwrap();
             router.serve(listener).await
         });
     }
@@ -57,7 +57,7 @@ async fn start_upgraded_cluster(simulation: &Simulation) -> TestCluster {
     for TestNode { host, config } in &controllers {
         host.crash_process();
         let content =
-            (config.cluster_id, NodeRole::Controller, &config.descriptor.address, FOUNDING_ID);
+            (config.cluster_id, NodeRole::Controller, &config.descriptor.address, BOOTSTRAP_ID);
         let format = MetadataFormat { magic: *b"PFNODEID", version: 3 };
         let file_system = host.get_disk().get_file_system();
         format.write_file(&*file_system, "/data/identity".as_ref(), &content).unwrap();
@@ -67,12 +67,12 @@ async fn start_upgraded_cluster(simulation: &Simulation) -> TestCluster {
     let query_node = TestNode::new(simulation, NodeRole::Query, 0);
     let (cluster, query_host) = (query_node.start_process().await.unwrap(), query_node.host);
     time::sleep(Duration::from_secs(10)).await;
-    assert_eq!(cluster.get_map().founding_id, FOUNDING_ID);
+    assert_eq!(cluster.get_map().bootstrap_id, BOOTSTRAP_ID);
     TestCluster { cluster, controllers, log_nodes, storage_nodes, query_host }
 }
 
 #[test]
-fn read_no_legacy_directory_of_a_storage_node_that_has_stored_the_founding_id() {
+fn read_no_legacy_directory_of_a_storage_node_that_has_stored_the_bootstrap_id() {
     for has_controller in [true, false] {
         run_simulation(0, async |simulation| {
             let cluster = start_upgraded_cluster(&simulation).await;
@@ -102,14 +102,14 @@ async fn is_reachable(cluster: &TestCluster, node: &TestNode) -> bool {
 }
 
 #[test]
-fn receive_the_founding_id_from_peers_while_the_controllers_are_down() {
+fn receive_the_bootstrap_id_from_peers_while_the_controllers_are_down() {
     run_simulation(0, async |simulation| {
         let mut cluster = start_upgraded_cluster(&simulation).await;
         let tenant_id = TestTenant::create(&cluster, 1).await.get_main_address().tenant_id;
         let query_node = TestNode::new(&simulation, NodeRole::Query, 1);
         let heartbeat = SendHeartbeat {
             descriptor: query_node.config.descriptor.clone(),
-            founding_id: FoundingId::Legacy,
+            bootstrap_id: BootstrapId::Legacy,
             known_map_version: 0,
             known_node_id: None,
             newest_known_controller: None,
@@ -135,24 +135,24 @@ fn receive_the_founding_id_from_peers_while_the_controllers_are_down() {
 }
 
 #[test]
-fn close_a_connection_between_legacy_nodes_when_one_receives_the_founding_id() {
+fn close_a_connection_between_legacy_nodes_when_one_receives_the_bootstrap_id() {
     for upgraded_index in 0..2 {
         run_simulation(0, async |simulation| {
-            let ids = [FoundingId::Legacy; 2].map(SharedFoundingId::new);
+            let ids = [BootstrapId::Legacy; 2].map(SharedBootstrapId::new);
             let [server_network, client_network] =
                 [(0, "server"), (1, "client")].map(|(index, name)| {
                     ids[index].attach_to_network(simulation.add_host(name).start_process().network)
                 });
             let listener = server_network.listen("server:1").await.unwrap();
-            let founding_ids = server_network.subscribe_to_founding_id();
+            let bootstrap_ids = server_network.subscribe_to_bootstrap_id();
             tokio::spawn(Router::default().serve_as_node(
                 listener,
                 "server:1".into(),
-                founding_ids,
+                bootstrap_ids,
             ));
             let client = RpcClient::new(client_network);
             client.send_request("server:1", &Ping).await.unwrap();
-            ids[upgraded_index].adopt_id(FOUNDING_ID).unwrap();
+            ids[upgraded_index].adopt_id(BOOTSTRAP_ID).unwrap();
             time::sleep(Duration::from_secs(1)).await;
             assert!(client.send_request("server:1", &Ping).await.is_err());
         });
