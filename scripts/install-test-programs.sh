@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Installs the programs that `cargo xtask test all` and the linters need. Needs root on Debian 12,
+# Node.js with npm, and micromamba.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# The PostgreSQL tests need both major versions, and must not be skipped. 15 is upgraded, because only
+# the current package's regression suite can be downloaded.
+apt-get update -qq
+DEBIAN_FRONTEND=noninteractive apt-get install -y -qq postgresql-15 binutils bzip2 curl jq shellcheck \
+  chromium g++ make python3 ruby-activerecord ruby-sqlite3 sqlite3
+if [[ ! -x /opt/postgresql-18/bin/postgres ]]; then
+  micromamba create -y -q -p /opt/postgresql-18 -c conda-forge postgresql=18
+fi
+
+# The S3-compatible server of the backup tests.
+if [[ ! -x /opt/seaweedfs/bin/weed ]]; then
+  micromamba create -y -q -p /opt/seaweedfs -c conda-forge seaweedfs
+fi
+
+tests/known_issues/install.sh
