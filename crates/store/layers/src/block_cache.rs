@@ -15,8 +15,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
     StoreOptions,
-    data_file::FileId,
-    file_layer::{IndexEntry, LayerRoot},
+    layer_format::{IndexEntry, LayerRoot},
+    location::BlockKey,
     run_cache::{CacheKey, RunCache},
 };
 
@@ -38,9 +38,6 @@ pub(crate) enum CachedBlock {
 
 #[derive(Clone)]
 pub(crate) struct BlockWeighter;
-
-/// A file and an offset in it.
-pub(crate) type BlockKey = (FileId, u64);
 
 impl Weighter<BlockKey, CachedBlock> for BlockWeighter {
     fn weight(&self, _key: &BlockKey, block: &CachedBlock) -> u64 {

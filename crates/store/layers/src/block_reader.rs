@@ -7,9 +7,10 @@ use pagefork_platform::AlignedBuffer;
 use pagefork_types::{Error, Result, TenantId, TimelineId, error};
 
 use crate::{
-    block_cache::{BlockKey, CachedBlock, create_encoded_index_key, create_run_key},
-    data_file::{BlockHandle, DataFiles, FileId, FileRange, Object, compute_block_checksum},
-    file_layer::IndexEntry,
+    block_cache::{CachedBlock, create_encoded_index_key, create_run_key},
+    data_file::{DataFiles, FileRange, Object},
+    layer_format::IndexEntry,
+    location::{BlockHandle, BlockKey, FileId, compute_block_checksum},
     run_cache::QueueKind,
 };
 

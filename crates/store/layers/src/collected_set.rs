@@ -12,7 +12,7 @@
 //! - A position that a set refuses is refused by all of its successors, whatever the catalog says later.
 //!
 //! Format: one block with `FORMAT_MARKER` and a `Vec<EncodedRange>`. A block without the marker has the
-//! format of `legacy_retained_set`.
+//! format of `legacy_formats::retained_set`.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -22,23 +22,15 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     RetentionRules, has_fault,
-    legacy_retained_set::decode_legacy_ranges,
+    legacy_formats::retained_set::decode_legacy_ranges,
     lineage::Ancestry,
     memory::{MemoryAccount, MemoryCharge},
+    position::{Position, PositionRange},
     search::find_partition_point,
 };
 
 /// No legacy block starts with these bytes, because they are not a valid encoding of its LSN.
 const FORMAT_MARKER: [u8; 10] = [0xff; 10];
-
-pub(crate) type Position = (TimelineId, Lsn);
-
-/// The positions from `first` to `last`, inclusive. A range can span several timelines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct PositionRange {
-    pub first: Position,
-    pub last: Position,
-}
 
 /// The first ID minus the previous range's last ID, the first LSN, the last ID minus the first ID, and
 /// the last LSN plus one, which wraps to 0 for `Lsn::MAX`.

@@ -1,17 +1,18 @@
 //! Bounds the memory of large collected sets.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use rustc_hash::FxBuildHasher;
 
-use crate::{
-    StoreOptions, block_cache::BlockKey, collected_set::CollectedSet, stored_set::LoadedSet,
-};
+use crate::{StoreOptions, collected_set::CollectedSet, location::BlockKey};
 
 /// The sets occupy at most this fraction of `cache_bytes`.
 const CAPACITY_DIVISOR: u64 = 2;
 const TYPICAL_SET_BYTES: u64 = 64 << 10;
+
+/// Holds a set that is too small for this cache, once a read has needed it.
+pub(crate) type LoadedSet = OnceLock<Arc<CollectedSet>>;
 
 /// A set, and the stored set that inserted it.
 type Entry = (Arc<CollectedSet>, Weak<LoadedSet>);
@@ -47,7 +48,7 @@ impl CollectedSetCache {
         self.0.insert(key, (set, Arc::downgrade(owner)));
     }
 
-    /// Removes each entry whose `owner` was dropped. A segment that shared it loads it again.
+    /// Removes each entry whose `owner` was dropped.
     pub fn remove_replaced_sets(&self) {
         self.0.retain(|_, (_, owner)| owner.strong_count() > 0);
     }

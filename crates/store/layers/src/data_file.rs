@@ -20,19 +20,16 @@ use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Environment, File, I
 use pagefork_types::{Error, Result, ensure, error};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     StoreOptions,
-    block_cache::{BlockCache, BlockKey},
+    block_cache::BlockCache,
     collected_set_cache::CollectedSetCache,
+    location::{BlockHandle, FileId, Location, compute_block_checksum},
     memory::{MemoryAccount, TenantAccounts},
 };
 
 const FILE_SUFFIX: &str = ".layers";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FileId(pub(crate) u64);
 
 impl FileId {
     pub(crate) fn parse_file_name(name: &str) -> Option<Self> {
@@ -63,33 +60,6 @@ impl FileRange {
     pub(crate) fn new(file_id: FileId, start: u64, end: u64) -> Self {
         let offset = start - start % DIRECT_IO_ALIGNMENT as u64;
         Self { file_id, offset, length: end.next_multiple_of(DIRECT_IO_ALIGNMENT as u64) - offset }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BlockHandle {
-    /// From the start of the object.
-    pub offset: u64,
-    pub length: u32,
-    /// The CRC-32C of the block, little-endian.
-    pub checksum: [u8; 4],
-}
-
-pub(crate) fn compute_block_checksum(block: &[u8]) -> [u8; 4] {
-    crc_fast::crc32_iscsi(block).to_le_bytes()
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Location {
-    pub file_id: FileId,
-    pub offset: u64,
-    pub length: u64,
-    pub root: BlockHandle,
-}
-
-impl Location {
-    pub fn get_block_key(&self, handle: BlockHandle) -> BlockKey {
-        (self.file_id, self.offset.wrapping_add(handle.offset))
     }
 }
 

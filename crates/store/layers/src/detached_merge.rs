@@ -14,8 +14,9 @@ use pagefork_types::Result;
 use crate::{
     Job, Progress, RetentionRules, Segment, Store,
     block_reader::{BlockReader, ReadPurpose},
-    data_file::{FileWriter, Location},
+    data_file::FileWriter,
     file_layer::FileLayer,
+    location::Location,
     lookup::Layer,
     merge::Merge,
     segment::LayerStack,

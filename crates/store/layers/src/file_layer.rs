@@ -1,81 +1,22 @@
-//! The format of a layer in a data file, and searches in it.
-//!
-//! Format (versioned by the manifest; structures use `pagefork_types::codec`):
-//! - A **run** is a data block with consecutive versions of one page on one timeline: an image or a
-//!   delta, then only deltas. Each version is a [`VersionHeader`] and its payload.
-//! - An **index block** is a `Vec<IndexEntry>` with one entry per run, in key order. It holds all
-//!   entries of its pages, unless one page alone exceeds `max_index_block_entries`.
-//! - The **lineage block** is a `Vec<TimelineLink>`: the layer's timelines and their ancestors.
-//! - The **root block** is a [`LayerRoot`].
+//! Searches a layer in a data file, which has the format of [`crate::layer_format`].
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pagefork_protocol::retention::TimelineLink;
 use pagefork_types::{Lsn, PageEncoding, PageNumber, codec, error};
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     block_cache::CachedBlock,
     block_reader::{BlockReader, ReadResult},
-    data_file::{BlockHandle, DataFiles, Object},
-    discard::DiscardSet,
+    data_file::{DataFiles, Object},
+    layer_format::{IndexEntry, LayerRoot, VersionHeader},
     lineage::{Ancestry, AncestryStep},
+    location::BlockHandle,
     search::find_partition_point,
     version::{Version, VersionKey},
 };
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct VersionHeader {
-    /// From the LSN in the run's index entry.
-    pub lsn_offset: u64,
-    pub checksum: [u8; 4],
-    pub encoding: u8,
-    pub payload_length: u32,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct IndexEntry {
-    /// The key of the run's first version.
-    pub key: VersionKey,
-    pub block: BlockHandle,
-    /// The LSN of the last version minus that of the first.
-    pub lsn_span: u64,
-    /// The bytes of the versions after the first.
-    pub trailing_bytes: u32,
-    /// An upper bound on the runs that reconstruct a version of this run, this one included.
-    pub chain_runs: u8,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct IndexBlock {
-    pub first_key: VersionKey,
-    pub last_page_number: PageNumber,
-    pub handle: BlockHandle,
-    /// A filter of the pages that have a run with a base: one bit for each page number modulo 128. It
-    /// is known once a merge has loaded the block.
-    #[serde(skip)]
-    pub chained_pages: OnceLock<[u64; 2]>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LayerRoot {
-    /// The pages that have a version in the layer.
-    pub pages: RoaringBitmap,
-    pub index_blocks: Vec<IndexBlock>,
-    pub discards: DiscardSet,
-    pub lineage: BlockHandle,
-}
-
-impl LayerRoot {
-    pub fn get_size_bytes(&self) -> usize {
-        size_of::<Self>()
-            + self.pages.serialized_size()
-            + size_of_val(&*self.index_blocks)
-            + self.discards.get_size_bytes()
-    }
-}
 
 /// The commit of a layer that was written from staged chunks, whose stored keys have neither a
 /// timeline nor an LSN.

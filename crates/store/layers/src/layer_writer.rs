@@ -1,4 +1,4 @@
-//! Writes one layer in the format of [`crate::file_layer`], from versions in key order.
+//! Writes one layer in the format of [`crate::layer_format`], from versions in key order.
 
 use std::sync::{Arc, OnceLock};
 
@@ -11,7 +11,8 @@ use crate::{
     block_cache::create_run_key,
     data_file::{DataFiles, FileWriter},
     discard::DiscardSet,
-    file_layer::{FileLayer, IndexBlock, IndexEntry, LayerRoot, LayerSummary, VersionHeader},
+    file_layer::{FileLayer, LayerSummary},
+    layer_format::{IndexBlock, IndexEntry, LayerRoot, VersionHeader},
     run_cache::QueueKind,
     version::{Version, VersionKey},
 };

@@ -5,26 +5,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use pagefork_protocol::retention::TimelineLink;
-use pagefork_types::{Lsn, Result, TimelineId, ensure};
+use pagefork_types::{Lsn, Result, TimelineId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     RetentionRules,
     memory::{MemoryAccount, MemoryCharge},
+    position::validate_link,
 };
 
 /// The memory of a link and of a node, with their hash table slots.
 const LINK_BYTES: usize = 64;
 const NODE_BYTES: usize = 112;
-
-pub(crate) fn validate_link(link: &TimelineLink) -> Result<()> {
-    ensure!(
-        link.parent_id.is_none_or(|parent_id| parent_id < link.id),
-        InvalidArgument,
-        "{link:?} must have a parent_id less than its id"
-    );
-    Ok(())
-}
 
 /// A timeline that has descendants.
 struct Node {

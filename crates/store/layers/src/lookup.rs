@@ -10,10 +10,11 @@ use pagefork_types::{Lsn, PageNumber, Result};
 
 use crate::{
     block_reader::{BlockReader, ReadResult},
-    data_file::{DataFiles, Location},
+    data_file::DataFiles,
     discard::{DiscardSet, find_discard},
     file_layer::FileLayer,
     lineage::Ancestry,
+    location::Location,
     memory_layer::MemoryLayer,
     version::Version,
 };

@@ -13,7 +13,7 @@ use std::{io, path::PathBuf, sync::Arc};
 use pagefork_platform::{File, IoMode};
 use pagefork_types::{Result, ensure, error};
 
-use crate::data_file::{DataFiles, compute_block_checksum};
+use crate::{data_file::DataFiles, location::compute_block_checksum};
 
 const RECORDS_SUFFIX: &str = ".log";
 const COUNT_SUFFIX: &str = ".count";

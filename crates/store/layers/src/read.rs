@@ -12,8 +12,9 @@ use pagefork_types::{
 use crate::{
     FileRange, ReadError, RetentionRules, Segment,
     block_reader::{BlockReader, ReadPurpose, ReadResult},
-    lineage::{Ancestry, validate_link},
+    lineage::Ancestry,
     lookup::{Chain, ForkPoint, Layer},
+    position::validate_link,
     segment::LayerStack,
     version::{Version, VersionKey},
 };

@@ -19,11 +19,9 @@ use pagefork_types::{Lsn, Result, TimelineId, error};
 use roaring::RoaringTreemap;
 
 use crate::{
-    Store,
-    collected_set::{Position, PositionRange},
     has_fault,
-    lineage::validate_link,
-    memory::MemoryCharge,
+    memory::{MemoryAccount, MemoryCharge},
+    position::{Position, PositionRange, validate_link},
 };
 
 /// A retention snapshot, prepared for collecting any segment of its tenant.
@@ -96,8 +94,7 @@ impl PointIndex {
 }
 
 impl RetentionRules {
-    /// Makes one sequential pass over the timelines.
-    pub fn new(store: &Store, snapshot: RetentionSnapshot) -> Result<Self> {
+    pub(crate) fn new(account: &MemoryAccount, snapshot: RetentionSnapshot) -> Result<Self> {
         let RetentionSnapshot { version, lsn, timelines, leases } = snapshot;
         let (mut items, mut last_timeline) = (Vec::new(), None::<RetainedTimeline>);
         let mut add_item = |item @ ((id, lsn), _): IndexItem| -> Result<()> {
@@ -145,7 +142,7 @@ impl RetentionRules {
             + size_of_val(&*deleted_ids)
             + 2 * size_of_val(&*index.points)
             + size_of_val(&*index.marks);
-        let _charge = store.charge_metadata(size_bytes);
+        let _charge = account.create_charge(size_bytes);
         Ok(Self { version, lsn, timelines, live_ids, parent_ids, deleted_ids, index, _charge })
     }
 

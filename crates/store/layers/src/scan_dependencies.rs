@@ -11,7 +11,7 @@ use roaring::RoaringTreemap;
 
 use crate::{
     RetentionRules,
-    collected_set::Position,
+    position::Position,
     retention_rules::{Mask, TimelineRule, Witness},
 };
 

@@ -18,9 +18,10 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     RetentionRules, Scrub,
-    data_file::{DataFiles, Location},
+    data_file::DataFiles,
     file_layer::{FileLayer, StageCommit},
     lineage::Lineage,
+    location::Location,
     lookup::Layer,
     memory::{MemoryAccount, MemoryCharge},
     memory_layer::MemoryLayer,

@@ -7,14 +7,14 @@ use std::{
 };
 
 use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment, File};
-use pagefork_protocol::storage::SegmentStatus;
+use pagefork_protocol::{retention::RetentionSnapshot, storage::SegmentStatus};
 use pagefork_types::{Error, ErrorCode, Lsn, Result, SegmentKey, TenantLayout};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileId, MemoryCharge, Segment, SegmentGuard, SegmentManifest, StoreOptions,
+    FileId, MemoryCharge, RetentionRules, Segment, SegmentGuard, SegmentManifest, StoreOptions,
     data_file::DataFiles,
     manifest::{Manifest, ManifestChange},
     segment::SegmentState,
@@ -251,6 +251,11 @@ impl Store {
     pub fn release_resources(&self) {
         self.manifest.lock().remove_unused_files();
         self.files.collected_sets.remove_replaced_sets();
+    }
+
+    /// Makes one sequential pass over the snapshot's timelines.
+    pub fn create_retention_rules(&self, snapshot: RetentionSnapshot) -> Result<RetentionRules> {
+        RetentionRules::new(&self.files.metadata_memory, snapshot)
     }
 
     /// Takes `bytes` from the capacity of the cache until the charge is dropped.

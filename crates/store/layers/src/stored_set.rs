@@ -1,15 +1,17 @@
 //! A collected set in a data file. The manifest installs it atomically with the layers that it guards.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use pagefork_types::Result;
 
 use crate::{
     RetentionRules,
-    block_cache::BlockKey,
     block_reader::{BlockReader, ReadPurpose, ReadResult},
-    collected_set::{CollectedSet, PositionRange},
+    collected_set::CollectedSet,
+    collected_set_cache::LoadedSet,
     data_file::{DataFiles, FileWriter, Object},
+    location::BlockKey,
+    position::PositionRange,
 };
 
 /// A decoded set of up to this size stays with its segment. Larger ones are in the evicting cache.
@@ -17,9 +19,6 @@ const MAX_PINNED_SET_BYTES: usize = 1024;
 /// Exceeds the stored bytes of the ranges that one timeline or point of a snapshot can separate.
 const MAX_BYTES_PER_BOUNDARY: u64 = 32;
 const MIN_SAVED_BYTES: u64 = 256;
-
-/// Holds a set of at most `MAX_PINNED_SET_BYTES` once a read has needed it.
-pub(crate) type LoadedSet = OnceLock<Arc<CollectedSet>>;
 
 /// The positions that merges under `rules` have made unreadable.
 pub(crate) struct CollectedRanges {

@@ -42,7 +42,7 @@ impl TenantRetention {
     /// Blocks. The result has `rules` if `update` completes the snapshot.
     fn new(store: &Store, mut builder: SnapshotBuilder, update: RetentionUpdate) -> Result<Self> {
         let snapshot = builder.apply_update(update)?;
-        let rules = snapshot.map(|snapshot| RetentionRules::new(store, snapshot)).transpose()?;
+        let rules = snapshot.map(|snapshot| store.create_retention_rules(snapshot)).transpose()?;
         let _builder_charge = store.charge_metadata(builder.get_size_bytes());
         Ok(Self { builder, rules: rules.map(Arc::new), reuse_until: None, _builder_charge })
     }

@@ -77,7 +77,7 @@ impl Fixture {
     }
 
     pub fn create_rules(&self, snapshot: RetentionSnapshot) -> Arc<RetentionRules> {
-        RetentionRules::new(&self.store, snapshot).unwrap().into()
+        self.store.create_retention_rules(snapshot).unwrap().into()
     }
 
     pub fn run_rewrite<'a>(

@@ -7,8 +7,8 @@ use pagefork_types::{TenantId, TenantLayout};
 use super::replica::{Replica, run_job};
 use crate::{
     GarbageScan, StoreOptions,
-    data_file::compute_block_checksum,
     fault::{ENABLED_FAULT, Fault},
+    location::compute_block_checksum,
     tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
 

@@ -9,7 +9,7 @@ use pagefork_types::{ErrorCode, TenantId, TenantLayout, codec};
 use super::replica::Replica;
 use crate::{
     StoreOptions,
-    data_file::compute_block_checksum,
+    location::compute_block_checksum,
     tenant_model::{ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
 

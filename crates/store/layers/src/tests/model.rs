@@ -21,7 +21,7 @@ use crate::{
     block_reader::{BlockReader, ReadPurpose},
     data_file::FileWriter,
     fault::{ENABLED_FAULT, Fault},
-    legacy_retained_set::LegacyRetainedSet,
+    legacy_formats::retained_set::LegacyRetainedSet,
     stored_set::StoredSet,
     tenant_model::{ModelCommit, Position, TenantModel},
 };

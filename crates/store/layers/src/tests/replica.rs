@@ -79,7 +79,7 @@ impl Replica {
     }
 
     pub fn create_rules(&self, snapshot: RetentionSnapshot) -> Arc<RetentionRules> {
-        Arc::new(RetentionRules::new(&self.store, snapshot).unwrap())
+        Arc::new(self.store.create_retention_rules(snapshot).unwrap())
     }
 
     /// Returns a rewrite of every segment, which also empties every file with dead space.

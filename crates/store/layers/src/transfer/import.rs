@@ -10,7 +10,8 @@ use pagefork_types::{Error, Result, SegmentKey, ensure, error};
 
 use crate::{
     Job, Progress, Scrub, Segment, SegmentGuard, SegmentManifest, Store,
-    data_file::{FileWriter, Location, Object},
+    data_file::{FileWriter, Object},
+    location::Location,
     manifest::ManifestChange,
 };
 

@@ -2,16 +2,16 @@
 //!
 //! Format, whose version covers the data files too:
 //! - `manifest` is a metadata file that holds a log ID, every [`SegmentManifest`], the IDs of the
-//!   quarantined files, and the tenants of each data file. Version 2 lacks those tenants. Version 1 also
-//!   lacks those IDs and `applied_checksum`.
-//! - Up to version 3, every collected set has the format of `legacy_retained_set`.
+//!   quarantined files, and the tenants of each data file.
 //! - Each record of the log (see `manifest_log`) holds a `Vec<ManifestChange>`. The log is durable
-//!   before its snapshot is written. In version 1 it was created afterwards, and so may be missing.
+//!   before its snapshot is written.
 //!
 //! Invariant: after a restart or a failed write, the files may hold changes that a power loss would
 //! undo, or that memory lacks. Nothing is appended, and no published data file is removed, until a
 //! new snapshot is durable. The exceptions, for full disks, require that the loaded state was synced in
 //! place: files that it does not refer to, and those of purged tenants (see `purge_marker`).
+
+mod purge_marker;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +19,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use pagefork_platform::{DIRECT_IO_ALIGNMENT, IoMode, MetadataFormat};
+use pagefork_platform::{IoMode, MetadataFormat};
 use pagefork_types::{
     ErrorCode, Lsn, Result, SegmentKey, StageId, TenantId, TenantLayout, codec, ensure, error,
 };
@@ -27,30 +27,23 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use self::purge_marker::parse_marker_name;
 use crate::{
-    data_file::{DataFiles, FileId, Location},
+    data_file::DataFiles,
     file_layer::{FileLayer, LayerSummary},
+    location::{FileId, Location},
     lookup::Layer,
     manifest_log::{LogWriter, StoredLog, parse_log_id},
-    purge_marker::parse_marker_name,
     segment::{LayerStack, SegmentState},
     stored_set::StoredSet,
 };
 
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFLAYERS", version: 4 };
-const VERSION_3_FORMAT: MetadataFormat = MetadataFormat { version: 3, ..FORMAT };
-const VERSION_2_FORMAT: MetadataFormat = MetadataFormat { version: 2, ..FORMAT };
-const VERSION_1_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..FORMAT };
+pub(crate) const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFLAYERS", version: 4 };
 const SNAPSHOT_FILE_NAME: &str = "manifest";
 /// Of a copy of the snapshot from before the damage was handled.
 const QUARANTINE_SUFFIX: &str = ".quarantined";
 /// The approximate size of a segment in a snapshot.
 const SEGMENT_BYTES: u64 = 128;
-
-/// Owns the dead objects of a data file from before format version 3. It never has a segment.
-const UNKNOWN_TENANT_ID: TenantId = TenantId(u64::MAX);
-/// Twice the largest batch of small segments that a release before format version 3 wrote to one file.
-const MAX_LEGACY_SHARED_FILE_BYTES: u64 = 64 << 20;
 
 /// Bounds an object's bytes and versions, so that sums of them cannot overflow.
 const MAX_OBJECT_SIZE: u64 = 1 << 48;
@@ -67,13 +60,6 @@ pub struct SegmentManifest<Checksum = Option<u32>> {
     pub(crate) retained_set: Option<(Location, u64)>,
     /// Of the record at `lsn`. Version 1 is decoded with `()`, which occupies no bytes.
     pub(crate) applied_checksum: Checksum,
-}
-
-impl SegmentManifest<()> {
-    fn upgrade_format(self) -> SegmentManifest {
-        let Self { key, layout, lsn, layers, retained_set, applied_checksum: () } = self;
-        SegmentManifest { key, layout, lsn, layers, retained_set, applied_checksum: None }
-    }
 }
 
 impl SegmentManifest {
@@ -129,13 +115,16 @@ pub(crate) enum ManifestChange<Checksum = Option<u32>> {
     Remove(SegmentKey),
 }
 
+/// The content of the file `manifest`.
+type Snapshot = (u64, Vec<SegmentManifest>, BTreeSet<FileId>, BTreeMap<FileId, BTreeSet<TenantId>>);
+
 pub(crate) struct Manifest {
     pub files: Arc<DataFiles>,
     pub segments: BTreeMap<SegmentKey, SegmentManifest>,
     /// The bytes of each data file that `segments` refers to.
     pub live_bytes: FxHashMap<FileId, u64>,
     /// For each file of `live_bytes`, the tenants with a live or dead object in it.
-    file_tenant_ids: BTreeMap<FileId, BTreeSet<TenantId>>,
+    pub file_tenant_ids: BTreeMap<FileId, BTreeSet<TenantId>>,
     /// The segments that a power loss or a restart could remove or set back. Readable during a write.
     pub unsynced_keys: Arc<Mutex<FxHashSet<SegmentKey>>>,
     /// Whether a power loss or a restart could load an earlier state than `segments`.
@@ -167,7 +156,7 @@ impl Manifest {
         }
     }
 
-    fn get_snapshot_path(&self) -> PathBuf {
+    pub fn get_snapshot_path(&self) -> PathBuf {
         self.files.directory.join(SNAPSHOT_FILE_NAME)
     }
 
@@ -175,17 +164,8 @@ impl Manifest {
     pub fn load_files(&mut self) -> Result<Option<StoredLog>> {
         let (files, path) = (self.files.clone(), self.get_snapshot_path());
         let file_system = &*files.environment.file_system;
-        let snapshot = match self.read_snapshot(VERSION_3_FORMAT)? {
-            None => FORMAT.read_file(file_system, &path),
-            snapshot => Ok(snapshot),
-        };
-        match snapshot {
-            Ok(Some((log_id, segments, quarantined_files, file_tenant_ids))) => {
-                (self.quarantined_files, self.file_tenant_ids) =
-                    (quarantined_files, file_tenant_ids);
-                let log = self.replay_log(log_id, segments, std::convert::identity)?;
-                log.check_record_count(&files).map(|()| Some(log))
-            }
+        match FORMAT.read_file(file_system, &path) {
+            Ok(Some(snapshot)) => self.load_snapshot(snapshot).map(Some),
             Ok(None) => {
                 // A new store writes its snapshot before any data file.
                 let file_count = files.files.lock().len();
@@ -198,53 +178,17 @@ impl Manifest {
                 Ok(None)
             }
             Err(error) if error.code == ErrorCode::InvalidArgument => {
-                let result = self.load_legacy_files().and_then(|log| log.map(Some).ok_or(error));
-                self.add_unknown_tenants();
-                result
+                self.load_legacy_files()?.map(Some).ok_or(error)
             }
             Err(error) => Err(error),
         }
     }
 
-    /// Returns `None` unless the snapshot has format version 1 or 2.
-    fn load_legacy_files(&mut self) -> Result<Option<StoredLog>> {
-        let files = self.files.clone();
-        if let Some((log_id, segments, quarantined_files)) = self.read_snapshot(VERSION_2_FORMAT)? {
-            self.quarantined_files = quarantined_files;
-            let log = self.replay_log(log_id, segments, std::convert::identity)?;
-            return log.check_record_count(&files).map(|()| Some(log));
-        }
-        let Some((log_id, segments)) = self.read_snapshot(VERSION_1_FORMAT)? else {
-            return Ok(None);
-        };
-        let log = self.replay_log(log_id, segments, SegmentManifest::upgrade_format)?;
-        if !log.is_complete() {
-            // Without a count, damage is indistinguishable from an interrupted write.
-            let mut file_ids = Vec::from_iter(files.files.lock().keys().copied());
-            file_ids.retain(|file_id| !self.live_bytes.contains_key(file_id));
-            self.quarantine_files(file_ids)?;
-        }
-        log.check_tail(&files).map(|()| Some(log))
-    }
-
-    /// Returns `None` if the snapshot has another version than `format`.
-    fn read_snapshot<T: DeserializeOwned>(&self, format: MetadataFormat) -> Result<Option<T>> {
-        match format.read_file(&*self.files.environment.file_system, &self.get_snapshot_path()) {
-            Err(error) if error.code == ErrorCode::InvalidArgument => Ok(None),
-            result => result,
-        }
-    }
-
-    /// Adds `UNKNOWN_TENANT_ID` to each file that has dead space and may be shared.
-    fn add_unknown_tenants(&mut self) {
-        for (file_id, file) in self.files.files.lock().iter() {
-            let Some(live_bytes) = self.live_bytes.get(file_id) else { continue };
-            let padded_bytes = live_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT as u64);
-            let length = file.length.load(Ordering::Relaxed);
-            if padded_bytes < length && length <= MAX_LEGACY_SHARED_FILE_BYTES {
-                self.file_tenant_ids.entry(*file_id).or_default().insert(UNKNOWN_TENANT_ID);
-            }
-        }
+    pub fn load_snapshot(&mut self, snapshot: Snapshot) -> Result<StoredLog> {
+        let (log_id, segments);
+        (log_id, segments, self.quarantined_files, self.file_tenant_ids) = snapshot;
+        let log = self.replay_log(log_id, segments, std::convert::identity)?;
+        log.check_record_count(&self.files).map(|()| log)
     }
 
     /// Returns the files in use that also hold data of a tenant without a segment, such as a purged one.
@@ -255,7 +199,7 @@ impl Manifest {
             .map(|(&file_id, _)| file_id)
     }
 
-    fn replay_log<Checksum: DeserializeOwned>(
+    pub fn replay_log<Checksum: DeserializeOwned>(
         &mut self,
         log_id: u64,
         segments: Vec<SegmentManifest<Checksum>>,

@@ -4,7 +4,7 @@
 use pagefork_types::{Lsn, Result, TimelineId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::collected_set::{Position, PositionRange};
+use crate::position::{Position, PositionRange};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LegacyRetainedSet {
