@@ -62,6 +62,11 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("DELETE /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
     ("POST /v1/tenants/{tenant}/branches/{branch}/undelete", Owner, ""),
     ("PATCH /v1/tenants/{tenant}/branches/{branch}", Owner, r#"{"protected": true}"#),
+    (
+        "POST /v1/tenants/{tenant}/deleted-branches/purge",
+        Owner,
+        r#"{"prefix": "", "deleted_before": "2020-01-01T00:00:00Z"}"#,
+    ),
     ("GET /v1/top", Admin, ""),
     ("GET /v1/audit", Admin, ""),
 ];
