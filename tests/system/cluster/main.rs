@@ -1,6 +1,5 @@
-//! Deployment, crashes, garbage collection and the benchmarks, on real clusters.
+//! Deployment, crashes and garbage collection, on real clusters.
 
-mod benchmarks;
 mod crash_recovery;
 mod deployment;
 mod fault_test;

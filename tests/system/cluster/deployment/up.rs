@@ -1,4 +1,9 @@
-use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
 
 use pagefork_launcher::{ClusterDescription, ClusterDirectory, NodeRole};
 use pagefork_sdk::ApiClient;
@@ -188,7 +193,10 @@ async fn reopen_the_data_while_one_port_of_each_role_is_in_use() {
     let listeners = roles.map(|role| bind_port(role, 0));
     let second_listener = bind_port(NodeRole::Log, 1);
     assert_failure(&create_arguments(directory.get_path(), &[]), 1, "node log-2").await;
+    let second_address = second_listener.local_addr().unwrap();
     drop(second_listener);
+    // A process that another test is spawning shares the socket until its `exec`.
+    wait_until(async || TcpStream::connect(second_address).is_err(), TEST_TIMEOUT).await;
 
     for (listeners, expected_count) in [(Some(listeners), 7), (None, 10)] {
         let mut up = Up::start(directory.get_path(), &[]).await;
