@@ -15,4 +15,4 @@ controls. A decision from the page alone could therefore zero a live blob. An ex
 that writes such a page, which was not built. The smallest affected file has 16 GiB, and with the default page size 128 GiB, so no script shows it on a cluster.
 
 The written pages do not decide it either: SQLite overwrites a row of equal size in place, so a commit can write an overflow page without any page that refers to it.
-Only files with auto-vacuum have a pointer map. `expect_failure_to_erase_interior_index_page_of_large_file` in `crates/common/types/src/sqlite_free_space.rs` shows the bug.
+Only files with auto-vacuum have a pointer map. `expect_failure_to_erase_interior_index_page_of_large_file` in `crates/common/sqlite-format/src/free_space.rs` shows the bug.

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, ops::Range};
 
 use hashlink::LruCache;
-use pagefork_protocol::file::MAX_READ_BYTES;
+use pagefork_sqlite_format::file_protocol::MAX_READ_BYTES;
 
 pub const BLOCK_BYTES: u64 = 4096;
 const MAX_BLOCK_COUNT: usize = 8192;

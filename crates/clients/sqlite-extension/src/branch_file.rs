@@ -7,13 +7,11 @@
 use std::{collections::HashMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use pagefork_protocol::file::{FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES};
-use pagefork_types::{
-    split_by_page,
-    sqlite_header::{
-        CACHE_CHECK_READ, HEADER_BYTES, INVALID_HEADER_BYTE, SCHEMA_COOKIE, SqliteHeader,
-    },
+use pagefork_sqlite_format::{
+    file_protocol::{FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES},
+    header::{CACHE_CHECK_READ, HEADER_BYTES, INVALID_HEADER_BYTE, SCHEMA_COOKIE, SqliteHeader},
 };
+use pagefork_types::split_by_page;
 
 use crate::{
     block_cache::{BLOCK_BYTES, BlockCache},

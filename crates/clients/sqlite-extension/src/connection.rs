@@ -9,8 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pagefork_protocol::file::{FileRequest, FileResponse, SUBPROTOCOL};
 use pagefork_sdk::{ErrorBody, create_tls_config, encode_path_segment};
+use pagefork_sqlite_format::file_protocol::{FileRequest, FileResponse, SUBPROTOCOL};
 use pagefork_types::codec;
 use rustls::{ClientConfig, ClientConnection, StreamOwned, pki_types::ServerName};
 use tungstenite::{

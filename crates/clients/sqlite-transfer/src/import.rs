@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use pagefork_sdk::{ApiClient, DatabaseChecksum, DatabaseExport, ExportOptions, ImportOptions};
 use pagefork_sqlite::{LongRow, OverflowScan};
-use pagefork_types::sqlite_header::{MAX_ROW_BYTES, SCHEMA_COOKIE};
+use pagefork_sqlite_format::header::{MAX_ROW_BYTES, SCHEMA_COOKIE};
 use serde::Serialize;
 use tempfile::TempDir;
 use tokio::{sync::mpsc, task::spawn_blocking};

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use pagefork_sqlite::{TableDefinition, quote_identifier};
-use pagefork_types::sqlite_free_space::{FreeSpace, PageReferenceCheck};
+use pagefork_sqlite_format::free_space::{FreeSpace, PageReferenceCheck};
 use rusqlite::{Connection, ErrorCode, Result, ffi};
 
 use crate::full_text::{is_intact_partial_index, query_texts, read_table_sql};

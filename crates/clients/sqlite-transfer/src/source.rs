@@ -19,9 +19,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use pagefork_sdk::encode_path_segment;
 use pagefork_sqlite::{LongRow, OverflowScan, erase_tails};
-use pagefork_types::{
-    sqlite_free_space::FreeSpace,
-    sqlite_header::{HEADER_BYTES, MAGIC, SqliteHeader, describe_foreign_format},
+use pagefork_sqlite_format::{
+    free_space::FreeSpace,
+    header::{HEADER_BYTES, MAGIC, SqliteHeader, describe_foreign_format},
 };
 use rusqlite::{
     Connection, ErrorCode, OpenFlags,

@@ -8,7 +8,6 @@ pub mod backup;
 pub mod cluster;
 pub mod confirmation;
 pub mod directory;
-pub mod file;
 pub mod history;
 pub mod keys;
 pub mod lookup;

@@ -10,8 +10,6 @@ mod layout;
 mod names;
 mod page_batch;
 mod request_scope;
-pub mod sqlite_free_space;
-pub mod sqlite_header;
 mod timestamp;
 
 pub use disk_reserve::check_free_space;

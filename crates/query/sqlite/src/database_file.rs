@@ -16,10 +16,10 @@ use std::{
 
 use bytes::Bytes;
 use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
+use pagefork_sqlite_format::header::{CACHE_CHECK_READ, HEADER_BYTES};
 use pagefork_store_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
 use pagefork_types::{
     Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error, split_by_page,
-    sqlite_header::{CACHE_CHECK_READ, HEADER_BYTES},
 };
 use rusqlite::ffi;
 

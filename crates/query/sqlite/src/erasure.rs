@@ -7,11 +7,11 @@
 
 use std::cell::Cell;
 
-use pagefork_types::{
-    PageNumber,
-    sqlite_free_space::FreeSpace,
-    sqlite_header::{HEADER_BYTES, SqliteHeader},
+use pagefork_sqlite_format::{
+    free_space::FreeSpace,
+    header::{HEADER_BYTES, SqliteHeader},
 };
+use pagefork_types::PageNumber;
 use roaring::RoaringBitmap;
 
 use crate::{

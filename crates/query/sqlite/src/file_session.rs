@@ -1,22 +1,19 @@
-//! Serves a branch as a file to SQLite in another process. See [`pagefork_protocol::file`].
+//! Serves a branch as a file to SQLite in another process. See [`pagefork_sqlite_format::file_protocol`].
 //!
 //! The client is not trusted: it can write any bytes. Every commit therefore gets a new `engine_tag`,
 //! so no connection of a query node keeps a schema across it.
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_protocol::{
-    file::{FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES},
-    lookup::SnapshotInfo,
-    tenant::Position,
-};
+use pagefork_protocol::{lookup::SnapshotInfo, tenant::Position};
 use pagefork_scheduler::Priority;
-use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
-use pagefork_types::{
-    ErrorCode, Result, error, mix_bits,
-    sqlite_free_space::FreeSpace,
-    sqlite_header::{HEADER_BYTES, SCHEMA_COOKIE, SqliteHeader},
+use pagefork_sqlite_format::{
+    file_protocol::{FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES},
+    free_space::FreeSpace,
+    header::{HEADER_BYTES, SCHEMA_COOKIE, SqliteHeader},
 };
+use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
+use pagefork_types::{ErrorCode, Result, error, mix_bits};
 use rusqlite::ffi;
 use tokio::time;
 use tokio_util::task::AbortOnDropHandle;

@@ -2,7 +2,7 @@
 //!
 //! A deletion removes the tokens of the current version's text, so `MATCH` would still find the row.
 
-use crate::sql_text::{Tokens, is_any};
+use pagefork_sqlite_format::tokenizer::{Tokens, is_any};
 
 /// Selects the name of each FTS5 table, by its shadow table.
 pub const FTS5_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema

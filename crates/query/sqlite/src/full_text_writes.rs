@@ -3,7 +3,7 @@
 //! Every change of such an index updates its list of segments. FTS3 and FTS4 store that list in the table
 //! `%_segdir`, and FTS5 in the first rows of `%_data`. Either takes a few pages at any size of the index.
 
-use pagefork_types::sqlite_header::{HEADER_BYTES, SqliteHeader};
+use pagefork_sqlite_format::header::{HEADER_BYTES, SqliteHeader};
 use roaring::{RoaringBitmap, RoaringTreemap};
 
 use crate::{SqlResult, coroutine, database_file::Transaction};

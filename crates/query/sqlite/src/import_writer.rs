@@ -2,11 +2,9 @@
 
 use bytes::Bytes;
 use pagefork_protocol::tenant::Principal;
+use pagefork_sqlite_format::free_space::{FreeSpace, PageReferenceCheck};
 use pagefork_store_client::{CommitBuilder, Snapshot};
-use pagefork_types::{
-    PageNumber, Result, error,
-    sqlite_free_space::{FreeSpace, PageReferenceCheck},
-};
+use pagefork_types::{PageNumber, Result, error};
 
 use crate::{Column, Row, RowVisitor, SqlResult, Value};
 

@@ -9,10 +9,9 @@ use std::{
     sync::LazyLock,
 };
 
-use crate::{
-    full_text_indexes::unquote_name,
-    sql_text::{Tokens, is_any},
-};
+use pagefork_sqlite_format::tokenizer::{Tokens, is_any};
+
+use crate::full_text_indexes::unquote_name;
 
 const MAX_DEPTH: usize = 100;
 /// Versions that parse with `long double` round twice. That cannot change a number with this few decimals.

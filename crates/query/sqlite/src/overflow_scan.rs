@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use pagefork_types::{
-    sqlite_free_space::{FreeSpace, has_content},
-    sqlite_header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader},
+use pagefork_sqlite_format::{
+    free_space::{FreeSpace, has_content},
+    header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader},
 };
 use roaring::RoaringBitmap;
 

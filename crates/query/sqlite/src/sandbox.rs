@@ -6,7 +6,7 @@ use std::{
     ptr,
 };
 
-use pagefork_types::sqlite_header::MAX_ROW_BYTES;
+use pagefork_sqlite_format::header::MAX_ROW_BYTES;
 use rusqlite::ffi;
 
 use crate::{

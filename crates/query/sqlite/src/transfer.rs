@@ -14,12 +14,12 @@ use pagefork_protocol::{
     storage::MAX_PAGES_PER_READ,
     tenant::{Engine, Position, TimelineAttributes},
 };
-use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
-use pagefork_types::{
-    Lsn, PageNumber, Result, ensure, error,
-    sqlite_free_space::FreeSpace,
-    sqlite_header::{HEADER_BYTES, SqliteHeader, check_completeness},
+use pagefork_sqlite_format::{
+    free_space::FreeSpace,
+    header::{HEADER_BYTES, SqliteHeader, check_completeness},
 };
+use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
+use pagefork_types::{Lsn, PageNumber, Result, ensure, error};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;

@@ -1,9 +1,8 @@
 //! Holds an upload in a transaction that never commits, so that its free space is erased before any page
 //! is stored. A stream cannot be erased, because a page can precede its freelist entry or its row.
 
-use pagefork_types::{
-    Error, Result, error, sqlite_free_space::PageReferenceCheck, sqlite_header::MAX_ROW_BYTES,
-};
+use pagefork_sqlite_format::{free_space::PageReferenceCheck, header::MAX_ROW_BYTES};
+use pagefork_types::{Error, Result, error};
 
 use crate::{
     FileSession, LongRow, OverflowScan, SqlError, coroutine, erase_tails, erasure::read_trunks,

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use pagefork_protocol::file::{VersionDependentIndex, format_version_refusal};
+use pagefork_sqlite_format::file_protocol::{VersionDependentIndex, format_version_refusal};
 use pagefork_types::error;
 
 use crate::{

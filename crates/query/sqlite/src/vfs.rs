@@ -9,10 +9,8 @@ use std::{
     sync::LazyLock,
 };
 
-use pagefork_types::{
-    Result, ensure,
-    sqlite_header::{CACHE_CHECK_READ, INVALID_HEADER_BYTE},
-};
+use pagefork_sqlite_format::header::{CACHE_CHECK_READ, INVALID_HEADER_BYTE};
+use pagefork_types::{Result, ensure};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 
 use crate::{

@@ -222,6 +222,6 @@ fn fuzz_catalog_snapshots() {
 
 #[test]
 fn fuzz_messages_of_the_sqlite_extension() {
-    fuzz_type::<pagefork_protocol::file::FileRequest>();
-    fuzz_type::<pagefork_protocol::file::FileResponse>();
+    fuzz_type::<pagefork_sqlite_format::file_protocol::FileRequest>();
+    fuzz_type::<pagefork_sqlite_format::file_protocol::FileResponse>();
 }

@@ -12,11 +12,11 @@ use std::{
 use anyhow::{Result, ensure};
 use pagefork_launcher::ResourceUsage;
 use pagefork_sdk::{ApiClient, CreateTenantRequest, Value};
-use pagefork_types::{
-    MAIN_BRANCH,
-    sqlite_free_space::FreeSpace,
-    sqlite_header::{HEADER_BYTES, SqliteHeader},
+use pagefork_sqlite_format::{
+    free_space::FreeSpace,
+    header::{HEADER_BYTES, SqliteHeader},
 };
+use pagefork_types::MAIN_BRANCH;
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 use serde::Serialize;
 use tokio::{process::Command, task::block_in_place, time};

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
-use pagefork_protocol::file::{FileOperation::*, *};
 use pagefork_sdk::{
     CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, TokenAccess, Value,
 };
+use pagefork_sqlite_format::file_protocol::{FileOperation::*, *};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, assert_contains, wait_until};
 use pagefork_types::codec;
 use rand::{RngExt, SeedableRng, rngs::StdRng};

@@ -1,4 +1,4 @@
-//! The socket of the SQLite extension. See [`pagefork_protocol::file`].
+//! The socket of the SQLite extension. See [`pagefork_sqlite_format::file_protocol`].
 
 use std::{pin::pin, sync::Arc};
 
@@ -8,11 +8,11 @@ use axum::{
 };
 use futures_util::{SinkExt, StreamExt};
 use pagefork_auth::{Access, get_public_code, parse_bearer_token};
-use pagefork_protocol::file::{
+use pagefork_sqlite::{FileSession, SqlError, SqlResult};
+use pagefork_sqlite_format::file_protocol::{
     FileOperation, FileRequest, FileResponse, IDLE_TIMEOUT, MAX_READ_BYTES, MAX_REQUEST_BYTES,
     SUBPROTOCOL,
 };
-use pagefork_sqlite::{FileSession, SqlError, SqlResult};
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{RequestScope, Result, codec, ensure, error};
 use tokio::time::{self, Duration, Instant};

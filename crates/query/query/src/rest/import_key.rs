@@ -11,10 +11,8 @@ use futures_util::{Stream, TryStreamExt};
 use pagefork_api::{DatabaseChecksum, ImportedDatabase};
 use pagefork_auth::Access;
 use pagefork_protocol::record::{IdempotencyKey, Record, RecordOutcome, StoredOutcome};
-use pagefork_types::{
-    Error, Lsn, Result, error,
-    sqlite_header::{HEADER_BYTES, SqliteHeader},
-};
+use pagefork_sqlite_format::header::{HEADER_BYTES, SqliteHeader};
+use pagefork_types::{Error, Lsn, Result, error};
 use tokio::time::{self, Instant};
 
 use super::{

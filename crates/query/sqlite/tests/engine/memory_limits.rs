@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use pagefork_protocol::{
-    file::{FileOperation, FileRequest, MAX_READ_BYTES},
-    tenant::Position,
-};
+use pagefork_protocol::tenant::Position;
+use pagefork_sqlite_format::file_protocol::{FileOperation, FileRequest, MAX_READ_BYTES};
 use pagefork_store_client::BranchAddress;
 use pagefork_types::TenantId;
 

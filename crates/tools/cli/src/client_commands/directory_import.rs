@@ -13,8 +13,9 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use pagefork_sdk::{ApiClient, ApiError, CreateTenantRequest};
+use pagefork_sqlite_format::header::MAGIC;
 use pagefork_sqlite_transfer::{Import, ImportSource, TransferSummary, create_progress_bar};
-use pagefork_types::{MAIN_BRANCH, sqlite_header::MAGIC, validate_tenant_name};
+use pagefork_types::{MAIN_BRANCH, validate_tenant_name};
 use serde::Serialize;
 use walkdir::WalkDir;
 

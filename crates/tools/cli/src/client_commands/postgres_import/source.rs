@@ -6,8 +6,8 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use pagefork_sqlite_format::header::{MAGIC, describe_foreign_format};
 use pagefork_sqlite_transfer::sql_splitter::BYTE_ORDER_MARK;
-use pagefork_types::sqlite_header::{MAGIC, describe_foreign_format};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::{
     fs::File,

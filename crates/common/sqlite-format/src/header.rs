@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Result, ensure, error};
+use pagefork_types::{Result, ensure, error};
 
 pub const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 /// The longest string, blob or row that SQL on a query node can access.

@@ -5,12 +5,10 @@
 
 use std::ops::Range;
 
+use pagefork_types::{Result, ensure};
 use roaring::RoaringBitmap;
 
-use crate::{
-    Result, ensure,
-    sqlite_header::{HEADER_BYTES, SqliteHeader},
-};
+use crate::header::{HEADER_BYTES, SqliteHeader};
 
 const RESERVED_BYTES_OFFSET: usize = 20;
 const FIRST_TRUNK_OFFSET: usize = 32;
