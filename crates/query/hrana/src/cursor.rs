@@ -10,7 +10,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, is_query, is_write, yield_after_slice};
+use pagefork_executor::yield_after_slice;
+use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, is_query, is_write};
 use pagefork_types::{Result, error};
 use tokio::{
     sync::mpsc,

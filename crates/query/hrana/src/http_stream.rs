@@ -9,8 +9,9 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use pagefork_auth::get_http_status;
+use pagefork_executor::reach_sql_thread;
 use pagefork_protocol::cluster::NodeState;
-use pagefork_sqlite::{ControlStatement, SqlError, SqlResult, reach_sql_thread};
+use pagefork_sqlite::{ControlStatement, SqlError, SqlResult};
 use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{ErrorCode, Lsn, Result, error};
 use serde::Deserialize;

@@ -9,10 +9,10 @@
 
 use std::sync::Arc;
 
+use pagefork_executor::yield_after_slice;
 use pagefork_sqlite::{
     Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session, SessionState,
     SqlError, SqlResult, classify_control_statement, may_commit, split_first_statement,
-    yield_after_slice,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;

@@ -20,6 +20,7 @@ use corosensei::{
     Coroutine, CoroutineResult, Yielder,
     stack::{DefaultStack, Stack},
 };
+use pagefork_executor::{check_expiry, reach_sql_thread, request_background};
 use pagefork_types::{Result, ensure};
 use parking_lot::Mutex;
 
@@ -27,7 +28,6 @@ use crate::{
     Interrupt, SqlError, SqlResult,
     context::{Context, ContextPointer},
     memory::StatementMemory,
-    scheduler,
 };
 
 /// Address space only: a typical statement touches less than 32 KiB of it.
@@ -54,7 +54,7 @@ struct StackPoolState {
 
 impl StackPool {
     pub async fn create_runner(&self) -> Result<Runner<'_>> {
-        scheduler::reach_sql_thread().await;
+        reach_sql_thread().await;
         let mut state = self.0.lock();
         ensure!(
             state.in_use_count < MAX_STACKS_IN_USE,
@@ -318,12 +318,12 @@ fn yield_if(is_due: impl FnOnce() -> bool) -> SqlResult<()> {
 
 /// Yields if the time slice has expired. Fails like [`block_on`].
 pub(crate) fn yield_if_due() -> SqlResult<()> {
-    yield_if(scheduler::check_expiry)
+    yield_if(check_expiry)
 }
 
 /// Precedes file I/O, which blocks its thread without overrunning. Fails like [`block_on`].
 pub(crate) fn move_to_background() -> SqlResult<()> {
-    yield_if(scheduler::request_background)
+    yield_if(request_background)
 }
 
 /// Lets the work yield that never reaches the progress handler, such as compilation, JSON functions

@@ -5,6 +5,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
+use pagefork_executor::Scheduler;
 use pagefork_protocol::tenant::Position;
 use pagefork_scheduler::{ForkAdmission, Isolation};
 use pagefork_store_client::{BranchAddress, Client, TenantQuota};
@@ -14,8 +15,7 @@ use tokio::time::Instant;
 
 use crate::{
     Interrupt, Session, SessionState, coroutine::StackPool, interrupt::TASK_CANCELLATION,
-    memory::MemoryBudget, pool::ConnectionPool, scheduler::Scheduler, spill_file::ScratchSpace,
-    vfs,
+    memory::MemoryBudget, pool::ConnectionPool, spill_file::ScratchSpace, vfs,
 };
 
 #[derive(Clone, Debug)]
@@ -123,7 +123,7 @@ impl SqliteEngine {
     }
 
     /// Like [`Self::run_task`]. If `request_bytes` is small, the task runs on the caller's thread until it first
-    /// waits or calls [`crate::reach_sql_thread`], which saves the wake-up of another thread.
+    /// waits or calls [`pagefork_executor::reach_sql_thread`], which saves the wake-up of another thread.
     pub fn run_request<F: Future<Output: Send> + Send + 'static>(
         &self,
         tenant_id: TenantId,

@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pagefork_executor::set_task_priority;
 use pagefork_protocol::{lookup::SnapshotInfo, tenant::Position};
 use pagefork_scheduler::Priority;
 use pagefork_sqlite_format::{
@@ -29,7 +30,6 @@ use crate::{
     full_text_writes::WrittenRanges,
     pragma::PragmaSettings,
     sandbox::SqlSource,
-    scheduler::set_task_priority,
     transfer::check_engine,
     version_dependent_indexes::{IndexScan, VersionDependentIndexes, create_version_error},
 };

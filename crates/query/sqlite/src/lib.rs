@@ -39,7 +39,6 @@ mod pragma_tables;
 mod read_ahead;
 mod sandbox;
 mod scan_admission;
-mod scheduler;
 mod session;
 mod spill_file;
 mod sql_text;
@@ -62,7 +61,6 @@ pub use index_allowlist::TableDefinition;
 pub use interrupt::Interrupt;
 pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};
-pub use scheduler::{reach_sql_thread, yield_after_slice};
 pub use session::{Session, SessionState};
 pub use spill_file::SpillFile;
 pub use sql_text::{

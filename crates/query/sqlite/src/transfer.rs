@@ -9,6 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use pagefork_executor::yield_after_slice;
 use pagefork_protocol::{
     record::IdempotencyKey,
     storage::MAX_PAGES_PER_READ,
@@ -27,7 +28,6 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Arguments, OverflowScan, Permit, SqlError, SqliteEngine, engine_tag::generate_import_tag,
     import_writer::ImportWriter, index_repair::rebuild_stale_indexes, upload_spool::UploadSpool,
-    yield_after_slice,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);

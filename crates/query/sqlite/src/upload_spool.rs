@@ -1,12 +1,13 @@
 //! Holds an upload in a transaction that never commits, so that its free space is erased before any page
 //! is stored. A stream cannot be erased, because a page can precede its freelist entry or its row.
 
+use pagefork_executor::yield_after_slice;
 use pagefork_sqlite_format::{free_space::PageReferenceCheck, header::MAX_ROW_BYTES};
 use pagefork_types::{Error, Result, error};
 
 use crate::{
     FileSession, LongRow, OverflowScan, SqlError, coroutine, erase_tails, erasure::read_trunks,
-    import_writer::ImportWriter, yield_after_slice,
+    import_writer::ImportWriter,
 };
 
 /// A multiple of every page size.

@@ -5,6 +5,7 @@ use std::{
     ptr::{self, NonNull},
 };
 
+use pagefork_executor::yield_after_slice;
 use pagefork_types::error;
 use rusqlite::ffi;
 
@@ -13,7 +14,6 @@ use crate::{
     Arguments, Row, RowVisitor, SqlError, SqlResult, Value,
     coroutine::Runner,
     sandbox::SqlSource,
-    scheduler::yield_after_slice,
     sql_text::contains_statement,
     statement::{Statement, StatementHandle, copy_string},
 };

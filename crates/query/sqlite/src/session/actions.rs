@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use pagefork_executor::{reach_sql_thread, set_task_priority, yield_after_slice};
 use pagefork_protocol::tenant::Position;
 use pagefork_scheduler::Priority;
 use pagefork_types::error;
@@ -14,7 +15,6 @@ use crate::{
     coroutine::Runner,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy, parse_timeout_millis},
     sandbox::{MAX_SQL_BYTES, SqlSource},
-    scheduler::{reach_sql_thread, set_task_priority, yield_after_slice},
     sql_text::{
         ControlStatement, StatementKind, classify_control_statement, may_add_data, may_create_name,
     },

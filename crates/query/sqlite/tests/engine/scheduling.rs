@@ -10,10 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use pagefork_executor::yield_after_slice;
 use pagefork_protocol::tenant::Position;
-use pagefork_sqlite::{
-    Arguments, Column, Row, RowVisitor, Session, SqlResult, SqliteEngine, yield_after_slice,
-};
+use pagefork_sqlite::{Arguments, Column, Row, RowVisitor, Session, SqlResult, SqliteEngine};
 use pagefork_store_client::BranchAddress;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use pagefork_types::TenantId;

@@ -14,10 +14,10 @@ use pagefork_types::TenantId;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
-use super::{task_owner::Task, thread_id::ThreadId};
+use crate::{task_owner::Task, thread_id::ThreadId};
 
 #[derive(Clone, Copy)]
-pub(super) struct PoolConfig {
+pub(crate) struct PoolConfig {
     pub thread_name: &'static str,
     pub nice_increment: i32,
     pub slice: Duration,
@@ -25,7 +25,7 @@ pub(super) struct PoolConfig {
     pub max_queue_length: usize,
 }
 
-pub(super) struct ThreadPool {
+pub(crate) struct ThreadPool {
     config: PoolConfig,
     /// Provides the timers and sockets of the tasks.
     runtime: Handle,
@@ -58,7 +58,7 @@ struct RunningPoll {
     cpu_time: Option<Duration>,
 }
 
-pub(super) trait TaskRunner: Send + Sync + 'static {
+pub(crate) trait TaskRunner: Send + Sync + 'static {
     fn run_task(&self, task: Task);
 
     /// The thread leaves its pool in the middle of a poll.

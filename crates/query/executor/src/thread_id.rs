@@ -9,7 +9,7 @@ use rustix::{
 
 /// Valid while its thread runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct ThreadId {
+pub(crate) struct ThreadId {
     kernel_id: Pid,
     clock_id: libc::clockid_t,
 }

@@ -19,20 +19,20 @@ use pagefork_types::{Result, TenantId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{
+use crate::{
     task_owner::{Task, TaskOwner, ThreadKind},
     thread_id::ThreadId,
     thread_pool::{PoolConfig, TaskRunner, ThreadPool},
 };
 
-pub(super) const FOREGROUND: PoolConfig = PoolConfig {
+pub(crate) const FOREGROUND: PoolConfig = PoolConfig {
     thread_name: "sql",
     nice_increment: 0,
     slice: Duration::from_millis(1),
     max_queue_length: 4,
 };
 /// A foreground thread has about nine times the weight of one of these.
-pub(super) const BACKGROUND: PoolConfig = PoolConfig {
+pub(crate) const BACKGROUND: PoolConfig = PoolConfig {
     thread_name: "sql-background",
     nice_increment: 10,
     slice: Duration::from_millis(4),
@@ -46,7 +46,7 @@ const MAX_TENANT_OVERRUN_COUNT: usize = 64;
 /// With this many, only foreground threads are replaced.
 const MAX_OVERRUN_COUNT: usize = 2048;
 
-pub(super) struct Executor {
+pub(crate) struct Executor {
     foreground: Arc<ThreadPool>,
     background: Arc<ThreadPool>,
     overruns: Mutex<FxHashMap<TenantId, TenantOverruns>>,

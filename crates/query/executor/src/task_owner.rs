@@ -9,17 +9,17 @@ use async_task::Runnable;
 use pagefork_scheduler::Priority;
 use pagefork_types::TenantId;
 
-pub(super) type Task = Runnable<Arc<TaskOwner>>;
+pub(crate) type Task = Runnable<Arc<TaskOwner>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ThreadKind {
+pub(crate) enum ThreadKind {
     /// The thread that starts the task.
     Caller,
     Foreground,
     Background,
 }
 
-pub(super) struct TaskOwner {
+pub(crate) struct TaskOwner {
     pub tenant_id: TenantId,
     has_high_priority: AtomicBool,
     is_in_background: AtomicBool,

@@ -7,7 +7,7 @@ use std::{cell::Cell, future::poll_fn, task::Poll, time::Instant};
 use pagefork_scheduler::Priority;
 use tokio::task;
 
-use super::{executor::FOREGROUND, task_owner::ThreadKind};
+use crate::{executor::FOREGROUND, task_owner::ThreadKind};
 
 #[derive(Clone, Copy)]
 struct SliceState {
@@ -31,7 +31,7 @@ thread_local! {
     static SLICE: Cell<SliceState> = const { Cell::new(NO_SLICE) };
 }
 
-pub(super) struct SliceResult<T> {
+pub(crate) struct SliceResult<T> {
     pub output: T,
     /// Whether the task can continue at once.
     pub has_yielded: bool,
@@ -41,7 +41,7 @@ pub(super) struct SliceResult<T> {
     pub priority: Option<Priority>,
 }
 
-pub(super) fn run_slice<T>(
+pub(crate) fn run_slice<T>(
     deadline: Instant,
     thread_kind: ThreadKind,
     poll_task: impl FnOnce() -> T,
@@ -54,13 +54,13 @@ pub(super) fn run_slice<T>(
 
 /// Sets the order of the task's later slices among those of its tenant.
 #[inline(never)]
-pub(crate) fn set_task_priority(priority: Priority) {
+pub fn set_task_priority(priority: Priority) {
     SLICE.set(SliceState { priority: Some(priority), ..SLICE.get() });
 }
 
 /// Returns whether the slice has expired. The caller must then yield.
 #[inline(never)]
-pub(crate) fn check_expiry() -> bool {
+pub fn check_expiry() -> bool {
     let (state, now) = (SLICE.get(), Instant::now());
     let is_expired = state.deadline.is_some_and(|deadline| now >= deadline);
     if is_expired || state.deadline.is_none() {
@@ -73,7 +73,7 @@ pub(crate) fn check_expiry() -> bool {
 
 /// Keeps the rest of the task on background threads. Returns whether the caller must yield to reach one.
 #[inline(never)]
-pub(crate) fn request_background() -> bool {
+pub fn request_background() -> bool {
     let state = SLICE.get();
     SLICE.set(SliceState { needs_background: true, ..state });
     state.thread_kind == Some(ThreadKind::Foreground)

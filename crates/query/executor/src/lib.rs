@@ -26,8 +26,9 @@ use pagefork_scheduler::Isolation;
 use pagefork_store_client::TenantQuota;
 use pagefork_types::{Result, TenantId};
 
-pub(crate) use self::time_slice::{check_expiry, request_background, set_task_priority};
-pub use self::time_slice::{reach_sql_thread, yield_after_slice};
+pub use self::time_slice::{
+    check_expiry, reach_sql_thread, request_background, set_task_priority, yield_after_slice,
+};
 use self::{
     executor::{BACKGROUND, Executor, FOREGROUND},
     task_owner::{TaskOwner, ThreadKind},
@@ -39,7 +40,7 @@ use self::{
 /// stays below it, because background threads get little time on a saturated node.
 const MAX_FOREGROUND_DURATION: Duration = Duration::from_millis(10);
 
-pub(crate) struct Scheduler(Arc<Executor>);
+pub struct Scheduler(Arc<Executor>);
 
 impl Drop for Scheduler {
     fn drop(&mut self) {
