@@ -17,8 +17,8 @@ use rusqlite::ffi;
 use crate::{
     SqlError, SqlResult,
     arena::CLASS_STEP_BYTES,
-    context::Context,
-    coroutine::{get_active_context, yield_before_allocation},
+    context::{Context, get_active_context},
+    coroutine::yield_before_allocation,
 };
 
 /// Precedes every block.

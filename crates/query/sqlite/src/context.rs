@@ -12,8 +12,13 @@ use rusqlite::ffi::sqlite3_file;
 use rustc_hash::FxHashSet;
 
 use crate::{
-    SqlError, arena::Arena, database_file::DatabaseFile, engine::EngineState,
-    memory::MemoryAccount, sandbox::AuthorizerState, spill_file::ScratchSpace,
+    SqlError,
+    arena::Arena,
+    authorizer_state::AuthorizerState,
+    coroutine::{CallOwner, get_active_user_data},
+    database_file::DatabaseFile,
+    memory::MemoryAccount,
+    spill_file::ScratchSpace,
 };
 
 pub(crate) struct Context {
@@ -58,13 +63,13 @@ pub(crate) struct ContextPointer(NonNull<Context>);
 unsafe impl Send for ContextPointer {}
 
 impl ContextPointer {
-    pub fn allocate(engine: &EngineState, tenant_id: TenantId) -> Self {
+    pub fn allocate(scratch_space: &Arc<ScratchSpace>, tenant_id: TenantId) -> Self {
         Self(NonNull::from(Box::leak(Box::new(Context {
             tenant_id,
-            scratch_space: engine.scratch_space.clone(),
+            scratch_space: scratch_space.clone(),
             file: RefCell::default(),
             authorizer: AuthorizerState::default(),
-            memory: engine.scratch_space.memory_budget.create_account(tenant_id),
+            memory: scratch_space.memory_budget.create_account(tenant_id),
             arena: Arena::new(),
             block_count: Cell::new(0),
             global_blocks: RefCell::default(),
@@ -76,4 +81,20 @@ impl ContextPointer {
     pub fn as_ptr(self) -> *mut Context {
         self.0.as_ptr()
     }
+}
+
+impl From<ContextPointer> for CallOwner {
+    fn from(context: ContextPointer) -> Self {
+        let context = context.as_ptr();
+        // SAFETY: only `run_call` converts a pointer, and its contract requires a live context.
+        let account = unsafe { &raw const (*context).memory };
+        Self { account, user_data: context.cast() }
+    }
+}
+
+/// Returns the context of the running call, and whether its stack is too deep to allocate.
+pub(crate) fn get_active_context<'a>() -> Option<(&'a Context, bool)> {
+    let (user_data, is_too_deep) = get_active_user_data()?;
+    // SAFETY: every `CallOwner` is created from a context, which is live by the contract of `run_call`.
+    Some((unsafe { &*user_data.cast::<Context>() }, is_too_deep))
 }

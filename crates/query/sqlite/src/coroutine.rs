@@ -11,6 +11,7 @@
 
 use std::{
     cell::Cell,
+    ffi::c_void,
     pin::{Pin, pin},
     ptr,
     task::Poll,
@@ -26,8 +27,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Interrupt, SqlError, SqlResult,
-    context::{Context, ContextPointer},
-    memory::StatementMemory,
+    memory::{MemoryAccount, StatementMemory},
 };
 
 /// Address space only: a typical statement touches less than 32 KiB of it.
@@ -123,9 +123,17 @@ impl Future for AwaitedFuture {
     }
 }
 
+/// The connection for which a call runs.
+pub(crate) struct CallOwner {
+    /// Is charged for the call's stack.
+    pub account: *const MemoryAccount,
+    /// Opaque to this module. Callbacks get it from [`get_active_user_data`].
+    pub user_data: *const c_void,
+}
+
 /// What callbacks know about the call that invoked them.
 struct Frame {
-    context: *const Context,
+    owner: CallOwner,
     interrupt: *const Interrupt,
     memory: *mut Option<StatementMemory>,
     stack_base: usize,
@@ -139,8 +147,8 @@ struct Frame {
 impl Frame {
     fn wait_for_memory(&self, added_bytes: usize) -> SqlResult<()> {
         // SAFETY: the runner is borrowed for as long as the frame exists, and only its call uses the frame. The
-        // context is live by the contract of `run_call`.
-        let (memory, account) = unsafe { (&mut *self.memory, &(*self.context).memory) };
+        // account is live by the contract of `run_call`.
+        let (memory, account) = unsafe { (&mut *self.memory, &*self.owner.account) };
         if let Some(memory) = memory.as_mut().filter(|_| !account.may_exceed_limit.get())
             && let Some(kind) =
                 memory.find_needed_request(account.get_allocated_bytes(), added_bytes)
@@ -155,8 +163,7 @@ impl Frame {
         let size_bytes = depth_bytes - depth_bytes % STACK_CHARGE_STEP_BYTES;
         if size_bytes > self.charged_stack_bytes.get() {
             // SAFETY: by the contract of `run_call`.
-            unsafe { &*self.context }
-                .memory
+            unsafe { &*self.owner.account }
                 .charge_bytes(size_bytes - self.charged_stack_bytes.get())?;
             self.charged_stack_bytes.set(size_bytes);
         }
@@ -169,9 +176,9 @@ impl Drop for Frame {
         if self.charged_stack_bytes.get() == 0 {
             return;
         }
-        // SAFETY: the context outlives the call, which has ended and left nothing on the stack.
+        // SAFETY: the account outlives the call, which has ended and left nothing on the stack.
         unsafe {
-            (*self.context).memory.refund_bytes(self.charged_stack_bytes.get());
+            (*self.owner.account).refund_bytes(self.charged_stack_bytes.get());
             #[cfg(target_os = "linux")]
             let _ = rustix::mm::madvise(
                 (self.stack_base - STACK_BYTES) as *mut _,
@@ -233,15 +240,15 @@ impl Runner<'_> {
     ///
     /// # Safety
     ///
-    /// `function` must keep the invariants of this module, and `context` must outlive the future.
+    /// `function` must keep the invariants of this module, and the targets of `owner` must outlive the future.
     pub async unsafe fn run_call<T: Send>(
         &mut self,
-        context: ContextPointer,
+        owner: impl Into<CallOwner>,
         function: impl FnOnce() -> T + Send,
     ) -> T {
         let stack = self.stack.as_mut().expect("a runner has a stack until it is dropped");
         let frame = &Frame {
-            context: context.as_ptr(),
+            owner: owner.into(),
             interrupt: &self.interrupt,
             memory: &mut self.memory,
             stack_base: stack.base().get(),
@@ -352,10 +359,9 @@ pub(crate) fn yield_before_page_fetch() -> SqlResult<()> {
     yield_before_allocation(0)
 }
 
-/// Returns the context of the running call, and whether its stack is too deep to allocate.
-pub(crate) fn get_active_context<'a>() -> Option<(&'a Context, bool)> {
+/// Returns the `user_data` of the running call, and whether its stack is too deep to allocate.
+pub(crate) fn get_active_user_data() -> Option<(*const c_void, bool)> {
     let frame = get_active_frame()?;
     let depth_bytes = frame.stack_base.saturating_sub(ptr::from_ref(&frame).addr());
-    // SAFETY: by the contract of `run_call`.
-    Some((unsafe { &*frame.context }, depth_bytes > MAX_ALLOCATING_DEPTH_BYTES))
+    Some((frame.owner.user_data, depth_bytes > MAX_ALLOCATING_DEPTH_BYTES))
 }

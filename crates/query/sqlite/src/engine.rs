@@ -6,16 +6,15 @@ use std::{
 
 use futures_util::FutureExt;
 use pagefork_executor::Scheduler;
-use pagefork_protocol::tenant::Position;
 use pagefork_scheduler::{ForkAdmission, Isolation};
-use pagefork_store_client::{BranchAddress, Client, TenantQuota};
+use pagefork_store_client::{Client, TenantQuota};
 use pagefork_types::{Error, RequestScope, Result, TenantId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Interrupt, Session, SessionState, coroutine::StackPool, interrupt::TASK_CANCELLATION,
-    memory::MemoryBudget, pool::ConnectionPool, spill_file::ScratchSpace, vfs,
+    Interrupt, coroutine::StackPool, interrupt::TASK_CANCELLATION, memory::MemoryBudget,
+    pool::ConnectionPool, spill_file::ScratchSpace, vfs,
 };
 
 #[derive(Clone, Debug)]
@@ -85,21 +84,6 @@ impl SqliteEngine {
             scheduler: Scheduler::start(config.isolation, config.thread_count)?,
             fork_admission: Mutex::new(ForkAdmission::new(Instant::now())),
         })))
-    }
-
-    /// Performs no I/O. A session at any position but `Position::Head` is read-only.
-    pub fn open_session(&self, branch: BranchAddress, position: Position) -> Session {
-        self.restore_session(branch, position, SessionState::default())
-    }
-
-    /// Continues a session from [`Session::export_state`], on any node. Performs no I/O.
-    pub fn restore_session(
-        &self,
-        branch: BranchAddress,
-        position: Position,
-        state: SessionState,
-    ) -> Session {
-        Session::new(self.clone(), branch, position, state)
     }
 
     /// Returns whether this node has the capacity for the work that follows another fork of the tenant.

@@ -6,7 +6,10 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_executor::set_task_priority;
-use pagefork_protocol::{lookup::SnapshotInfo, tenant::Position};
+use pagefork_protocol::{
+    lookup::SnapshotInfo,
+    tenant::{Engine, Position},
+};
 use pagefork_scheduler::Priority;
 use pagefork_sqlite_format::{
     file_protocol::{FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES},
@@ -14,13 +17,14 @@ use pagefork_sqlite_format::{
     header::{HEADER_BYTES, SCHEMA_COOKIE, SqliteHeader},
 };
 use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
-use pagefork_types::{ErrorCode, Result, error, mix_bits};
+use pagefork_types::{ErrorCode, Result, ensure, error, mix_bits};
 use rusqlite::ffi;
 use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine,
+    authorizer_state::SqlSource,
     connection::Connection,
     context::ContextPointer,
     coroutine,
@@ -29,8 +33,6 @@ use crate::{
     erasure::{erase_free_space, read_base_free_space, read_free_space},
     full_text_writes::WrittenRanges,
     pragma::PragmaSettings,
-    sandbox::SqlSource,
-    transfer::check_engine,
     version_dependent_indexes::{IndexScan, VersionDependentIndexes, create_version_error},
 };
 
@@ -85,7 +87,7 @@ impl SqliteEngine {
     pub fn open_file_session(&self, branch: BranchAddress, position: Position) -> FileSession {
         FileSession {
             engine: self.clone(),
-            context: ContextPointer::allocate(&self.0, branch.tenant_id),
+            context: ContextPointer::allocate(&self.0.scratch_space, branch.tenant_id),
             branch: Arc::new(branch),
             position,
             transaction: None,
@@ -261,7 +263,8 @@ impl FileSession {
         let mut settings = PragmaSettings::default();
         settings.0.insert("writable_schema".into(), "on".into());
         let transaction = self.transaction.take().expect("the caller has read the file");
-        let mut connection = Connection::open(&engine.0, runner, transaction, &settings).await?;
+        let mut connection =
+            Connection::open(&engine.0.scratch_space, runner, transaction, &settings).await?;
         let query = async {
             let mut statement =
                 connection.prepare_statement(runner, sql, SqlSource::Engine).await?;
@@ -436,4 +439,13 @@ impl FileSession {
 
 fn create_read_only_error() -> SqlError {
     SqlError::from_result_code(ffi::SQLITE_READONLY, "attempt to write a readonly database")
+}
+
+pub(crate) fn check_engine(snapshot: &Snapshot) -> Result<()> {
+    ensure!(
+        snapshot.get_info().engine == Engine::Sqlite,
+        InvalidArgument,
+        "this tenant's engine is postgres, so its branches are not SQLite files"
+    );
+    Ok(())
 }

@@ -10,6 +10,7 @@
 
 mod allocator;
 mod arena;
+mod authorizer_state;
 mod compile_options;
 mod connection;
 mod context;
@@ -57,6 +58,7 @@ pub use full_text_indexes::{
     FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_module_name, parse_option,
     quote_identifier,
 };
+pub use functions::provide_math_functions;
 pub use index_allowlist::TableDefinition;
 pub use interrupt::Interrupt;
 pub use limiter::{Limit, Limiter, Permit};

@@ -7,7 +7,7 @@ use std::{
 
 use rusqlite::ffi::{self, sqlite3_vtab, sqlite3_vtab_cursor};
 
-use crate::{coroutine, database_file::Transaction};
+use crate::{context::get_active_context, database_file::Transaction};
 
 /// Has one row and one column.
 struct PragmaTable {
@@ -165,7 +165,7 @@ unsafe extern "C" fn return_column(
         unsafe { ffi::sqlite3_result_text(call, text.as_ptr(), -1, ffi::SQLITE_STATIC()) };
         return ffi::SQLITE_OK;
     };
-    let integer = coroutine::get_active_context()
+    let integer = get_active_context()
         .and_then(|(context, _)| context.file.borrow().transaction.as_ref().map(get_integer));
     let Some(integer) = integer else { return ffi::SQLITE_INTERNAL };
     // SAFETY: SQLite passes a valid call.

@@ -1,57 +1,31 @@
 //! Confines tenant SQL, and observes what a statement does while SQLite compiles it.
 
 use std::{
-    cell::Cell,
     ffi::{CStr, c_char, c_int, c_void},
     ptr,
 };
 
-use pagefork_sqlite_format::header::MAX_ROW_BYTES;
 use rusqlite::ffi;
 
 use crate::{
     SqlError,
-    context::{Context, ContextPointer},
+    authorizer_state::{AuthorizerState, SqlSource},
+    context::{Context, ContextPointer, get_active_context},
     coroutine,
     database_file::Transaction,
     functions::replace_functions,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
     pragma_tables::replace_pragma_tables,
+    value::MAX_VALUE_BYTES,
 };
 
 pub(crate) const MAX_SQL_BYTES: usize = 16 << 20;
-pub(crate) const MAX_VALUE_BYTES: c_int = MAX_ROW_BYTES as c_int;
 /// One LIKE or GLOB cannot yield, and takes the product of its pattern's and its text's lengths. A
 /// replacement would disable SQLite's use of indexes for them.
 const MAX_PATTERN_BYTES: c_int = 1024;
 const MAX_PRAGMA_VALUE_BYTES: usize = 32;
 /// Virtual machine instructions between two checks of the time slice.
 const PROGRESS_INTERVAL: c_int = 512;
-
-/// Whose SQL is being compiled.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum SqlSource {
-    /// A running statement: VACUUM, a virtual table, or a recompilation.
-    #[default]
-    Nested,
-    Tenant,
-    Engine,
-}
-
-#[derive(Default)]
-pub(crate) struct AuthorizerState {
-    pub source: Cell<SqlSource>,
-    pub intercepted_pragma: Cell<Option<InterceptedPragma>>,
-    /// The table of the last `DROP TABLE` that the tenant has compiled.
-    pub dropped_table: Cell<Option<String>>,
-    /// Whether SQLite has compiled a pragma for the tenant or for a virtual table, as FTS5 does
-    /// before it caches its index structure.
-    pub has_run_pragma: Cell<bool>,
-    pub may_defer_foreign_keys: Cell<bool>,
-    /// Whether the connection may change, without changing the schema cookie, something that
-    /// connections cache along with the schema. Stays set until the schema is discarded.
-    pub may_change_schema: Cell<bool>,
-}
 
 /// # Safety
 ///
@@ -92,7 +66,7 @@ pub(crate) unsafe fn configure_option(
 }
 
 extern "C" fn handle_progress(_data: *mut c_void) -> c_int {
-    let is_guess_expired = coroutine::get_active_context().is_some_and(|(context, _)| {
+    let is_guess_expired = get_active_context().is_some_and(|(context, _)| {
         context.file.borrow().transaction.as_ref().is_some_and(Transaction::is_guess_expired)
     });
     (is_guess_expired

@@ -13,7 +13,7 @@ use pagefork_executor::yield_after_slice;
 use pagefork_protocol::{
     record::IdempotencyKey,
     storage::MAX_PAGES_PER_READ,
-    tenant::{Engine, Position, TimelineAttributes},
+    tenant::{Position, TimelineAttributes},
 };
 use pagefork_sqlite_format::{
     free_space::FreeSpace,
@@ -27,7 +27,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Arguments, OverflowScan, Permit, SqlError, SqliteEngine, engine_tag::generate_import_tag,
-    import_writer::ImportWriter, index_repair::rebuild_stale_indexes, upload_spool::UploadSpool,
+    file_session::check_engine, import_writer::ImportWriter, index_repair::rebuild_stale_indexes,
+    upload_spool::UploadSpool,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -245,13 +246,4 @@ impl DatabaseImport {
             task.await.map_err(|cause| error!(OutcomeUnknown, "the commit failed: {cause}"))??;
         Ok((lsn, size_bytes))
     }
-}
-
-pub(crate) fn check_engine(snapshot: &Snapshot) -> Result<()> {
-    ensure!(
-        snapshot.get_info().engine == Engine::Sqlite,
-        InvalidArgument,
-        "this tenant's engine is postgres, so its branches are not SQLite files"
-    );
-    Ok(())
 }

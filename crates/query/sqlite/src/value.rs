@@ -1,8 +1,11 @@
 //! The values that enter and leave a statement.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ffi::c_int};
 
 use compact_str::CompactString;
+use pagefork_sqlite_format::header::MAX_ROW_BYTES;
+
+pub(crate) const MAX_VALUE_BYTES: c_int = MAX_ROW_BYTES as c_int;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value<'a> {

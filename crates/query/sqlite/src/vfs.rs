@@ -14,10 +14,16 @@ use pagefork_types::{Result, ensure};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 
 use crate::{
-    SqlError, SqlResult, SqliteEngine, allocator::MEMORY_METHODS,
-    compile_options::check_compile_options, context::Context, coroutine,
-    counters::locate_counter_fields, erasure::erase_free_space,
-    page_cache_hook::install_page_cache_hook, temporary_file::TemporaryFile,
+    SqlError, SqlResult,
+    allocator::MEMORY_METHODS,
+    compile_options::check_compile_options,
+    context::{Context, get_active_context},
+    coroutine,
+    counters::locate_counter_fields,
+    erasure::erase_free_space,
+    functions::provide_math_functions,
+    page_cache_hook::install_page_cache_hook,
+    temporary_file::TemporaryFile,
 };
 
 pub(crate) const VFS_NAME: &CStr = c"pagefork";
@@ -47,7 +53,7 @@ pub(crate) fn initialize_sqlite() -> Result<()> {
             let no_buffer = ptr::null_mut::<c_void>();
             ffi::sqlite3_config(ffi::SQLITE_CONFIG_PAGECACHE, no_buffer, 0 as c_int, 0 as c_int);
             install_page_cache_hook();
-            SqliteEngine::provide_math_functions();
+            provide_math_functions();
             let vfs = sqlite3_vfs {
                 iVersion: 2,
                 szOsFile: size_of::<OpenFile>() as c_int,
@@ -108,7 +114,7 @@ unsafe extern "C" fn open_file(
     // SAFETY: `file` has `szOsFile` bytes, and `name` and `output_flags` are null or valid.
     unsafe {
         (*file).pMethods = ptr::null();
-        let Some((context, _)) = coroutine::get_active_context() else {
+        let Some((context, _)) = get_active_context() else {
             return ffi::SQLITE_CANTOPEN;
         };
         let temporary_file = if name.is_null() || flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 {

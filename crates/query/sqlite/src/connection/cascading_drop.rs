@@ -6,7 +6,9 @@
 use rusqlite::ffi;
 
 use super::Connection;
-use crate::{Arguments, SqlError, SqlResult, Value, coroutine::Runner, sandbox::SqlSource};
+use crate::{
+    Arguments, SqlError, SqlResult, Value, authorizer_state::SqlSource, coroutine::Runner,
+};
 
 /// For each foreign key with an action on the table `?1`, returns the child's name and a query for a row
 /// that has a parent. The `LIKE` only saves the pragma for most tables.

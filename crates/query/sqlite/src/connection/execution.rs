@@ -12,8 +12,8 @@ use rusqlite::ffi;
 use super::{Connection, DatabaseHandle};
 use crate::{
     Arguments, Row, RowVisitor, SqlError, SqlResult, Value,
+    authorizer_state::SqlSource,
     coroutine::Runner,
-    sandbox::SqlSource,
     sql_text::contains_statement,
     statement::{Statement, StatementHandle, copy_string},
 };

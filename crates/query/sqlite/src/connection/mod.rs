@@ -8,7 +8,7 @@ mod cascading_drop;
 mod execution;
 mod statement_cache;
 
-use std::{cell::RefMut, ffi::c_int, ptr};
+use std::{cell::RefMut, ffi::c_int, ptr, sync::Arc};
 
 use pagefork_types::TimelineId;
 use rusqlite::ffi;
@@ -17,13 +17,14 @@ use self::statement_cache::StatementCache;
 use crate::{
     SqlError, SqlResult,
     allocator::free_all_blocks,
+    authorizer_state::SqlSource,
     context::{Context, ContextPointer},
     coroutine::Runner,
     counters::{SessionCounters, load_counters, read_counters},
     database_file::Transaction,
-    engine::EngineState,
     pragma::{PragmaSettings, get_default_value},
-    sandbox::{SqlSource, configure_option, install_sandbox},
+    sandbox::{configure_option, install_sandbox},
+    spill_file::ScratchSpace,
     vfs::{DATABASE_NAME, VFS_NAME, close_file},
 };
 
@@ -90,14 +91,14 @@ impl Drop for Connection {
 
 impl Connection {
     pub async fn open(
-        engine: &EngineState,
+        scratch_space: &Arc<ScratchSpace>,
         runner: &mut Runner<'_>,
         transaction: Transaction,
         settings: &PragmaSettings,
     ) -> SqlResult<Box<Self>> {
         let mut connection = Box::new(Self {
             database: DatabaseHandle(ptr::null_mut()),
-            context: ContextPointer::allocate(engine, transaction.get_tenant_id()),
+            context: ContextPointer::allocate(scratch_space, transaction.get_tenant_id()),
             statements: StatementCache::new(),
             engine_tag: get_shareable_tag(&transaction),
             settings: PragmaSettings::default(),

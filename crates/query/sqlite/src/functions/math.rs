@@ -11,8 +11,6 @@ use std::{
 
 use rusqlite::ffi;
 
-use crate::SqliteEngine;
-
 // The standard library's inverse hyperbolic functions do not call the C library, and round differently.
 unsafe extern "C" {
     safe fn acosh(value: f64) -> f64;
@@ -80,17 +78,15 @@ impl Operation {
     }
 }
 
-impl SqliteEngine {
-    /// Gives every later connection of this process the math functions, unless they are built in.
-    ///
-    /// It can initialize SQLite, so a process that creates an engine must not call it first.
-    pub fn provide_math_functions() {
-        // SAFETY: the option is a C string, and `register_functions` is an extension entry point.
-        unsafe {
-            if ffi::sqlite3_compileoption_used(c"ENABLE_MATH_FUNCTIONS".as_ptr()) == 0 {
-                let code = ffi::sqlite3_auto_extension(Some(register_functions));
-                assert_eq!(code, ffi::SQLITE_OK, "sqlite3_auto_extension failed");
-            }
+/// Gives every later connection of this process the math functions, unless they are built in.
+///
+/// It can initialize SQLite, so a process that creates an engine must not call it first.
+pub fn provide_math_functions() {
+    // SAFETY: the option is a C string, and `register_functions` is an extension entry point.
+    unsafe {
+        if ffi::sqlite3_compileoption_used(c"ENABLE_MATH_FUNCTIONS".as_ptr()) == 0 {
+            let code = ffi::sqlite3_auto_extension(Some(register_functions));
+            assert_eq!(code, ffi::SQLITE_OK, "sqlite3_auto_extension failed");
         }
     }
 }

@@ -7,7 +7,8 @@ use std::{ffi::c_int, ptr, slice};
 
 use rusqlite::ffi;
 
-use crate::{coroutine, sandbox::MAX_VALUE_BYTES};
+pub use self::math::provide_math_functions;
+use crate::{coroutine, value::MAX_VALUE_BYTES};
 
 const RANDOM_CHUNK_BYTES: usize = 64 << 10;
 

@@ -8,7 +8,7 @@ use std::{ffi::c_int, mem::MaybeUninit, slice};
 use memchr::memmem;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use crate::{SqlResult, coroutine, sandbox::MAX_VALUE_BYTES};
+use crate::{SqlResult, coroutine, value::MAX_VALUE_BYTES};
 
 /// The bytes that a search compares between two checks of the time slice.
 const CHECK_INTERVAL_BYTES: usize = 64 << 10;

@@ -12,9 +12,10 @@ use tokio::time::Instant;
 use super::{Session, TransactionState};
 use crate::{
     Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine, StatementDescription,
+    authorizer_state::SqlSource,
     coroutine::Runner,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy, parse_timeout_millis},
-    sandbox::{MAX_SQL_BYTES, SqlSource},
+    sandbox::MAX_SQL_BYTES,
     sql_text::{
         ControlStatement, StatementKind, classify_control_statement, may_add_data, may_create_name,
     },

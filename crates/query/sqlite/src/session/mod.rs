@@ -74,8 +74,25 @@ struct TransactionState {
     validated_at: Option<Instant>,
 }
 
+impl SqliteEngine {
+    /// Performs no I/O. A session at any position but `Position::Head` is read-only.
+    pub fn open_session(&self, branch: BranchAddress, position: Position) -> Session {
+        self.restore_session(branch, position, SessionState::default())
+    }
+
+    /// Continues a session from [`Session::export_state`], on any node. Performs no I/O.
+    pub fn restore_session(
+        &self,
+        branch: BranchAddress,
+        position: Position,
+        state: SessionState,
+    ) -> Session {
+        Session::new(self.clone(), branch, position, state)
+    }
+}
+
 impl Session {
-    pub(crate) fn new(
+    fn new(
         engine: SqliteEngine,
         branch: BranchAddress,
         position: Position,

@@ -121,7 +121,13 @@ impl Session {
                 Some(connection) => connection.begin_transaction(runner, transaction).await?,
                 None => {
                     self.connection = Some(
-                        Connection::open(engine, runner, transaction, &self.state.settings).await?,
+                        Connection::open(
+                            &engine.scratch_space,
+                            runner,
+                            transaction,
+                            &self.state.settings,
+                        )
+                        .await?,
                     )
                 }
             }

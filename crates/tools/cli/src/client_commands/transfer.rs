@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use pagefork_sdk::{ApiClient, Branch, ExportOptions, is_postgres_url};
-use pagefork_sqlite::SqliteEngine;
+use pagefork_sqlite::{SqliteEngine, provide_math_functions};
 use pagefork_sqlite_transfer::{
     ExportFormat, Import, ImportSource, TransferSummary, create_progress_bar, export_to_file,
     export_to_writer,
@@ -88,7 +88,7 @@ pub struct ExportCommand {
 impl ImportCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
         // A dump or an integrity check can evaluate them in the local SQLite.
-        SqliteEngine::provide_math_functions();
+        provide_math_functions();
         let checks_integrity = !self.skip_integrity_check;
         if let Some(directory) = &self.directory {
             let import = import_directory(client, directory, self.jobs, checks_integrity, output);
@@ -159,7 +159,7 @@ impl ExportCommand {
         }
         ensure!(database.is_none(), "--database applies only to a PostgreSQL tenant");
         // The schema can name them.
-        SqliteEngine::provide_math_functions();
+        provide_math_functions();
         let format = if raw { ExportFormat::Raw } else { ExportFormat::Vacuumed };
         let PositionOptions { lsn, timestamp } = position;
         let options = ExportOptions { lsn, timestamp };
