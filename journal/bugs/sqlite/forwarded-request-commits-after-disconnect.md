@@ -8,6 +8,6 @@
 one would have cancelled requests in short pauses.
 
 **Tests.** `aborts::stop_a_forwarded_request_when_its_client_disconnects` in the Hrana tests, and
-`drop_a_reply_that_is_cancelled_before_during_or_after_a_poll` in `crates/query/hrana/src/forwarding.rs`.
+`drop_a_reply_that_is_cancelled_before_during_or_after_a_poll` in `crates/query/hrana/src/forwarding/mod.rs`.
 
 **Cost.** A new message between query nodes, which also follows each forwarded cursor.

@@ -22,7 +22,8 @@ use tokio::time::{self, Duration};
 use crate::{
     Service,
     client_kind::ClientKind,
-    http_stream::{HttpRequest, Reply, serve_request},
+    http_message::{HttpRequest, Reply},
+    http_stream::serve_request,
     limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
     path::{
         DatabasePath, create_ambiguity_error, may_lack_last_segment, parse_database_path,

@@ -8,12 +8,11 @@ use futures_util::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use pagefork_auth::get_http_status;
 use pagefork_executor::reach_sql_thread;
 use pagefork_protocol::cluster::NodeState;
 use pagefork_sqlite::{ControlStatement, SqlError, SqlResult};
 use pagefork_store_client::ConnectionPermit;
-use pagefork_types::{ErrorCode, Lsn, Result, error};
+use pagefork_types::{ErrorCode, Result, error};
 use serde::Deserialize;
 use tokio::sync::oneshot;
 
@@ -24,15 +23,13 @@ use crate::{
     control_statements::classify_single_statement,
     cursor::{ChunkReader, Cursor},
     forwarding,
-    limits::{PINNED_STREAM_IDLE_TIMEOUT, Permit, TRANSACTION_IDLE_TIMEOUT},
+    http_message::{HttpRequest, Reply},
+    limits::{PINNED_STREAM_IDLE_TIMEOUT, TRANSACTION_IDLE_TIMEOUT},
     output::{JsonBuffer, Output},
     path::Endpoint,
     pinned_streams::{Lease, StreamLookup},
-    request::{
-        Batch, Operation, Request, SqlOperation, SqlSource, Text, check_operation_count, parse_json,
-    },
-    session_url::SessionUrl,
-    sql_store::SqlStore,
+    request::{Batch, Operation, Request, SqlOperation, Text, check_operation_count, parse_json},
+    sql_store::{SqlSource, SqlStore},
     stream::{Checkpoint, Stream, create_repeated_commit_error},
 };
 
@@ -53,43 +50,6 @@ impl HttpStream {
     /// No other token can continue the stream.
     pub fn has_invalid_token(&self) -> bool {
         self.stream.get_target().token.poll_invalidity(TOKEN_CHECK_INTERVAL)
-    }
-}
-
-pub struct HttpRequest {
-    pub target: Arc<Target>,
-    pub endpoint: Endpoint,
-    pub client_kind: ClientKind,
-    /// Present for the Rust and Python clients.
-    pub session_url: Option<SessionUrl>,
-    pub body: Bytes,
-    /// Covers `body`.
-    pub _permit: Permit,
-}
-
-impl HttpRequest {
-    fn get_url_baton(&self) -> Option<&str> {
-        self.session_url.as_ref()?.baton.as_deref()
-    }
-}
-
-pub struct Reply {
-    pub status: u16,
-    pub lsn: Option<Lsn>,
-    pub body: Bytes,
-    /// Follows `body`.
-    pub remainder: Option<BoxStream<'static, Result<Bytes>>>,
-}
-
-impl From<SqlError> for Reply {
-    fn from(error: SqlError) -> Self {
-        let mut json = JsonBuffer::default();
-        json.write_error(&error);
-        let status = match error {
-            SqlError::Sql { .. } => 400,
-            SqlError::Store(error) => get_http_status(&error.code),
-        };
-        Self { status, lsn: None, body: json.0.into(), remainder: None }
     }
 }
 

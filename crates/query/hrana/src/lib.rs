@@ -15,6 +15,7 @@ mod cursor;
 mod forwarding;
 mod held_chunks;
 mod http;
+mod http_message;
 mod http_stream;
 mod limits;
 mod output;

@@ -12,7 +12,9 @@ use pagefork_types::{Result, ensure, error};
 use serde::{Deserialize, Deserializer, de::Error as _};
 
 use crate::{
-    control_statements::is_prerequisite, limits::MAX_OPERATION_COUNT, sql_store::SqlStore,
+    control_statements::is_prerequisite,
+    limits::MAX_OPERATION_COUNT,
+    sql_store::{SqlSource, SqlStore},
 };
 
 pub fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
@@ -209,11 +211,6 @@ impl<'a> TryFrom<RequestFields<'a>> for Request<'a> {
         };
         Ok(Self { operation, stream_id })
     }
-}
-
-pub enum SqlSource<'a> {
-    Text(Cow<'a, str>),
-    Stored(i32),
 }
 
 impl<'a> SqlSource<'a> {

@@ -1,17 +1,25 @@
 //! The SQL texts that a client has stored under IDs.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use pagefork_sqlite::{SqlError, SqlResult};
 use pagefork_types::error;
 use rustc_hash::FxHashMap;
 
-use crate::{Service, Target, limits::MAX_STORED_SQL_COUNT, limits::Permit, request::SqlSource};
+use crate::{
+    Service, Target,
+    limits::{MAX_STORED_SQL_COUNT, Permit},
+};
 
 /// Approximates the memory of an entry, apart from its text.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
 /// A stream with more stored SQL stays on its node.
 const MAX_EXPORTED_BYTES: usize = 64 * 1024;
+
+pub enum SqlSource<'a> {
+    Text(Cow<'a, str>),
+    Stored(i32),
+}
 
 struct StoredSql {
     sql: Box<str>,

@@ -26,8 +26,8 @@ use crate::{
     },
     limits::{LOCK_IDLE_TIMEOUT, Permit},
     output::{JsonBuffer, Output},
-    request::{Batch, SqlOperation, SqlSource, Statement, StepOutcome},
-    sql_store::SqlStore,
+    request::{Batch, SqlOperation, Statement, StepOutcome},
+    sql_store::{SqlSource, SqlStore},
     supervision::AuthorizedVisitor,
 };
 

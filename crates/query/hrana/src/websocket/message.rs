@@ -8,7 +8,8 @@ use serde_json::value::RawValue;
 
 use crate::{
     control_statements::is_prerequisite,
-    request::{Operation, Request, SqlSource, Text, check_operation_count, parse_json},
+    request::{Operation, Request, Text, check_operation_count, parse_json},
+    sql_store::SqlSource,
 };
 
 pub enum ClientMessage {

@@ -3,7 +3,7 @@
 //! The forwarding node polls for the parts of the reply, and cancels it when its client leaves. The other
 //! node also abandons a reply that is no longer polled, so a query stops when the forwarding node fails.
 
-use std::{panic::resume_unwind, sync::Arc};
+mod routes;
 
 use bytes::Bytes;
 use futures_util::{
@@ -15,20 +15,20 @@ use pagefork_protocol::{
     define_request,
     tenant::{Position, Principal},
 };
-use pagefork_rpc::Router;
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{self, Duration, Instant};
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio_util::sync::CancellationToken;
 
+pub use self::routes::add_routes;
 use crate::{
     Service,
     client_kind::ClientKind,
-    http_stream::{HttpRequest, Reply, serve_request},
-    limits::{REQUEST_OVERHEAD_BYTES, TRANSACTION_IDLE_TIMEOUT},
+    http_message::{HttpRequest, Reply},
+    limits::TRANSACTION_IDLE_TIMEOUT,
     path::Endpoint,
     session_url::SessionUrl,
 };
@@ -147,57 +147,6 @@ impl ForwardedReplies {
     }
 }
 
-pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
-    router.add_route(service.clone(), |service, request: StartRequest| async move {
-        let reply_id = request.reply_id;
-        // A task of its own, because nothing polls `parts` between two requests for them.
-        let task =
-            AbortOnDropHandle::new(tokio::spawn(serve_forwarded_request(service.clone(), request)));
-        let parts = stream::once(task)
-            .flat_map(|parts| parts.unwrap_or_else(|error| resume_unwind(error.into_panic())));
-        service.forwarded_replies.produce_part(reply_id, parts.boxed()).await
-    });
-    router.add_route(service.clone(), |service, PollReply { reply_id }| async move {
-        tokio::task::yield_now().await;
-        let parts = (service.forwarded_replies.take_parts(reply_id))
-            .ok_or_else(|| error!(OutcomeUnknown, "the reply has expired"))?;
-        service.forwarded_replies.produce_part(reply_id, parts).await
-    });
-    router.add_route(service.clone(), |service, CancelReply { reply_id }| async move {
-        tokio::task::yield_now().await;
-        service.forwarded_replies.cancel_reply(reply_id);
-        Ok(())
-    });
-}
-
-async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -> Parts {
-    let StartRequest {
-        tenant_id,
-        principal,
-        branch_name,
-        position,
-        token,
-        endpoint,
-        client_kind,
-        session_url,
-        body,
-        ..
-    } = request;
-    let branch = BranchAddress { tenant_id, principal, name: branch_name };
-    let reply = async {
-        let size_bytes = REQUEST_OVERHEAD_BYTES + body.len();
-        let permit = service.memory_limiter.acquire_permit(tenant_id, size_bytes)?;
-        let target = service.create_target(branch, position, &token);
-        let request =
-            HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
-        serve_request(&service, request).await
-    };
-    let Reply { status, lsn, body, remainder } = reply.await.unwrap_or_else(Reply::from);
-    let head = Part::Head { status, lsn, body, is_complete: remainder.is_none() };
-    let chunks = stream::iter(remainder).flatten().map(|chunk| chunk.map(Part::Chunk));
-    stream::iter([Ok(head)]).chain(chunks).boxed()
-}
-
 /// Fails with `Unavailable` only if the request was not sent.
 pub async fn forward_request(
     service: &Service,
@@ -289,6 +238,8 @@ fn convert_lost_reply_error(cause: Error) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use pagefork_fuzz::fuzz_request;
 
     use super::*;

@@ -1,0 +1,68 @@
+//! Serves the requests that other query nodes forward to this one.
+
+use std::{panic::resume_unwind, sync::Arc};
+
+use futures_util::{StreamExt, stream};
+use pagefork_rpc::Router;
+use pagefork_store_client::BranchAddress;
+use pagefork_types::error;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{CancelReply, Part, Parts, PollReply, StartRequest};
+use crate::{
+    Service,
+    http_message::{HttpRequest, Reply},
+    http_stream::serve_request,
+    limits::REQUEST_OVERHEAD_BYTES,
+};
+
+pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    router.add_route(service.clone(), |service, request: StartRequest| async move {
+        let reply_id = request.reply_id;
+        // A task of its own, because nothing polls `parts` between two requests for them.
+        let task =
+            AbortOnDropHandle::new(tokio::spawn(serve_forwarded_request(service.clone(), request)));
+        let parts = stream::once(task)
+            .flat_map(|parts| parts.unwrap_or_else(|error| resume_unwind(error.into_panic())));
+        service.forwarded_replies.produce_part(reply_id, parts.boxed()).await
+    });
+    router.add_route(service.clone(), |service, PollReply { reply_id }| async move {
+        tokio::task::yield_now().await;
+        let parts = (service.forwarded_replies.take_parts(reply_id))
+            .ok_or_else(|| error!(OutcomeUnknown, "the reply has expired"))?;
+        service.forwarded_replies.produce_part(reply_id, parts).await
+    });
+    router.add_route(service.clone(), |service, CancelReply { reply_id }| async move {
+        tokio::task::yield_now().await;
+        service.forwarded_replies.cancel_reply(reply_id);
+        Ok(())
+    });
+}
+
+async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -> Parts {
+    let StartRequest {
+        tenant_id,
+        principal,
+        branch_name,
+        position,
+        token,
+        endpoint,
+        client_kind,
+        session_url,
+        body,
+        ..
+    } = request;
+    let branch = BranchAddress { tenant_id, principal, name: branch_name };
+    let reply = async {
+        let size_bytes = REQUEST_OVERHEAD_BYTES + body.len();
+        let permit = service.memory_limiter.acquire_permit(tenant_id, size_bytes)?;
+        let target = service.create_target(branch, position, &token);
+        let request =
+            HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
+        serve_request(&service, request).await
+    };
+    let Reply { status, lsn, body, remainder } = reply.await.unwrap_or_else(Reply::from);
+    let head = Part::Head { status, lsn, body, is_complete: remainder.is_none() };
+    let chunks = stream::iter(remainder).flatten().map(|chunk| chunk.map(Part::Chunk));
+    stream::iter([Ok(head)]).chain(chunks).boxed()
+}
