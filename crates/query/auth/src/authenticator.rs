@@ -23,12 +23,11 @@ use pagefork_types::{
 use quick_cache::sync::Cache;
 
 use crate::{
-    TokenLease, TokenSigner,
+    TokenSigner,
     directory_mirror::DirectoryMirror,
     key_mirror::KeyMirror,
-    revocations::RevocationStatus,
+    revocations::{RENEWAL_AGE, RevocationStatus},
     token::{Grant, VerifiedToken, parse_key_id},
-    token_lease::RENEWAL_AGE,
 };
 
 /// About 400 bytes each. Only tokens with a valid signature are cached.
@@ -44,7 +43,7 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Access {
     pub tenant_id: TenantId,
     pub principal: Principal,
-    /// The token's own expiry time. A connection uses a [`TokenLease`] instead.
+    /// The token's own expiry time. A connection uses a [`crate::TokenLease`] instead.
     pub expires_at: Option<Timestamp>,
 }
 
@@ -97,17 +96,6 @@ impl Authenticator {
 
     pub fn get_signer(&self) -> Arc<TokenSigner> {
         self.0.keys.get_signer()
-    }
-
-    /// Performs no I/O. `token` has been authenticated as `principal`, possibly by another node.
-    pub fn create_lease(
-        &self,
-        token: &str,
-        tenant_id: TenantId,
-        principal: Principal,
-    ) -> TokenLease {
-        let status = self.get_revocation_status(tenant_id, principal);
-        TokenLease { authenticator: self.clone(), token: token.into(), status }
     }
 
     /// A tenant token costs one catalog lookup every two seconds. The admin token costs one for each call,
@@ -295,7 +283,7 @@ impl Authenticator {
         self.0.keys.change_keys(change).await
     }
 
-    fn get_revocation_status(
+    pub(crate) fn get_revocation_status(
         &self,
         tenant_id: TenantId,
         principal: Principal,

@@ -15,6 +15,8 @@ use tokio::{
     time::{self, Instant},
 };
 
+/// A token in use is checked again once its confirmation has this age.
+pub(crate) const RENEWAL_AGE: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct RevocationStatus {

@@ -5,22 +5,37 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_types::{Error, ErrorCode, Result, error};
+use pagefork_protocol::tenant::Principal;
+use pagefork_types::{Error, ErrorCode, Result, TenantId, error};
 use tokio::time;
 
-use crate::{Authenticator, revocations::RevocationStatus};
+use crate::{
+    Authenticator,
+    revocations::{RENEWAL_AGE, RevocationStatus},
+};
 
 /// A revoked token must stop working within 5 s.
 const LEASE_DURATION: Duration = Duration::from_millis(4500);
-/// A token in use is checked again once its confirmation has this age.
-pub(crate) const RENEWAL_AGE: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct TokenLease {
-    pub(crate) authenticator: Authenticator,
-    pub(crate) token: Box<str>,
-    pub(crate) status: Arc<RevocationStatus>,
+    authenticator: Authenticator,
+    token: Box<str>,
+    status: Arc<RevocationStatus>,
+}
+
+impl Authenticator {
+    /// Performs no I/O. `token` has been authenticated as `principal`, possibly by another node.
+    pub fn create_lease(
+        &self,
+        token: &str,
+        tenant_id: TenantId,
+        principal: Principal,
+    ) -> TokenLease {
+        let status = self.get_revocation_status(tenant_id, principal);
+        TokenLease { authenticator: self.clone(), token: token.into(), status }
+    }
 }
 
 impl TokenLease {
