@@ -55,7 +55,7 @@ const MAX_BUFFER_BYTES: usize = 128 * 1024;
 const MAX_HEADER_BYTES: usize = 64 * 1024;
 /// Bounds the wait for a request's headers, and so a connection's idle time. It exceeds the 90 s for
 /// which common clients pool a connection, so that their requests do not race the close.
-pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Bounds each wait for a part of a request body, and for space to write a response.
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 /// When the node stops, an idle connection stays open this long, so that a busy client learns from a
@@ -245,7 +245,7 @@ async fn serve_connection(
             std::io::Result::Ok(response)
         }
     });
-    let mut stream = match accept_stream(stream, tls_acceptor).await? {
+    let mut stream = match accept_stream(stream, tls_acceptor, HEADER_TIMEOUT).await? {
         (Protocol::Http, stream) => TimeoutWriter::new(LimitedInput::new(
             stream,
             allowance.clone(),

@@ -7,8 +7,6 @@ use tokio::{io::AsyncWriteExt, net::TcpStream, time};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::either::Either;
 
-use crate::server::HEADER_TIMEOUT;
-
 const KEEPALIVE_IDLE_DURATION: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,11 +27,13 @@ pub(crate) enum Protocol {
 }
 
 /// Performs the handshake if there is an `acceptor`. An HTTP client without TLS is told to use it.
+/// Without an `acceptor`, `plaintext_timeout` bounds the wait for the first byte.
 pub(crate) async fn accept_stream(
     mut stream: TcpStream,
     acceptor: Option<TlsAcceptor>,
+    plaintext_timeout: Duration,
 ) -> io::Result<(Protocol, PublicStream)> {
-    let timeout = if acceptor.is_some() { HANDSHAKE_TIMEOUT } else { HEADER_TIMEOUT };
+    let timeout = if acceptor.is_some() { HANDSHAKE_TIMEOUT } else { plaintext_timeout };
     let handshake = async {
         let mut first_byte = [u8::MAX];
         stream.peek(&mut first_byte).await?;

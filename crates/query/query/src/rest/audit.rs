@@ -22,12 +22,13 @@ use tokio::sync::oneshot;
 
 use super::{
     RestState,
+    audit_note::AuditNote,
     audit_queue::EventCompletion,
     error::{PublicCode, RestError, RestResult},
     paging::PageRequest,
     request::{NoFields, RestRequest, get_bearer_token},
     time::convert_to_api_time,
-    tokens::format_token_id,
+    token_id::format_token_id,
 };
 
 const MAX_FIELD_BYTES: usize = 512;
@@ -38,15 +39,6 @@ const MAX_PARAMETER_COUNT: usize = 4;
 const MAX_PARAMETER_BYTES: usize = 64;
 const ENCODED_CHARACTERS: &AsciiSet =
     &CONTROLS.add(b' ').add(b'%').add(b'/').add(b'?').add(b'#').add(b'&');
-
-/// What a handler adds to its request's event. Bodies are not recorded, because one may hold a secret.
-#[derive(Default)]
-pub(super) struct AuditNote {
-    /// For a request whose path names no tenant.
-    pub tenant: OnceLock<String>,
-    pub detail: OnceLock<String>,
-    pub is_exempt: OnceLock<()>,
-}
 
 /// Records its event when dropped, so also if the client leaves before the response.
 struct PendingEvent {

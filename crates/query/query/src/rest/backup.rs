@@ -37,7 +37,7 @@ use pagefork_types::{
 
 use self::replica_selector::ReplicaSelector;
 use super::{
-    RestState, error::RestResult, idempotency::generate_random_key, request::RequestContext,
+    RestState, error::RestResult, request::RequestContext, request_key::generate_random_key,
 };
 
 mod replica_selector;

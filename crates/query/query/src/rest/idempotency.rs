@@ -13,7 +13,7 @@ use pagefork_protocol::{
 use pagefork_types::{Error, Result, TenantId, codec, ensure};
 use serde::Serialize;
 
-use super::{RestState, request::RequestContext};
+use super::RestState;
 
 const MAX_KEY_BYTES: usize = 255;
 
@@ -22,7 +22,7 @@ pub(super) fn compute_hash(value: &impl Serialize) -> u128 {
     u128::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
-fn get_key(headers: &HeaderMap) -> Result<Option<&[u8]>> {
+pub(super) fn get_key(headers: &HeaderMap) -> Result<Option<&[u8]>> {
     let Some(key) = headers.get(IDEMPOTENCY_KEY_HEADER) else { return Ok(None) };
     ensure!(
         (1..=MAX_KEY_BYTES).contains(&key.len()),
@@ -114,20 +114,4 @@ pub(super) async fn append_record_once(
         return outcome.replay_result(request_hash);
     }
     append.await
-}
-
-/// Returns a hash of the header and `request`, or a random number if there is no header.
-pub(super) fn create_request_key(
-    context: &RequestContext,
-    request: &impl Serialize,
-) -> Result<u128> {
-    Ok(match get_key(&context.headers)? {
-        Some(key) => compute_hash(&(key, request)),
-        None => generate_random_key(context),
-    })
-}
-
-pub(super) fn generate_random_key(context: &RequestContext) -> u128 {
-    let generate_half = || u128::from(context.state.environment.random.generate_u64());
-    generate_half() << 64 | generate_half()
 }

@@ -9,8 +9,8 @@ use pagefork_types::error;
 
 use super::{
     error::RestResult,
-    idempotency::{create_request_key, generate_random_key},
     request::RestRequest,
+    request_key::{create_request_key, generate_random_key},
     time::convert_to_api_time,
 };
 

@@ -10,7 +10,7 @@ use pagefork_protocol::{
 use pagefork_types::{ErrorCode, Result, TenantId, TokenId, error};
 use serde_json::Value;
 
-use super::{RestState, tokens::format_token_id};
+use super::{RestState, token_id::format_token_id};
 
 const EVENTS_PER_REQUEST: u32 = 1000;
 

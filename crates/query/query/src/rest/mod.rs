@@ -2,6 +2,7 @@
 //! handler only translates between JSON and one or two requests to it.
 
 mod audit;
+mod audit_note;
 mod audit_queue;
 mod backup;
 mod branches;
@@ -18,9 +19,11 @@ mod operations;
 mod page_response;
 mod paging;
 mod request;
+mod request_key;
 mod routing;
 mod tenants;
 mod time;
+mod token_id;
 mod tokens;
 mod transfer;
 mod usage;
@@ -56,9 +59,8 @@ use utoipa_axum::{
     routes,
 };
 
-pub(crate) use self::audit_queue::AuditQueue;
 use self::error::RestError;
-pub(crate) use self::routing::get_published_url;
+pub(crate) use self::{audit_queue::AuditQueue, routing::get_published_url};
 use crate::{console, readiness::Readiness};
 
 pub(crate) struct RestState {

@@ -14,8 +14,8 @@ use pagefork_types::{ErrorCode, NodeId, Result};
 
 use super::{
     error::RestResult,
-    idempotency::create_request_key,
     request::{RequestContext, RestRequest},
+    request_key::create_request_key,
 };
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);

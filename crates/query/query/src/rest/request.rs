@@ -22,7 +22,7 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{RestState, audit::AuditNote, error::RestError, idempotency};
+use super::{RestState, audit_note::AuditNote, error::RestError, idempotency};
 
 const MAX_BODY_BYTES: usize = 64 * 1024;
 /// An operator needs these most while the node cannot confirm its keys, so they use the last known.

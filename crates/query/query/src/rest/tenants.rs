@@ -17,9 +17,9 @@ use pagefork_types::{Error, MAIN_BRANCH, Result, TenantId, error, validate_tenan
 
 use super::{
     error::{RestResult, create_outcome_error},
-    idempotency::create_request_key,
     paging::PageRequest,
     request::{NoFields, RequestContext, RestRequest},
+    request_key::create_request_key,
     time::convert_to_api_time,
     tokens::create_initial_token,
 };

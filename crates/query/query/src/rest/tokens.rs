@@ -23,12 +23,12 @@ use serde_json::json;
 
 use super::{
     error::{RestError, RestResult, create_outcome_error},
-    idempotency::{
-        append_record_once, compute_hash, create_record_key, create_request_key, find_outcome,
-    },
+    idempotency::{append_record_once, compute_hash, create_record_key, find_outcome},
     legacy_tokens::may_have_unrecorded_descendants,
     request::{RequestContext, RestRequest, get_bearer_token},
+    request_key::create_request_key,
     time::convert_to_api_time,
+    token_id::{format_token_id, parse_token_id, parse_unverified_id},
 };
 
 const MAX_TTL_SECONDS: u64 = 100 * 365 * 24 * 60 * 60;
@@ -301,17 +301,4 @@ fn is_applied_revocation(outcome: &StoredOutcome, public_id: &str) -> bool {
     let records = [Record::RevokeToken { token_id }, Record::RevokeInitialToken { token_id }];
     outcome.result.is_ok()
         && records.iter().any(|record| compute_hash(record) as u64 == outcome.request_hash)
-}
-
-fn parse_unverified_id(public_id: &str) -> Option<TokenId> {
-    u64::from_str_radix(public_id.get(..16)?, 16).ok().map(TokenId)
-}
-
-pub(super) fn format_token_id(tenant_id: TenantId, token_id: TokenId) -> String {
-    format!("{:016x}{:08x}", token_id.0, compute_hash(&(tenant_id, token_id)) as u32)
-}
-
-pub(super) fn parse_token_id(tenant_id: TenantId, public_id: &str) -> Option<TokenId> {
-    let token_id = parse_unverified_id(public_id)?;
-    format_token_id(tenant_id, token_id).eq_ignore_ascii_case(public_id).then_some(token_id)
 }
