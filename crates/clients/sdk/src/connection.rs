@@ -4,6 +4,7 @@
 //! task switches per request. A connection returns to the pool only after a complete response.
 
 use std::{
+    convert::Infallible,
     error::Error,
     future::poll_fn,
     io,
@@ -15,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, response::Parts};
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Full, channel::Channel};
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -28,7 +29,7 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
 
-use crate::{ApiError, Result, transfer::StreamingBody};
+use crate::{ApiError, Result};
 
 /// Less than the server's idle timeout, so that a request does not race the server's close.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(30);
@@ -36,6 +37,7 @@ const MAX_IDLE_CONNECTIONS: usize = 4096;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) type RequestBody = http_body_util::Either<Full<Bytes>, StreamingBody>;
+pub(crate) type StreamingBody = Channel<Bytes, Infallible>;
 type Socket = TokioIo<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
 
 /// Performs a connection's I/O. `None` once the connection has closed.

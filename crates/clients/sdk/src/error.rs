@@ -1,8 +1,15 @@
 use std::time::Duration;
 
-use crate::SqlError;
+use serde::Deserialize;
 
 pub type Result<T, E = ApiError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct SqlError {
+    pub message: String,
+    pub code: Option<String>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ApiError {

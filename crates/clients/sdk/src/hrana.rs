@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ApiError, Result, Value};
+use crate::{ApiError, Result, SqlError, Value};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Statement {
@@ -109,13 +109,6 @@ pub struct StatementResult {
     pub affected_row_count: u64,
     /// The `Pagefork-Lsn` of the pipeline: the position of its last commit, else of its snapshot.
     pub lsn: Option<u64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize, thiserror::Error)]
-#[error("{message}")]
-pub struct SqlError {
-    pub message: String,
-    pub code: Option<String>,
 }
 
 // The types below are flat structures, because serde buffers every field of an internally tagged

@@ -19,10 +19,10 @@ mod value;
 pub use client::{ApiClient, RawResponse, parse_json_body};
 pub use connection::create_tls_config;
 pub use cursor::{Cursor, CursorEntry};
-pub use error::{ApiError, Result};
+pub use error::{ApiError, Result, SqlError};
 pub use hrana::{
-    Batch, BatchCondition, BatchStep, Column, EncodedPipelineResponse, SqlError, Statement,
-    StatementResult, StreamRequest, StreamResponse,
+    Batch, BatchCondition, BatchStep, Column, EncodedPipelineResponse, Statement, StatementResult,
+    StreamRequest, StreamResponse,
 };
 pub use http::{self, Method, StatusCode};
 pub use pagefork_api::*;

@@ -1,20 +1,18 @@
 //! Streams a SQLite database file into or out of a branch.
 
-use std::{convert::Infallible, pin::pin};
+use std::pin::pin;
 
 use bytes::Bytes;
 use http::{Method, header};
-use http_body_util::{Either, channel::Channel};
+use http_body_util::Either;
 use pagefork_api::{ExportOptions, ImportOptions, ImportedDatabase, LSN_HEADER};
 use tokio::sync::mpsc;
 
 use crate::{
     ApiClient, ApiError, Result,
-    connection::ResponseBody,
+    connection::{ResponseBody, StreamingBody},
     rest::{add_query, format_branch_path},
 };
-
-pub(crate) type StreamingBody = Channel<Bytes, Infallible>;
 
 /// An export in progress. Dropping it cancels the export.
 pub struct DatabaseExport {
