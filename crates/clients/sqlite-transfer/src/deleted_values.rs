@@ -9,8 +9,9 @@ use pagefork_sqlite::{parse_module_name, parse_option, quote_identifier};
 use rusqlite::{Connection, config::DbConfig, functions::FunctionFlags, types::ValueRef};
 
 use crate::{
+    error_kinds::is_sql_error,
     full_text::{list_virtual_tables, read_table_sql},
-    integrity::{find_reference_conflict, is_sql_error},
+    integrity::find_reference_conflict,
     source::DatabaseFile,
 };
 

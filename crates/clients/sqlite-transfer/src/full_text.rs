@@ -11,7 +11,7 @@ use rusqlite::{
     hooks::{AuthAction, AuthContext, Authorization},
 };
 
-use crate::integrity::{is_corruption, is_sql_error};
+use crate::error_kinds::{is_corruption, is_sql_error};
 
 /// Returns an FTS5 table that has an earlier SQLite's tokens for a real number. Skips a table that needs a
 /// tokenizer or a function of the application.

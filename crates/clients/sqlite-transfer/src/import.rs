@@ -7,11 +7,11 @@ use indicatif::ProgressBar;
 use pagefork_sdk::{ApiClient, DatabaseChecksum, DatabaseExport, ExportOptions, ImportOptions};
 use pagefork_sqlite::{LongRow, OverflowScan};
 use pagefork_sqlite_format::header::{MAX_ROW_BYTES, SCHEMA_COOKIE};
-use serde::Serialize;
 use tempfile::TempDir;
 use tokio::{sync::mpsc, task::spawn_blocking};
 
 use crate::{
+    TransferSummary,
     export::read_export_chunk,
     progress::begin_phase,
     source::{DatabaseFile, DatabaseLock, SourceReader},
@@ -26,17 +26,6 @@ const COPY_DEPENDENT_FIELDS: [Range<usize>; 3] = [24..28, SCHEMA_COOKIE, 92..100
 pub enum ImportSource {
     Path(PathBuf),
     StandardInput,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct TransferSummary {
-    pub lsn: u64,
-    pub size_bytes: u64,
-    /// The CRC-64/NVME of the database file as the branch stores it.
-    pub checksum: String,
-    /// The size of a row that is too long for SQL on a branch. Only an unchecked import can have one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub unreadable_row_bytes: Option<u32>,
 }
 
 /// A source that is ready for upload. In rollback-journal mode, its writers wait until it is dropped.

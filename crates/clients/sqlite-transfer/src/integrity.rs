@@ -4,9 +4,12 @@ use std::collections::HashSet;
 
 use pagefork_sqlite::{TableDefinition, quote_identifier};
 use pagefork_sqlite_format::free_space::{FreeSpace, PageReferenceCheck};
-use rusqlite::{Connection, ErrorCode, Result, ffi};
+use rusqlite::{Connection, Result};
 
-use crate::full_text::{is_intact_partial_index, query_texts, read_table_sql};
+use crate::{
+    error_kinds::{is_corruption, is_sql_error},
+    full_text::{is_intact_partial_index, query_texts, read_table_sql},
+};
 
 /// Describes why [`PageReferenceCheck`] fails, if it does.
 pub(crate) fn find_reference_conflict(
@@ -132,15 +135,4 @@ pub(crate) fn rebuild_full_text_indexes(connection: &Connection) -> Result<()> {
         }
     }
     Ok(())
-}
-
-pub(crate) fn is_corruption(error: &rusqlite::Error) -> bool {
-    error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
-}
-
-pub(crate) fn is_sql_error(error: &rusqlite::Error) -> bool {
-    matches!(error, rusqlite::Error::SqlInputError { .. })
-        || error
-            .sqlite_error()
-            .is_some_and(|error| error.extended_code.get() & 0xff == ffi::SQLITE_ERROR)
 }

@@ -6,6 +6,7 @@
 
 mod deleted_values;
 mod dump;
+mod error_kinds;
 mod export;
 mod full_text;
 mod import;
@@ -14,7 +15,9 @@ mod progress;
 mod shared_lock;
 mod source;
 pub mod sql_splitter;
+mod summary;
 
 pub use export::{ExportFormat, export_to_file, export_to_writer, write_output_file};
-pub use import::{Import, ImportSource, TransferSummary};
+pub use import::{Import, ImportSource};
 pub use progress::create_progress_bar;
+pub use summary::TransferSummary;
