@@ -4,15 +4,11 @@
 //! database. Beside temporary databases, that step must follow all of their steps that can fail, and
 //! precede their commits. SQLite runs the first phase on each database in turn, and then the second.
 
-use std::ffi::{c_int, c_void};
-
-use rusqlite::ffi::{self, sqlite3, sqlite3_file};
+use rusqlite::ffi::{sqlite3, sqlite3_file};
 
 use crate::{
     error::{FileError, Result},
-    failed_release::abort_failed_release,
     host::get_host,
-    io_methods::{has_branch_methods, report_error},
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,44 +56,4 @@ pub unsafe fn select_commit_phase(
         }
     }
     Ok(phase)
-}
-
-/// Called after each statement. A cache spill takes a branch's exclusive lock early, and no lock then
-/// follows a write to another database. The application's commit hook is replaced only in a transaction
-/// that cannot commit.
-///
-/// `database` must be open.
-pub unsafe fn guard_commit(database: *mut sqlite3) {
-    unsafe extern "C" fn refuse_commit(database: *mut c_void) -> c_int {
-        // SAFETY: this is the connection that commits.
-        unsafe {
-            let Err(error) = check_attached_writers(database.cast()) else { return 0 };
-            abort_failed_release(database.cast());
-            report_error(&error, ffi::SQLITE_CONSTRAINT_COMMITHOOK)
-        }
-    }
-    // SAFETY: by this function's contract.
-    unsafe {
-        if check_attached_writers(database).is_err() {
-            (get_host().commit_hook)(database, refuse_commit, database.cast());
-        }
-    }
-}
-
-/// `database` must be open.
-unsafe fn check_attached_writers(database: *mut sqlite3) -> Result<()> {
-    let host = get_host();
-    // SAFETY: by this function's contract.
-    unsafe {
-        if !host.is_writing(database, None) {
-            return Ok(());
-        }
-        for name in host.list_database_names(database) {
-            let file = host.get_file(database, &name);
-            if has_branch_methods(file) && host.is_writing(database, Some(&name)) {
-                select_commit_phase(database, file, false)?;
-            }
-        }
-    }
-    Ok(())
 }

@@ -1,6 +1,8 @@
-use std::{ffi::c_int, fmt};
+use std::{ffi::c_int, fmt, io, io::Write};
 
 use rusqlite::ffi;
+
+use crate::host::get_host;
 
 pub type Result<T, E = FileError> = std::result::Result<T, E>;
 
@@ -49,4 +51,12 @@ impl From<std::io::Error> for FileError {
         let code = if is_full { "SQLITE_FULL" } else { "SQLITE_IOERR" };
         Self::new(code, format!("cannot use a temporary file: {error}"))
     }
+}
+
+/// A VFS can give SQLite only a result code, so the message goes to SQLite's log and to standard error.
+pub fn report_error(error: &FileError, result_code: c_int) -> c_int {
+    let message = format!("pagefork: {error}");
+    get_host().log_message(result_code, &message);
+    let _ = writeln!(io::stderr(), "{message}");
+    result_code
 }

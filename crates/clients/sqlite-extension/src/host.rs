@@ -50,6 +50,8 @@ pub struct Host {
     pub version_number: c_int,
     /// Opens everything that is not a branch.
     pub default_vfs: *mut sqlite3_vfs,
+    /// Identifies the files that the extension's VFS has opened.
+    branch_methods: &'static ffi::sqlite3_io_methods,
     pub vfs_register: unsafe extern "C" fn(*mut sqlite3_vfs, c_int) -> c_int,
     pub auto_extension: unsafe extern "C" fn(EntryPoint) -> c_int,
     pub next_statement: unsafe extern "C" fn(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt,
@@ -93,11 +95,12 @@ unsafe impl Sync for Host {}
 /// Returns `None`, and sets `error_message`, if the calling library cannot use the extension.
 pub unsafe fn initialize_host(
     api: *const *const c_void,
+    branch_methods: &'static ffi::sqlite3_io_methods,
     error_message: *mut *mut c_char,
 ) -> Option<&'static Host> {
     // SAFETY: the caller passes the API table. The calling library frees the message, so it must allocate it.
     unsafe {
-        let result = read_api_table(api);
+        let result = read_api_table(api, branch_methods);
         if let (Err(message), Some(output)) = (result, error_message.as_mut()) {
             let mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char =
                 transmute_copy(&*api.add(MPRINTF_INDEX));
@@ -107,7 +110,10 @@ pub unsafe fn initialize_host(
     }
 }
 
-unsafe fn read_api_table(api: *const *const c_void) -> Result<&'static Host, &'static CStr> {
+unsafe fn read_api_table(
+    api: *const *const c_void,
+    branch_methods: &'static ffi::sqlite3_io_methods,
+) -> Result<&'static Host, &'static CStr> {
     // SAFETY: the caller passes the API table, which has this entry in every version.
     let version_number = unsafe {
         transmute_copy::<_, unsafe extern "C" fn() -> c_int>(&*api.add(VERSION_NUMBER_INDEX))()
@@ -122,6 +128,7 @@ unsafe fn read_api_table(api: *const *const c_void) -> Result<&'static Host, &'s
         Host {
             api,
             version_number,
+            branch_methods,
             auto_extension: transmute_copy(&*api.add(AUTO_EXTENSION_INDEX)),
             next_statement: transmute_copy(&*api.add(NEXT_STATEMENT_INDEX)),
             get_data_count: transmute_copy(&*api.add(DATA_COUNT_INDEX)),
@@ -153,6 +160,12 @@ unsafe fn read_api_table(api: *const *const c_void) -> Result<&'static Host, &'s
 
 pub fn get_host() -> &'static Host {
     HOST.get().expect("SQLite calls the VFS only after the entry point")
+}
+
+/// `file` must be null or a file of any VFS.
+pub unsafe fn has_branch_methods(file: *const sqlite3_file) -> bool {
+    // SAFETY: by this function's contract.
+    unsafe { file.as_ref() }.is_some_and(|file| ptr::eq(file.pMethods, get_host().branch_methods))
 }
 
 impl Host {

@@ -2,8 +2,9 @@
 //! WAL mode.
 
 use std::{
+    cell::Cell,
     ffi::{c_char, c_int, c_void},
-    io::{self, Read, Seek, SeekFrom, Write},
+    io::{Read, Seek, SeekFrom, Write},
     ptr, slice,
 };
 
@@ -14,13 +15,17 @@ use crate::{
     branch_file::BranchFile,
     busy_retry::BlockedStatements,
     commit_order::{CommitPhase, select_commit_phase},
-    error::{FileError, Result},
-    failed_release::abort_failed_release,
+    error::{FileError, Result, report_error},
     host::{copy_text, get_host},
-    settings::{enable_secure_delete, restore_normal_locking, watch_statements},
+    settings::{enable_secure_delete, restore_normal_locking},
+    statement_hooks::{abort_failed_release, watch_statements},
     statement_text::{list_tokens, read_sql, starts_with_keyword},
-    vfs::IS_SUPER_JOURNAL_REFUSED,
 };
+
+thread_local! {
+    /// SQLite opens a super-journal without naming the connection. The rollback then unlocks its branch on this thread.
+    pub static IS_SUPER_JOURNAL_REFUSED: Cell<bool> = const { Cell::new(false) };
+}
 
 pub enum FileContent {
     Branch(Box<BranchFile>),
@@ -71,7 +76,7 @@ impl OpenFile {
     }
 }
 
-static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
+pub static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     iVersion: 1,
     xClose: Some(close_file),
     xRead: Some(read_file),
@@ -92,20 +97,6 @@ static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     xFetch: None,
     xUnfetch: None,
 };
-
-/// `file` must be null or a file of any VFS.
-pub unsafe fn has_branch_methods(file: *const sqlite3_file) -> bool {
-    // SAFETY: by this function's contract.
-    unsafe { file.as_ref() }.is_some_and(|file| ptr::eq(file.pMethods, &METHODS))
-}
-
-/// A VFS can give SQLite only a result code, so the message goes to SQLite's log and to standard error.
-pub fn report_error(error: &FileError, result_code: c_int) -> c_int {
-    let message = format!("pagefork: {error}");
-    get_host().log_message(result_code, &message);
-    let _ = writeln!(io::stderr(), "{message}");
-    result_code
-}
 
 /// `file` must be open.
 unsafe fn run_method(

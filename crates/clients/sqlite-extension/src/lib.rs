@@ -11,11 +11,11 @@ mod busy_retry;
 mod commit_order;
 mod connection;
 mod error;
-mod failed_release;
 mod host;
 mod io_methods;
 mod local_file;
 mod settings;
+mod statement_hooks;
 mod statement_text;
 mod vfs;
 
@@ -35,7 +35,8 @@ pub unsafe extern "C" fn sqlite3_pagefork_init(
     api: *const *const c_void,
 ) -> c_int {
     // SAFETY: by this function's contract.
-    let Some(host) = (unsafe { host::initialize_host(api, error_message) }) else {
+    let Some(host) = (unsafe { host::initialize_host(api, &io_methods::METHODS, error_message) })
+    else {
         return ffi::SQLITE_ERROR;
     };
     // SAFETY: `host` has the functions of the calling library.

@@ -1,14 +1,12 @@
 //! The pragmas that a branch needs on the host's connection. A VFS has no other way to set them.
 
-use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::ffi::{c_int, c_void};
 
 use rusqlite::ffi::{self, sqlite3};
 
 use crate::{
-    commit_order::guard_commit,
     error::{FileError, Result},
-    host::get_host,
-    io_methods::has_branch_methods,
+    host::{get_host, has_branch_methods},
 };
 
 /// SQLite calls this for each new connection.
@@ -48,52 +46,6 @@ pub unsafe fn enable_secure_delete(database: *mut sqlite3) {
 
 fn format_pragma(database_name: &str, name: &str) -> String {
     format!("PRAGMA \"{}\".{name}", database_name.replace('"', "\"\""))
-}
-
-/// Calls [`restore_normal_locking`] at each statement that selects exclusive locking. Within a transaction
-/// no later lock would do so, and SQLite would not call the VFS again. The same holds for
-/// [`enable_secure_delete`]. Also calls [`guard_commit`].
-///
-/// The deprecated `sqlite3_profile` leaves the application's trace callback in place, but a new trace
-/// callback disables it, so each transaction registers it again.
-pub unsafe fn watch_statements(database: *mut sqlite3, is_attaching: bool) {
-    unsafe extern "C" fn handle_profile(database: *mut c_void, sql: *const c_char, _nanos: u64) {
-        // SAFETY: SQLite passes the text of a statement of the open connection `database`.
-        unsafe {
-            let sql = CStr::from_ptr(sql).to_bytes();
-            let has_keyword = |keyword: &[u8]| {
-                sql.windows(keyword.len()).any(|word| word.eq_ignore_ascii_case(keyword))
-            };
-            if has_keyword(b"exclusive") {
-                let _ = restore_normal_locking(database.cast());
-            }
-            // The second condition excludes the statements of `enable_secure_delete` itself.
-            if has_keyword(b"secure_delete") && !sql.ends_with(b"\".secure_delete = on") {
-                enable_secure_delete(database.cast());
-            }
-            guard_commit(database.cast());
-        }
-    }
-    unsafe extern "C" fn handle_trace(
-        _event: c_uint,
-        database: *mut c_void,
-        _statement: *mut c_void,
-        sql: *const c_char,
-    ) -> c_int {
-        // SAFETY: as above.
-        unsafe { handle_profile(database, sql, 0) };
-        0
-    }
-    // SAFETY: the caller passes an open connection, which ends the callbacks when it closes.
-    unsafe {
-        match (get_host().profile, get_host().trace) {
-            (Some(profile), _) => _ = profile(database, handle_profile, database.cast()),
-            (None, Some(trace)) if is_attaching => {
-                trace(database, ffi::SQLITE_TRACE_STMT, handle_trace, database.cast());
-            }
-            _ => {}
-        }
-    }
 }
 
 /// Keeps an attached branch out of exclusive locking mode, in which it would read one snapshot forever.

@@ -3,7 +3,6 @@
 //! A journal is an anonymous file, because it never outlives its transaction.
 
 use std::{
-    cell::Cell,
     env,
     ffi::{CStr, c_char, c_int},
     fs,
@@ -18,19 +17,14 @@ use tempfile::SpooledTempFile;
 use crate::{
     branch_file::BranchFile,
     connection::Endpoint,
-    error::{FileError, Result},
+    error::{FileError, Result, report_error},
     host::{Host, get_host},
-    io_methods::{FileContent, OpenFile, report_error},
+    io_methods::{FileContent, IS_SUPER_JOURNAL_REFUSED, OpenFile},
     local_file::{SyncHook, install_sync_hook},
     settings::configure_connection,
 };
 
 const MAX_JOURNAL_MEMORY_BYTES: usize = 4 << 20;
-
-thread_local! {
-    /// SQLite opens a super-journal without naming the connection. The rollback then unlocks its branch on this thread.
-    pub static IS_SUPER_JOURNAL_REFUSED: Cell<bool> = const { Cell::new(false) };
-}
 
 pub unsafe fn register_vfs(host: &Host) -> c_int {
     static RESULT_CODE: OnceLock<c_int> = OnceLock::new();

@@ -13,9 +13,9 @@ use std::{
 
 use rusqlite::ffi::{self, sqlite3};
 
+use super::watch_statements;
 use crate::{
     host::get_host,
-    settings::watch_statements,
     statement_text::{list_tokens, read_sql, starts_with_keyword},
 };
 
