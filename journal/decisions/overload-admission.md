@@ -40,8 +40,20 @@ small tenants are exempt, and a writer queues before it takes its lock.
 
 A first version failed 106 of 192 transactions on a cold cache. Two changes together removed that: prefetching leaves the queue's memory free, and growth renews a reservation.
 
+## What a review found
+
+The review read the code and tested counterexamples. It did not repeat the benchmark.
+
+| Case | First version | Change |
+|---|---|---|
+| One tenant overloads the queue model, and another only forks, as a PostgreSQL tenant does | The only reader was the median, so the other tenant's forks were refused | A single tenant's delay sets only its own limit. Its goodput stays above 97% |
+| Idle transactions of two tenants hold three quarters of the memory, and a third uses 1/64 to 1/32 | Each of its statements waited for the timeout of 10 s, although the limits reserve memory for it | It gets a reservation when no other exists |
+| A proxy's copy of a refused fork is applied | The SDK repeated the fork with a new idempotency key, and the command failed | All attempts have one key |
+
 ## What remains
 
 - PostgreSQL sessions, the extension and writes give no delay samples, so an overload of those alone refuses no fork.
 - The node that receives a fork judges only its own load. With over three query nodes, the branch's `url` can name another.
 - A statement that needs over 8 MiB can still reach the memory limit. The limits on request memory and open streams still refuse requests of open transactions.
+- If most of the tenants that read have queues of their own, and there are at least two, the node's limit applies to all tenants.
+- An interrupt does not end a running statement's wait for memory. A grant or the queue's timeout does.
