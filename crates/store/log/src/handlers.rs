@@ -39,12 +39,9 @@ const MAX_ADMITTED_BACKLOG_SHARE: f64 = 0.9;
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     // An abandoned record may still be applied. Its lock is then released by a retry, or expires.
     router.add_inline_route(node.clone(), append_record);
-    router.add_inline_route(node.clone(), crate::optimistic_commit::lock_and_append);
-    crate::snapshots::add_routes(node, router);
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
-    crate::ownership::add_routes(node, router);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetWrittenPages| {
         let partition = find_led_partition(&node, request.tenant_id)?;
         let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
@@ -95,8 +92,6 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
             .await?
             .get_branch(request.principal, &request.name)
     });
-    crate::lists::add_routes(node, router);
-    crate::backups::add_routes(node, router);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
         let partition = node.find_partition(request.tenant_id.get_partition_id())?;
         let list_ancestry = || {
@@ -172,7 +167,7 @@ pub(crate) async fn append_record(
     partition.install_rules().await?;
     let command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
-    let permit = partition.admission.admit_record(&partition.machine, &command).await?;
+    let permit = partition.admit_record(&command).await?;
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
     partition.confirm_staged_commits(tenant_id).await?;

@@ -8,6 +8,7 @@ mod admin;
 mod admission;
 mod backups;
 mod change_feed;
+mod config;
 mod confirmations;
 mod delivery;
 mod handlers;
@@ -21,7 +22,9 @@ mod partition;
 mod quotas;
 mod replica_status;
 mod snapshots;
+mod startup;
 mod token_keys;
 
 pub use admin::{GetPartitionStatistics, PartitionStatistics};
-pub use node::{LogConfig, LogNodeHandle, start_log_node};
+pub use config::LogConfig;
+pub use startup::{LogNodeHandle, start_log_node};

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::time;
 
 use crate::{
-    delivery::{MIN_DURABLE_REPLICA_COUNT, approve_removals, is_diverged},
+    delivery::{MIN_DURABLE_REPLICA_COUNT, is_diverged},
     node::LogNode,
 };
 
@@ -29,7 +29,6 @@ type ReplicaStatuses = FxHashMap<(NodeId, SegmentKey), SegmentStatus>;
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), list_segments);
     router.add_route(node.clone(), count_segments);
-    router.add_route(node.clone(), approve_removals);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetPartitionStatus| {
         node.find_partition(request.partition_id)?.group.get_status().await
     });

@@ -1,33 +1,17 @@
 //! Starts a node: checks its data directory, joins the cluster, starts its role and serves requests.
 
-use std::{
-    path::PathBuf,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
 use pagefork_controller::{ControllerConfig, start_controller};
 use pagefork_membership::{
     Cluster, NodeContext, RelayListener, add_reachability_route, join_cluster,
 };
 use pagefork_platform::{Environment, Listener};
-use pagefork_protocol::cluster::{GetCachedMap, NodeDescriptor, NodeRole};
+use pagefork_protocol::cluster::{GetCachedMap, NodeRole};
 use pagefork_rpc::Router;
-use pagefork_scheduler::Isolation;
 use pagefork_types::{Result, error};
 
-use crate::identity::IdentityFile;
-
-#[derive(Clone, Debug)]
-pub struct NodeConfig {
-    pub descriptor: NodeDescriptor,
-    /// Addresses of controllers.
-    pub join_addresses: Vec<String>,
-    /// The same on all nodes of a cluster. A data directory of another cluster is refused.
-    pub cluster_id: u64,
-    pub data_directory: PathBuf,
-    pub memory_budget_bytes: u64,
-    pub isolation: Isolation,
-}
+use crate::{NodeConfig, identity::IdentityFile};
 
 /// Starts a log, storage or query node, and returns the result of `start_role` once the node serves
 /// on `listener`. On an empty data directory it first waits for the controller, without a time limit.

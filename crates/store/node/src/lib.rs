@@ -3,10 +3,12 @@
 //! The `pagefork` binary and the simulator start their nodes with the same functions.
 
 mod assembly;
+mod config;
 mod identity;
 mod readiness;
 
-pub use assembly::{NodeConfig, start_controller_node, start_node};
+pub use assembly::{start_controller_node, start_node};
+pub use config::NodeConfig;
 pub use identity::reset_query_identity;
 use pagefork_protocol::cluster::NodeRole;
 pub use readiness::{check_cluster_readiness, get_cached_map};

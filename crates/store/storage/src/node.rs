@@ -1,6 +1,7 @@
 //! The state that a node's handlers and background tasks share.
 
 use std::{
+    collections::BTreeMap,
     hash::BuildHasher,
     sync::{
         Arc,
@@ -10,11 +11,10 @@ use std::{
 };
 
 use pagefork_layers::{Segment, SegmentGuard, Store};
-use pagefork_membership::{Cluster, NodeContext};
+use pagefork_membership::Cluster;
 use pagefork_platform::{AsyncReader, Environment};
-use pagefork_protocol::storage::{FenceSegments, Incarnation, IngestRecords};
-use pagefork_rpc::Router;
-use pagefork_types::{Result, SegmentKey};
+use pagefork_protocol::storage::Incarnation;
+use pagefork_types::{SegmentKey, TenantId};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::{
@@ -24,12 +24,9 @@ use tokio::{
 
 use crate::{
     StorageConfig,
-    admin::{
-        CompactEverything, DropCaches, FlushEverything, GetStorageStatistics, StorageStatistics,
-    },
     compaction::CompactionQueue,
     disk_space::{DiskSpace, SpaceLedger},
-    export::{EndExport, Exports},
+    export::Exports,
     flush::FlushQueue,
     pacer::Pacer,
     repair::Repairs,
@@ -37,12 +34,10 @@ use crate::{
     retention::RetentionCache,
     sweep::SweptSegments,
     work_scheduler::WorkScheduler,
-    write_limits::WriteLimits,
 };
 
-const DIRECTORY_NAME: &str = "layers";
 /// Segments share this many signals, so that waiting needs no state per segment.
-const PROGRESS_SIGNAL_COUNT: usize = 1024;
+pub(crate) const PROGRESS_SIGNAL_COUNT: usize = 1024;
 
 pub(crate) const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -67,7 +62,8 @@ pub(crate) struct Node {
     pub store: Arc<Store>,
     pub ledger: Arc<SpaceLedger>,
     pub disk_space: DiskSpace,
-    pub write_limits: WriteLimits,
+    /// The write rates, in bytes per second, of the tenants with collection debt.
+    pub collection_limits: Mutex<BTreeMap<TenantId, u64>>,
     pub counters: Counters,
     pub scheduler: WorkScheduler,
     pub disk_reader: Box<dyn AsyncReader>,
@@ -84,125 +80,8 @@ pub(crate) struct Node {
     pub repairs: Repairs,
     pub exports: Exports,
     pub removal_candidates: RemovalCandidates,
-    incarnation: AtomicU64,
-    progress_signals: Vec<Notify>,
-}
-
-/// A handle to a running storage node. Dropping it does not stop the node.
-#[derive(Clone)]
-pub struct StorageNode(Arc<Node>);
-
-impl StorageNode {
-    pub fn get_statistics(&self) -> StorageStatistics {
-        self.0.get_statistics()
-    }
-
-    /// Does what [`CompactEverything`] does.
-    pub async fn compact_everything(&self) -> Result<()> {
-        self.0.compact_everything().await
-    }
-}
-
-/// Recovers the node's segments, adds its routes to `router` and spawns its background tasks.
-pub async fn start_storage_node(
-    context: NodeContext,
-    mut config: StorageConfig,
-    router: &mut Router,
-) -> Result<StorageNode> {
-    let NodeContext {
-        environment,
-        cluster,
-        address,
-        data_directory,
-        memory_budget_bytes,
-        isolation,
-    } = context;
-    config.store.isolation = isolation;
-    config.store.cache_bytes = config.cache_bytes.unwrap_or(memory_budget_bytes / 2);
-    let has_replicas = cluster.get_map().storage_replica_count > 1;
-    let (store_environment, options) = (environment.clone(), config.store.clone());
-    let directory = data_directory.join(DIRECTORY_NAME);
-    let open_store = move || Store::open(store_environment, directory, options, has_replicas);
-    let store = Arc::new(environment.run_blocking(open_store).await?);
-    let max_unflushed_bytes = config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4);
-    let file_system = environment.file_system.clone();
-    let ledger = SpaceLedger::new(store.clone(), file_system, data_directory, max_unflushed_bytes);
-    let node = Arc::new(Node {
-        store,
-        max_unflushed_bytes,
-        ledger: Arc::new(ledger),
-        disk_space: DiskSpace::default(),
-        write_limits: WriteLimits::default(),
-        counters: Counters::default(),
-        scheduler: WorkScheduler::new(&config),
-        disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
-        flush_queue: FlushQueue::default(),
-        flush_pacer: Pacer::new(config.flush_bytes_per_second),
-        compaction_queue: CompactionQueue::new(config.store.isolation),
-        swept_segments: SweptSegments::default(),
-        write_error_time: Mutex::default(),
-        compaction_pacer: Pacer::new(config.compaction_bytes_per_second),
-        scan_pacer: Pacer::new(config.compaction_bytes_per_second),
-        retention: RetentionCache::default(),
-        repairs: Repairs::new(&environment, &config),
-        exports: Exports::default(),
-        removal_candidates: RemovalCandidates::default(),
-        incarnation: environment.random.generate_u64().into(),
-        progress_signals: (0..PROGRESS_SIGNAL_COUNT).map(|_| Notify::new()).collect(),
-        environment,
-        cluster,
-        address,
-        config,
-    });
-    node.store.set_naive_ancestor_walk(node.config.baselines.naive_ancestor_walk);
-    node.store.list_startup_errors().iter().for_each(|(key, error)| node.report_error(*key, error));
-    add_routes(&node, router);
-    node.start_load_reports();
-    if node.store.has_quarantined_files() {
-        tokio::spawn(node.clone().run_quarantine());
-    }
-    tokio::spawn(node.clone().run_flushes());
-    tokio::spawn(node.clone().run_compactions());
-    tokio::spawn(node.clone().run_sweeps());
-    tokio::spawn(node.clone().run_scrubs());
-    tokio::spawn(node.clone().run_cleanup());
-    tokio::spawn(node.clone().monitor_disk_space());
-    if isolation.is_enabled() {
-        tokio::spawn(node.clone().monitor_garbage_backlog());
-    }
-    Ok(StorageNode(node))
-}
-
-fn add_routes(node: &Arc<Node>, router: &mut Router) {
-    router.add_route(node.clone(), async |node, request: IngestRecords| {
-        node.cluster.get_map().check_log_leader(&request.leader_partition)?;
-        Ok(node.ingest_records(request).await)
-    });
-    router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
-    router.add_route(node.clone(), async |node, request| node.start_repairs(request));
-    router.add_route(node.clone(), async |node, FenceSegments { segments }| {
-        segments.into_iter().for_each(|key| node.fence_segment(key));
-        Ok(())
-    });
-    router.add_inline_route(node.clone(), Node::serve_read);
-    router.add_route(node.clone(), Node::scrub_segment);
-    router.add_route(node.clone(), Node::compute_digests);
-    router.add_route(node.clone(), Node::list_versions);
-    router.add_route(node.clone(), Node::read_blocks);
-    router.add_route(node.clone(), Node::compare_positions);
-    router.add_route(node.clone(), Node::begin_export);
-    router.add_route(node.clone(), Node::read_export);
-    router.add_route(node.clone(), async |node, EndExport { export_id }| {
-        node.exports.remove_export(export_id);
-        Ok(())
-    });
-    router.add_route(node.clone(), async |node, GetStorageStatistics| Ok(node.get_statistics()));
-    router.add_route(node.clone(), async |node, DropCaches| {
-        node.store.drop_cache();
-        Ok(())
-    });
-    router.add_route(node.clone(), async |node, CompactEverything| node.compact_everything().await);
-    router.add_route(node.clone(), async |node, FlushEverything| node.flush_everything().await);
+    pub incarnation: AtomicU64,
+    pub progress_signals: Vec<Notify>,
 }
 
 impl Node {
@@ -265,7 +144,7 @@ impl Node {
         self.resize_cache();
     }
 
-    async fn run_cleanup(self: Arc<Self>) {
+    pub async fn run_cleanup(self: Arc<Self>) {
         loop {
             self.exports.remove_expired();
             self.store.renew_cache_allowances();

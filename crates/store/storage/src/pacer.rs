@@ -1,14 +1,10 @@
-//! Runs blocking jobs in steps, at a bounded rate.
+//! Limits the rate of background work.
 
 use std::time::Duration;
 
-use pagefork_layers::Job;
 use pagefork_scheduler::TokenBucket;
-use pagefork_types::{Result, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{self, Instant};
-
-use crate::node::Node;
 
 /// Unused time accumulates up to this much, so that small steps need no timer.
 pub(crate) const BURST_DURATION: Duration = Duration::from_millis(5);
@@ -26,49 +22,6 @@ impl Pacer {
         let delay = self.0.lock().charge(bytes, Instant::now());
         if !delay.is_zero() {
             time::sleep(delay).await;
-        }
-    }
-}
-
-impl Node {
-    /// Runs the blocking `step`, which returns its cost in bytes too, in the turn of `tenant_id`.
-    /// Without a tenant, it waits for no turn.
-    pub async fn run_step<T: Send + 'static>(
-        &self,
-        pacer: &Pacer,
-        tenant_id: Option<TenantId>,
-        step: impl FnOnce() -> Result<(T, u64)> + Send + 'static,
-    ) -> Result<T> {
-        let step_bytes = self.config.store.step_bytes as u64;
-        let slot = match tenant_id {
-            Some(id) => Some(self.scheduler.begin_background_step(id, step_bytes).await),
-            None => None,
-        };
-        let (result, cost_bytes) = self.environment.run_blocking(step).await?;
-        if let Some(slot) = slot {
-            slot.finish_step(cost_bytes);
-        }
-        pacer.pay_for_bytes(cost_bytes).await;
-        Ok(result)
-    }
-
-    /// Returns the finished job. Each step is as in [`Self::run_step`].
-    pub async fn run_job<J: Job>(
-        &self,
-        pacer: &Pacer,
-        tenant_id: Option<TenantId>,
-        mut job: J,
-    ) -> Result<J> {
-        loop {
-            let is_finished;
-            let step = move || {
-                let progress = job.run_step()?;
-                Ok(((job, progress.is_finished), progress.cost_bytes))
-            };
-            (job, is_finished) = self.run_step(pacer, tenant_id, step).await?;
-            if is_finished {
-                return Ok(job);
-            }
         }
     }
 }

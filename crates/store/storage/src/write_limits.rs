@@ -10,7 +10,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use pagefork_layers::{GarbageScan, Segment};
 use pagefork_types::{SegmentKey, TenantId};
-use parking_lot::Mutex;
 use tokio::time;
 
 use crate::{node::Node, policy::choose_collection};
@@ -23,12 +22,6 @@ const INITIAL_LIMIT_DIVISOR: f64 = 4.0;
 const MAX_DEBT_HALVINGS: f64 = 12.0;
 /// A segment is scanned again once it has grown by its size divided by this.
 const RESCAN_GROWTH_DIVISOR: u64 = 8;
-
-/// In bytes per second.
-#[derive(Default)]
-pub(crate) struct WriteLimits {
-    collection_limits: Mutex<BTreeMap<TenantId, u64>>,
-}
 
 #[derive(Clone, Copy, Default)]
 struct GarbageMeasurement {
@@ -64,7 +57,7 @@ fn sum_file_bytes(segments: &[Arc<Segment>]) -> u64 {
 impl Node {
     /// Returns the lower of each tenant's limits for garbage collection and for repairs.
     pub fn list_write_limits(&self) -> BTreeMap<TenantId, u64> {
-        let mut limits = self.write_limits.collection_limits.lock().clone();
+        let mut limits = self.collection_limits.lock().clone();
         for (tenant_id, repair_limit) in self.repairs.write_limits.list_limits() {
             let limit = limits.entry(tenant_id).or_insert(repair_limit);
             *limit = repair_limit.min(*limit);
@@ -77,7 +70,7 @@ impl Node {
         loop {
             time::sleep(DEBT_INTERVAL).await;
             let tenant_ids = self.compaction_queue.list_tenant_ids();
-            self.write_limits.collection_limits.lock().retain(|id, _| tenant_ids.contains(id));
+            self.collection_limits.lock().retain(|id, _| tenant_ids.contains(id));
             let mut segments =
                 if tenant_ids.is_empty() { Vec::new() } else { self.store.list_segments() };
             segments.retain(|segment| tenant_ids.contains(&segment.key.tenant_id));
@@ -115,7 +108,7 @@ impl Node {
         }
         // The growth during a slow scan must not lower the limit by many halvings at once.
         debt.unit_count = (debt.debt_bytes as f64 / unit_bytes as f64).min(debt.unit_count + 1.0);
-        let mut limits = self.write_limits.collection_limits.lock();
+        let mut limits = self.collection_limits.lock();
         if debt.unit_count >= 1.0 {
             let halvings = (debt.unit_count - 1.0).min(MAX_DEBT_HALVINGS);
             let limit = compaction_rate as f64 / INITIAL_LIMIT_DIVISOR / halvings.exp2();

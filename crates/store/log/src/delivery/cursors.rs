@@ -7,7 +7,7 @@ use pagefork_types::{Lsn, SegmentKey};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::repairs::{RepairRequest, WaitingRepairs};
+use super::repair_queue::{RepairRequest, WaitingRepairs};
 
 /// A light tenant's record waits for one such batch at most, and is then first in the next.
 const MAX_BATCH_BYTES: usize = 768 * 1024;

@@ -5,44 +5,22 @@
 //!
 //! Invariant: only a segment without a backlog loses its cursor, so no trim depends on a waiting one.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use pagefork_catalog::{Catalog, Segment};
 use pagefork_protocol::storage::SegmentRepair;
-use pagefork_types::{Lsn, NodeId, SegmentKey};
+use pagefork_types::{Lsn, NodeId};
 use tokio::time::Instant;
 
 use super::{
     cursors::{Cursor, Cursors},
+    repair_queue::RepairRequest,
     trimmer::PRESSURE_BACKLOG_SHARE,
 };
 
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long, an idle segment waits again, so that those without a source do not block others.
 const REPAIR_TURN_DURATION: Duration = Duration::from_secs(30);
-
-#[derive(Clone, Copy)]
-pub(super) struct RepairRequest {
-    first_time: Instant,
-    last_time: Instant,
-}
-
-/// The idle segments that the node lacked at their last report. They are taken round-robin.
-#[derive(Default)]
-pub(super) struct WaitingRepairs {
-    keys: BTreeSet<SegmentKey>,
-    last_key: Option<SegmentKey>,
-}
-
-impl WaitingRepairs {
-    fn take_next_key(&mut self) -> Option<SegmentKey> {
-        let next_key = (self.last_key)
-            .and_then(|last_key| self.keys.range(last_key..).find(|&&key| key != last_key));
-        let key = *next_key.or(self.keys.first())?;
-        self.last_key = self.keys.take(&key);
-        self.last_key
-    }
-}
 
 impl Cursor {
     fn may_wait_for_repair(&self, segment: &Segment, now: Instant) -> bool {
@@ -114,6 +92,8 @@ impl Cursors {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use pagefork_catalog::{
         Command, Effects, PartitionSettings, RecordCommand, StorageNode, TrimPoint,
     };

@@ -6,6 +6,7 @@
 //! Lock order: a partition's accounts, then its state.
 
 mod account;
+mod account_table;
 mod storage;
 
 use std::{sync::Arc, time::Duration};
@@ -21,34 +22,19 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Result, TenantId};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::{
     task,
     time::{self, Instant},
 };
 
 use self::account::Account;
+pub(crate) use self::account_table::Accounts;
 use crate::{node::LogNode, partition::Partition};
 
 /// Counters are written to the catalog this often. It is also the length of a window.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the time for which one step holds the accounts or occupies the log.
 const MAX_TENANTS_PER_STEP: usize = 128;
-
-/// The accounts of a partition's recently active tenants.
-#[derive(Default)]
-pub(crate) struct Accounts(Mutex<FxHashMap<TenantId, Box<Account>>>);
-
-impl Accounts {
-    pub fn clear(&self) {
-        self.0.lock().clear();
-    }
-
-    fn list_tenant_ids(&self) -> Vec<TenantId> {
-        self.0.lock().keys().copied().collect()
-    }
-}
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), report_usage);

@@ -16,8 +16,8 @@ use pagefork_platform::FileSystem;
 use pagefork_types::{Result, ensure};
 use parking_lot::Mutex;
 
-use super::rationing::RATIONED_SPACE_DIVISOR;
-
+/// Growth is limited while the free space is less than the used space divided by this.
+pub(super) const RATIONED_SPACE_DIVISOR: u64 = 9;
 const MAX_RESERVE_BYTES: u64 = 256 << 20;
 /// A collection leaves this fraction of the reserve, for the records that arrive during one of its steps.
 const COLLECTION_MARGIN_DIVISOR: u64 = 16;

@@ -2,44 +2,22 @@
 
 mod ledger;
 mod rationing;
+mod state;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::storage::{DiskSpaceStatus, WriteRestriction};
-use pagefork_types::{Error, ErrorCode, SegmentKey};
-use parking_lot::Mutex;
+use pagefork_types::ErrorCode;
 use tokio::time;
 
 pub(crate) use self::ledger::{Balance, Reservation, SpaceLedger, SpaceLimitedJob, SpaceUse};
 use self::rationing::{MAX_SMALL_RATIONED_BYTES, Rationing};
+pub(crate) use self::state::DiskSpace;
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval below `MAX_SMALL_RATIONED_BYTES` of free space, which a bulk load uses up in seconds.
 const URGENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Default)]
-pub(crate) struct DiskSpace {
-    /// The restrictions that follow from the last measurement.
-    status: Mutex<DiskSpaceStatus>,
-    /// The segments whose last flush could not write its output, for example without a free inode.
-    /// The value is the error, if the disk had free space at that time.
-    failed_flush_keys: Mutex<BTreeMap<SegmentKey, Option<Error>>>,
-}
-
-impl DiskSpace {
-    pub fn add_failed_flushes(&self, keys: Vec<SegmentKey>, error: Option<&Error>) {
-        self.failed_flush_keys.lock().extend(keys.into_iter().map(|key| (key, error.cloned())));
-    }
-
-    pub fn remove_failed_flush(&self, key: SegmentKey) {
-        self.failed_flush_keys.lock().remove(&key);
-    }
-
-    pub fn has_failed_flushes(&self) -> bool {
-        !self.failed_flush_keys.lock().is_empty()
-    }
-}
 
 impl Node {
     pub fn get_disk_space_status(&self) -> DiskSpaceStatus {

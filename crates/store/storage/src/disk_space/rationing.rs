@@ -16,10 +16,8 @@ use pagefork_protocol::storage::{
 };
 use pagefork_types::TenantId;
 
-use super::ledger::Balance;
+use super::ledger::{Balance, RATIONED_SPACE_DIVISOR};
 
-/// Growth is limited while the free space is less than the used space divided by this.
-pub(super) const RATIONED_SPACE_DIVISOR: u64 = 9;
 /// The most space that is rationed on a disk of which a tenth is less.
 pub(super) const MAX_SMALL_RATIONED_BYTES: u64 = 512 << 20;
 /// On such a disk, this multiple of the reserve is rationed.

@@ -6,29 +6,23 @@
 
 mod copy;
 mod copy_queue;
+mod copy_workers;
+mod state;
 mod write_limit;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use pagefork_layers::Job;
-use pagefork_platform::Environment;
 use pagefork_protocol::{
     cluster::NodeState,
     retention::ListReplicas,
     storage::{RepairSegments, SegmentRepair},
 };
-use pagefork_rpc::RpcClient;
 use pagefork_types::{Error, ErrorCode, Lsn, NodeId, Result, SegmentKey, TenantId, ensure, error};
-use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time};
+use tokio::time;
 
-use self::{copy_queue::CopyQueue, write_limit::RepairLimits};
+pub(crate) use self::state::Repairs;
 use crate::{
-    StorageConfig,
     disk_space::{Balance, Reservation, SpaceUse},
     node::Node,
     pacer::Pacer,
@@ -42,43 +36,6 @@ const DAMAGE_RETRY_FACTOR: u32 = 10;
 const MIN_MANIFEST_SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// The refused segment may have been purged since.
 const COPY_REFUSAL_TTL: Duration = Duration::from_secs(300);
-
-pub(crate) struct Repairs {
-    pub damaged_segments: Mutex<BTreeSet<SegmentKey>>,
-    /// The LSN that each running copy is known to reach. The copy replaces whatever is flushed
-    /// meanwhile, so the segment reports no higher durable LSN.
-    pub min_copy_lsns: Mutex<BTreeMap<SegmentKey, Lsn>>,
-    /// Paces the bytes that this node sends, receives and verifies.
-    pub pacer: Pacer,
-    /// The segments whose repair is queued or running.
-    active_segments: Mutex<BTreeSet<SegmentKey>>,
-    /// The size of the last copy for a move that did not fit by itself, and the time of its refusal.
-    refused_copy: Mutex<Option<(u64, time::Instant)>>,
-    pub write_limits: RepairLimits,
-    copy_queue: CopyQueue,
-    /// Bounds the scrubs that confirm damage.
-    scrub_slots: Semaphore,
-    manifest_scrub_time: tokio::sync::Mutex<Option<time::Instant>>,
-    /// Has its own connections, so that copies do not delay other requests.
-    rpc: RpcClient,
-}
-
-impl Repairs {
-    pub fn new(environment: &Environment, config: &StorageConfig) -> Self {
-        Self {
-            damaged_segments: Mutex::default(),
-            min_copy_lsns: Mutex::default(),
-            pacer: Pacer::new(config.repair_bytes_per_second),
-            active_segments: Mutex::default(),
-            manifest_scrub_time: Default::default(),
-            refused_copy: Mutex::default(),
-            write_limits: RepairLimits::new(config.repair_bytes_per_second),
-            copy_queue: CopyQueue::default(),
-            scrub_slots: Semaphore::new(config.repair_concurrency),
-            rpc: RpcClient::new(environment.network.clone()),
-        }
-    }
-}
 
 /// Returns the tenant whose turns the transfer of the segments `keys` takes.
 pub(crate) fn choose_paying_tenant(keys: impl Iterator<Item = SegmentKey>) -> TenantId {

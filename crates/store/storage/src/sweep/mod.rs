@@ -5,21 +5,20 @@
 //! position that saw one of its versions is no longer retained. Large segments go to their tenant's
 //! queue, so that the sweep waits for no long job.
 
+mod state;
+
 use std::{
     collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use pagefork_layers::{GarbageScan, RetentionRules, ScanDependencies, Segment};
-use pagefork_types::{Lsn, Result, SegmentKey};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use pagefork_types::{Result, SegmentKey};
 use tokio::time::{self, Instant};
 
+pub(crate) use self::state::SweptSegments;
+use self::state::{CheckedState, LastScan, SweptSegment};
 use crate::{
     compaction::SegmentJob,
     node::Node,
@@ -32,54 +31,6 @@ const SEGMENTS_PER_GROUP: usize = 1024;
 const IDLE_GARBAGE_DIVISOR: f64 = 10.0;
 /// The sweeps in a row that skip a segment that is being written, but grows too slowly to need collection.
 const MAX_SKIPPED_SCANS: u32 = 3;
-
-/// What the last sweep saw of a segment.
-struct SweptSegment {
-    durable_lsn: Lsn,
-    write_time: Instant,
-    /// The state in which it last needed no collection.
-    checked_state: Option<CheckedState>,
-    /// What the scan of `checked_state` assumed about retention.
-    dependencies: ScanDependencies,
-    last_scan: Option<LastScan>,
-    /// The segment's size if a deep scan could find enough garbage in `checked_state`, and otherwise zero.
-    deep_scan_bytes: u64,
-    /// The time of the last deep scan, or of the first sweep.
-    deep_scan_time: Instant,
-}
-
-/// A garbage scan that found too little.
-#[derive(Clone, Copy)]
-struct LastScan {
-    durable_lsn: Lsn,
-    /// The size at which the segment has enough garbage, if it has no more live bytes than at the scan.
-    max_file_bytes: u64,
-    skip_count: u32,
-    /// The size of the scanned layers, and the garbage in them.
-    size_bytes: u64,
-    garbage_bytes: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct CheckedState {
-    durable_lsn: Lsn,
-    snapshot_version: u64,
-    is_idle: bool,
-}
-
-#[derive(Default)]
-pub(crate) struct SweptSegments {
-    by_key: Mutex<FxHashMap<SegmentKey, SweptSegment>>,
-    /// The sum of `deep_scan_bytes` after the last sweep.
-    deep_scan_bytes: AtomicU64,
-}
-
-impl SweptSegments {
-    /// Makes the next sweep scan a segment whose layers were replaced with those of a peer.
-    pub fn remove_segment(&self, key: SegmentKey) {
-        self.by_key.lock().remove(&key);
-    }
-}
 
 impl Node {
     pub async fn run_sweeps(self: Arc<Self>) {

@@ -1,21 +1,22 @@
 //! The source's side of a repair: serves a fixed, durable state of some segments in parts.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod table;
+
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use pagefork_layers::{Segment, SegmentExport, SegmentManifest};
 use pagefork_protocol::{define_request, storage::ExportPosition};
 use pagefork_types::{Error, Lsn, Result, SegmentKey, ensure, error};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::table::Export;
+pub(crate) use self::table::Exports;
 use crate::{node::Node, repair::choose_paying_tenant};
 
 const MAX_EXPORTS: usize = 64;
-/// An export that is not read for this long is ended.
-const EXPORT_TIMEOUT: Duration = Duration::from_secs(30);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 /// An export of small segments holds up to this many times `small_rewrite_bytes`.
 const BATCH_SIZE_FACTOR: u64 = 4;
@@ -49,22 +50,6 @@ pub(crate) struct EndExport {
     pub export_id: u64,
 }
 define_request!(312, EndExport => ());
-
-type Export = BTreeMap<SegmentKey, SegmentExport>;
-
-/// Each export with the time of its last use.
-#[derive(Default)]
-pub(crate) struct Exports(Mutex<BTreeMap<u64, (Arc<Export>, Instant)>>);
-
-impl Exports {
-    pub fn remove_export(&self, export_id: u64) {
-        self.0.lock().remove(&export_id);
-    }
-
-    pub fn remove_expired(&self) {
-        self.0.lock().retain(|_, (_, use_time)| use_time.elapsed() < EXPORT_TIMEOUT);
-    }
-}
 
 impl Node {
     /// Returns which of `keys` one export takes. A large segment is exported alone, so that it gets its own file.

@@ -3,32 +3,19 @@
 //! Invariant: a leader confirms only LSNs that it has applied. A confirmation is therefore true even if
 //! its own entry is never committed.
 
-use std::{collections::BTreeMap, time::Duration};
+mod pending;
+
+use std::time::Duration;
 
 use pagefork_catalog::Command;
-use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId};
-use parking_lot::Mutex;
-use tokio::{sync::Notify, time};
+use pagefork_types::{Error, ErrorCode, Result, TenantId};
+use tokio::time;
 
+pub(crate) use self::pending::Confirmations;
 use crate::partition::Partition;
 
 const MAX_TENANTS_PER_COMMAND: usize = 8192;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-
-#[derive(Default)]
-pub(crate) struct Confirmations {
-    pending_lsns: Mutex<BTreeMap<TenantId, Lsn>>,
-    lsn_added: Notify,
-}
-
-impl Confirmations {
-    /// `lsn` must be applied, and must not decrease for `tenant_id`.
-    pub fn add_lsn(&self, tenant_id: TenantId, lsn: Lsn) {
-        if self.pending_lsns.lock().insert(tenant_id, lsn).is_none() {
-            self.lsn_added.notify_one();
-        }
-    }
-}
 
 impl Partition {
     /// Must precede the acknowledgement of an applied record, because a forced recovery can drop an

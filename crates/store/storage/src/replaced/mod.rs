@@ -4,6 +4,8 @@
 //! that it has not mentioned since the question was sent, and from then on the segment reports nothing
 //! as durable.
 
+mod candidates;
+
 use std::sync::Arc;
 
 use futures_util::future::join_all;
@@ -12,26 +14,11 @@ use pagefork_protocol::{
     cluster::NodeRole, retention::ListReplacedSegments, storage::ApproveRemovals,
 };
 use pagefork_types::{NodeId, Result, SegmentKey, error};
-use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::time;
 
+pub(crate) use self::candidates::RemovalCandidates;
 use crate::node::Node;
-
-/// The segments of the question in progress that the log has not mentioned since.
-#[derive(Default)]
-pub(crate) struct RemovalCandidates(Mutex<FxHashSet<SegmentKey>>);
-
-impl RemovalCandidates {
-    pub fn keep_segments(&self, keys: impl IntoIterator<Item = SegmentKey>) {
-        let mut candidates = self.0.lock();
-        if !candidates.is_empty() {
-            for key in keys {
-                candidates.remove(&key);
-            }
-        }
-    }
-}
 
 impl Node {
     /// Only the sweep calls this. `segments` are in key order.

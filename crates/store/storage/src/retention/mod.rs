@@ -2,111 +2,21 @@
 //!
 //! An old snapshot is always safe, because it retains every position that a newer one does.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod cache;
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures_util::future::join_all;
-use pagefork_layers::{MemoryCharge, RetentionRules, Store};
-use pagefork_protocol::retention::{
-    GetRetention, Retention, RetentionCursor, RetentionUpdate, SnapshotBuilder,
-};
+use pagefork_layers::RetentionRules;
+use pagefork_protocol::retention::{GetRetention, Retention, SnapshotBuilder};
 use pagefork_types::{Result, SegmentKey, TenantId, ensure, error};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
 
+pub(crate) use self::cache::RetentionCache;
+use self::cache::{CachedRetention, TenantRetention};
 use crate::node::Node;
 
 const MAX_TENANTS_PER_REQUEST: usize = 256;
-/// A snapshot is reused for this long per timeline in it. Preparing its successor makes a pass over all
-/// timelines, so this bounds the share of time that the node spends on a tenant with very many.
-const REUSE_DURATION_PER_TIMELINE: Duration = Duration::from_micros(5);
-
-#[derive(Default)]
-pub(crate) struct RetentionCache(Mutex<FxHashMap<TenantId, CachedRetention>>);
-
-enum CachedRetention {
-    Live(TenantRetention),
-    Purged,
-}
-
-struct TenantRetention {
-    builder: SnapshotBuilder,
-    /// The last complete snapshot. It is older than `builder` during a transfer of several messages.
-    rules: Option<Arc<RetentionRules>>,
-    /// `None` during such a transfer.
-    reuse_until: Option<Instant>,
-    _builder_charge: MemoryCharge,
-}
-
-impl TenantRetention {
-    /// Blocks. The result has `rules` if `update` completes the snapshot.
-    fn new(store: &Store, mut builder: SnapshotBuilder, update: RetentionUpdate) -> Result<Self> {
-        let snapshot = builder.apply_update(update)?;
-        let rules = snapshot.map(|snapshot| store.create_retention_rules(snapshot)).transpose()?;
-        let _builder_charge = store.charge_metadata(builder.get_size_bytes());
-        Ok(Self { builder, rules: rules.map(Arc::new), reuse_until: None, _builder_charge })
-    }
-}
-
-impl RetentionCache {
-    pub fn get_rules(&self, tenant_id: TenantId) -> Option<Arc<RetentionRules>> {
-        match self.0.lock().get(&tenant_id)? {
-            CachedRetention::Live(tenant) => tenant.rules.clone(),
-            CachedRetention::Purged => None,
-        }
-    }
-
-    fn get_builder(&self, tenant_id: TenantId) -> SnapshotBuilder {
-        match self.0.lock().get(&tenant_id) {
-            Some(CachedRetention::Live(tenant)) => tenant.builder.clone(),
-            _ => SnapshotBuilder::default(),
-        }
-    }
-
-    pub fn is_purged(&self, tenant_id: TenantId) -> bool {
-        matches!(self.0.lock().get(&tenant_id), Some(CachedRetention::Purged))
-    }
-
-    pub fn remove_tenant(&self, tenant_id: TenantId) {
-        self.0.lock().remove(&tenant_id);
-    }
-
-    fn is_reusable(&self, tenant_id: TenantId, now: Instant) -> bool {
-        self.0.lock().get(&tenant_id).is_some_and(|cached| match cached {
-            CachedRetention::Live(tenant) => Some(now) < tenant.reuse_until,
-            CachedRetention::Purged => true,
-        })
-    }
-
-    /// Stores the result of a request with `request_cursor`, unless a concurrent request got further.
-    /// Otherwise the result replaces even a higher version, which describes entries that the log has lost.
-    fn insert_tenant(
-        &self,
-        tenant_id: TenantId,
-        request_cursor: RetentionCursor,
-        mut tenant: TenantRetention,
-    ) {
-        tenant.reuse_until = tenant.rules.as_ref().map(|rules| {
-            Instant::now() + REUSE_DURATION_PER_TIMELINE * rules.get_timeline_count() as u32
-        });
-        let mut tenants = self.0.lock();
-        match tenants.get(&tenant_id) {
-            Some(CachedRetention::Purged) => return,
-            Some(CachedRetention::Live(cached)) => {
-                let get_version =
-                    |tenant: &TenantRetention| Some(tenant.rules.as_ref()?.get_version());
-                if cached.builder.get_cursor() != request_cursor
-                    && get_version(&tenant) <= get_version(cached)
-                {
-                    return;
-                }
-                tenant.rules = tenant.rules.or_else(|| cached.rules.clone());
-            }
-            None => {}
-        }
-        tenants.insert(tenant_id, CachedRetention::Live(tenant));
-    }
-}
 
 impl Node {
     /// Returns the cached snapshot, unless the segment has another history than the one it describes.

@@ -1,62 +1,44 @@
 //! Bounds the records that a partition has proposed and not yet applied, and admits the others in
 //! fair order. A light tenant's record therefore follows a few milliseconds of other work at most.
 
+mod semaphore;
+
 use std::time::Duration;
 
 use pagefork_catalog::RecordCommand;
 use pagefork_protocol::{record::Record, tenant::Engine};
-use pagefork_scheduler::{
-    FairSemaphore, Isolation, Permit, PermitRequest, Priority, QueueLimits, SemaphoreConfig,
-};
+use pagefork_scheduler::{Permit, PermitRequest, Priority};
 use pagefork_types::{Error, ErrorCode, Result};
 use tokio::time;
 
-use crate::partition::PartitionMachine;
+pub(crate) use self::semaphore::Admission;
+use crate::partition::Partition;
 
 /// Applying a record takes about as long as replicating this many bytes.
 const RECORD_COST_BYTES: u64 = 2 << 10;
-const MAX_IN_FLIGHT_BYTES: u64 = 2 << 20;
-/// Light tenants may add this much without waiting for an entry to commit.
-const RESERVED_BYTES: u64 = 2 << 20;
-const MAX_LIGHT_COST_BYTES: u64 = 64 << 10;
-const QUEUE_LIMITS: QueueLimits = QueueLimits { max_item_count: 32_768, max_cost: 64 << 20 };
 const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(crate) struct Admission(FairSemaphore);
-
-impl Admission {
-    pub fn new(isolation: Isolation) -> Self {
-        Self(FairSemaphore::new(SemaphoreConfig {
-            isolation,
-            permit_count: MAX_IN_FLIGHT_BYTES,
-            reserved_permit_count: RESERVED_BYTES,
-            max_light_cost: MAX_LIGHT_COST_BYTES,
-            queue_limits: QUEUE_LIMITS,
-        }))
-    }
-
+impl Partition {
     /// Refuses new work with `Overloaded`, and the rest with `Unavailable`, which the client retries.
-    pub async fn admit_record(
-        &self,
-        machine: &PartitionMachine,
-        command: &RecordCommand,
-    ) -> Result<Permit> {
+    pub async fn admit_record(&self, command: &RecordCommand) -> Result<Permit> {
         let RecordCommand { tenant_id, ref record, .. } = *command;
         let page_bytes = record.get_pages().map_or(0, |pages| pages.as_bytes().len());
         let cost = RECORD_COST_BYTES + page_bytes as u64;
         let request =
             PermitRequest { tenant_id, priority: Priority::Low, cost, permit_count: cost };
-        if let Some(permit) = self.0.try_acquire_permit(request) {
+        if let Some(permit) = self.admission.0.try_acquire_permit(request) {
             return Ok(permit);
         }
         let (is_protected, is_postgres) =
-            machine.0.read().catalog.get_tenant(tenant_id).map_or((false, false), |tenant| {
+            self.machine.0.read().catalog.get_tenant(tenant_id).map_or((false, false), |tenant| {
                 (tenant.is_protected_write(record), tenant.get_info().engine != Engine::Sqlite)
             });
         let request =
             PermitRequest { priority: Priority::from_protection(is_protected), ..request };
         let message =
-            match Box::pin(time::timeout(WAIT_TIMEOUT, self.0.acquire_permit(request))).await {
+            match Box::pin(time::timeout(WAIT_TIMEOUT, self.admission.0.acquire_permit(request)))
+                .await
+            {
                 Ok(Ok(permit)) => return Ok(permit),
                 Ok(Err(cause)) => Error::from(cause).message,
                 Err(_) => format!("the log is overloaded, and the record waited {WAIT_TIMEOUT:?}"),

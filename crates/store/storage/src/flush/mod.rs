@@ -5,68 +5,25 @@
 //! - Flushes for memory start below the least amount at which a record is rejected, so a rejection
 //!   implies flushes that end it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+mod queue;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagefork_layers::{SegmentGuard, SegmentSummary};
-use pagefork_types::{Result, SegmentKey, TenantId};
-use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{self, Instant},
-};
+use pagefork_types::{Result, SegmentKey};
+use tokio::time::{self, Instant};
 
+pub(crate) use self::queue::FlushQueue;
 use crate::{
     node::Node,
     policy::compute_flush_delay,
     rewrite::{RewriteKind, RewritePlan},
 };
 
-/// For the large flushes of each tenant, and for the batches of small segments.
-const MAX_FLUSHES_PER_OWNER: usize = 2;
-/// For the large flushes of all tenants.
-const MAX_LARGE_FLUSHES: usize = 16;
 /// The queue is examined at least this many times per `flush_age`.
 const CHECKS_PER_FLUSH_AGE: u32 = 64;
 /// Requests that arrive within this time share one examination, and so one file.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
-
-#[derive(Clone, Copy)]
-struct QueuedFlush {
-    first_write_time: Instant,
-    is_requested: bool,
-}
-
-#[derive(Default)]
-pub(crate) struct FlushQueue {
-    segments: Mutex<BTreeMap<SegmentKey, QueuedFlush>>,
-    /// The tenant of each running flush; `None` for a batch of small segments.
-    running_owners: Mutex<Vec<Option<TenantId>>>,
-    signal: Notify,
-}
-
-impl FlushQueue {
-    fn has_free_slot(&self, owner: Option<TenantId>) -> bool {
-        let owners = self.running_owners.lock();
-        owners.iter().filter(|&&other| other == owner).count() < MAX_FLUSHES_PER_OWNER
-            && (owner.is_none() || owners.iter().flatten().count() < MAX_LARGE_FLUSHES)
-    }
-
-    fn release_slot(&self, owner: Option<TenantId>) {
-        let mut owners = self.running_owners.lock();
-        let index = owners.iter().position(|&other| other == owner);
-        owners.swap_remove(index.expect("the flush is running"));
-        self.signal.notify_one();
-    }
-
-    fn add_segment(&self, key: SegmentKey, is_requested: bool) {
-        let create_entry = || QueuedFlush { first_write_time: Instant::now(), is_requested };
-        self.segments.lock().entry(key).or_insert_with(create_entry).is_requested |= is_requested;
-    }
-}
 
 impl Node {
     /// Notes that a record was applied to the segment of `summary`.

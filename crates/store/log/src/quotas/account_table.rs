@@ -1,0 +1,21 @@
+//! The table of a partition's quota accounts.
+
+use pagefork_types::TenantId;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::account::Account;
+
+/// The accounts of a partition's recently active tenants.
+#[derive(Default)]
+pub(crate) struct Accounts(pub(super) Mutex<FxHashMap<TenantId, Box<Account>>>);
+
+impl Accounts {
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
+    pub(super) fn list_tenant_ids(&self) -> Vec<TenantId> {
+        self.0.lock().keys().copied().collect()
+    }
+}

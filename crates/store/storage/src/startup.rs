@@ -1,0 +1,148 @@
+//! Starts a storage node: opens its store, adds its routes and spawns its background tasks.
+
+use std::sync::Arc;
+
+use pagefork_layers::Store;
+use pagefork_membership::NodeContext;
+use pagefork_protocol::storage::{FenceSegments, IngestRecords};
+use pagefork_rpc::Router;
+use pagefork_types::Result;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{
+    StorageConfig,
+    admin::{
+        CompactEverything, DropCaches, FlushEverything, GetStorageStatistics, StorageStatistics,
+    },
+    compaction::CompactionQueue,
+    disk_space::{DiskSpace, SpaceLedger},
+    export::{EndExport, Exports},
+    flush::FlushQueue,
+    node::{Counters, Node, PROGRESS_SIGNAL_COUNT},
+    pacer::Pacer,
+    repair::Repairs,
+    replaced::RemovalCandidates,
+    retention::RetentionCache,
+    sweep::SweptSegments,
+    work_scheduler::WorkScheduler,
+};
+
+const DIRECTORY_NAME: &str = "layers";
+
+/// A handle to a running storage node. Dropping it does not stop the node.
+#[derive(Clone)]
+pub struct StorageNode(Arc<Node>);
+
+impl StorageNode {
+    pub fn get_statistics(&self) -> StorageStatistics {
+        self.0.get_statistics()
+    }
+
+    /// Does what [`CompactEverything`] does.
+    pub async fn compact_everything(&self) -> Result<()> {
+        self.0.compact_everything().await
+    }
+}
+
+/// Recovers the node's segments, adds its routes to `router` and spawns its background tasks.
+pub async fn start_storage_node(
+    context: NodeContext,
+    mut config: StorageConfig,
+    router: &mut Router,
+) -> Result<StorageNode> {
+    let NodeContext {
+        environment,
+        cluster,
+        address,
+        data_directory,
+        memory_budget_bytes,
+        isolation,
+    } = context;
+    config.store.isolation = isolation;
+    config.store.cache_bytes = config.cache_bytes.unwrap_or(memory_budget_bytes / 2);
+    let has_replicas = cluster.get_map().storage_replica_count > 1;
+    let (store_environment, options) = (environment.clone(), config.store.clone());
+    let directory = data_directory.join(DIRECTORY_NAME);
+    let open_store = move || Store::open(store_environment, directory, options, has_replicas);
+    let store = Arc::new(environment.run_blocking(open_store).await?);
+    let max_unflushed_bytes = config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4);
+    let file_system = environment.file_system.clone();
+    let ledger = SpaceLedger::new(store.clone(), file_system, data_directory, max_unflushed_bytes);
+    let node = Arc::new(Node {
+        store,
+        max_unflushed_bytes,
+        ledger: Arc::new(ledger),
+        disk_space: DiskSpace::default(),
+        collection_limits: Mutex::default(),
+        counters: Counters::default(),
+        scheduler: WorkScheduler::new(&config),
+        disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
+        flush_queue: FlushQueue::default(),
+        flush_pacer: Pacer::new(config.flush_bytes_per_second),
+        compaction_queue: CompactionQueue::new(config.store.isolation),
+        swept_segments: SweptSegments::default(),
+        write_error_time: Mutex::default(),
+        compaction_pacer: Pacer::new(config.compaction_bytes_per_second),
+        scan_pacer: Pacer::new(config.compaction_bytes_per_second),
+        retention: RetentionCache::default(),
+        repairs: Repairs::new(&environment, &config),
+        exports: Exports::default(),
+        removal_candidates: RemovalCandidates::default(),
+        incarnation: environment.random.generate_u64().into(),
+        progress_signals: (0..PROGRESS_SIGNAL_COUNT).map(|_| Notify::new()).collect(),
+        environment,
+        cluster,
+        address,
+        config,
+    });
+    node.store.set_naive_ancestor_walk(node.config.baselines.naive_ancestor_walk);
+    node.store.list_startup_errors().iter().for_each(|(key, error)| node.report_error(*key, error));
+    add_routes(&node, router);
+    node.start_load_reports();
+    if node.store.has_quarantined_files() {
+        tokio::spawn(node.clone().run_quarantine());
+    }
+    tokio::spawn(node.clone().run_flushes());
+    tokio::spawn(node.clone().run_compactions());
+    tokio::spawn(node.clone().run_sweeps());
+    tokio::spawn(node.clone().run_scrubs());
+    tokio::spawn(node.clone().run_cleanup());
+    tokio::spawn(node.clone().monitor_disk_space());
+    if isolation.is_enabled() {
+        tokio::spawn(node.clone().monitor_garbage_backlog());
+    }
+    Ok(StorageNode(node))
+}
+
+fn add_routes(node: &Arc<Node>, router: &mut Router) {
+    router.add_route(node.clone(), async |node, request: IngestRecords| {
+        node.cluster.get_map().check_log_leader(&request.leader_partition)?;
+        Ok(node.ingest_records(request).await)
+    });
+    router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
+    router.add_route(node.clone(), async |node, request| node.start_repairs(request));
+    router.add_route(node.clone(), async |node, FenceSegments { segments }| {
+        segments.into_iter().for_each(|key| node.fence_segment(key));
+        Ok(())
+    });
+    router.add_inline_route(node.clone(), Node::serve_read);
+    router.add_route(node.clone(), Node::scrub_segment);
+    router.add_route(node.clone(), Node::compute_digests);
+    router.add_route(node.clone(), Node::list_versions);
+    router.add_route(node.clone(), Node::read_blocks);
+    router.add_route(node.clone(), Node::compare_positions);
+    router.add_route(node.clone(), Node::begin_export);
+    router.add_route(node.clone(), Node::read_export);
+    router.add_route(node.clone(), async |node, EndExport { export_id }| {
+        node.exports.remove_export(export_id);
+        Ok(())
+    });
+    router.add_route(node.clone(), async |node, GetStorageStatistics| Ok(node.get_statistics()));
+    router.add_route(node.clone(), async |node, DropCaches| {
+        node.store.drop_cache();
+        Ok(())
+    });
+    router.add_route(node.clone(), async |node, CompactEverything| node.compact_everything().await);
+    router.add_route(node.clone(), async |node, FlushEverything| node.flush_everything().await);
+}
