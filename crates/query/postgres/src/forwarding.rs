@@ -7,7 +7,6 @@
 //! Invariant: each chunk names its offset in its stream, so a resent request neither repeats nor skips a byte.
 
 use std::{
-    convert::Infallible,
     future,
     sync::{
         Arc,
@@ -17,67 +16,30 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefork_membership::Cluster;
-use pagefork_platform::Stream;
-use pagefork_protocol::{Request, cluster::Ping, define_request};
-use pagefork_rpc::{Router, format_relayed_address};
-use pagefork_store_client::NodeLease;
-use pagefork_types::{Error, PartitionId, Result, ensure, error};
+use pagefork_rpc::Router;
+use pagefork_types::{Result, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use tokio::{
     io::{self, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf},
-    sync::{Mutex as AsyncMutex, Notify, watch},
+    sync::{Mutex as AsyncMutex, Notify},
     time,
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     Service,
-    protocol_state::ProtocolState,
+    forwarding_protocol::{
+        OpenSession, ReceiveResponseBytes, RenewSession, RouteNumber, SendRequestBytes, SessionId,
+        StreamOffset, WatchSession,
+    },
     relay::{PROBE_INTERVAL, RelayBuffer},
-    session::{SessionRequest, serve_session},
+    session::serve_session,
+    session_request::SessionRequest,
 };
 
-/// If the owner does not accept a session within this time, the login tries another route.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(8);
-/// A renewal that is unanswered for this long starts a search for another route.
-const REROUTE_TIMEOUT: Duration = Duration::from_secs(1);
 const CHUNK_BYTES: usize = 128 * 1024;
-
-/// Random.
-type SessionId = u64;
-/// The number of earlier bytes in one direction of a session.
-type StreamOffset = u64;
-/// Counts the changes of a session's route.
-type RouteNumber = u64;
-
-/// Is answered at once. The instance may start afterwards.
-#[derive(Serialize, Deserialize)]
-pub struct OpenSession(SessionId, SessionRequest);
-define_request!(420, OpenSession => ());
-
-/// No bytes mean that the client has closed its connection.
-#[derive(Serialize, Deserialize)]
-pub struct SendRequestBytes(SessionId, StreamOffset, Bytes);
-define_request!(421, SendRequestBytes => ());
-
-/// Waits for bytes. None mean that the session has ended.
-#[derive(Serialize, Deserialize)]
-pub struct ReceiveResponseBytes(SessionId, StreamOffset);
-define_request!(422, ReceiveResponseBytes => Bytes);
-
-#[derive(Serialize, Deserialize)]
-pub struct RenewSession(SessionId);
-define_request!(423, RenewSession => ());
-
-/// Is answered when the session has ended, so that the owner notices the end of the RPC connection.
-#[derive(Serialize, Deserialize)]
-pub struct WatchSession(SessionId, RouteNumber);
-define_request!(426, WatchSession => ());
 
 /// The sessions that other nodes forward to this one.
 #[derive(Default)]
@@ -263,162 +225,14 @@ fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest)
     });
 }
 
-/// A session that this node forwards to the branch's owner. Dropping it closes it.
-pub struct RemoteSession {
-    cluster: Cluster,
-    partition_id: PartitionId,
-    /// The address that the owner advertises.
-    owner_address: String,
-    /// `owner_address`, or its relayed form.
-    route_address: watch::Sender<String>,
-    node_lease: NodeLease,
-    id: SessionId,
-    login_response: Bytes,
-}
-
-fn create_unreachable_owner_error() -> Error {
-    error!(Unavailable, "the query node that runs the branch is unreachable; reconnect")
-}
-
-impl RemoteSession {
-    /// Returns once the owner has answered the login. Until then the client has seen nothing of it, so
-    /// the caller can repeat the call. `failure_count` is the number of earlier calls for this login.
-    pub async fn open(
-        service: &Service,
-        owner_address: &str,
-        request: &SessionRequest,
-        failure_count: usize,
-    ) -> Result<Self> {
-        let partition_id = request.branch.tenant_id.get_partition_id();
-        let relays = service.cluster.get_map().list_replica_addresses(partition_id);
-        // A route search misses a relay whose link is slow, so every second attempt uses one without a search.
-        let route_address = match relays.iter().cycle().nth(failure_count / 2) {
-            Some(relay) if failure_count % 2 == 1 => format_relayed_address(owner_address, relay),
-            _ => service.cluster.find_node_route(owner_address.to_owned(), partition_id).await,
-        };
-        let mut session = Self {
-            cluster: service.cluster.clone(),
-            partition_id,
-            owner_address: owner_address.to_owned(),
-            route_address: watch::Sender::new(route_address.clone()),
-            node_lease: service.client.hold_node_lease(partition_id, &service.address),
-            id: rand::random(),
-            login_response: Bytes::new(),
-        };
-        let request =
-            SessionRequest { forward_count: request.forward_count + 1, ..request.clone() };
-        let open_request = OpenSession(session.id, request);
-        session.cluster.get_rpc_client().call(&route_address, &open_request, OPEN_TIMEOUT).await?;
-        session.notify_owner(WatchSession(session.id, 0));
-        session.login_response = tokio::select! {
-            bytes = session.call_owner(ReceiveResponseBytes(session.id, 0)) => bytes?,
-            Err(error) = session.renew_session() => return Err(error),
-        };
-        ensure!(!session.login_response.is_empty(), Unavailable, "the owner is stopping");
-        Ok(session)
-    }
-
-    pub async fn forward_client(
-        self,
-        client: &mut impl Stream,
-        protocol: &ProtocolState,
-    ) -> Result<()> {
-        let (mut reader, mut writer) = io::split(client);
-        let forward_requests = async {
-            let (mut buffer, mut offset) = (RelayBuffer::default(), 0);
-            while let Some(bytes) = buffer.read_bytes(&mut reader).await {
-                protocol.record_request(bytes);
-                self.call_owner(SendRequestBytes(self.id, offset, Bytes::copy_from_slice(bytes)))
-                    .await?;
-                offset += bytes.len() as u64;
-            }
-            Ok(())
-        };
-        let forward_responses = async {
-            let (mut bytes, mut offset) = (self.login_response.clone(), 0);
-            while !bytes.is_empty() {
-                protocol.send_response(&mut writer, &bytes).await?;
-                offset += bytes.len() as u64;
-                bytes = self.call_owner(ReceiveResponseBytes(self.id, offset)).await?;
-            }
-            Ok(())
-        };
-        tokio::select! {
-            result = forward_requests => result,
-            result = forward_responses => result,
-            Err(error) = self.renew_session() => Err(error),
-            () = self.node_lease.wait_for_peer_expiry(&self.owner_address) => Err(create_unreachable_owner_error()),
-        }
-    }
-
-    async fn renew_session(&self) -> Result<Infallible> {
-        let mut route_number = 0;
-        loop {
-            time::sleep(RENEWAL_INTERVAL).await;
-            tokio::select! {
-                result = self.call_owner(RenewSession(self.id)) => result?,
-                never = self.search_routes(&mut route_number) => match never {},
-            }
-        }
-    }
-
-    async fn search_routes(&self, route_number: &mut RouteNumber) -> Infallible {
-        loop {
-            time::sleep(REROUTE_TIMEOUT).await;
-            let address =
-                self.cluster.find_node_route(self.owner_address.clone(), self.partition_id).await;
-            // A search that finds no route returns the direct address.
-            if *self.route_address.borrow() != address
-                && self
-                    .cluster
-                    .get_rpc_client()
-                    .call(&address, &Ping, REROUTE_TIMEOUT)
-                    .await
-                    .is_ok()
-            {
-                self.route_address.send_replace(address);
-                *route_number += 1;
-                self.notify_owner(WatchSession(self.id, *route_number));
-            }
-        }
-    }
-
-    /// Sends `request` again whenever the route changes.
-    async fn call_owner<R: Request>(&self, request: R) -> Result<R::Response> {
-        let mut routes = self.route_address.subscribe();
-        loop {
-            let response =
-                self.cluster.get_rpc_client().send_request(&routes.borrow_and_update(), &request);
-            tokio::select! {
-                biased;
-                _ = routes.changed() => {}
-                result = response => return result.map_err(|cause| {
-                    tracing::debug!(%cause, "lost a forwarded session");
-                    create_unreachable_owner_error()
-                }),
-            }
-        }
-    }
-
-    /// Queues `request` at once, and ignores its response.
-    fn notify_owner(&self, request: impl Request) {
-        drop(self.cluster.get_rpc_client().send_request(&self.route_address.borrow(), &request));
-    }
-}
-
-impl Drop for RemoteSession {
-    fn drop(&mut self) {
-        // If the request is lost, the session expires.
-        self.notify_owner(SendRequestBytes(self.id, 0, Bytes::new()));
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use pagefork_fuzz::fuzz_request;
     use tokio::io::AsyncReadExt;
 
     use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(2);
     use crate::{cancellation::CancelStatements, fork_preparation::PrepareFork};
 
     #[tokio::test(start_paused = true)]
@@ -426,7 +240,7 @@ mod tests {
         let (client_end, mut server_end) = io::duplex(4);
         let (mut reader, mut writer) = split_client_end(client_end);
         let mut received = [0; 4];
-        time::timeout(OPEN_TIMEOUT, writer.write_chunk(0, b"abcdef")).await.unwrap_err();
+        time::timeout(TIMEOUT, writer.write_chunk(0, b"abcdef")).await.unwrap_err();
         server_end.read_exact(&mut received).await.unwrap();
         for (offset, bytes) in [(0, "abcdef"), (6, "g"), (0, "abcdef"), (7, "h")] {
             writer.write_chunk(offset, bytes.as_bytes()).await.unwrap();
@@ -460,7 +274,7 @@ mod tests {
                 },
             )
         };
-        time::timeout(OPEN_TIMEOUT, end_session).await.unwrap().unwrap();
+        time::timeout(TIMEOUT, end_session).await.unwrap().unwrap();
         assert!(session.upgrade().is_none());
     }
 

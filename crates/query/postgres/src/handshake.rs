@@ -12,7 +12,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Service, cancellation,
-    session::{SessionRequest, serve_session},
+    session::serve_session,
+    session_request::SessionRequest,
     user_name::{DEFAULT_DATABASE, parse_user_name},
     wire::{self, Packet, Parameters, send_bytes},
 };

@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 use pagefork_types::{Result, ensure, error};
 use tokio::{io::AsyncReadExt, sync::Mutex, time};
 
-use crate::{Installation, runtime::Runtime, sandbox::Program};
+use crate::{
+    Installation,
+    sandbox::{Program, Sandbox},
+};
 
 const INITDB_TIMEOUT: Duration = Duration::from_secs(600);
 const SUCCESS_MARKER: &str = "initdb succeeded";
@@ -17,8 +20,8 @@ pub struct InitdbCheck(Mutex<BTreeSet<u8>>);
 impl InitdbCheck {
     pub async fn check_installation(
         &self,
-        runtime: &Runtime,
         installation: &Installation,
+        take_sandbox: impl Future<Output = Result<Sandbox>>,
     ) -> Result<()> {
         let (mut passed_versions, major_version) =
             (self.0.lock().await, installation.major_version);
@@ -36,7 +39,7 @@ impl InitdbCheck {
             environment: installation.create_environment(),
             nice_increment: 0,
         };
-        let (mut sandbox, mut output) = (runtime.take_sandbox().await?, Vec::new());
+        let (mut sandbox, mut output) = (take_sandbox.await?, Vec::new());
         let run =
             async { sandbox.start_program(&program, None).await?.read_to_end(&mut output).await };
         let result = time::timeout(INITDB_TIMEOUT, run).await;

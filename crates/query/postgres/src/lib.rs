@@ -14,6 +14,7 @@ mod cancellation;
 mod collations;
 mod fork_preparation;
 mod forwarding;
+mod forwarding_protocol;
 mod handshake;
 mod initdb_check;
 mod installation;
@@ -24,10 +25,12 @@ mod pacing;
 mod protocol_state;
 mod registry;
 mod relay;
+mod remote_session;
 mod runtime;
 mod sandbox;
 mod server;
 mod session;
+mod session_request;
 mod start_queue;
 mod tenant;
 mod token_lease;
@@ -53,7 +56,8 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     cancellation::CancelKeys, fork_preparation::SilentOwners, forwarding::ForwardedSessions,
-    metrics::Metrics, registry::Registry, runtime::Runtime, start_queue::StartQueue,
+    metrics::Metrics, registry::Registry, runtime::Runtime, session_request::SessionRequest,
+    start_queue::StartQueue,
 };
 pub use crate::{
     installation::{Installation, find_installations, select_installation},
@@ -210,14 +214,14 @@ impl PostgresService {
                 path.display()
             ));
         }
-        runtime.initdb_check.check_installation(runtime, installation).await?;
+        runtime.initdb_check.check_installation(installation, runtime.take_sandbox()).await?;
         Ok(Engine::Postgres { major_version: installation.major_version })
     }
 
     /// Creates the data directory of a new tenant, so that its forks share it. Otherwise the first
     /// connection to each branch would.
     pub async fn initialize_tenant(&self, tenant_id: TenantId) -> Result<()> {
-        let request = session::SessionRequest {
+        let request = SessionRequest {
             branch: BranchAddress {
                 tenant_id,
                 principal: Principal::Admin,

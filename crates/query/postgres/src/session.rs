@@ -2,17 +2,14 @@
 
 use std::{
     future,
-    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use pagefork_platform::Stream;
-use pagefork_protocol::{ownership::NodeLeaseState, tenant::Principal};
-use pagefork_store_client::{BranchAddress, ConnectionPermit};
-use pagefork_types::{Error, ErrorCode, Result, TenantId, ensure, error};
-use serde::{Deserialize, Serialize};
+use pagefork_protocol::ownership::NodeLeaseState;
+use pagefork_store_client::ConnectionPermit;
+use pagefork_types::{Error, ErrorCode, Result, ensure, error};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     time,
@@ -20,13 +17,14 @@ use tokio::{
 
 use crate::{
     Service,
-    forwarding::RemoteSession,
     protocol_state::ProtocolState,
     registry::{InstanceLease, acquire_instance, create_stopping_error},
     relay::relay_session,
+    remote_session::RemoteSession,
     server::{Login, Role},
+    session_request::SessionRequest,
     token_lease::TokenLease,
-    wire::{Parameters, close_stream},
+    wire::close_stream,
 };
 
 /// Bounds the attempts to find an owner while the ownership keeps changing.
@@ -38,28 +36,6 @@ const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Its buffer has one byte, which suffices to notice the end of the connection.
 type ClientStream = BufReader<Box<dyn Stream>>;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct SessionRequest {
-    #[serde(with = "BranchAddressFields")]
-    pub branch: BranchAddress,
-    /// Absent if a node opens the session only to start the instance.
-    pub token: Option<String>,
-    pub client_ip: Option<IpAddr>,
-    pub database: Bytes,
-    /// The other parameters of the startup packet.
-    pub settings: Parameters,
-    /// How many nodes have forwarded it.
-    pub forward_count: u8,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "BranchAddress")]
-struct BranchAddressFields {
-    tenant_id: TenantId,
-    principal: Principal,
-    name: String,
-}
 
 pub enum Route {
     Local { lease: InstanceLease, role: Role, permit: ConnectionPermit },

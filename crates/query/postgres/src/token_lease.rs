@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_types::{Error, ErrorCode, Result};
 use tokio::time;
 
-use crate::{Service, session::SessionRequest};
+use crate::{Service, session_request::SessionRequest};
 
 const BRANCH_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
