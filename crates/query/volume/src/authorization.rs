@@ -3,37 +3,16 @@
 //! Invariant: WAL that can contain a backend's commit record is sent to the log only before the deadline
 //! of a confirmation that the backend's token is not revoked. The token may expire once the commit has begun.
 
-use std::{
-    future,
-    pin::{Pin, pin},
-    sync::Arc,
-    task::Poll,
-    time::Duration,
-};
+use std::{future, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use pagefork_types::{Result, ensure};
 use tokio::time::{self, Instant};
 
-use crate::{ClientBackend, branch::Branch};
+use crate::{ClientBackend, backends::PendingCommit, branch::Branch};
 
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The time in which a backend without a valid token can show that it has no commit record in flight.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
-
-pub trait CommitAuthorizer: Send + Sync {
-    /// Returns until when the backend's token counts as not revoked, or `None` if it is revoked.
-    fn confirm_token(&self) -> Pin<Box<dyn Future<Output = Option<Instant>> + Send + '_>>;
-
-    /// Like `confirm_token`, but also returns `None` once the token has expired or the session has ended.
-    fn authorize_commit(&self) -> Pin<Box<dyn Future<Output = Option<Instant>> + Send + '_>>;
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct PendingCommit {
-    /// The number of the first commit of WAL that can contain the commit record.
-    first_commit_number: u64,
-    deadline: Instant,
-}
 
 impl Branch {
     /// Returns whether the process may write a commit record. With `has_changes`, its transaction

@@ -7,10 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use pagefork_pagefs::{
-    Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource,
-    Transaction,
+    FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource, Transaction,
 };
-use pagefork_protocol::{ownership::OwnershipClaim, tenant::PostgresTag};
+use pagefork_protocol::ownership::OwnershipClaim;
 use pagefork_store_client::{Client, Snapshot, TenantQuota};
 use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, error};
 use parking_lot::Mutex;
@@ -19,7 +18,11 @@ use tokio::time;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    backends::ClientBackends, commits::Commits, cpu_meter::CpuMeter, policy::PersistPolicy,
+    backends::ClientBackends,
+    branch_state::{BranchState, Head},
+    commit_queues::Commits,
+    cpu_meter::CpuMeter,
+    policy::PersistPolicy,
 };
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -46,20 +49,6 @@ pub(crate) struct Branch {
     fence_cause: OnceLock<Error>,
 }
 
-pub(crate) struct BranchState {
-    pub file_system: FileSystem,
-    /// It changes atomically with `FileSystem::release_changes`.
-    pub head: Head,
-    pub policy: PersistPolicy,
-    /// The next commit of WAL records it in the branch's history.
-    pub schema_change_count: u32,
-    /// The number of the first commit of WAL that can contain the last commit record of a client.
-    pub transaction_commit_number: u64,
-    pub operation_count: u64,
-    /// This node was the owner at some later time.
-    pub confirmed_time: Instant,
-}
-
 /// The pages that one operation has fetched, each with the LSN at which it was read. The operation holds
 /// them because the cache might not.
 #[derive(Default)]
@@ -76,35 +65,6 @@ impl FetchedPages {
     fn add_pages(&mut self, snapshot: &Snapshot, page_numbers: &[PageNumber], pages: Vec<Bytes>) {
         let lsn = snapshot.get_info().lsn;
         self.0.extend(page_numbers.iter().copied().zip(pages.into_iter().map(|page| (lsn, page))));
-    }
-}
-
-/// The last commit.
-pub(crate) struct Head {
-    pub snapshot: Snapshot,
-    /// The last commit of the `Data` domain. Commits of WAL are far more frequent.
-    pub data_lsn: Lsn,
-    /// The number of the last commit of the `Wal` domain.
-    pub wal_commit_count: u64,
-}
-
-impl Head {
-    pub fn new(snapshot: Snapshot) -> Self {
-        Self { data_lsn: snapshot.get_info().lsn, wal_commit_count: 0, snapshot }
-    }
-
-    pub fn get_lsn(&self) -> Lsn {
-        self.snapshot.get_info().lsn
-    }
-
-    pub fn get_tag(&self) -> PostgresTag {
-        self.snapshot.get_info().attributes.engine_tag.into()
-    }
-
-    /// Returns an LSN after which the page has not changed.
-    fn get_change_lsn(&self, page_number: PageNumber) -> Lsn {
-        let is_data = Domain::from_page_number(page_number) == Domain::Data;
-        if is_data { self.data_lsn } else { self.get_lsn() }
     }
 }
 

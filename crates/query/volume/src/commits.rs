@@ -4,23 +4,18 @@
 //! Invariant: a commit of the `Data` domain follows the commit of all WAL that was written before it.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use pagefork_pagefs::{Changes, Domain};
 use pagefork_protocol::tenant::{PostgresTag, TimelineAttributes};
-use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result};
-use tokio::{
-    sync::{Notify, watch},
-    time,
-};
+use pagefork_types::{ErrorCode, Lsn, PageNumber, Result};
+use tokio::time;
 
 use crate::{
-    branch::{Branch, BranchState, convert_file_error},
+    branch::{Branch, convert_file_error},
+    commit_queues::CommitTicket,
     encoding::build_commit,
     policy::{Phase, Urgency},
 };
@@ -33,36 +28,6 @@ const MAX_DIRTY_WAL_BYTES: u64 = 8 << 20;
 const MIN_STAGED_BYTES: u64 = 1 << 20;
 /// Storage nodes need about this long to reclaim the space of an aborted stage.
 const RESTAGING_DELAY: Duration = Duration::from_secs(10);
-
-#[derive(Default)]
-pub(crate) struct Commits {
-    wal: CommitQueue,
-    data: CommitQueue,
-    /// Held while a commit record is in flight, because each is built on the one before.
-    head_lock: tokio::sync::Mutex<()>,
-    /// Whether a commit record must reach the log before its token's last confirmation expires.
-    pub is_urgent: watch::Sender<bool>,
-}
-
-/// Commits are numbered from 1.
-struct CommitQueue {
-    /// This changes only under the lock of the branch's state.
-    frozen_count: AtomicU64,
-    requested_count: AtomicU64,
-    has_request: Notify,
-    committed_count: watch::Sender<Result<u64>>,
-}
-
-impl Default for CommitQueue {
-    fn default() -> Self {
-        Self {
-            frozen_count: AtomicU64::new(0),
-            requested_count: AtomicU64::new(0),
-            has_request: Notify::new(),
-            committed_count: watch::Sender::new(Ok(0)),
-        }
-    }
-}
 
 /// What a write to a WAL file says about the next flush.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,40 +48,6 @@ impl Flush {
             (false, true) => Self::Expected,
             (false, false) => Self::Unexpected,
         }
-    }
-}
-
-/// Identifies the commit that contains all of a domain's writes up to some instant.
-#[derive(Clone, Copy)]
-pub(crate) struct CommitTicket(Domain, u64);
-
-impl Commits {
-    fn get_queue(&self, domain: Domain) -> &CommitQueue {
-        if domain == Domain::Wal { &self.wal } else { &self.data }
-    }
-
-    pub fn fail_waiters(&self, cause: &Error) {
-        for queue in [&self.wal, &self.data] {
-            queue.committed_count.send_modify(|count| *count = Err(cause.clone()));
-        }
-    }
-
-    /// Taking the state proves that the caller holds its lock.
-    pub fn get_frozen_wal_count(&self, _: &BranchState) -> u64 {
-        self.wal.frozen_count.load(Relaxed)
-    }
-
-    /// Taking `state` proves that the caller holds its lock.
-    fn request_commit(&self, state: &BranchState, domain: Domain) -> CommitTicket {
-        let queue = self.get_queue(domain);
-        // A commit of the `Data` domain also purges WAL, so it is useful without dirty pages.
-        let is_needed =
-            domain == Domain::Data || !state.file_system.get_dirty_pages(domain).is_empty();
-        let count = queue.frozen_count.load(Relaxed) + u64::from(is_needed);
-        if queue.requested_count.fetch_max(count, Relaxed) < count {
-            queue.has_request.notify_one();
-        }
-        CommitTicket(domain, count)
     }
 }
 
@@ -283,6 +214,8 @@ impl Branch {
 
 #[cfg(test)]
 mod tests {
+    use pagefork_types::Error;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -7,6 +7,9 @@
 mod authorization;
 mod backends;
 mod branch;
+mod branch_state;
+mod branch_table;
+mod commit_queues;
 mod commits;
 mod cpu_meter;
 mod encoding;
@@ -14,9 +17,9 @@ mod fuse;
 mod mount;
 mod ownership;
 mod policy;
+mod storage_quota;
 mod volume;
 
-pub use authorization::CommitAuthorizer;
-pub use backends::ClientBackend;
+pub use backends::{ClientBackend, CommitAuthorizer};
 pub use mount::{Mount, MountConfig};
 pub use volume::Volume;

@@ -11,7 +11,7 @@ use pagefork_store_client::Client;
 use pagefork_types::{Error, PartitionId, Result, error};
 use tokio::{task::JoinHandle, time};
 
-use crate::{branch::Branch, mount::BranchTable};
+use crate::{branch::Branch, branch_table::BranchTable};
 
 /// How soon the instance of a deleted branch can be stopped. Safety does not depend on it.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -25,9 +25,9 @@ use self::{
 };
 use crate::{
     branch::{FetchedPages, OperationResult},
+    branch_table::BranchTable,
     commits::Flush,
     cpu_meter::CpuMeter,
-    mount::BranchTable,
 };
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;

@@ -1,33 +1,25 @@
-//! The node's one FUSE mount, and the table of branches that are attached to it.
+//! The node's one FUSE mount.
+
+mod attach;
 
 use std::{
     io,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::AtomicU64},
     thread,
-    time::Instant,
 };
 
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL};
 use pagefork_pagefs::MemoryBudget;
-use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
+use pagefork_protocol::ownership::OwnershipClaim;
 use pagefork_store_client::Client;
-use pagefork_types::{Result, TenantId, error};
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
+use pagefork_types::{Result, error};
 use tokio::runtime::Handle;
 
 use crate::{
-    Volume,
-    branch::{Branch, BranchState, Head, open_file_system},
-    fuse::FuseAdapter,
-    ownership::poll_ownership,
-    policy::PersistPolicy,
+    branch::Branch, branch_table::BranchTable, fuse::FuseAdapter, ownership::poll_ownership,
 };
 
 /// A wake-up costs more than a request, and a few busy threads need fewer than many idle ones.
@@ -46,20 +38,7 @@ pub struct MountConfig {
     pub memory_budget_bytes: u64,
 }
 
-#[derive(Default)]
-pub(crate) struct BranchTable(RwLock<FxHashMap<u64, Arc<Branch>>>);
-
-impl BranchTable {
-    pub fn get_branch(&self, volume_id: u64) -> Option<Arc<Branch>> {
-        self.0.read().get(&volume_id).cloned()
-    }
-
-    pub fn list_branches(&self) -> Vec<Arc<Branch>> {
-        self.0.read().values().cloned().collect()
-    }
-}
-
-/// It is unmounted when the last clone and the last [`Volume`] are dropped, or the process dies.
+/// It is unmounted when the last clone and the last [`crate::Volume`] are dropped, or the process dies.
 #[derive(Clone)]
 pub struct Mount(Arc<MountState>);
 
@@ -164,53 +143,9 @@ impl Mount {
         &self.0.runtime
     }
 
-    /// Takes the branch over from the owner in `info`, and shows its files to `uid` alone. Fails with
-    /// `HeadMoved` if the owner has changed since `info` was read.
-    pub async fn attach_volume(
-        &self,
-        tenant_id: TenantId,
-        info: &OwnerInfo,
-        uid: u32,
-        gid: u32,
-    ) -> Result<Volume> {
-        let MountState { client, node_address, budget, table, last_volume_id, .. } = &*self.0;
-        let confirmed_time = Instant::now();
-        let head =
-            Head::new(client.acquire_ownership(tenant_id, info, node_address.clone()).await?);
-        let timeline = info.snapshot.timeline;
-        let claim = OwnershipClaim { tenant_id, timeline_id: timeline.id, epoch: head.get_lsn() };
-
-        let file_system = match open_file_system(&head, budget).await {
-            Ok(file_system) => file_system,
-            Err(error) => {
-                self.release_ownership(claim).await;
-                return Err(error);
-            }
-        };
-        let is_new_fork = info.snapshot.lsn == timeline.fork_lsn;
-        let policy = PersistPolicy::new(&file_system, is_new_fork);
-        let schema_change_count = head.get_tag().schema_change_count;
-        let state = BranchState {
-            file_system,
-            head,
-            policy,
-            schema_change_count,
-            transaction_commit_number: 0,
-            operation_count: 0,
-            confirmed_time,
-        };
-        let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));
-        let volume_id = last_volume_id.fetch_add(1, Ordering::Relaxed) + 1;
-        table.0.write().insert(volume_id, branch.clone());
-        let volume = Volume::new(self.clone(), volume_id, branch.clone());
-        branch.discard_inherited_shutdown().await?;
-        branch.start_commit_tasks();
-        Ok(volume)
-    }
-
     pub(crate) async fn detach_branch(&self, volume_id: u64, branch: &Branch) {
         branch.fence_branch(error!(Unavailable, "the branch was detached from this query node"));
-        self.0.table.0.write().remove(&volume_id);
+        self.0.table.remove_branch(volume_id);
         // This frees the kernel's inodes and cached pages. It fails if the kernel has none.
         let notifier = self.0.notifier.clone();
         self.0.runtime.spawn_blocking(move || {

@@ -1,0 +1,73 @@
+//! Counts the requested, frozen and finished commits of a branch's `Wal` and `Data` domains.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use pagefork_pagefs::Domain;
+use pagefork_types::{Error, Result};
+use tokio::sync::{Notify, watch};
+
+use crate::branch_state::BranchState;
+
+#[derive(Default)]
+pub(crate) struct Commits {
+    pub wal: CommitQueue,
+    pub data: CommitQueue,
+    /// Held while a commit record is in flight, because each is built on the one before.
+    pub head_lock: tokio::sync::Mutex<()>,
+    /// Whether a commit record must reach the log before its token's last confirmation expires.
+    pub is_urgent: watch::Sender<bool>,
+}
+
+/// Commits are numbered from 1.
+pub(crate) struct CommitQueue {
+    /// This changes only under the lock of the branch's state.
+    pub frozen_count: AtomicU64,
+    pub requested_count: AtomicU64,
+    pub has_request: Notify,
+    pub committed_count: watch::Sender<Result<u64>>,
+}
+
+impl Default for CommitQueue {
+    fn default() -> Self {
+        Self {
+            frozen_count: AtomicU64::new(0),
+            requested_count: AtomicU64::new(0),
+            has_request: Notify::new(),
+            committed_count: watch::Sender::new(Ok(0)),
+        }
+    }
+}
+
+/// Identifies the commit that contains all of a domain's writes up to some instant.
+#[derive(Clone, Copy)]
+pub(crate) struct CommitTicket(pub Domain, pub u64);
+
+impl Commits {
+    pub fn get_queue(&self, domain: Domain) -> &CommitQueue {
+        if domain == Domain::Wal { &self.wal } else { &self.data }
+    }
+
+    pub fn fail_waiters(&self, cause: &Error) {
+        for queue in [&self.wal, &self.data] {
+            queue.committed_count.send_modify(|count| *count = Err(cause.clone()));
+        }
+    }
+
+    /// Taking the state proves that the caller holds its lock.
+    pub fn get_frozen_wal_count(&self, _: &BranchState) -> u64 {
+        self.wal.frozen_count.load(Relaxed)
+    }
+
+    /// Taking `state` proves that the caller holds its lock.
+    pub fn request_commit(&self, state: &BranchState, domain: Domain) -> CommitTicket {
+        let queue = self.get_queue(domain);
+        // A commit of the `Data` domain also purges WAL, so it is useful without dirty pages.
+        let is_needed =
+            domain == Domain::Data || !state.file_system.get_dirty_pages(domain).is_empty();
+        let count = queue.frozen_count.load(Relaxed) + u64::from(is_needed);
+        if queue.requested_count.fetch_max(count, Relaxed) < count {
+            queue.has_request.notify_one();
+        }
+        CommitTicket(domain, count)
+    }
+}

@@ -1,0 +1,63 @@
+//! Takes ownership of a branch, and adds it to the mount as a volume.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Instant,
+};
+
+use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
+use pagefork_types::{Result, TenantId};
+
+use super::{Mount, MountState};
+use crate::{
+    Volume,
+    branch::{Branch, open_file_system},
+    branch_state::{BranchState, Head},
+    policy::PersistPolicy,
+};
+
+impl Mount {
+    /// Takes the branch over from the owner in `info`, and shows its files to `uid` alone. Fails with
+    /// `HeadMoved` if the owner has changed since `info` was read.
+    pub async fn attach_volume(
+        &self,
+        tenant_id: TenantId,
+        info: &OwnerInfo,
+        uid: u32,
+        gid: u32,
+    ) -> Result<Volume> {
+        let MountState { client, node_address, budget, table, last_volume_id, .. } = &*self.0;
+        let confirmed_time = Instant::now();
+        let head =
+            Head::new(client.acquire_ownership(tenant_id, info, node_address.clone()).await?);
+        let timeline = info.snapshot.timeline;
+        let claim = OwnershipClaim { tenant_id, timeline_id: timeline.id, epoch: head.get_lsn() };
+
+        let file_system = match open_file_system(&head, budget).await {
+            Ok(file_system) => file_system,
+            Err(error) => {
+                self.release_ownership(claim).await;
+                return Err(error);
+            }
+        };
+        let is_new_fork = info.snapshot.lsn == timeline.fork_lsn;
+        let policy = PersistPolicy::new(&file_system, is_new_fork);
+        let schema_change_count = head.get_tag().schema_change_count;
+        let state = BranchState {
+            file_system,
+            head,
+            policy,
+            schema_change_count,
+            transaction_commit_number: 0,
+            operation_count: 0,
+            confirmed_time,
+        };
+        let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));
+        let volume_id = last_volume_id.fetch_add(1, Ordering::Relaxed) + 1;
+        table.insert_branch(volume_id, branch.clone());
+        let volume = Volume::new(self.clone(), volume_id, branch.clone());
+        branch.discard_inherited_shutdown().await?;
+        branch.start_commit_tasks();
+        Ok(volume)
+    }
+}

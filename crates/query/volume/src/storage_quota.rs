@@ -1,0 +1,44 @@
+//! Applies the tenant's storage quota to the processes that serve clients.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use pagefork_protocol::quota::StorageState;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::branch::Branch;
+
+/// A backend that writes this much WAL after the reserve is used up has its statement cancelled.
+const MAX_EXCESS_WAL_BYTES: u64 = 64 << 20;
+
+impl Branch {
+    /// Returns the state by which the process accepts or refuses a writing statement.
+    pub fn begin_backend_write(&self, pid: u32, is_freeing_space: bool) -> StorageState {
+        let Some(backend) = self.backends.find_backend(pid) else {
+            return StorageState::WithinQuota;
+        };
+        backend.is_freeing_space.store(is_freeing_space, Relaxed);
+        self.quota.get_storage_state()
+    }
+
+    /// Returns whether the process must not extend relations, which ends a statement that was accepted
+    /// within the quota.
+    pub fn is_growth_refused(&self, pid: u32) -> bool {
+        self.quota.get_storage_state() != StorageState::WithinQuota
+            && (self.backends.find_backend(pid))
+                .is_some_and(|backend| !backend.is_freeing_space.load(Relaxed))
+    }
+
+    /// Bounds a statement that was accepted within the quota, and extends no relation.
+    pub fn record_wal_write(&self, pid: u32, size_bytes: u64) {
+        if self.quota.get_storage_state() == StorageState::ReserveExhausted
+            && let Some(backend) = self.backends.find_backend(pid)
+            && !backend.is_freeing_space.load(Relaxed)
+            && backend.excess_wal_bytes.fetch_add(size_bytes, Relaxed) >= MAX_EXCESS_WAL_BYTES
+            && let Some(pid) = Pid::from_raw(pid as i32)
+        {
+            backend.excess_wal_bytes.store(0, Relaxed);
+            // The process cannot exit while it waits for the reply to its write, so `pid` is valid.
+            let _ = kill_process(pid, Signal::INT);
+        }
+    }
+}
