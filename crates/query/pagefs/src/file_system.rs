@@ -7,9 +7,11 @@ use pagefork_types::PageNumber;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, PageSource, Transaction,
-    format::PAGE_BYTES, postgres,
+    ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, format::PAGE_BYTES,
 };
+
+/// Returns a page as of the last commit, if it is at hand.
+pub type PageSource<'a> = &'a dyn Fn(PageNumber) -> Option<Bytes>;
 
 /// A domain's changes, newest first.
 pub(crate) struct Layers {
@@ -39,7 +41,7 @@ pub struct FileSystem {
     pub(crate) init_fork_ids: FxHashSet<InodeId>,
     pub(crate) control: ControlState,
     pub(crate) written_wal: Option<Range<u64>>,
-    is_new: bool,
+    pub(crate) is_new: bool,
 }
 
 /// All changes to one domain up to one instant. They must be committed atomically, and those of the
@@ -151,61 +153,5 @@ impl FileSystem {
     /// Ends a commit. From now on, every [`PageSource`] must include it.
     pub fn release_changes(&mut self, domain: Domain) {
         self.layers[domain as usize].frozen = None;
-    }
-}
-
-impl Transaction<'_> {
-    fn load_domains(&mut self) -> FileResult<()> {
-        let stored_domains = [Domain::Wal, Domain::Data];
-        self.read_pages(
-            stored_domains.map(|domain| Some(domain.get_superblock_page())).into_iter(),
-        )?;
-        self.format_domain(Domain::Local)?;
-        if self.find_superblock(Domain::Data)?.is_none() {
-            // An initialization was interrupted after it had committed WAL.
-            if self.find_superblock(Domain::Wal)?.is_some() {
-                let ranges = Domain::Wal.list_page_ranges().iter().cloned();
-                ranges.for_each(|range| self.discard_pages(range));
-            }
-            self.file_system.is_new = true;
-            return stored_domains.into_iter().try_for_each(|domain| self.format_domain(domain));
-        }
-        for domain in stored_domains {
-            for orphan in self.list_all_entries(InodeId::get_orphan_directory(domain))? {
-                self.free_orphan(orphan.inode_id)?;
-            }
-        }
-        if let Some((_, page)) = self.read_control_file()? {
-            self.file_system.control = ControlState::decode(&page);
-        }
-        Ok(())
-    }
-
-    fn read_control_file(&self) -> FileResult<Option<(InodeId, Bytes)>> {
-        let [directory_name, control_name] = postgres::CONTROL_PATH;
-        if let Some(directory) = self.find_file(InodeId::ROOT, directory_name)?
-            && let Some(file) = self.find_file(directory.inode_id, control_name)?
-        {
-            let page = self.read_file_page(&self.read_inode(file.inode_id)?, 0)?;
-            return Ok(Some((file.inode_id, page)));
-        }
-        Ok(None)
-    }
-
-    /// Returns the page number and content of `pg_control`.
-    pub fn find_control_page(&self) -> FileResult<Option<(PageNumber, Bytes)>> {
-        let Some((id, page)) = self.read_control_file()? else { return Ok(None) };
-        Ok(self.read_inode(id)?.find_page(0).map(|page_number| (page_number, page)))
-    }
-
-    /// Makes PostgreSQL's next start a crash recovery, although it was shut down cleanly. PostgreSQL
-    /// itself reports a `pg_control` that is missing or invalid.
-    pub fn force_recovery(&mut self) -> FileResult<()> {
-        if let Some((id, page)) = self.read_control_file()?
-            && let Some(page) = postgres::set_in_production(&page)
-        {
-            self.write_file(id, 0, &page)?;
-        }
-        Ok(())
     }
 }

@@ -17,14 +17,15 @@ mod files;
 mod format;
 mod namespace;
 mod postgres;
+mod startup;
 mod transaction;
 mod unlogged;
 
 pub use directories::DirectoryEntry;
 pub use dirty_pages::{DirtyPages, MemoryBudget};
 pub use error::{FileError, FileResult};
-pub use file_system::{Changes, FileSystem};
+pub use file_system::{Changes, FileSystem, PageSource};
 pub use format::{Domain, InodeId, MAX_NAME_BYTES, PAGE_SIZE};
 pub use namespace::Metadata;
 pub use postgres::ControlState;
-pub use transaction::{PageSource, Transaction};
+pub use transaction::Transaction;

@@ -6,11 +6,9 @@ use pagefork_types::{PageNumber, PageRange};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Domain, FileError, FileResult, FileSystem, dirty_pages::ZERO_PAGE, format::Superblock,
+    Domain, FileError, FileResult, FileSystem, PageSource, dirty_pages::ZERO_PAGE,
+    format::Superblock,
 };
-
-/// Returns a page as of the last commit, if it is at hand.
-pub type PageSource<'a> = &'a dyn Fn(PageNumber) -> Option<Bytes>;
 
 pub struct Transaction<'a> {
     /// An operation changes this only after its last step that can fail.
