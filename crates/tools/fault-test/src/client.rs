@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 use crate::{
     database::{create_append_statement, create_snapshot_statement, parse_snapshot},
     history::{OperationError, Reply, Request, TransactionMode},
-    postgres::IdleSessions,
+    idle_sessions::IdleSessions,
     tenant::{Tenant, format_branch_name},
 };
 

@@ -10,7 +10,9 @@ mod command;
 mod database;
 mod faults;
 mod history;
+mod idle_sessions;
 mod postgres;
+mod postgres_schema;
 mod tenant;
 mod workload;
 

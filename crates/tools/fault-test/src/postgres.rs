@@ -1,5 +1,4 @@
-//! The schema, statements and sessions of a PostgreSQL tenant. Its list, counters and checksum are those
-//! of [`crate::database`]; a counter's second copy ends its padding, which PostgreSQL stores out of line.
+//! Runs operations on a PostgreSQL tenant.
 //!
 //! PostgreSQL makes a commit durable, and so visible to a fork, shortly before it shows it to its own
 //! sessions. Invariant: a writer holds an exclusive lock until both have happened, and a reader waits for
@@ -8,18 +7,16 @@
 use std::time::Duration;
 
 use pagefork_sdk::{ApiClient, CreateBranchRequest, StatementResult, Value};
-use parking_lot::Mutex;
 use tokio::time;
 use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow, error::Severity};
 
 use crate::{
     client::OperationClient,
-    database::{COUNTER_COUNT, SUFFIX_OVERLAP},
     history::{OperationError, Request, TransactionMode},
+    postgres_schema::{LOCK_FOR_WRITING, format_snapshot_query},
 };
 
 const WAIT_FOR_WRITER: &str = "LOCK TABLE entries IN SHARE MODE";
-const LOCK_FOR_WRITING: &str = "LOCK TABLE entries IN EXCLUSIVE MODE";
 const BEGIN_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
 /// `bt_index_check` reports damage as an error.
 const CHECK_INTEGRITY: &str = "
@@ -27,70 +24,10 @@ const CHECK_INTEGRITY: &str = "
     FROM unnest('{entries_pkey,entries_by_counter,counters_pkey}'::regclass[]) name;
     SELECT coalesce(string_agg(msg, E'\\n'), 'ok')
     FROM unnest('{entries,counters}'::regclass[]) name, verify_heapam(name, check_toast => true)";
-const MAX_IDLE_SESSIONS_PER_NODE: usize = 2;
 /// Removes the fork of a read at a position, if the client could not.
 const POSITION_FORK_TTL_SECONDS: u64 = 120;
 
 type Result<T> = std::result::Result<T, OperationError>;
-
-/// `marker` consists of ASCII letters, digits and hyphens.
-pub fn format_schema(marker: &str) -> String {
-    format!(
-        "CREATE TABLE entries (position bigint PRIMARY KEY, value bigint, first_counter bigint,
-           counter_count bigint, marker text);
-         CREATE INDEX entries_by_counter ON entries (first_counter);
-         CREATE TABLE counters (id bigint PRIMARY KEY, total bigint, marker text, padding bytea);
-         CREATE FUNCTION create_padding(byte_count bigint, total bigint) RETURNS bytea LANGUAGE sql AS $$
-           SELECT string_agg(sha512(float8send(random())), '') || int8send(total)
-           FROM generate_series(1, byte_count / 64) $$;
-         INSERT INTO counters SELECT id, 0, '{marker}', create_padding(4000, 0)
-           FROM generate_series(1, {COUNTER_COUNT}) id;
-         -- Takes the value, the first counter, the counter count and the marker. A procedure in SQL would
-         -- take the weaker lock of its INSERT first, and deadlock.
-         CREATE PROCEDURE append_value(bigint, bigint, bigint, text) LANGUAGE plpgsql AS $$ BEGIN
-           {LOCK_FOR_WRITING};
-           -- With an outdated snapshot, the conflict is a serialization failure.
-           INSERT INTO entries SELECT count(*) + 1, $1, $2, $3, $4 FROM entries ON CONFLICT DO NOTHING;
-           UPDATE counters SET total = total + $1,
-             padding = create_padding(2000 + ($1 + id * 997) % 4000, total + $1)
-           WHERE id >= $2 AND id < $2 + $3;
-         END $$"
-    )
-}
-
-fn format_snapshot_query(known_length: u64) -> String {
-    format!(
-        "SELECT length, list_checksum + counter_checksum, concat_ws(',', list_markers, counter_markers),
-           (SELECT coalesce(string_agg(value::text, ',' ORDER BY position), '') FROM entries
-            WHERE position > least({known_length}, length) - {SUFFIX_OVERLAP})
-         FROM (SELECT count(*) AS length, coalesce(sum(position * value), 0) AS list_checksum,
-                 string_agg(DISTINCT marker, ',') AS list_markers FROM entries) list,
-              (SELECT sum(id * (total + ('x' || encode(substr(padding, length(padding) - 7), 'hex'))
-                 ::bit(64)::bigint)) AS counter_checksum,
-                 string_agg(DISTINCT marker, ',') AS counter_markers FROM counters) counters"
-    )
-}
-
-/// The open sessions of one branch, each with the index of its query node. They outlive faults, so a
-/// node that has lost the branch still gets requests for it.
-#[derive(Default)]
-pub struct IdleSessions(Mutex<Vec<(usize, Client)>>);
-
-impl IdleSessions {
-    fn take_session(&self, url_index: usize) -> Option<Client> {
-        let mut sessions = self.0.lock();
-        sessions.retain(|(_, client)| !client.is_closed());
-        let index = sessions.iter().position(|(index, _)| *index == url_index)?;
-        Some(sessions.remove(index).1)
-    }
-
-    fn return_session(&self, url_index: usize, client: Client) {
-        let mut sessions = self.0.lock();
-        if sessions.iter().filter(|it| it.0 == url_index).count() < MAX_IDLE_SESSIONS_PER_NODE {
-            sessions.push((url_index, client));
-        }
-    }
-}
 
 /// `may_commit` says whether the request can commit a write.
 async fn send_request<T>(

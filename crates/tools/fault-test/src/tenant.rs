@@ -15,11 +15,7 @@ use pagefork_sdk::{ApiClient, CreateTenantRequest, Engine};
 use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng, seq::IteratorRandom};
 
-use crate::{
-    database,
-    history::MAIN_BRANCH,
-    postgres::{self, IdleSessions},
-};
+use crate::{database, history::MAIN_BRANCH, idle_sessions::IdleSessions, postgres_schema};
 
 /// Together they span longer than the default retention, so some reads race garbage collection.
 const SAVED_POSITION_COUNT: usize = 16;
@@ -82,7 +78,7 @@ impl Tenant {
             Engine::Postgres => {
                 let session =
                     admin.connect_postgres(&admin.format_postgres_url(&name, "main")).await?;
-                session.batch_execute(&postgres::format_schema(&marker)).await?;
+                session.batch_execute(&postgres_schema::format_schema(&marker)).await?;
             }
         }
         let clients = admin_clients.iter().map(|client| client.with_token(&token));
