@@ -7,6 +7,8 @@ use std::ffi::CString;
 
 use anyhow::{Result, anyhow, ensure};
 
+/// How much of a script a caller reads at a time.
+pub const INPUT_CHUNK_BYTES: usize = 256 * 1024;
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// Stops an unterminated quote from loading the rest of the script into memory.
 pub const MAX_STATEMENT_BYTES: usize = 64 * 1024 * 1024;

@@ -1,5 +1,5 @@
 use anyhow::{Context, Result};
-use clap::{ArgGroup, Args, Subcommand};
+use clap::{ArgGroup, Subcommand};
 use pagefork_sdk::{
     ApiClient, CreateBranchRequest, Precondition, ResetBranchRequest, UndeleteBranchRequest,
     UpdateBranchRequest,
@@ -11,9 +11,10 @@ use super::{
     branch_run::RunCommand,
     branch_tree::print_tree,
     confirmation::{Consequence, create_removal_precondition, restrict_to_tenant},
-    duration::{create_update, parse_seconds, parse_time},
+    duration::{create_update, parse_seconds},
     output::Output,
     paging::collect_pages,
+    position::PositionOptions,
 };
 
 pub const EXAMPLES: &str = "\
@@ -54,16 +55,6 @@ const DELETED_LIST_FIELDS: &[&str] = &[
     "deletion/deleted_at",
     "deletion/restorable_until",
 ];
-
-#[derive(Args)]
-pub struct PositionOptions {
-    /// Use this position of the history instead of the head.
-    #[arg(long)]
-    pub lsn: Option<u64>,
-    /// Use the position at this time, such as 2027-01-06T08:00:00Z or '10 minutes ago'.
-    #[arg(long, conflicts_with = "lsn", value_parser = parse_time)]
-    pub timestamp: Option<jiff::Timestamp>,
-}
 
 #[derive(Subcommand)]
 pub enum BranchCommand {

@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use super::{
-    branch::PositionOptions, confirmation::restrict_to_temporary_fork, duration::parse_seconds,
+    confirmation::restrict_to_temporary_fork, duration::parse_seconds, position::PositionOptions,
     signal_forwarder::SignalForwarder,
 };
 

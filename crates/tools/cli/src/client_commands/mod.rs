@@ -12,6 +12,7 @@ pub mod duration;
 mod key;
 pub mod output;
 mod paging;
+mod position;
 mod postgres_export;
 mod postgres_import;
 mod postgres_properties;

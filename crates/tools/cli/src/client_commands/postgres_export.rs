@@ -18,9 +18,9 @@ use tokio::{
 };
 
 use super::{
-    branch::PositionOptions,
     confirmation::restrict_to_temporary_fork,
     output::escape_text,
+    position::PositionOptions,
     postgres_properties::{
         connect_for_catalog_queries, dump_properties, dump_script_header, mark_archive,
     },

@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::TryStreamExt;
 use pagefork_sdk::{ApiClient, Column, ColumnTypeRecorder, Value};
+use pagefork_sqlite_transfer::sql_splitter::INPUT_CHUNK_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_postgres::{
     Client, SimpleQueryMessage,
@@ -18,7 +19,6 @@ use tokio_postgres::{
 use super::{
     output::escape_text,
     postgres_splitter::{EncodedStatement, PostgresSplitter},
-    sql::INPUT_CHUNK_BYTES,
     sql_output::ResultPrinter,
     sql_progress::ScriptProgress,
 };

@@ -11,7 +11,9 @@ use pagefork_sdk::{
     ApiClient, ApiError, Batch, CursorEntry, SqlStream, StreamRequest, StreamResponse,
     is_postgres_url,
 };
-use pagefork_sqlite_transfer::sql_splitter::{ScriptStatement, StatementSplitter};
+use pagefork_sqlite_transfer::sql_splitter::{
+    INPUT_CHUNK_BYTES, ScriptStatement, StatementSplitter,
+};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::{
@@ -26,7 +28,6 @@ Examples:
   pagefork sql acme feature/login < migration.sql
   pagefork sql acme main --lsn 42 --json 'SELECT count(*) FROM t'";
 
-pub const INPUT_CHUNK_BYTES: usize = 256 * 1024;
 const MAX_BATCH_STATEMENTS: usize = 1000;
 /// A statement may run for long without a row, so the user decides when to interrupt it.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);

@@ -5,22 +5,21 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use pagefork_sdk::{ApiClient, Branch, ExportOptions, is_postgres_url};
 use pagefork_sqlite::{SqliteEngine, provide_math_functions};
 use pagefork_sqlite_transfer::{
     ExportFormat, Import, ImportSource, TransferSummary, create_progress_bar, export_to_file,
-    export_to_writer,
+    export_to_writer, run_until_signal,
 };
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
-    branch::PositionOptions,
     directory_import::import_directory,
     output::Output,
+    position::PositionOptions,
     postgres_export::{ExportSource, export_dump, run_at_position},
     postgres_import::{PostgresImportOptions, import_dump},
 };
@@ -186,15 +185,4 @@ fn is_standard_stream(file: &Path) -> bool {
 fn print_summary(verb: &str, summary: &TransferSummary, output: &mut Output) -> Result<()> {
     let size = ByteSize(summary.size_bytes).display().si();
     Ok(output.print_message(summary, &format!("{verb} {size} at lsn={}.", summary.lsn))?)
-}
-
-/// Drops `task` on SIGINT or SIGTERM, so that it removes its temporary files.
-pub async fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        result = task => result,
-        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
-        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
-    }
 }

@@ -24,7 +24,10 @@ use bytes::Bytes;
 use clap::Args;
 use futures_util::{SinkExt, future::join3};
 use pagefork_sdk::ApiClient;
-use pagefork_sqlite_transfer::sql_splitter::{BYTE_ORDER_MARK, UNTERMINATED_STATEMENT_MESSAGE};
+use pagefork_sqlite_transfer::{
+    run_until_signal,
+    sql_splitter::{BYTE_ORDER_MARK, INPUT_CHUNK_BYTES, UNTERMINATED_STATEMENT_MESSAGE},
+};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 use tokio_postgres::{Client, Statement, error::SqlState, types::Type};
 
@@ -42,8 +45,6 @@ use super::{
     },
     postgres_splitter::{EncodedStatement, PostgresSplitter, list_tokens},
     postgres_sql::{convert_error, read_setting, take_statement},
-    sql::INPUT_CHUNK_BYTES,
-    transfer::run_until_signal,
 };
 
 const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";
