@@ -73,7 +73,7 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     // The rebuild is durable through its WAL, whereas the file is durable only once it is persisted.
     let mixed_versions = format!("{MIXED_VERSIONS_PREFIX}{previous_versions}");
     volume.write_root_file(VERSIONS_FILE_NAME, mixed_versions.as_bytes()).await?;
-    volume.persist().await?;
+    volume.persist_files().await?;
     server.run_admin_sql(DROP_CHECKER_ROLE).await?;
     server.run_admin_sql(include_str!("../assets/create_checker_role.sql")).await?;
     for database in server.run_admin_sql(LIST_DATABASES).await? {
@@ -88,7 +88,7 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     }
     server.run_admin_sql(DROP_CHECKER_ROLE).await?;
     volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await?;
-    volume.persist().await.map(drop)
+    volume.persist_files().await.map(drop)
 }
 
 /// Changes only indexes that `amcheck` finds corrupt before `deadline`, and runs none of the tenant's code.

@@ -126,7 +126,7 @@ fn start_checkpoint(server: &Arc<Server>) -> Shared<BoxFuture<'static, ()>> {
         let task = tokio::spawn(async move {
             let checkpoint = async {
                 take_checkpoint(&server).await?;
-                server.volume.persist().await
+                server.volume.persist_files().await
             };
             if let Err(error) = checkpoint.await {
                 tracing::debug!(%error, "cannot take a checkpoint");

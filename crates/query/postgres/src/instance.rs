@@ -104,7 +104,7 @@ async fn try_run_instance(
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
         if is_new {
             volume.write_root_file(VERSIONS_FILE_NAME, collation_versions.as_bytes()).await?;
-            volume.persist().await?;
+            volume.persist_files().await?;
         }
         let server =
             Server::new(volume.clone(), info.snapshot.undelete_lsn, socket_file, major_version);

@@ -79,7 +79,7 @@ impl Volume {
     }
 
     /// Commits every file, and does so after each checkpoint from now on.
-    pub async fn persist(&self) -> Result<Lsn> {
+    pub async fn persist_files(&self) -> Result<Lsn> {
         self.0.branch.state.lock().policy.phase = Phase::Persisting;
         self.0.branch.commit_domain(Domain::Data).await
     }
@@ -178,7 +178,7 @@ impl Volume {
 
     async fn persist_after_stop(&self) -> Result<()> {
         if self.is_within_stop_limit().await || self.has_unlogged_data().await? {
-            self.persist().await?;
+            self.persist_files().await?;
         }
         self.0.branch.commit_domain(Domain::Wal).await.map(drop)
     }
