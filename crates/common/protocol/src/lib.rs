@@ -12,6 +12,7 @@ pub mod history;
 pub mod keys;
 pub mod lookup;
 pub mod ownership;
+pub mod policy;
 pub mod quota;
 pub mod record;
 pub mod retention;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::quota::{Quota, QuotaUpdate, UsageCounters};
 
-/// The engine that interprets a tenant's pages. Log and storage nodes only store this value.
+/// The engine that interprets a tenant's pages. The store knows only its [`Self::get_policy`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Engine {

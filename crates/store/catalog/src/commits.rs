@@ -6,7 +6,7 @@ use pagefork_protocol::{
     lookup::TimelineEvent,
     record::{Commit, RecordOutcome},
     storage::SegmentChange,
-    tenant::{Engine, PostgresTag, Principal},
+    tenant::Principal,
 };
 use pagefork_types::{PageBatch, PageRange, Result, SegmentIndex, StageId, ensure};
 use smallvec::SmallVec;
@@ -40,12 +40,8 @@ impl Tenant {
             pages,
             may_use_storage_reserve,
         } = commit;
-        let has_transaction = self.engine != Engine::Sqlite
-            && context.rules_version >= RulesVersion::V3
-            && attributes.engine_tag & PostgresTag::TRANSACTION_BIT != 0;
-        if has_transaction {
-            attributes.engine_tag &= !PostgresTag::TRANSACTION_BIT;
-        }
+        let has_transaction = context.rules_version >= RulesVersion::V3
+            && self.get_policy().take_transaction_flag(&mut attributes);
         let timeline = self.find_writable_timeline(principal, timeline_id)?;
         let (link, head_lsn, base_attributes) =
             (timeline.link, timeline.get_head_lsn(), timeline.get_head_attributes());

@@ -1,10 +1,7 @@
 //! A branch's history, from the commits that retention records: the head, the first of each epoch,
 //! and every one that changed the size or the schema.
 
-use pagefork_protocol::{
-    history::{HistoryEntry, HistoryEvent, ListHistory},
-    tenant::{Engine, PostgresTag, TimelineAttributes},
-};
+use pagefork_protocol::history::{HistoryEntry, HistoryEvent, ListHistory};
 use pagefork_types::{Lsn, Result};
 
 use crate::{Tenant, access::Permission, lookups::MAX_LIST_LENGTH};
@@ -15,12 +12,7 @@ impl Tenant {
             self.find_branch(request.principal, &request.name, Permission::Describe)?;
         let (link, head_lsn) = (timeline.link, timeline.get_head_lsn());
         let before_lsn = request.before_lsn.unwrap_or(Lsn::MAX);
-        let get_schema_id = |attributes: TimelineAttributes| match self.engine {
-            Engine::Sqlite => attributes.engine_tag,
-            Engine::Postgres { .. } => {
-                PostgresTag::from(attributes.engine_tag).schema_change_count.into()
-            }
-        };
+        let get_schema_id = |attributes| self.get_policy().decode_attributes(attributes).schema_id;
         let describe_commit = |lsn, (previous_lsn, previous_attributes)| {
             let attributes = (self.retention.find_next_commit(link.id, lsn))
                 .map_or(timeline.get_head_attributes(), |(_, (_, attributes))| attributes);

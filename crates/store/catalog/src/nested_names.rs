@@ -5,10 +5,7 @@
 
 use std::ops::Bound;
 
-use pagefork_protocol::{
-    record::Record,
-    tenant::{Engine, Principal},
-};
+use pagefork_protocol::{policy::TenantPolicy, record::Record, tenant::Principal};
 use pagefork_types::{Result, TimelineId, error};
 
 use crate::{
@@ -23,13 +20,14 @@ pub(crate) enum NameRule {
 }
 
 impl NameRule {
-    /// A PostgreSQL URL is never shortened, and a replayed record must have its original outcome.
-    pub fn select(engine: Engine, record: &Record) -> Self {
-        match (engine, record) {
-            (
-                Engine::Sqlite,
-                Record::Fork(_) | Record::ReplaceBranch(_) | Record::RestoreBranch { .. },
-            ) => Self::RefuseNesting,
+    /// The legacy records precede the rule, and their replay must have the original outcome.
+    pub fn select(policy: TenantPolicy, record: &Record) -> Self {
+        match record {
+            Record::Fork(_) | Record::ReplaceBranch(_) | Record::RestoreBranch { .. }
+                if !policy.allows_nested_names =>
+            {
+                Self::RefuseNesting
+            }
             _ => Self::AllowNesting,
         }
     }
@@ -57,7 +55,7 @@ impl Tenant {
     pub(crate) fn has_nested_name(&self, name: &str) -> bool {
         let prefix = [name, "/"].concat();
         let (live_names, deleted_names) = self.list_prefixed_names(&prefix);
-        self.engine == Engine::Sqlite
+        !self.get_policy().allows_nested_names
             && live_names
                 .map(str::to_owned)
                 .chain(deleted_names)

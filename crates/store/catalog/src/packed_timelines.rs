@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     RulesVersion, Tenant,
-    head_index::{self, HeadEntry},
+    head_index::{HeadEntry, MAX_BLOCK_ENTRY_COUNT},
     name_history::AmbiguousRange,
     packed_map::{Key, PackedMap, Row},
     timelines::{Branch, BranchState, CommitState, Timeline},
@@ -274,9 +274,9 @@ impl Tenant {
         let history: Vec<_> = self
             .retention
             .list_commits(timeline_id, Lsn::MAX)
-            .take(head_index::MAX_BLOCK_ENTRY_COUNT)
+            .take(MAX_BLOCK_ENTRY_COUNT)
             .collect();
-        if history.len() == head_index::MAX_BLOCK_ENTRY_COUNT {
+        if history.len() == MAX_BLOCK_ENTRY_COUNT {
             return;
         }
         self.retention.remove_history(timeline_id);

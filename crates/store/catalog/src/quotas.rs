@@ -4,7 +4,7 @@ use pagefork_protocol::{
     quota::{Quota, StorageState, UsageCounters},
     record::Record,
     storage::{SegmentChange, SegmentRecord},
-    tenant::{Engine, Principal, TenantUsage, TimelineAttributes},
+    tenant::{Principal, TenantUsage, TimelineAttributes},
 };
 use pagefork_types::{PageBatch, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -91,10 +91,10 @@ impl Tenant {
         self.retention.head_index.charged_bytes < max_bytes + reserve_bytes
     }
 
-    /// A PostgreSQL tenant's query node refuses statements instead, by `get_storage_state`.
+    /// Without `tolerates_io_errors`, the query node refuses statements instead, by `get_storage_state`.
     pub(crate) fn check_head_index_size(&self, may_use_reserve: bool) -> Result<()> {
         ensure!(
-            self.engine != Engine::Sqlite || self.has_head_index_capacity(may_use_reserve),
+            !self.get_policy().tolerates_io_errors || self.has_head_index_capacity(may_use_reserve),
             StorageQuotaExceeded,
             "the tenant's history of size and schema changes occupies {} bytes, the most that its quota \
              max_storage_bytes={} allows; lower retention_seconds, or purge branches",
@@ -224,7 +224,7 @@ impl Tenant {
         Ok(())
     }
 
-    /// Fails if a SQLite database would grow beyond the storage quota, however well it compresses.
+    /// Fails if a database would grow beyond the storage quota, however well it compresses.
     pub(crate) fn check_database_size(
         &self,
         base_attributes: TimelineAttributes,
@@ -236,7 +236,7 @@ impl Tenant {
         let max_bytes = self.settings.quota.max_storage_bytes;
         let logical_bytes = self.get_logical_bytes(attributes);
         ensure!(
-            self.engine != Engine::Sqlite
+            !self.get_policy().tolerates_io_errors
                 || attributes.page_count <= base_attributes.page_count
                 || logical_bytes <= max_bytes.saturating_add(reserve_bytes),
             StorageQuotaExceeded,
@@ -254,9 +254,9 @@ impl Tenant {
         rules_version: RulesVersion,
     ) -> Result<u64> {
         let bytes = self.compute_charge(pages, rules_version);
-        // PostgreSQL cannot start, read or drop a table while one of its commits is refused. Its query
-        // node refuses statements instead, by `get_storage_state`.
-        let is_admitted = self.engine != Engine::Sqlite && rules_version >= RulesVersion::V3;
+        // Without `tolerates_io_errors`, the query node refuses statements instead, by `get_storage_state`.
+        let is_admitted =
+            !self.get_policy().tolerates_io_errors && rules_version >= RulesVersion::V3;
         let reserve_bytes = if is_admitted { u64::MAX } else { self.get_reserve_bytes() };
         let (stored_bytes, max_bytes) =
             (self.get_storage_bytes(), self.settings.quota.max_storage_bytes);
@@ -283,7 +283,7 @@ impl Tenant {
 mod tests {
     use pagefork_protocol::{
         record::Fork,
-        tenant::{Position, TenantSettings},
+        tenant::{Engine, Position, TenantSettings},
     };
     use pagefork_types::{ErrorCode, TenantId, TenantLayout, Timestamp};
 

@@ -6,6 +6,7 @@ use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
     backup::{PinHistory, PinId, RestoreSource},
+    policy::TenantPolicy,
     record::{IdempotencyKey, Record, RecordOutcome, StoredOutcome},
     tenant::{Engine, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate, TenantUsage},
 };
@@ -213,6 +214,10 @@ impl Tenant {
         }
     }
 
+    pub fn get_policy(&self) -> TenantPolicy {
+        self.engine.get_policy()
+    }
+
     pub(crate) fn get_retention_period(&self) -> Duration {
         Duration::from_secs(self.settings.retention_seconds)
     }
@@ -271,7 +276,7 @@ impl Tenant {
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
         self.check_catalog_limits(principal, &record, context.rules_version)?;
-        let name_rule = NameRule::select(self.engine, &record);
+        let name_rule = NameRule::select(self.get_policy(), &record);
         match record {
             Record::CreateTenant { creation_nonce, .. }
                 if self.creation_nonce != Some(creation_nonce) =>

@@ -12,7 +12,7 @@ use pagefork_protocol::{
     ownership::BranchOwner,
     record::{Commit, Record},
     retention::TimelineLink,
-    tenant::{BranchInfo, Engine, PostgresTag, Principal, TimelineAttributes, TtlOrigin},
+    tenant::{BranchInfo, Principal, TimelineAttributes, TtlOrigin},
 };
 use pagefork_types::{BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,7 @@ pub(crate) struct CommitState {
     pub undelete_lsn: Option<Lsn>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub ambiguous_ranges: Vec<AmbiguousRange>,
-    /// The last commit with [`PostgresTag::TRANSACTION_BIT`].
+    /// The last commit with the flag of `TenantPolicy::take_transaction_flag`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub transaction_lsn: Option<Lsn>,
     /// The tenant's `collected_bytes` at the first commit with pages.
@@ -257,12 +257,7 @@ impl Tenant {
     }
 
     pub(crate) fn get_logical_bytes(&self, attributes: TimelineAttributes) -> u64 {
-        let page_count = match self.engine {
-            Engine::Sqlite => attributes.page_count,
-            Engine::Postgres { .. } => {
-                PostgresTag::from(attributes.engine_tag).used_page_count.min(attributes.page_count)
-            }
-        };
+        let page_count = self.get_policy().decode_attributes(attributes).used_page_count;
         u64::from(page_count) * u64::from(self.layout.page_size)
     }
 
@@ -430,7 +425,7 @@ mod tests {
 
     use pagefork_protocol::{
         record::Fork,
-        tenant::{Position, TenantSettings},
+        tenant::{Engine, Position, TenantSettings},
     };
     use pagefork_types::{TenantId, TenantLayout};
 

@@ -8,7 +8,7 @@ use pagefork_protocol::{
     quota::Rate,
     record::{AppendRecord, Commit, IdempotencyKey, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
     stage::create_missing_stage_error,
-    tenant::{Engine, Principal, TimelineAttributes},
+    tenant::{Principal, TimelineAttributes},
 };
 use pagefork_types::{
     Error, ErrorCode, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
@@ -35,8 +35,8 @@ const MAX_CACHED_PAGES: usize = 2048;
 /// How long a record is retried while the log refuses it because of the tenant's backlog.
 const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// A PostgreSQL instance cannot continue after a commit whose outcome it does not know.
-const POSTGRES_RESEND_TIMEOUT: Duration = Duration::from_secs(120);
+/// An engine without `tolerates_io_errors` cannot continue after a commit whose outcome it does not know.
+const EXTENDED_RESEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One atomic change on top of a snapshot. Its memory use does not depend on the number of pages.
 ///
@@ -65,11 +65,10 @@ pub struct CommitBuilder {
 impl CommitBuilder {
     /// `discards` become zeros before any page is written.
     pub fn new(base: Snapshot, principal: Principal, discards: Vec<PageRange>) -> Self {
-        // PostgreSQL writes its WAL even to delete data, and stops when a write fails.
-        let is_postgres = matches!(base.get_info().engine, Engine::Postgres { .. });
+        let policy = base.get_info().engine.get_policy();
         Self {
-            may_use_storage_reserve: is_postgres,
-            is_admitted: is_postgres,
+            may_use_storage_reserve: !policy.tolerates_io_errors,
+            is_admitted: !policy.tolerates_io_errors,
             is_urgent: None,
             base,
             principal,
@@ -166,8 +165,8 @@ impl CommitBuilder {
             may_use_storage_reserve: self.may_use_storage_reserve,
         };
         let commit_time = Instant::now();
-        let resend_deadline = matches!(info.engine, Engine::Postgres { .. })
-            .then(|| commit_time + POSTGRES_RESEND_TIMEOUT);
+        let resend_deadline = (!info.engine.get_policy().tolerates_io_errors)
+            .then(|| commit_time + EXTENDED_RESEND_TIMEOUT);
         let response = retry_under_backpressure(|| {
             let request = AppendRecord {
                 tenant_id,

@@ -6,7 +6,6 @@ use pagefork_protocol::{
     lookup::{GetWrittenPages, SnapshotInfo},
     quota::Rate,
     storage::{ForkPointPage, MAX_PAGES_PER_READ, MAX_PAGES_PER_SMALL_READ, ReadPages},
-    tenant::Engine,
 };
 use pagefork_scheduler::Priority;
 use pagefork_types::{Lsn, NodeId, PageNumber, PageRange, Result, SegmentKey, TenantId};
@@ -86,8 +85,7 @@ pub(crate) struct SnapshotState {
 impl Snapshot {
     pub(crate) fn new(state: SnapshotState) -> Self {
         let state = Arc::new(state);
-        // Only its owner reads a PostgreSQL branch, at the head or the fork point. Neither needs a lease.
-        if !matches!(state.info.engine, Engine::Postgres { .. }) {
+        if state.info.engine.get_policy().needs_snapshot_leases {
             state.client.0.renewals.add_snapshot(&state);
         }
         Self(state, Arc::default())
@@ -190,10 +188,9 @@ impl Snapshot {
             pages.push(page);
         }
         if !missing_keys.is_empty() {
-            // PostgreSQL cannot recover from a failed read of its own files.
-            let max_delay = match self.0.info.engine {
-                Engine::Sqlite => MAX_READ_QUOTA_DELAY,
-                Engine::Postgres { .. } => Duration::MAX,
+            let max_delay = match self.0.info.engine.get_policy().tolerates_io_errors {
+                true => MAX_READ_QUOTA_DELAY,
+                false => Duration::MAX,
             };
             let (quota, page_count) = (self.get_quota(), missing_keys.len() as u64);
             quota

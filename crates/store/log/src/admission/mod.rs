@@ -6,7 +6,7 @@ mod semaphore;
 use std::time::Duration;
 
 use pagefork_catalog::RecordCommand;
-use pagefork_protocol::{record::Record, tenant::Engine};
+use pagefork_protocol::record::Record;
 use pagefork_scheduler::{Permit, PermitRequest, Priority};
 use pagefork_types::{Error, ErrorCode, Result};
 use tokio::time;
@@ -29,9 +29,9 @@ impl Partition {
         if let Some(permit) = self.admission.0.try_acquire_permit(request) {
             return Ok(permit);
         }
-        let (is_protected, is_postgres) =
-            self.machine.0.read().catalog.get_tenant(tenant_id).map_or((false, false), |tenant| {
-                (tenant.is_protected_write(record), tenant.get_info().engine != Engine::Sqlite)
+        let (is_protected, tolerates_io_errors) =
+            self.machine.0.read().catalog.get_tenant(tenant_id).map_or((false, true), |tenant| {
+                (tenant.is_protected_write(record), tenant.get_policy().tolerates_io_errors)
             });
         let request =
             PermitRequest { priority: Priority::from_protection(is_protected), ..request };
@@ -44,9 +44,8 @@ impl Partition {
                 Err(_) => format!("the log is overloaded, and the record waited {WAIT_TIMEOUT:?}"),
             };
         let is_new_work = match record {
-            // PostgreSQL stops when a write fails.
-            Record::Commit(commit) => commit.stage_id.is_none() && !is_postgres,
-            Record::BeginStage { .. } => !is_postgres,
+            Record::Commit(commit) => commit.stage_id.is_none() && tolerates_io_errors,
+            Record::BeginStage { .. } => tolerates_io_errors,
             record => record.is_branch_operation(),
         };
         let code = if is_new_work { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
