@@ -165,7 +165,7 @@ pub struct BranchInfo {
     /// See `SnapshotInfo::undelete_lsn`. `None` for a deleted branch.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub undelete_lsn: Option<Lsn>,
-    /// `None` without a TTL, and in the outcomes of records under the rules before V5.
+    /// `None` without a TTL, and in the outcomes of records under the rules before `PackedTimelines`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
     pub ttl_origin: Option<TtlOrigin>,
 }
@@ -173,7 +173,7 @@ pub struct BranchInfo {
 /// When a branch got its TTL. A renewal does not change it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TtlOrigin {
-    /// A backup, or the rules before V5, did not record it. The branch is not a throwaway.
+    /// A backup, or the rules before `PackedTimelines`, did not record it. The branch is not a throwaway.
     #[default]
     Unknown,
     /// The branch has had a TTL since its creation. It is a throwaway: its expiry or deletion purges it.

@@ -16,7 +16,7 @@ use pagefork_types::{
 };
 
 use crate::{
-    RulesVersion, Tenant,
+    Tenant,
     tenant::{ApplyContext, validate_settings},
     timelines::{Branch, BranchState, ForkPoint, Timeline},
     ttl::create_unprotected_state,
@@ -46,7 +46,7 @@ impl Tenant {
             RestoreStep::Finish { attempt, settings } => {
                 self.check_restore_step(attempt, 0)?;
                 let outcome = self.finish_restore(*settings, context)?;
-                if context.rules_version >= RulesVersion::V2 {
+                if context.rules_version.records_parent_ids() {
                     self.infer_parent_ids(context.rules_version);
                 }
                 Ok(outcome)
@@ -263,7 +263,7 @@ impl Tenant {
             "a timeline of the restore is incomplete"
         );
         self.settings = TenantSettings { is_restoring: false, ..settings };
-        if context.rules_version >= RulesVersion::V4 {
+        if context.rules_version.restarts_ttls_after_restore() {
             self.restart_ttls(context.now);
         }
         // A cluster with the lost one's join secret can give a tenant its old ID. The old tokens, revoked

@@ -14,7 +14,7 @@ use pagefork_types::{
 };
 
 use crate::{
-    RulesVersion, Tenant,
+    Tenant,
     access::{Permission, has_permission, require_permission, require_tenant_scope},
     nested_names::NameRule,
     tenant::ApplyContext,
@@ -63,7 +63,7 @@ impl Tenant {
             context.rules_version,
         )?;
         if fork.if_not_exists
-            && context.rules_version >= RulesVersion::V2
+            && context.rules_version.renews_forks_without_parent()
             && let Some(name) = &fork.name
             && let Ok((timeline, branch)) = self.find_branch(principal, name, Permission::Delete)
             && branch.parent_name.as_deref() == Some(&fork.parent)
@@ -89,7 +89,7 @@ impl Tenant {
             context.rules_version,
         )?;
         let parent_name = Some(parent.name.clone());
-        let parent_id = (context.rules_version >= RulesVersion::V2).then_some(parent.id.0).into();
+        let parent_id = (context.rules_version.records_parent_ids()).then_some(parent.id.0).into();
         if is_replacement {
             self.delete_branch(principal, &name, false, context)?;
         }
@@ -240,14 +240,14 @@ impl Tenant {
             self.resolve_position(source_timeline, position, context.now, context.rules_version)?;
 
         let (replaced_timeline_id, mut branch) = (timeline.link.id, branch.clone());
-        let records_parent_id = context.rules_version >= RulesVersion::V2;
+        let records_parent_id = context.rules_version.records_parent_ids();
         if source != name && !(records_parent_id && self.has_ancestor(source_branch, branch.id)) {
             branch.parent_name = Some(source_branch.name.clone());
             branch.parent_id = records_parent_id.then_some(source_branch.id.0).into();
         }
         let mut restorable_until = context.now + self.get_retention_period();
         if let BranchState::Expiring { expires_at, .. } = branch.state
-            && context.rules_version < RulesVersion::V2
+            && !context.rules_version.purges_replaced_timelines_with_branch()
         {
             restorable_until = restorable_until.min(expires_at);
         }
@@ -366,7 +366,7 @@ impl Tenant {
         self.unpack_timeline(timeline_id);
         let timeline_id = self.complete_recovery(timeline_id, context);
         let lsn = self.allocate_lsn();
-        if context.rules_version >= RulesVersion::V2 {
+        if context.rules_version.fences_undeleted_timelines() {
             let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
             (commits.undelete_lsn, commits.owner) = (Some(lsn), None);
         }

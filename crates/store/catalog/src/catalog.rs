@@ -270,6 +270,10 @@ impl Catalog {
         self.backlog_bytes
     }
 
+    pub fn get_rules_version(&self) -> RulesVersion {
+        self.rules_version
+    }
+
     pub fn get_time(&self) -> Timestamp {
         self.time
     }

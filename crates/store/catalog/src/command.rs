@@ -89,7 +89,7 @@ pub struct LegacyRecordCommand {
     record: Record,
 }
 
-/// Under [`RulesVersion::V1`], the generation stays 0 and no timeline has an `undelete_lsn`.
+/// Under [`RulesVersion::Initial`], the generation stays 0 and no timeline has an `undelete_lsn`.
 impl From<LegacyRecordCommand> for RecordCommand {
     fn from(command: LegacyRecordCommand) -> Self {
         let LegacyRecordCommand { tenant_id, principal, request_id, idempotency_key, record } =

@@ -11,7 +11,7 @@ use pagefork_protocol::{
 use pagefork_types::{PageBatch, PageRange, Result, SegmentIndex, StageId, ensure};
 use smallvec::SmallVec;
 
-use crate::{RulesVersion, Tenant, recovery_stages::StagedCommit, tenant::ApplyContext};
+use crate::{Tenant, recovery_stages::StagedCommit, tenant::ApplyContext};
 
 const MAX_DISCARD_COUNT: usize = 4096;
 /// The event of a commit with more pages reports one range that covers them.
@@ -40,7 +40,7 @@ impl Tenant {
             pages,
             may_use_storage_reserve,
         } = commit;
-        let has_transaction = context.rules_version >= RulesVersion::V3
+        let has_transaction = context.rules_version.records_transaction_lsns()
             && self.get_policy().take_transaction_flag(&mut attributes);
         let timeline = self.find_writable_timeline(principal, timeline_id)?;
         let (link, head_lsn, base_attributes) =
@@ -82,10 +82,10 @@ impl Tenant {
             attributes.page_count
         );
 
-        if !may_use_storage_reserve || context.rules_version >= RulesVersion::V3 {
+        if !may_use_storage_reserve || context.rules_version.limits_database_size_in_reserve() {
             self.check_database_size(base_attributes, attributes, may_use_storage_reserve)?;
         }
-        if attributes != base_attributes && context.rules_version >= RulesVersion::V4 {
+        if attributes != base_attributes && context.rules_version.limits_size_history() {
             self.check_head_index_size(may_use_storage_reserve)?;
         }
         let staged_bytes = stage.map_or(0, |stage| stage.written_bytes);
@@ -107,7 +107,9 @@ impl Tenant {
         }
 
         let lsn = self.allocate_lsn();
-        if let Some(stage_id) = stage_id.filter(|_| context.rules_version >= RulesVersion::V4) {
+        if let Some(stage_id) =
+            stage_id.filter(|_| context.rules_version.drops_unconfirmed_staged_commits())
+        {
             let commit = StagedCommit { lsn, stage_id, timeline_id, base_attributes };
             self.unconfirmed_staged_commits.push(commit);
         }

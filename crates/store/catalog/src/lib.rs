@@ -20,6 +20,7 @@ mod history;
 mod idempotency;
 mod invariants;
 mod lookups;
+mod migrations;
 mod name_history;
 mod nested_names;
 mod optional_id;
@@ -39,6 +40,7 @@ mod replaced_timelines;
 mod restorable_index;
 mod retention;
 mod retention_updates;
+mod rules;
 mod segments;
 mod sessions;
 mod stages;
@@ -48,7 +50,6 @@ mod time_index;
 mod timelines;
 mod token_rotation;
 mod ttl;
-mod versions;
 mod written_pages;
 
 pub use catalog::Catalog;
@@ -56,8 +57,9 @@ pub use command::{
     Command, Effects, LegacyRecordCommand, PartitionSettings, PlacementChange, RecordCommand,
     StorageNode, TrimPoint,
 };
+pub use migrations::FORMAT_VERSION;
 pub use placement::PlannedChange;
 pub use quotas::UsageUpdate;
+pub use rules::RulesVersion;
 pub use segments::Segment;
 pub use tenant::Tenant;
-pub use versions::{FORMAT_VERSION, RulesVersion};

@@ -79,7 +79,7 @@ impl Tenant {
         info
     }
 
-    /// Sets the fields that the outcomes before `RulesVersion::V3` lack.
+    /// Sets the fields that the outcomes before `RulesVersion::PartitionOutcomes` lack.
     pub(crate) fn complete_branch_info(&self, info: &mut BranchInfo) {
         info.has_nested_name = self.has_nested_name(&info.name);
         info.undelete_lsn = self.timelines[&info.timeline_id].get_undelete_lsn();

@@ -39,7 +39,7 @@ pub(crate) struct NameHistory {
     last_evicted_release: NameRelease,
     /// An upper bound for every other name: `last_evicted_release` when `evicted_hashes` last overflowed.
     last_overflow_release: NameRelease,
-    /// An upper bound for the releases under `RulesVersion::V1`, and those that a forced recovery lost.
+    /// An upper bound for the releases under `RulesVersion::Initial`, and those that a forced recovery lost.
     last_unrecorded_release: NameRelease,
     /// An upper bound for the releases of every name that the catalog can still generate.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
@@ -64,12 +64,6 @@ impl NameHistory {
     fn clear_evicted_hashes(&mut self) {
         self.evicted_hashes.clear();
         self.last_overflow_release = self.last_evicted_release;
-    }
-}
-
-impl RulesVersion {
-    fn archives_name_releases(self) -> bool {
-        self >= Self::V5
     }
 }
 
@@ -114,11 +108,11 @@ impl Tenant {
     /// Precedes the removal of the timeline's branch. Has no effect unless that branch is live.
     pub(crate) fn record_name_release(&mut self, timeline_id: TimelineId, context: &ApplyContext) {
         let (_, branch) = self.get_named_timeline(timeline_id);
-        if !branch.state.is_live() || context.rules_version < RulesVersion::V2 {
+        if !branch.state.is_live() || !context.rules_version.tracks_name_history() {
             return;
         }
         let hash = hash_name(&branch.name);
-        if context.rules_version >= RulesVersion::V3
+        if context.rules_version.tracks_generatable_names()
             && parse_generation_lsn(&branch.name) > Some(self.last_lsn)
         {
             self.invalidate_generatable_names(context.now);
@@ -203,7 +197,7 @@ impl Tenant {
         let generation_lsn = parse_generation_lsn(name);
         let evicted_release = if history.evicted_hashes.contains(&hash) {
             history.last_evicted_release
-        } else if rules_version >= RulesVersion::V3 && generation_lsn == Some(record_lsn) {
+        } else if rules_version.tracks_generatable_names() && generation_lsn == Some(record_lsn) {
             history.last_overflow_release.min(history.last_generatable_release)
         } else {
             history.last_overflow_release

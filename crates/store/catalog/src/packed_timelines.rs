@@ -20,12 +20,6 @@ use crate::{
 
 const VALUE_COUNT: usize = 18;
 
-impl RulesVersion {
-    pub(crate) fn packs_restorable_timelines(self) -> bool {
-        self >= Self::V5
-    }
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PackedTimelines {
     rows: PackedMap<VALUE_COUNT>,
@@ -296,12 +290,6 @@ impl Tenant {
             self.retention.insert_history(timeline_id, &history);
             self.timelines.insert(timeline_id, timeline.into());
             self.record_retention_change(timeline_id);
-        }
-    }
-
-    pub(crate) fn pack_all_timelines(&mut self, rules_version: RulesVersion) {
-        for timeline_id in Vec::from_iter(self.timelines.keys().copied()) {
-            self.pack_timeline(timeline_id, rules_version);
         }
     }
 }

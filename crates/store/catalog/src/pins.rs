@@ -20,7 +20,7 @@ use pagefork_types::{BranchId, Lsn, Result, SegmentIndex, TimelineId, Timestamp,
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    RulesVersion, Tenant,
+    Tenant,
     deadlines::Deadline,
     tenant::{ApplyContext, Lifecycle},
     timelines::{BranchState, Timeline},
@@ -95,7 +95,7 @@ impl Tenant {
         context: &ApplyContext,
     ) -> Result<RecordOutcome> {
         let is_repeated =
-            self.pins.contains_key(&pin_id) && context.rules_version >= RulesVersion::V2;
+            self.pins.contains_key(&pin_id) && context.rules_version.keeps_repeated_pins();
         let is_creation = matches!(action, PinAction::Create | PinAction::CreateInTerm { .. });
         let mut pin = if is_creation && !is_repeated {
             ensure!(
@@ -104,7 +104,7 @@ impl Tenant {
                 "{MAX_PIN_COUNT} backups of the tenant are running, or ended within {PIN_DURATION:?}"
             );
             if let PinAction::CreateInTerm { term_nonce } = action {
-                let max_term_count = match context.rules_version >= RulesVersion::V4 {
+                let max_term_count = match context.rules_version.extends_pin_history() {
                     true => MAX_PIN_HISTORY_TERMS,
                     false => MAX_V3_PIN_HISTORY_TERMS,
                 };

@@ -67,7 +67,7 @@ impl Tenant {
 
     fn compute_charge(&self, pages: &PageBatch, rules_version: RulesVersion) -> u64 {
         let encoded_bytes = pages.as_bytes().len() as u64;
-        if rules_version < RulesVersion::V4 {
+        if !rules_version.charges_deltas_for_images() {
             return encoded_bytes;
         }
         let delta_count = pages.iter().filter(|write| !write.is_image()).count() as u64;
@@ -173,7 +173,7 @@ impl Tenant {
     ) -> Result<()> {
         let (adds_branch, adds_timeline) = match record {
             Record::Fork(fork) | Record::LegacyFork(fork) | Record::ReplaceBranch(fork) => {
-                if rules_version >= RulesVersion::V3
+                if rules_version.authorizes_forks_before_quotas()
                     && self.find_branch(principal, &fork.parent, Permission::Fork).is_err()
                 {
                     // The record can add nothing, and a quota error would reveal whether `fork.name` exists.
@@ -256,7 +256,7 @@ impl Tenant {
         let bytes = self.compute_charge(pages, rules_version);
         // Without `tolerates_io_errors`, the query node refuses statements instead, by `get_storage_state`.
         let is_admitted =
-            !self.get_policy().tolerates_io_errors && rules_version >= RulesVersion::V3;
+            !self.get_policy().tolerates_io_errors && rules_version.grants_unlimited_reserve();
         let reserve_bytes = if is_admitted { u64::MAX } else { self.get_reserve_bytes() };
         let (stored_bytes, max_bytes) =
             (self.get_storage_bytes(), self.settings.quota.max_storage_bytes);

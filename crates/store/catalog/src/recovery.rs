@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use pagefork_types::{Lsn, TimelineId, Timestamp};
 
 use crate::{
-    RulesVersion, Tenant,
+    Tenant,
     deadlines::Deadline,
     tenant::{ApplyContext, Lifecycle},
     timelines::ForkPoint,
@@ -26,7 +26,7 @@ impl Tenant {
         let surviving_lsn = self.last_lsn;
         self.last_lsn = self.last_lsn.max(Lsn(time.0));
         let mut common_lsn = surviving_lsn;
-        if context.rules_version >= RulesVersion::V2 {
+        if context.rules_version.replays_recovery_tail() {
             self.invalidate_name_history(time);
             common_lsn = self.find_common_lsn(time, context.rules_version).min(surviving_lsn);
             if let Lifecycle::Restorable { until } = self.lifecycle {
@@ -61,7 +61,8 @@ impl Tenant {
             // A lost entry may have deleted a throwaway branch, whose pages are collected at once,
             // with those of the timelines that its resets replaced.
             if throwaway_ids.contains(&branch.id)
-                && (branch.state.is_live() || context.rules_version >= RulesVersion::V2)
+                && (branch.state.is_live()
+                    || context.rules_version.purges_replaced_timelines_with_branch())
             {
                 self.purge_branch(timeline_id, context);
                 continue;

@@ -82,7 +82,7 @@ impl Tenant {
                 if is_split && !can_be_dropped(commit_lsn) { commit_lsn } else { lsn }
             })
         };
-        if rules_version < RulesVersion::V3 {
+        if !rules_version.confirms_lsns() {
             return skip_split_stages(trimmed_lsn.max(self.estimate_collected_lsn(time)));
         }
         let mut common_lsn = self.confirmed_lsn;
@@ -95,7 +95,7 @@ impl Tenant {
     }
 
     /// Returns the LSN before which storage nodes may have collected a replay's base. Only the logs of
-    /// `RulesVersion::V2`, which have no confirmations, use it.
+    /// `RulesVersion::BranchIdentity`, which have no confirmations, use it.
     fn estimate_collected_lsn(&self, time: Timestamp) -> Lsn {
         let retention_micros = self.get_retention_period().as_micros() as u64;
         let expired_lsn =

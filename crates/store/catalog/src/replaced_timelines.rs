@@ -2,16 +2,14 @@
 //!
 //! Invariant: each stays restorable for the retention period, or until its branch is purged.
 
-use std::collections::BTreeSet;
-
 use arcstr::ArcStr;
 use pagefork_types::{BranchId, TimelineId, Timestamp};
 
 use crate::{
-    RulesVersion, Tenant,
+    Tenant,
     deadlines::Deadline,
     tenant::ApplyContext,
-    timelines::{Branch, BranchState, MAX_REMOVALS_PER_STEP},
+    timelines::{Branch, MAX_REMOVALS_PER_STEP},
 };
 
 impl Tenant {
@@ -21,7 +19,7 @@ impl Tenant {
         branch_id: BranchId,
         context: &mut ApplyContext,
     ) {
-        let includes_former_names = context.rules_version >= RulesVersion::V2;
+        let includes_former_names = context.rules_version.purges_replaced_timelines_with_branch();
         let mut timeline_ids: Vec<_> = (self.replaced_timelines)
             .range((branch_id, TimelineId(0))..=(branch_id, TimelineId(u64::MAX)))
             .map(|&(_, timeline_id)| timeline_id)
@@ -42,7 +40,7 @@ impl Tenant {
         let Branch { id, name, state, .. } = self.get_named_timeline(timeline_id).1.clone();
         if state.is_live()
             && self.settings.is_restoring
-            && context.rules_version >= RulesVersion::V4
+            && context.rules_version.restarts_ttls_after_restore()
         {
             // The restore's last step starts the TTL again.
             return;
@@ -53,9 +51,8 @@ impl Tenant {
         }
         self.purge_branch(timeline_id, context);
         let includes_replaced_timelines = match context.rules_version {
-            RulesVersion::V1 => false,
-            RulesVersion::V2 => !state.is_replaced(),
-            _ => state.is_live(),
+            rules if rules.expires_replaced_timelines_separately() => state.is_live(),
+            rules => rules.purges_replaced_timelines_with_branch() && !state.is_replaced(),
         };
         if includes_replaced_timelines {
             self.purge_replaced_timelines(name, id, context);
@@ -67,26 +64,5 @@ impl Tenant {
         let (_, successor) = self.get_named_timeline(*self.live_branches.get(&replaced.name)?);
         (successor.state.get_purge_time())
             .filter(|_| successor.id == replaced.id && successor.state.is_throwaway())
-    }
-
-    /// Gives the full retention period to the timelines that `RulesVersion::V1` limited to the TTL which
-    /// their branch had at the reset.
-    pub(crate) fn extend_replaced_timelines(&mut self) {
-        if self.replaced_timelines.is_empty() {
-            return;
-        }
-        let branches = self.timelines.values().filter_map(|timeline| timeline.branch.as_ref());
-        let branch_ids: BTreeSet<_> =
-            branches.filter(|branch| !branch.state.is_replaced()).map(|branch| branch.id).collect();
-        for (branch_id, timeline_id) in self.replaced_timelines.clone() {
-            if let BranchState::Restorable { was_replaced, deleted_at, until } =
-                self.get_named_timeline(timeline_id).1.state
-                && branch_ids.contains(&branch_id)
-            {
-                let until = until.max(deleted_at + self.get_retention_period());
-                let state = BranchState::Restorable { was_replaced, deleted_at, until };
-                self.set_branch_state(timeline_id, state);
-            }
-        }
     }
 }

@@ -54,7 +54,7 @@ pub(crate) struct RetentionState {
     /// Has a timeline's first commit in each epoch, and every commit that changed the attributes.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub head_index: HeadIndex,
-    /// No epoch, lease or pin expires before it. `None` before `RulesVersion::V4`. See `outages.rs`.
+    /// No epoch, lease or pin expires before it. `None` before `RulesVersion::OutageDetection`. See `outages.rs`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub min_expiry_time: Option<Timestamp>,
     /// The consecutive outages that have raised `min_expiry_time`.
@@ -76,7 +76,7 @@ struct Lease {
 
 impl RetentionState {
     pub fn new(rules_version: RulesVersion) -> Self {
-        let min_expiry_time = (rules_version >= RulesVersion::V4).then_some(Timestamp(0));
+        let min_expiry_time = (rules_version.detects_outages()).then_some(Timestamp(0));
         Self { min_expiry_time, ..Self::default() }
     }
 
@@ -265,11 +265,11 @@ impl Tenant {
             Position::Lsn(lsn) => lsn,
             Position::Timestamp(time) => match self.resolve_timestamp(timeline, time, now)? {
                 // Of the LSNs before the timeline's creation, only the fork point can always be requested.
-                lsn if lsn.0 < timeline_id.0 && rules_version >= RulesVersion::V2 => {
+                lsn if lsn.0 < timeline_id.0 && rules_version.tracks_name_history() => {
                     lsn.min(fork_lsn)
                 }
                 lsn => (self.find_ambiguous_range(timeline, Position::Lsn(lsn)))
-                    .filter(|_| rules_version >= RulesVersion::V2)
+                    .filter(|_| rules_version.tracks_name_history())
                     .map_or(lsn, |range| range.head_lsn),
             },
         };

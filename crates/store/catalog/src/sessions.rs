@@ -80,7 +80,7 @@ impl ClientSessions {
         if now.get_duration_since(self.rotated_at) >= MIN_GENERATION_DURATION {
             self.idle = std::mem::take(&mut self.active);
             self.rotated_at = now;
-            self.generation += u64::from(rules_version >= RulesVersion::V2);
+            self.generation += u64::from(rules_version.expires_requests());
         }
         let client_id = request_id.client_id;
         let session = self

@@ -18,13 +18,6 @@ use crate::{RulesVersion, Tenant, deadlines::Deadline, tenant::ApplyContext};
 /// A release lasts for one to two of these. An idle segment is collected after 60 s, and measured within 30 s.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(100);
 
-impl RulesVersion {
-    /// Returns whether a purge releases its timeline's whole charge, for a limited time.
-    fn expires_released_bytes(self) -> bool {
-        self >= Self::V5
-    }
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct StorageAccount {
     existing_bytes: u64,
@@ -77,7 +70,7 @@ impl StorageAccount {
         self.uncertain_released_bytes = self.uncertain_released_bytes.min(max_bytes);
     }
 
-    /// Accounts for the history that was collected under the rules before V4.
+    /// Accounts for the history that was collected under the rules before `OutageDetection`.
     pub fn initialize_collected_bytes(&mut self) {
         self.collected_bytes = self.existing_bytes.saturating_sub(self.measured_bytes);
     }
@@ -88,7 +81,7 @@ impl Tenant {
         let ReleasedCharge { written_bytes, initial_collected_bytes, has_expired_history } = charge;
         let account = &mut self.storage;
         account.existing_bytes -= written_bytes;
-        if context.rules_version < RulesVersion::V4 {
+        if !context.rules_version.reconciles_measurements() {
             return;
         }
         let mut stored_bytes =
@@ -112,7 +105,7 @@ impl Tenant {
     pub(crate) fn apply_measurement(&mut self, measured_bytes: u64, rules_version: RulesVersion) {
         let account = &mut self.storage;
         let expected_bytes = std::mem::replace(&mut account.measured_bytes, measured_bytes);
-        if rules_version >= RulesVersion::V4 {
+        if rules_version.reconciles_measurements() {
             let freed_bytes = expected_bytes.saturating_sub(measured_bytes);
             account.existing_bytes = account
                 .existing_bytes

@@ -75,7 +75,7 @@ pub struct Tenant {
     pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
     pub(crate) token_generation: u16,
     pub(crate) revoked_tokens: OrdSet<TokenId>,
-    /// The request hash and outcome for each recent idempotency key. Empty since `RulesVersion::V3`.
+    /// The request hash and outcome for each recent idempotency key. Empty since `RulesVersion::PartitionOutcomes`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) idempotent_outcomes: OrdMap<u64, (u64, RecordOutcome)>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
@@ -101,10 +101,10 @@ pub struct Tenant {
     pub(crate) confirmed_lsn: Lsn,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub(crate) pin_history: PinHistory,
-    /// At least the sum of `CommitState::count_charged_pages`. It is 0 before `RulesVersion::V3`.
+    /// At least the sum of `CommitState::count_charged_pages`. It is 0 before `RulesVersion::PartitionOutcomes`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub(crate) charged_page_count: usize,
-    /// The staged commits after `confirmed_lsn`, in order. Empty before `RulesVersion::V4`.
+    /// The staged commits after `confirmed_lsn`, in order. Empty before `RulesVersion::OutageDetection`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub(crate) unconfirmed_staged_commits: Vec<StagedCommit>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
@@ -189,7 +189,7 @@ impl Tenant {
             creation_nonce: None,
             name_history: NameHistory::default(),
             legacy_deletion_order: OrdSet::new(),
-            is_token_generation_latest: context.rules_version >= RulesVersion::V2,
+            is_token_generation_latest: context.rules_version.skips_lost_token_generations(),
         };
         tenant.time_index.add_entry(context.now, Lsn::ZERO);
         if !tenant.settings.is_restoring {
@@ -240,7 +240,7 @@ impl Tenant {
                 | Record::LegacyCreateTenant { .. }
                 | Record::DeleteTenant { .. }
                 | Record::RestoreTenant { .. }
-        ) || (context.rules_version >= RulesVersion::V4
+        ) || (context.rules_version.renews_leases_of_deleted_tenants()
             && matches!(record, Record::SetLease { .. } | Record::SetExportLease { .. }))
         {
             require_admin(principal)?;
@@ -255,7 +255,7 @@ impl Tenant {
             return self.dispatch_record(principal, record, context);
         };
 
-        // Only entries from before `RulesVersion::V3` arrive here with a key.
+        // Only entries from before `RulesVersion::PartitionOutcomes` arrive here with a key.
         let key = compute_key(principal, key_hash);
         if let Some((original_hash, outcome)) = self.idempotent_outcomes.get(&key) {
             let outcome =

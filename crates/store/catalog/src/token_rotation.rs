@@ -34,7 +34,7 @@ impl Tenant {
         token_id: TokenId,
         rules_version: RulesVersion,
     ) -> Result<()> {
-        let (is_refused, subject) = if rules_version >= RulesVersion::V4 {
+        let (is_refused, subject) = if rules_version.separates_legacy_tokens() {
             (self.may_have_legacy_descendants(token_id), "token")
         } else {
             let generations = self.token_generation..MIN_SKIPPED_GENERATION_COUNT;
@@ -60,7 +60,8 @@ impl Tenant {
             "the tenant's tokens have been rotated {} times",
             u16::MAX
         );
-        if !self.is_token_generation_latest && context.rules_version >= RulesVersion::V2 {
+        if !self.is_token_generation_latest && context.rules_version.skips_lost_token_generations()
+        {
             let random_count = mix_bits(context.now.0) as u16 % MIN_SKIPPED_GENERATION_COUNT;
             self.token_generation +=
                 (MIN_SKIPPED_GENERATION_COUNT + random_count).min(remaining_count / 2);

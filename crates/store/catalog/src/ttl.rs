@@ -8,7 +8,7 @@ use std::time::Duration;
 use pagefork_protocol::tenant::TtlOrigin;
 use pagefork_types::{Result, Timestamp};
 
-use crate::{RulesVersion, Tenant, tenant::validate_duration, timelines::BranchState};
+use crate::{RulesVersion, tenant::validate_duration, timelines::BranchState};
 
 pub(crate) fn create_unprotected_state(
     ttl_seconds: Option<u64>,
@@ -23,13 +23,6 @@ pub(crate) fn create_unprotected_state(
         expires_at: now + Duration::from_secs(ttl_seconds),
         origin: if rules_version.keeps_permanent_branches() { origin } else { TtlOrigin::Unknown },
     })
-}
-
-impl RulesVersion {
-    /// Returns whether a branch that got its TTL after its creation stays restorable.
-    pub(crate) fn keeps_permanent_branches(self) -> bool {
-        self >= Self::V5
-    }
 }
 
 impl BranchState {
@@ -50,22 +43,6 @@ impl BranchState {
         match rules_version.keeps_permanent_branches() {
             true => self.is_throwaway(),
             false => self.get_ttl_origin().is_some(),
-        }
-    }
-}
-
-impl Tenant {
-    /// Earlier rules recorded no [`TtlOrigin`]. Only a TTL that began at the branch's creation proves it.
-    pub(crate) fn identify_throwaway_branches(&mut self) {
-        for &timeline_id in self.live_branches.clone().values() {
-            let (_, branch) = self.get_named_timeline(timeline_id);
-            if let BranchState::Expiring { ttl_seconds, expires_at, .. } = branch.state
-                && expires_at == branch.created_at + Duration::from_secs(ttl_seconds.into())
-            {
-                let origin = TtlOrigin::Creation;
-                let state = BranchState::Expiring { ttl_seconds, expires_at, origin };
-                self.set_branch_state(timeline_id, state);
-            }
         }
     }
 }

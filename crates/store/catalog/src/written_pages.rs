@@ -55,7 +55,7 @@ impl Tenant {
         let previous_count = commits.count_charged_pages();
         commits.add_written_pages(page_numbers, ranges);
         let page_count = commits.count_charged_pages();
-        if rules_version >= RulesVersion::V3 {
+        if rules_version.limits_written_page_lists() {
             self.charged_page_count = self.charged_page_count.saturating_sub(previous_count);
             self.charge_page_list(timeline_id, page_count);
         }

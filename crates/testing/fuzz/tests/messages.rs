@@ -181,7 +181,7 @@ fn apply_arbitrary_records_to_a_catalog() {
 /// The log of an earlier release replays under these rules.
 #[test]
 fn apply_arbitrary_records_under_version_1_rules() {
-    apply_arbitrary_records(RulesVersion::V1);
+    apply_arbitrary_records(RulesVersion::Initial);
 }
 
 fn apply_arbitrary_records(rules_version: RulesVersion) {
@@ -210,7 +210,7 @@ fn apply_arbitrary_records(rules_version: RulesVersion) {
 
 #[test]
 fn fuzz_catalog_snapshots() {
-    for rules_version in [RulesVersion::V1, RulesVersion::CURRENT] {
+    for rules_version in [RulesVersion::Initial, RulesVersion::CURRENT] {
         let valid_bytes = codec::encode(&create_catalog(rules_version).0);
         run_cases("catalog", 20_000, |random| {
             let mut bytes = valid_bytes.clone();

@@ -9,13 +9,6 @@ use crate::{RulesVersion, Tenant, timelines::Branch};
 /// Bounds the work of a reset. A chain of parents can be as long as `max_branches`, or cyclic.
 const MAX_INSPECTED_ANCESTORS: usize = 64;
 
-impl RulesVersion {
-    /// Returns whether `parent_id` stays `None` unless the timeline tree proves the parent.
-    fn requires_proven_parents(self) -> bool {
-        self >= Self::V5
-    }
-}
-
 impl Tenant {
     /// Follows live and deleted parents, up to `MAX_INSPECTED_ANCESTORS`.
     pub(super) fn has_ancestor(&self, branch: &Branch, ancestor_id: BranchId) -> bool {
@@ -37,7 +30,7 @@ impl Tenant {
             .or_else(|| match_parent(&self.restorable_index.find_last_created(name)?))
     }
 
-    /// Sets `parent_id` where only `parent_name` is known: after `RulesVersion::V1`, and in a backup.
+    /// Sets `parent_id` where only `parent_name` is known: after `RulesVersion::Initial`, and in a backup.
     pub(crate) fn infer_parent_ids(&mut self, rules_version: RulesVersion) {
         let requires_proof = rules_version.requires_proven_parents();
         // The nearest two distinct branches at or above each timeline that has children. A timeline's
@@ -73,7 +66,7 @@ impl Tenant {
         }
     }
 
-    /// Can return an unrelated branch. Only the replay of entries under the rules before V5 uses it.
+    /// Can return an unrelated branch. Only the replay of entries under the rules before `PackedTimelines` uses it.
     fn find_parent_by_name_and_age(&self, child: &Branch) -> Option<&Branch> {
         let &timeline_id = self.live_branches.get(child.parent_name.as_ref()?)?;
         Some(self.get_named_timeline(timeline_id).1)

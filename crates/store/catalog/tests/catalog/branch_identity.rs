@@ -81,7 +81,7 @@ fn keep_a_replaced_timeline_after_a_ttl_change() {
     let protection =
         Record::UpdateBranch { name: "a".into(), ttl_seconds: None, protected: Some(true) };
     for record in [create_ttl_update(None), create_expiring_fork(3600), protection] {
-        for rules_at_reset in [RulesVersion::CURRENT, RulesVersion::V1] {
+        for rules_at_reset in [RulesVersion::CURRENT, RulesVersion::Initial] {
             let mut fixture = Fixture::with_rules(rules_at_reset);
             let branch = fixture.change_branch(create_expiring_fork(TTL_SECONDS)).unwrap();
             reset_branch(&mut fixture);
@@ -222,7 +222,7 @@ fn refuse_positions_of_a_generated_name_only_if_a_client_used_it() {
     };
     let (result, name) = generate_name("a", RulesVersion::CURRENT);
     result.unwrap();
-    for rules_version in [RulesVersion::V2, RulesVersion::CURRENT] {
+    for rules_version in [RulesVersion::BranchIdentity, RulesVersion::CURRENT] {
         let (result, reused_name) = generate_name(&name, rules_version);
         assert_eq!((get_error_code(result), &reused_name), (ErrorCode::PositionNotRetained, &name));
     }
@@ -239,10 +239,10 @@ fn read_before_creation_of_an_unused_name(
     fixture.open_snapshot("unused", position).map(drop)
 }
 
-/// `RulesVersion::V1` recorded no released names, so any name may have had other data.
+/// `RulesVersion::Initial` recorded no released names, so any name may have had other data.
 #[test]
 fn refuse_positions_of_an_unused_name_before_an_upgrade() {
-    let result = read_before_creation_of_an_unused_name(RulesVersion::V1, 1);
+    let result = read_before_creation_of_an_unused_name(RulesVersion::Initial, 1);
     assert_eq!(get_error_code(result), ErrorCode::PositionNotRetained);
 }
 
@@ -294,14 +294,16 @@ fn refuse_positions_of_a_reused_name_before_many_deletions() {
 
 #[test]
 fn refuse_positions_of_an_expired_name_after_its_eviction_or_an_upgrade() {
-    for (rules_version, other_name_count) in
-        [(RulesVersion::V1, 0), (RulesVersion::V2, 0), (RulesVersion::V2, 1030)]
-    {
+    for (rules_version, other_name_count) in [
+        (RulesVersion::Initial, 0),
+        (RulesVersion::BranchIdentity, 0),
+        (RulesVersion::BranchIdentity, 1030),
+    ] {
         let mut fixture = Fixture::with_rules(rules_version);
         fixture.change_branch(create_expiring_fork(TTL_SECONDS)).unwrap();
         let position = Position::Lsn(fixture.write_branch("a", 1).unwrap());
         fixture.advance_time(Duration::from_secs(TTL_SECONDS));
-        fixture.set_rules(RulesVersion::V2);
+        fixture.set_rules(RulesVersion::BranchIdentity);
         for name in (0..other_name_count).map(|index| format!("other{index}")) {
             fixture.fork_branch(&name, "main").unwrap();
             fixture.delete_branch(&name, true).unwrap();
@@ -363,7 +365,7 @@ fn resolve_a_timestamp_to_an_lsn_that_can_be_requested() {
 fn upgrade_parents_from_version_1(
     rules_version: RulesVersion,
 ) -> ([BranchId; 2], [Option<BranchId>; 3]) {
-    let mut fixture = Fixture::with_rules(RulesVersion::V1);
+    let mut fixture = Fixture::with_rules(RulesVersion::Initial);
     let [reset_id, deleted_id, _] = ["a", "deleted", "purged"].map(|name| {
         let parent_id = fixture.fork_branch(name, "main").unwrap().id;
         fixture.fork_branch(&format!("{name}-child"), name).unwrap();
@@ -383,7 +385,8 @@ fn upgrade_parents_from_version_1(
 
 #[test]
 fn infer_the_parents_of_branches_from_version_1() {
-    let ([reset_id, deleted_id], parent_ids) = upgrade_parents_from_version_1(RulesVersion::V2);
+    let ([reset_id, deleted_id], parent_ids) =
+        upgrade_parents_from_version_1(RulesVersion::BranchIdentity);
     assert_eq!(parent_ids, [Some(reset_id), Some(deleted_id), None]);
     let ([_, deleted_id], parent_ids) = upgrade_parents_from_version_1(RulesVersion::CURRENT);
     assert_eq!(parent_ids, [None, Some(deleted_id), None]);
@@ -391,7 +394,7 @@ fn infer_the_parents_of_branches_from_version_1() {
 
 #[test]
 fn infer_no_parent_from_a_reused_name() {
-    let mut fixture = Fixture::with_rules(RulesVersion::V1);
+    let mut fixture = Fixture::with_rules(RulesVersion::Initial);
     let unrelated_id = fixture.fork_branch("a", "main").unwrap().id;
     fixture.delete_branch("a", false).unwrap();
     fixture.fork_branch("a", "main").unwrap();

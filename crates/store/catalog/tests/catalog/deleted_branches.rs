@@ -31,7 +31,8 @@ fn count_restorable_branches(fixture: &Fixture) -> u64 {
 /// The rules of version 4 pack nothing, and are otherwise the same for branches without a TTL.
 #[test]
 fn answer_like_a_catalog_that_packs_no_timeline() {
-    let mut fixtures = [RulesVersion::V4, RulesVersion::CURRENT].map(Fixture::with_rules);
+    let mut fixtures =
+        [RulesVersion::OutageDetection, RulesVersion::CURRENT].map(Fixture::with_rules);
     let mut undelete_count = 0;
     for step in 0..2500 {
         let generate_number = |salt: u64, bound: u64| mix_bits(step * 8 + salt) % bound;
@@ -96,7 +97,7 @@ fn answer_like_a_catalog_that_packs_no_timeline() {
 #[test]
 fn store_a_deleted_branch_with_a_commit_in_under_70_bytes() {
     const BRANCH_COUNT: usize = 4000;
-    for rules_version in [RulesVersion::V4, RulesVersion::CURRENT] {
+    for rules_version in [RulesVersion::OutageDetection, RulesVersion::CURRENT] {
         let mut fixture = Fixture::with_rules(rules_version);
         for name in (0..BRANCH_COUNT).map(|index| format!("run-{index}")) {
             apply_record(&mut fixture, Record::Fork(create_fork(&name, "main")));

@@ -34,13 +34,13 @@ fn keep_a_refusal_as_the_outcome_of_its_key() {
 
 #[test]
 fn keep_the_outcomes_of_earlier_rules() {
-    for rules_version in [RulesVersion::V1, RulesVersion::V2] {
+    for rules_version in [RulesVersion::Initial, RulesVersion::BranchIdentity] {
         let mut fixture = Fixture::with_rules(rules_version);
         let fork = Record::Fork(create_fork("a", "main"));
         append_with_key(&mut fixture, 1, create_deletion("a")).unwrap_err();
         let outcome = append_with_key(&mut fixture, 2, fork.clone()).unwrap();
         append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
-        fixture.set_rules(RulesVersion::V4);
+        fixture.set_rules(RulesVersion::OutageDetection);
         assert_eq!(append_with_key(&mut fixture, 2, fork), Ok(outcome));
         fixture.advance_time(WINDOW);
     }
@@ -48,7 +48,7 @@ fn keep_the_outcomes_of_earlier_rules() {
 
 #[test]
 fn apply_no_keyed_record_directly_after_an_upgrade_from_earlier_rules() {
-    let mut fixture = Fixture::with_rules(RulesVersion::V1);
+    let mut fixture = Fixture::with_rules(RulesVersion::Initial);
     fixture.fork_branch("a", "main").unwrap();
     fixture.advance_time(Duration::ZERO);
     fixture.set_rules(RulesVersion::CURRENT);
@@ -63,8 +63,8 @@ fn apply_no_keyed_record_directly_after_an_upgrade_from_earlier_rules() {
 /// A refused lookup appends no entry, so only a deadline advances the time of an idle partition.
 #[test]
 fn schedule_the_end_of_the_refusals_after_two_consecutive_upgrades() {
-    let mut fixture = Fixture::with_rules(RulesVersion::V1);
-    fixture.set_rules(RulesVersion::V4);
+    let mut fixture = Fixture::with_rules(RulesVersion::Initial);
+    fixture.set_rules(RulesVersion::OutageDetection);
     fixture.set_rules(RulesVersion::CURRENT);
     append_with_key(&mut fixture, 1, create_deletion("a")).unwrap_err();
     fixture.fork_branch("a", "main").unwrap();
@@ -235,10 +235,10 @@ fn refuse_keys_until_the_last_entry_of_earlier_rules_leaves_the_window() {
         result.inspect_err(|error| assert_eq!(error.code, ErrorCode::Overloaded)).is_ok()
     };
     for (rules, downtime, is_refused) in [
-        (RulesVersion::V1, WINDOW / 2, true),
-        (RulesVersion::V2, WINDOW / 2, true),
-        (RulesVersion::V2, WINDOW, false),
-        (RulesVersion::V3, WINDOW / 2, false),
+        (RulesVersion::Initial, WINDOW / 2, true),
+        (RulesVersion::BranchIdentity, WINDOW / 2, true),
+        (RulesVersion::BranchIdentity, WINDOW, false),
+        (RulesVersion::PartitionOutcomes, WINDOW / 2, false),
     ] {
         let mut fixture = Fixture::with_rules(rules);
         // A later tenant of the same name looks its keys up in this one.

@@ -89,7 +89,7 @@ fn limit_the_written_page_lists_of_a_tenant() {
         let timeline_id = fixture.open_snapshot(name, Position::Head).unwrap().timeline.id;
         fixture.get_tenant().list_written_pages(timeline_id)[0].page_numbers.as_ref().map(Vec::len)
     };
-    for rules_version in [RulesVersion::V2, RulesVersion::CURRENT] {
+    for rules_version in [RulesVersion::BranchIdentity, RulesVersion::CURRENT] {
         let mut fixture = Fixture::with_rules(rules_version);
         fixture.write_branch("main", PAGE_COUNT).unwrap();
         let names = Vec::from_iter((0..50).map(|index| format!("job{index}")));
@@ -109,9 +109,10 @@ fn limit_the_written_page_lists_of_a_tenant() {
 
 #[test]
 fn limit_the_database_size_of_a_commit_that_may_use_the_reserve() {
-    for (rules_version, expected_code) in
-        [(RulesVersion::V2, None), (RulesVersion::CURRENT, Some(ErrorCode::StorageQuotaExceeded))]
-    {
+    for (rules_version, expected_code) in [
+        (RulesVersion::BranchIdentity, None),
+        (RulesVersion::CURRENT, Some(ErrorCode::StorageQuotaExceeded)),
+    ] {
         let mut fixture = Fixture::with_rules(rules_version);
         set_quota(&mut fixture, "max_storage_bytes", 1 << 20);
         let page_size = fixture.get_tenant().get_info().layout.page_size;
@@ -214,7 +215,9 @@ fn release_a_purged_branch_once_after_history_was_collected() {
 
 #[test]
 fn release_a_purged_branch_although_other_history_was_collected_during_its_life() {
-    for (rules_version, expected_count) in [(RulesVersion::V4, 15), (RulesVersion::CURRENT, 10)] {
+    for (rules_version, expected_count) in
+        [(RulesVersion::OutageDetection, 15), (RulesVersion::CURRENT, 10)]
+    {
         let mut fixture = Fixture::with_rules(rules_version);
         let commit_bytes = write_main_and_job(&mut fixture);
         apply_measurement(&mut fixture, 15 * commit_bytes);
@@ -225,7 +228,9 @@ fn release_a_purged_branch_although_other_history_was_collected_during_its_life(
 
 #[test]
 fn expire_a_release_whose_collection_coincided_with_other_growth() {
-    for (rules_version, expected_count) in [(RulesVersion::V4, 10), (RulesVersion::CURRENT, 15)] {
+    for (rules_version, expected_count) in
+        [(RulesVersion::OutageDetection, 10), (RulesVersion::CURRENT, 15)]
+    {
         let mut fixture = Fixture::with_rules(rules_version);
         let commit_bytes = write_main_and_job(&mut fixture);
         apply_measurement(&mut fixture, 10 * commit_bytes);
@@ -240,7 +245,9 @@ fn expire_a_release_whose_collection_coincided_with_other_growth() {
 
 #[test]
 fn count_growth_beyond_the_charges_that_coincided_with_a_collection() {
-    for (rules_version, expected_count) in [(RulesVersion::V4, 20), (RulesVersion::CURRENT, 24)] {
+    for (rules_version, expected_count) in
+        [(RulesVersion::OutageDetection, 20), (RulesVersion::CURRENT, 24)]
+    {
         let mut fixture = Fixture::with_rules(rules_version);
         let commit_bytes = write_main_and_job(&mut fixture);
         fixture.delete_branch("job", true).unwrap();
@@ -296,7 +303,7 @@ fn expect_failure_measured_excess_of_a_branch_delays_its_release() {
 
 #[test]
 fn count_the_stored_size_of_deltas() {
-    for rules_version in [RulesVersion::V3, RulesVersion::CURRENT] {
+    for rules_version in [RulesVersion::PartitionOutcomes, RulesVersion::CURRENT] {
         let mut fixture = Fixture::with_rules(rules_version);
         fixture.tenant_id = TenantId(2);
         let (layout, settings) =

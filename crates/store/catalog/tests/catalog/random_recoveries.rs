@@ -66,7 +66,7 @@ fn confirm_and_trim_records(fixture: &mut Fixture) {
 
 #[test]
 fn read_no_lost_commit_after_repeated_forced_recoveries() {
-    let mut fixture = Fixture::with_rules(RulesVersion::V4);
+    let mut fixture = Fixture::with_rules(RulesVersion::OutageDetection);
     let (mut survivor, mut versions) = (fixture.catalog.clone(), PageVersions::new());
     let (mut recovery_lsns, mut undelete_counts) = (Vec::new(), [0; 3]);
     let mut base_tags = BTreeMap::new();

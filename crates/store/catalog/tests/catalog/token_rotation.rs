@@ -36,7 +36,7 @@ fn refuse_to_revoke_an_initial_token_whose_descendants_may_be_unknown() {
     };
     revoke_token(&mut Fixture::new()).unwrap();
 
-    let mut fixture = Fixture::with_rules(pagefork_catalog::RulesVersion::V1);
+    let mut fixture = Fixture::with_rules(pagefork_catalog::RulesVersion::Initial);
     let info = fixture.get_tenant().get_info();
     fixture.tenant_id.0 += 1;
     let (engine, layout, settings) = (info.engine, info.layout, info.settings);
@@ -50,7 +50,7 @@ fn refuse_to_revoke_an_initial_token_whose_descendants_may_be_unknown() {
 
 #[test]
 fn distinguish_new_tokens_from_those_before_an_upgrade() {
-    let mut fixture = Fixture::with_rules(pagefork_catalog::RulesVersion::V1);
+    let mut fixture = Fixture::with_rules(pagefork_catalog::RulesVersion::Initial);
     let info = fixture.get_tenant().get_info();
     fixture.tenant_id.0 += 1;
     let (engine, layout, settings) = (info.engine, info.layout, info.settings);

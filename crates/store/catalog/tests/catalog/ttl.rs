@@ -61,7 +61,7 @@ fn keep_an_expired_branch_and_its_replaced_timeline_if_the_ttl_was_added() {
 
 #[test]
 fn purge_every_expired_branch_under_version_4() {
-    let mut fixture = create_fixture_with_added_ttl(RulesVersion::V4);
+    let mut fixture = create_fixture_with_added_ttl(RulesVersion::OutageDetection);
     fixture.advance_time(TTL);
     assert_eq!(list_restorable_branches(&fixture), []);
 }
@@ -110,7 +110,7 @@ fn remain_a_throwaway_until_the_ttl_is_removed() {
 
 #[test]
 fn keep_a_branch_of_version_4_unless_its_ttl_began_at_its_creation() {
-    let mut fixture = Fixture::with_rules(RulesVersion::V4);
+    let mut fixture = Fixture::with_rules(RulesVersion::OutageDetection);
     fixture.change_branch(Record::Fork(create_throwaway_fork("job"))).unwrap();
     fixture.advance_time(Duration::from_secs(1));
     set_ttl(&mut fixture, "main", Some(TTL));

@@ -5,7 +5,7 @@ use pagefork_protocol::record::{FindOutcome, RecordOutcome};
 use pagefork_types::{Timestamp, codec};
 
 /// Written by the release 35b8736: each entry's time and command, and the snapshot after it. The entries
-/// reach every rule that [`RulesVersion::V2`] changes.
+/// reach every rule that [`RulesVersion::BranchIdentity`] changes.
 const VERSION_1_LOG: &[u8] = include_bytes!("version_1_log.bin");
 
 #[test]
@@ -25,7 +25,7 @@ fn replay_a_version_1_log_from_each_of_its_snapshots() {
                 "the state differs after index={index}, from start_index={start_index}"
             );
         }
-        assert_eq!(catalog.get_rules_version(), RulesVersion::V1);
+        assert_eq!(catalog.get_rules_version(), RulesVersion::Initial);
     }
 }
 

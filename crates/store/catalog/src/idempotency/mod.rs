@@ -5,6 +5,8 @@
 //!   its tenant is purged meanwhile. A request that its token's scope always excludes needs no stored refusal.
 //! - No outcome is evicted. When their memory is used up, requests with new keys are refused.
 
+mod migrations;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use imbl::{OrdMap, OrdSet, Vector};
@@ -15,7 +17,7 @@ use pagefork_protocol::{
 use pagefork_types::{Lsn, Result, TenantId, Timestamp, codec, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Effects, RecordCommand, RulesVersion, access::require_admin};
+use crate::{Catalog, Effects, RecordCommand, access::require_admin};
 
 pub(crate) const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(600);
 /// The memory of an outcome's allocation header and index entries.
@@ -37,12 +39,12 @@ pub(crate) struct OutcomeStore {
     size_bytes: u64,
     /// Indexed by [`ReserveKind`].
     reserves: [Reserve; 2],
-    /// The expiry time of each pair of a tenant and its predecessor. An upgrade to `RulesVersion::V4` paired
+    /// The expiry time of each pair of a tenant and its predecessor. An upgrade to `RulesVersion::OutageDetection` paired
     /// a tenant with itself if its predecessors were unknown.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     predecessors: OrdMap<(TenantId, TenantId), Timestamp>,
     predecessor_expiries: OrdSet<(Timestamp, (TenantId, TenantId))>,
-    /// Keys are refused until this time, when the last request under the rules before V3 leaves its window.
+    /// Keys are refused until this time, when the last request under the rules before `PartitionOutcomes` leaves its window.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
     legacy_window_end: Option<Timestamp>,
 }
@@ -107,18 +109,6 @@ fn compute_outcome_size(outcome: &StoredOutcome, encoded_bytes: usize) -> u64 {
 }
 
 impl OutcomeStore {
-    /// Encodes the outcomes from a snapshot of `format_version` in the current format.
-    pub fn convert_outcomes(&mut self, format_version: u32) -> Result<()> {
-        for (tenant_id, mut tenant) in std::mem::take(&mut self.tenants) {
-            for (key, bytes) in std::mem::take(&mut tenant.by_key) {
-                let outcome: StoredOutcome = codec::decode_version(&bytes, format_version)?;
-                tenant.by_key.insert(key, codec::encode(&outcome).into());
-            }
-            self.tenants.insert(tenant_id, tenant);
-        }
-        Ok(())
-    }
-
     fn get_outcome(&self, tenant_id: TenantId, key: u64) -> Result<Option<StoredOutcome>> {
         let bytes = self.tenants.get(&tenant_id).and_then(|tenant| tenant.by_key.get(&key));
         bytes.map(|bytes| codec::decode(bytes)).transpose()
@@ -211,7 +201,7 @@ impl OutcomeStore {
         [outcome_expiry, predecessor_expiry, self.legacy_window_end].into_iter().flatten().min()
     }
 
-    /// Fails while a key may have been used under the rules before V3, which kept too few outcomes to tell.
+    /// Fails while a key may have been used under the rules before `PartitionOutcomes`, which kept too few outcomes to tell.
     /// The code is `Overloaded`, because the caller would retry `Unavailable` until its timeout.
     fn check_legacy_window(&self, tenant_id: TenantId) -> Result<()> {
         let marked_until = self.predecessors.get(&(tenant_id, tenant_id)).copied();
@@ -264,42 +254,12 @@ impl Catalog {
         })
     }
 
-    /// `last_entry_time` is that of the last entry under the rules before V3.
-    pub(crate) fn start_legacy_window(&mut self, last_entry_time: Timestamp) {
-        let end_time = last_entry_time + IDEMPOTENCY_WINDOW;
-        self.outcomes.legacy_window_end =
-            (self.has_had_tenants() && end_time > self.get_time()).then_some(end_time);
-    }
-
-    /// Before `RulesVersion::V3`, a creation or undelete recorded no predecessors.
-    pub(crate) fn mark_unknown_predecessors(&mut self) {
-        let now = self.get_time();
-        for (&tenant_id, tenant) in &self.tenants {
-            if tenant.created_at + IDEMPOTENCY_WINDOW > now || tenant.directory_version > 0 {
-                self.outcomes.add_predecessor((tenant_id, tenant_id), now);
-            }
-        }
-    }
-
-    /// Takes over the outcomes that the tenants kept before `RulesVersion::V3`.
-    pub(crate) fn migrate_outcomes(&mut self, effects: &mut Effects) {
-        let now = self.get_time();
-        for (&tenant_id, tenant) in &self.tenants {
-            for (&key, (request_hash, outcome)) in &tenant.idempotent_outcomes {
-                let outcome =
-                    StoredOutcome { request_hash: *request_hash, result: Ok(outcome.clone()) };
-                self.outcomes.add_outcome(tenant_id, key, &outcome, None, now);
-            }
-        }
-        self.modify_all_tenants(effects, |tenant, _| tenant.idempotent_outcomes.clear());
-    }
-
     pub(crate) fn apply_record_idempotently(
         &mut self,
         mut command: RecordCommand,
         effects: &mut Effects,
     ) -> Result<RecordOutcome> {
-        if self.rules_version < RulesVersion::V3 {
+        if !self.rules_version.stores_outcomes_in_partition() {
             return self.apply_record(command, effects);
         }
         let (tenant_id, principal, now) = (command.tenant_id, command.principal, self.get_time());
@@ -380,7 +340,7 @@ impl Catalog {
         let min_share_bytes = (max_bytes / 8 * 3).saturating_sub(low_usage_bytes) / 64;
         ensure!(
             tenant_bytes <= free_bytes.max(min_share_bytes)
-                || (self.rules_version >= RulesVersion::V4
+                || (self.rules_version.guarantees_outcome_memory()
                     && tenant_bytes <= GUARANTEED_TENANT_BYTES),
             QuotaExceeded,
             "the tenant's requests with an Idempotency-Key of the last ten minutes occupy {tenant_bytes} bytes, \

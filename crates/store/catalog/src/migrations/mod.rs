@@ -1,0 +1,17 @@
+//! What lets this release continue the log and the snapshots of an earlier one.
+//!
+//! Invariant: an entry has the same effect in every release that applies it.
+//!
+//! | Change | What it requires |
+//! |---|---|
+//! | A record or deadline gets another effect | A rule in `rules.rs`, without which the former effect applies. `rules_upgrade.rs` prepares the existing state for it |
+//! | A struct of the snapshot gains a field | `codec::deserialize_since` with [`FORMAT_VERSION`]. Under earlier rules, the field must keep the value that `snapshot_upgrade.rs` gives it |
+//! | A struct of a command gains a field | A new variant at the end of `Command` or `Record`, because entries have no version |
+//!
+//! The first such change after a release adds a version. Later ones share it until the next release.
+
+mod rules_upgrade;
+mod snapshot_upgrade;
+
+/// The version of the serialized [`Catalog`].
+pub const FORMAT_VERSION: u32 = 5;
