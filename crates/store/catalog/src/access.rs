@@ -3,7 +3,7 @@
 use pagefork_protocol::tenant::{Principal, TokenScope};
 use pagefork_types::{BranchId, Result, ensure};
 
-use crate::timelines::Branch;
+use crate::branches::timeline::Branch;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Permission {

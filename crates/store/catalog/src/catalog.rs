@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Command, Effects, PartitionSettings, RecordCommand, RulesVersion, Segment, Tenant,
     access::require_admin,
-    idempotency::OutcomeStore,
+    idempotency::store::OutcomeStore,
     sessions::ClientSessions,
     tenant::{ApplyContext, Lifecycle},
 };

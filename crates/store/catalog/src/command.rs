@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pagefork_protocol::{
     cluster::{Assignment, NodeState},
     lookup::TimelineEvent,
+    quota::UsageCounters,
     record::{IdempotencyKey, Record, RequestId},
     storage::SegmentRecord,
     tenant::Principal,
@@ -13,7 +14,7 @@ use pagefork_types::{CellId, Lsn, NodeId, SegmentKey, TenantId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{RulesVersion, UsageUpdate};
+use crate::RulesVersion;
 
 const COMMAND_OVERHEAD_BYTES: usize = 96;
 const USAGE_UPDATE_BYTES: usize = 48;
@@ -48,6 +49,15 @@ pub enum Command {
     },
     /// States that each tenant's records up to the LSN were committed before this command was proposed.
     ConfirmLsns(Vec<(TenantId, Lsn)>),
+}
+
+/// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum UsageUpdate {
+    /// Cumulative values.
+    Counters(UsageCounters),
+    /// The tenant occupied `physical_bytes` when it had written `written_bytes` in total.
+    Storage { physical_bytes: u64, written_bytes: u64 },
 }
 
 /// Drops a segment's backlog up to `durable_lsn`. Ignored unless its placement still has `epoch`,

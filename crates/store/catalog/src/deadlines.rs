@@ -1,34 +1,11 @@
 //! Changes that happen when the catalog's time passes a deadline.
 
-use pagefork_protocol::{backup::PinId, retention::LeaseId};
-use pagefork_types::{StageId, TimelineId, Timestamp};
-use serde::{Deserialize, Serialize};
+use pagefork_types::Timestamp;
 
 use crate::{
     Tenant,
-    tenant::{ApplyContext, Lifecycle},
+    tenant::{ApplyContext, Deadline, Lifecycle},
 };
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Deadline {
-    /// A TTL or the period for restoring the branch ends. The `RestorableIndex` has those of the second kind.
-    PurgeBranch(TimelineId),
-    /// Continues to remove a long chain of ancestors.
-    RemoveTimeline(TimelineId),
-    /// Continues to purge the timelines that resets of a purged branch replaced, from this one on.
-    PurgeReplacedTimelines(TimelineId),
-    PurgeTenant,
-    AbortStage(StageId),
-    ReleaseLease(LeaseId),
-    AdvanceRetention,
-    ForgetIdempotencyKey(u64),
-    ReleasePin(PinId),
-    /// See `outages.rs`.
-    ProbeLog,
-    EvictNameReleases,
-    /// See `storage_account.rs`.
-    ExpireReleasedBytes,
-}
 
 impl Tenant {
     pub(crate) fn get_next_deadline(&self) -> Option<Timestamp> {

@@ -10,9 +10,11 @@ use pagefork_types::{Lsn, TimelineId};
 
 use crate::{
     Catalog, Tenant,
-    deadlines::Deadline,
-    restorable_index::RestorableEntry,
-    timelines::{BranchState, Timeline},
+    branches::{
+        restorable_index::RestorableEntry,
+        timeline::{BranchState, Timeline},
+    },
+    tenant::Deadline,
 };
 
 impl Catalog {

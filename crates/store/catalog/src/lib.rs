@@ -6,60 +6,46 @@
 //! - A clone costs O(1) and is isolated from later changes, so a snapshot never stalls the log.
 //! - A [`RetentionSnapshot`](pagefork_protocol::retention::RetentionSnapshot) contains every position
 //!   that any later record or lookup accepts.
+//!
+//! A [`Command`] enters at [`Catalog::apply_command`]. `records` passes a tenant's record to one of these modules:
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | `branches` | The timeline tree, and the names, TTLs and deletion of branches |
+//! | `commits` | Commits, the stages of large ones, and the owner that may write a branch |
+//! | `retention` | The positions that stay readable: the retention window, leases and pins |
+//! | `placement` | Segments, their replicas and their backlogs |
+//! | `quotas` | The limits on branches and storage |
+//! | `recovery` | Forced recovery, and the restore from a backup |
+//!
+//! `rules` and `migrations` keep the logs and snapshots of earlier releases valid.
 
 mod access;
-mod backup_restore;
 mod branches;
-mod bulk_purge;
 mod catalog;
 mod command;
 mod commits;
 mod deadlines;
-mod head_index;
-mod history;
 mod idempotency;
 mod invariants;
 mod lookups;
 mod migrations;
-mod name_history;
-mod nested_names;
-mod optional_id;
-mod outages;
-mod ownership;
-mod packed_map;
-mod packed_timelines;
-mod pins;
 mod placement;
-mod preconditions;
 mod quotas;
+mod records;
 mod recovery;
-mod recovery_stages;
-mod recovery_tail;
-mod release_archive;
-mod replaced_timelines;
-mod restorable_index;
 mod retention;
-mod retention_updates;
 mod rules;
-mod segments;
 mod sessions;
-mod stages;
-mod storage_account;
 mod tenant;
-mod time_index;
-mod timelines;
 mod token_rotation;
-mod ttl;
-mod written_pages;
 
 pub use catalog::Catalog;
 pub use command::{
     Command, Effects, LegacyRecordCommand, PartitionSettings, PlacementChange, RecordCommand,
-    StorageNode, TrimPoint,
+    StorageNode, TrimPoint, UsageUpdate,
 };
 pub use migrations::FORMAT_VERSION;
-pub use placement::PlannedChange;
-pub use quotas::UsageUpdate;
+pub use placement::{PlannedChange, segment::Segment};
 pub use rules::RulesVersion;
-pub use segments::Segment;
 pub use tenant::Tenant;

@@ -12,7 +12,7 @@ use pagefork_types::{Lsn, Result, TimelineId, Timestamp, ensure};
 use crate::{
     RulesVersion, Tenant,
     access::{Permission, has_permission, require_tenant_scope},
-    timelines::{BranchState, list_ancestors},
+    branches::{timeline::BranchState, timeline_tree::list_ancestors},
 };
 
 pub(crate) const MAX_LIST_LENGTH: u32 = 100_000;

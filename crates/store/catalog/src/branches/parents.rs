@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use pagefork_types::{BranchId, TimelineId};
 
-use crate::{RulesVersion, Tenant, timelines::Branch};
+use crate::{RulesVersion, Tenant, branches::timeline::Branch};
 
 /// Bounds the work of a reset. A chain of parents can be as long as `max_branches`, or cyclic.
 const MAX_INSPECTED_ANCESTORS: usize = 64;

@@ -5,7 +5,7 @@ use pagefork_types::{Result, Timestamp, codec};
 
 use crate::{
     Catalog, Effects,
-    idempotency::{IDEMPOTENCY_WINDOW, OutcomeStore},
+    idempotency::store::{IDEMPOTENCY_WINDOW, OutcomeStore},
 };
 
 impl OutcomeStore {

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use pagefork_protocol::tenant::TtlOrigin;
 
-use crate::{Catalog, Effects, RulesVersion, Tenant, timelines::BranchState};
+use crate::{Catalog, Effects, RulesVersion, Tenant, branches::timeline::BranchState};
 
 impl Catalog {
     pub(crate) fn raise_rules_version(&mut self, version: RulesVersion, effects: &mut Effects) {

@@ -2,7 +2,7 @@
 
 use pagefork_types::{Result, codec};
 
-use crate::{Catalog, Effects, Tenant, deadlines::Deadline, timelines::BranchState};
+use crate::{Catalog, Effects, Tenant, branches::timeline::BranchState, tenant::Deadline};
 
 impl Catalog {
     /// Decodes a snapshot of this or an earlier [`crate::FORMAT_VERSION`].

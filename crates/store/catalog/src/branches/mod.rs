@@ -1,6 +1,19 @@
 //! The records that fork, update, reset, delete and restore branches.
 
+mod bulk_purge;
+pub(crate) mod name_history;
+pub(crate) mod nested_names;
+mod optional_id;
+mod packed_map;
+pub(crate) mod packed_timelines;
+mod packing;
 mod parents;
+mod preconditions;
+mod replaced_timelines;
+pub(crate) mod restorable_index;
+pub(crate) mod timeline;
+pub(crate) mod timeline_tree;
+pub(crate) mod ttl;
 
 use std::time::Duration;
 
@@ -16,10 +29,12 @@ use pagefork_types::{
 use crate::{
     Tenant,
     access::{Permission, has_permission, require_permission, require_tenant_scope},
-    nested_names::NameRule,
+    branches::{
+        nested_names::NameRule,
+        timeline::{Branch, BranchState, ForkPoint},
+        ttl::create_unprotected_state,
+    },
     tenant::ApplyContext,
-    timelines::{Branch, BranchState, ForkPoint},
-    ttl::create_unprotected_state,
 };
 
 fn check_is_unprotected(branch: &Branch) -> Result<()> {

@@ -6,13 +6,17 @@ use std::{collections::VecDeque, time::Duration};
 use pagefork_types::{Lsn, TimelineId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    name_history::NameRelease,
-    packed_map::{Key, PackedMap, Row},
-};
+use crate::branches::packed_map::{Key, PackedMap, Row};
 
 /// A generation has this fraction of the archive's capacity, and of the retention period.
 const GENERATION_DIVISOR: u32 = 6;
+
+/// The tenant's last LSN and the time at which a timeline lost a name.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct NameRelease {
+    pub lsn: Lsn,
+    pub time: Timestamp,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Generation {

@@ -5,143 +5,34 @@
 //! a position stays readable until the commit that superseded it leaves the window, however old the
 //! position itself is, and the catalog needs no list of all commits.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+pub(crate) mod head_index;
+mod history;
+mod outages;
+mod pins;
+pub(crate) mod state;
+pub(crate) mod time_index;
+mod updates;
 
-use imbl::OrdMap;
+use std::time::Duration;
+
 use pagefork_protocol::{
     record::RecordOutcome,
     retention::{LeaseId, RETENTION_GRACE_PERIOD},
     tenant::{Position, TimelineAttributes},
 };
 use pagefork_types::{Lsn, Result, TimelineId, Timestamp, ensure, error};
-use serde::{Deserialize, Serialize};
 
 use crate::{
     RulesVersion, Tenant,
-    deadlines::Deadline,
-    head_index::{HeadEntry, HeadIndex},
-    retention_updates::ChangeLog,
-    timelines::{ForkPoint, Timeline},
+    branches::timeline::{ForkPoint, Timeline},
+    retention::state::Lease,
+    tenant::Deadline,
 };
 
 const EPOCHS_PER_RETENTION_PERIOD: u32 = 64;
 const MIN_EPOCH_DURATION: Duration = Duration::from_secs(1);
 /// A timestamp this far in the future still resolves, for clients whose clock is slightly ahead.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct RetentionState {
-    version: u64,
-    /// The end time and last LSN of each closed epoch that is still retained.
-    epochs: VecDeque<(Timestamp, Lsn)>,
-    last_closed_lsn: Lsn,
-    /// Commits up to this LSN have left the retention window.
-    cutoff_lsn: Lsn,
-    has_open_epoch: bool,
-    /// The time of the pending `Deadline::AdvanceRetention`.
-    deadline: Option<Timestamp>,
-    /// Empty, except in a snapshot from before format version 4. See `head_index`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    superseded_heads: OrdMap<(TimelineId, Lsn), (Lsn, TimelineAttributes)>,
-    /// The first entry of each timeline in `head_index`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    commit_timelines: OrdMap<Lsn, TimelineId>,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    leases: OrdMap<LeaseId, Lease>,
-    /// Has a timeline's first commit in each epoch, and every commit that changed the attributes.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    pub head_index: HeadIndex,
-    /// No epoch, lease or pin expires before it. `None` before `RulesVersion::OutageDetection`. See `outages.rs`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    pub min_expiry_time: Option<Timestamp>,
-    /// The consecutive outages that have raised `min_expiry_time`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    pub outage_count: u32,
-    #[serde(skip)]
-    pub change_log: ChangeLog,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Lease {
-    timeline_id: TimelineId,
-    lsn: Lsn,
-    expires_at: Timestamp,
-    /// The lease counts in its timeline's `child_count`, so it outlives the branch.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    is_export: bool,
-}
-
-impl RetentionState {
-    pub fn new(rules_version: RulesVersion) -> Self {
-        let min_expiry_time = (rules_version.detects_outages()).then_some(Timestamp(0));
-        Self { min_expiry_time, ..Self::default() }
-    }
-
-    /// Moves `superseded_heads` into `head_index`, whose blocks then depend only on its entries.
-    pub fn rebuild_head_index(&mut self) {
-        let timeline_ids: BTreeSet<_> = self.commit_timelines.values().copied().collect();
-        let legacy_heads = std::mem::take(&mut self.superseded_heads);
-        let previous_index = std::mem::take(&mut self.head_index);
-        self.commit_timelines.clear();
-        for id in timeline_ids {
-            let entries: Vec<_> = (legacy_heads.range((id, Lsn::ZERO)..(id, Lsn::MAX)))
-                .map(|(&(_, lsn), &head)| (lsn, head))
-                .chain(previous_index.list_entries(id, Lsn::MAX))
-                .collect();
-            self.insert_history(id, &entries);
-        }
-    }
-
-    pub fn increment_version(&mut self) {
-        self.change_log.set_initial_version(self.version);
-        self.version += 1;
-    }
-
-    /// A storage node may hold a skipped version, from lost entries. The log has no changes since that.
-    pub fn skip_versions(&mut self, min_version: u64) {
-        self.change_log = ChangeLog::default();
-        self.version = self.version.max(min_version);
-    }
-
-    pub fn remove_history(&mut self, timeline_id: TimelineId) {
-        if let Some((lsn, _)) = self.find_next_commit(timeline_id, Lsn::ZERO) {
-            self.head_index.remove_entries(timeline_id, Lsn::MAX);
-            self.commit_timelines.remove(&lsn);
-        }
-    }
-
-    /// The timeline must have no history.
-    pub fn insert_history(&mut self, timeline_id: TimelineId, entries: &[HeadEntry]) {
-        self.commit_timelines.extend(entries.first().map(|&(lsn, _)| (lsn, timeline_id)));
-        self.head_index.insert_blocks(timeline_id, entries);
-    }
-
-    /// Returns the timeline of each export's lease.
-    pub fn list_exported_timelines(&self) -> impl Iterator<Item = TimelineId> {
-        self.leases.values().filter(|lease| lease.is_export).map(|lease| lease.timeline_id)
-    }
-
-    pub fn get_cutoff_lsn(&self) -> Lsn {
-        self.cutoff_lsn
-    }
-
-    /// Returns the recorded commits below `end_lsn`, each with the head that it superseded.
-    pub fn list_commits(
-        &self,
-        timeline_id: TimelineId,
-        end_lsn: Lsn,
-    ) -> impl DoubleEndedIterator<Item = HeadEntry> {
-        self.head_index.list_entries(timeline_id, end_lsn)
-    }
-
-    /// Returns the first recorded commit after `lsn`, with the head that it superseded.
-    pub fn find_next_commit(&self, timeline_id: TimelineId, lsn: Lsn) -> Option<HeadEntry> {
-        self.head_index.find_next_entry(timeline_id, lsn)
-    }
-}
 
 impl Timeline {
     fn is_retained(&self, lsn: Lsn) -> bool {

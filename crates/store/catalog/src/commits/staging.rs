@@ -8,42 +8,14 @@ use pagefork_protocol::{
     storage::SegmentChange,
     tenant::Principal,
 };
-use pagefork_types::{
-    PageBatch, PageNumber, PageRange, Result, SegmentIndex, StageId, TimelineId, Timestamp, ensure,
-    error,
+use pagefork_types::{PageBatch, Result, StageId, TimelineId, Timestamp, ensure, error};
+
+use crate::{
+    Tenant,
+    commits::stage::Stage,
+    quotas::storage_account::ReleasedCharge,
+    tenant::{ApplyContext, Deadline},
 };
-use serde::{Deserialize, Serialize};
-
-use crate::{Tenant, deadlines::Deadline, storage_account::ReleasedCharge, tenant::ApplyContext};
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Stage {
-    pub timeline_id: TimelineId,
-    pub segment_indexes: OrdSet<SegmentIndex>,
-    /// The start and end of each chunk's page range.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    chunk_ranges: OrdMap<PageNumber, PageNumber>,
-    expires_at: Timestamp,
-    pub written_bytes: u64,
-    may_use_storage_reserve: bool,
-}
-
-impl Stage {
-    /// Returns the range that covers every chunk.
-    pub fn get_page_range(&self) -> Option<PageRange> {
-        Some(self.chunk_ranges.get_min()?.0..self.chunk_ranges.get_max()?.1)
-    }
-
-    pub fn check_no_overlap(&self, range: PageRange) -> Result<()> {
-        let previous_chunk = self.chunk_ranges.get_prev(&(range.end - 1));
-        ensure!(
-            previous_chunk.is_none_or(|(_, &end)| end <= range.start),
-            InvalidArgument,
-            "pages {range:?} overlap a staged chunk"
-        );
-        Ok(())
-    }
-}
 
 impl Tenant {
     /// Returns whether `record` belongs to a transaction that may exceed the storage quota.

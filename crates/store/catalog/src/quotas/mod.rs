@@ -1,15 +1,22 @@
 //! The quotas `max_branches` and `max_storage_bytes`, and the durable copy of the usage counters.
 
+pub(crate) mod storage_account;
+
 use pagefork_protocol::{
-    quota::{Quota, StorageState, UsageCounters},
+    quota::{Quota, StorageState},
     record::Record,
     storage::{SegmentChange, SegmentRecord},
     tenant::{Principal, TenantUsage, TimelineAttributes},
 };
 use pagefork_types::{PageBatch, Result, ensure};
-use serde::{Deserialize, Serialize};
 
-use crate::{RulesVersion, Tenant, access::Permission, timelines::BranchState};
+use crate::{
+    RulesVersion, Tenant, UsageUpdate,
+    access::Permission,
+    branches::timeline::BranchState,
+    quotas::storage_account::ReleasedCharge,
+    tenant::{ApplyContext, Deadline},
+};
 
 /// A tenant may have this many unpacked timelines without a live branch, or `max_branches` if that is more.
 const MIN_RETIRED_TIMELINE_LIMIT: u64 = if cfg!(test) { 10 } else { 100_000 };
@@ -26,15 +33,6 @@ const DELTAS_PER_IMAGE: u64 = 128;
 /// A tenant's `HeadIndex` may have this size, or its share of `max_storage_bytes` if that is more.
 const MIN_HEAD_INDEX_LIMIT_BYTES: u64 = 64 << 20;
 const STORAGE_BYTES_PER_HEAD_INDEX_BYTE: u64 = 1 << 16;
-
-/// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum UsageUpdate {
-    /// Cumulative values.
-    Counters(UsageCounters),
-    /// The tenant occupied `physical_bytes` when it had written `written_bytes` in total.
-    Storage { physical_bytes: u64, written_bytes: u64 },
-}
 
 impl Tenant {
     pub fn get_quota(&self) -> &Quota {
@@ -145,8 +143,31 @@ impl Tenant {
             }
             UsageUpdate::Storage { physical_bytes, written_bytes } => {
                 let later_bytes = self.usage.written_bytes.saturating_sub(written_bytes);
-                self.apply_measurement(physical_bytes.saturating_add(later_bytes), rules_version);
+                self.storage
+                    .apply_measurement(physical_bytes.saturating_add(later_bytes), rules_version);
             }
+        }
+    }
+
+    pub(crate) fn release_storage(&mut self, charge: ReleasedCharge, context: &ApplyContext) {
+        self.storage.release_charge(
+            charge,
+            self.settings.quota.max_storage_bytes,
+            context.rules_version,
+        );
+        self.schedule_release_expiry(context);
+    }
+
+    pub(crate) fn expire_released_bytes(&mut self, context: &ApplyContext) {
+        self.storage.expire_releases();
+        self.schedule_release_expiry(context);
+    }
+
+    fn schedule_release_expiry(&mut self, context: &ApplyContext) {
+        if context.rules_version.expires_released_bytes()
+            && let Some(delay) = self.storage.start_release_interval()
+        {
+            self.deadlines.insert((context.now + delay, Deadline::ExpireReleasedBytes));
         }
     }
 

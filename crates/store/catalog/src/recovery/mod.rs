@@ -4,15 +4,18 @@
 //! is used again, and no timeline that they could have written is read past its surviving head.
 //! Each branch therefore moves to a new timeline. A packed timeline, which nobody reads, moves at its undelete.
 
+mod backup_restore;
+mod dropped_commits;
+mod tail;
+
 use std::collections::BTreeSet;
 
 use pagefork_types::{Lsn, TimelineId, Timestamp};
 
 use crate::{
     Tenant,
-    deadlines::Deadline,
-    tenant::{ApplyContext, Lifecycle},
-    timelines::ForkPoint,
+    branches::timeline::ForkPoint,
+    tenant::{ApplyContext, Deadline, Lifecycle},
 };
 
 impl Tenant {

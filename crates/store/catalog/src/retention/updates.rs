@@ -7,30 +7,14 @@
 
 use std::collections::BTreeSet;
 
-use imbl::OrdSet;
 use pagefork_protocol::retention::{
     RetainedTimeline, RetentionCursor, RetentionSnapshot, RetentionUpdate, SnapshotBuilder,
 };
 use pagefork_types::TimelineId;
 
-use crate::{Tenant, timelines::Timeline};
+use crate::{Tenant, branches::timeline::Timeline};
 
 const MAX_CHANGE_COUNT: usize = 1 << 18;
-
-#[derive(Clone, Default)]
-pub(crate) struct ChangeLog {
-    /// Each changed timeline, with the retention version at the time of its change.
-    changes: OrdSet<(u64, TimelineId)>,
-    /// `changes` is complete from this version on. `None` stands for the current version.
-    min_version: Option<u64>,
-}
-
-impl ChangeLog {
-    /// Must precede every increment of `version`.
-    pub fn set_initial_version(&mut self, version: u64) {
-        self.min_version.get_or_insert(version);
-    }
-}
 
 impl Timeline {
     pub fn describe_retention(&self) -> RetainedTimeline {

@@ -3,19 +3,18 @@
 //!
 //! Invariant: a timeline is either here or in `Tenant::timelines`, and its parent is always in `Tenant::timelines`.
 
-use std::sync::Arc;
-
 use arcstr::ArcStr;
 use pagefork_protocol::{retention::TimelineLink, tenant::TimelineAttributes};
 use pagefork_types::{BranchId, Lsn, TimelineId, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    RulesVersion, Tenant,
-    head_index::{HeadEntry, MAX_BLOCK_ENTRY_COUNT},
-    name_history::AmbiguousRange,
-    packed_map::{Key, PackedMap, Row},
-    timelines::{Branch, BranchState, CommitState, Timeline},
+    branches::{
+        name_history::state::AmbiguousRange,
+        packed_map::{Key, PackedMap, Row},
+        timeline::{Branch, BranchState, CommitState, Timeline},
+    },
+    retention::head_index::HeadEntry,
 };
 
 const VALUE_COUNT: usize = 18;
@@ -198,98 +197,33 @@ impl PackedTimelines {
         self.rows.get_row_count()
     }
 
+    pub fn find_timeline(&self, timeline_id: TimelineId, cutoff_lsn: Lsn) -> Option<Timeline> {
+        Some(decode_row(&self.rows.find_row(&create_key(timeline_id))?, cutoff_lsn).0)
+    }
+
+    /// Iterates from `start_id` on, in the order of the IDs.
+    pub fn list_timelines(
+        &self,
+        start_id: TimelineId,
+        cutoff_lsn: Lsn,
+    ) -> impl Iterator<Item = Timeline> {
+        self.rows.list_rows(create_key(start_id)).map(move |row| decode_row(&row, cutoff_lsn).0)
+    }
+
+    pub fn insert_timeline(&mut self, timeline: Timeline, history: &[HeadEntry]) {
+        self.rows.insert_row(&encode_row(timeline, history));
+    }
+
+    pub fn remove_timeline(
+        &mut self,
+        timeline_id: TimelineId,
+        cutoff_lsn: Lsn,
+    ) -> Option<(Timeline, Vec<HeadEntry>)> {
+        Some(decode_row(&self.rows.remove_row(&create_key(timeline_id))?, cutoff_lsn))
+    }
+
     /// Frees a bounded part of a purged tenant's timelines. Returns whether there were none.
     pub fn free_memory_slice(&mut self) -> bool {
         !self.rows.remove_last_block()
-    }
-}
-
-impl Tenant {
-    /// Returns whether the timeline has not been removed.
-    pub(crate) fn has_timeline(&self, timeline_id: TimelineId) -> bool {
-        self.find_timeline(timeline_id).is_some()
-    }
-
-    /// Finds any timeline that has not been removed, packed or not.
-    pub(crate) fn find_timeline(&self, timeline_id: TimelineId) -> Option<Arc<Timeline>> {
-        self.timelines.get(&timeline_id).cloned().or_else(|| {
-            let row = self.packed_timelines.rows.find_row(&create_key(timeline_id))?;
-            Some(decode_row(&row, self.retention.get_cutoff_lsn()).0.into())
-        })
-    }
-
-    /// Iterates over all timelines from `start_id` on, packed or not, in the order of their IDs.
-    pub(crate) fn list_timelines(
-        &self,
-        start_id: TimelineId,
-    ) -> impl Iterator<Item = Arc<Timeline>> {
-        let mut rows = self.packed_timelines.rows.list_rows(create_key(start_id)).peekable();
-        let mut timelines = self.timelines.range(start_id..).peekable();
-        std::iter::from_fn(move || {
-            match rows
-                .next_if(|row| timelines.peek().is_none_or(|(id, _)| row.key.numbers[0] < id.0))
-            {
-                Some(row) => Some(decode_row(&row, self.retention.get_cutoff_lsn()).0.into()),
-                None => timelines.next().map(|(_, timeline)| timeline.clone()),
-            }
-        })
-    }
-
-    /// Returns the packed timelines below `end_id` with a commit that has left the retention window since the
-    /// cutoff was `old_cutoff_lsn`. Visits only the timelines that were created before the window.
-    pub(crate) fn list_packed_ids_with_expired_commits(
-        &self,
-        old_cutoff_lsn: Lsn,
-        end_id: TimelineId,
-    ) -> impl Iterator<Item = TimelineId> {
-        let cutoff_lsn = self.retention.get_cutoff_lsn();
-        let end_id = if old_cutoff_lsn < cutoff_lsn { end_id.0.min(cutoff_lsn.0) } else { 0 };
-        (self.packed_timelines.rows.list_rows(create_key(TimelineId(0))))
-            .take_while(move |row| row.key.numbers[0] < end_id)
-            .filter_map(move |row| {
-                let (timeline, _) = decode_row(&row, cutoff_lsn);
-                let id = timeline.link.id;
-                (timeline.get_retained_from() > old_cutoff_lsn.max(Lsn(id.0))).then_some(id)
-            })
-    }
-
-    /// Has no effect unless the timeline is restorable and has no child or export. A history that fills a block of
-    /// the `HeadIndex` stays there, because it counts against the storage quota.
-    pub(crate) fn pack_timeline(&mut self, timeline_id: TimelineId, rules_version: RulesVersion) {
-        let is_restorable_leaf = |timeline: &Arc<Timeline>| {
-            timeline.child_count == 0
-                && timeline.branch.as_ref().is_some_and(|branch| !branch.state.is_live())
-        };
-        if !rules_version.packs_restorable_timelines()
-            || !self.timelines.get(&timeline_id).is_some_and(is_restorable_leaf)
-        {
-            return;
-        }
-        let history: Vec<_> = self
-            .retention
-            .list_commits(timeline_id, Lsn::MAX)
-            .take(MAX_BLOCK_ENTRY_COUNT)
-            .collect();
-        if history.len() == MAX_BLOCK_ENTRY_COUNT {
-            return;
-        }
-        self.retention.remove_history(timeline_id);
-        let timeline =
-            Arc::unwrap_or_clone(self.timelines.remove(&timeline_id).expect("the timeline exists"));
-        let page_count = timeline.commits.as_deref().map_or(0, CommitState::count_charged_pages);
-        self.charged_page_count = self.charged_page_count.saturating_sub(page_count);
-        self.packed_timelines.rows.insert_row(&encode_row(timeline, &history));
-    }
-
-    /// Moves the timeline into `Tenant::timelines`, if it is packed.
-    pub(crate) fn unpack_timeline(&mut self, timeline_id: TimelineId) {
-        if !self.timelines.contains_key(&timeline_id)
-            && let Some(row) = self.packed_timelines.rows.remove_row(&create_key(timeline_id))
-        {
-            let (timeline, history) = decode_row(&row, self.retention.get_cutoff_lsn());
-            self.retention.insert_history(timeline_id, &history);
-            self.timelines.insert(timeline_id, timeline.into());
-            self.record_retention_change(timeline_id);
-        }
     }
 }

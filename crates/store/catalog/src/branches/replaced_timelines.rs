@@ -7,9 +7,8 @@ use pagefork_types::{BranchId, TimelineId, Timestamp};
 
 use crate::{
     Tenant,
-    deadlines::Deadline,
-    tenant::ApplyContext,
-    timelines::{Branch, MAX_REMOVALS_PER_STEP},
+    branches::{timeline::Branch, timeline_tree::MAX_REMOVALS_PER_STEP},
+    tenant::{ApplyContext, Deadline},
 };
 
 impl Tenant {

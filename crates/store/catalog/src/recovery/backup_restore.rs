@@ -17,9 +17,11 @@ use pagefork_types::{
 
 use crate::{
     Tenant,
+    branches::{
+        timeline::{Branch, BranchState, ForkPoint, Timeline},
+        ttl::create_unprotected_state,
+    },
     tenant::{ApplyContext, validate_settings},
-    timelines::{Branch, BranchState, ForkPoint, Timeline},
-    ttl::create_unprotected_state,
 };
 
 /// Sorts first, and begins no valid branch name.

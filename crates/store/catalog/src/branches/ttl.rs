@@ -8,7 +8,7 @@ use std::time::Duration;
 use pagefork_protocol::tenant::TtlOrigin;
 use pagefork_types::{Result, Timestamp};
 
-use crate::{RulesVersion, tenant::validate_duration, timelines::BranchState};
+use crate::{RulesVersion, branches::timeline::BranchState, tenant::validate_duration};
 
 pub(crate) fn create_unprotected_state(
     ttl_seconds: Option<u64>,

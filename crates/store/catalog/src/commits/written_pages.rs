@@ -6,7 +6,7 @@ use pagefork_types::{PageNumber, PageRange, TimelineId};
 
 use crate::{
     RulesVersion, Tenant,
-    timelines::{CommitState, list_ancestors},
+    branches::{timeline::CommitState, timeline_tree::list_ancestors},
 };
 
 /// A timeline that has changed more pages is treated as having changed all.

@@ -9,18 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagefork_protocol::{storage::SegmentChange, tenant::TimelineAttributes};
-use pagefork_types::{Lsn, StageId, TimelineId};
-use serde::{Deserialize, Serialize};
+use pagefork_types::{Lsn, TimelineId};
 
 use crate::Tenant;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct StagedCommit {
-    pub lsn: Lsn,
-    pub stage_id: StageId,
-    pub timeline_id: TimelineId,
-    pub base_attributes: TimelineAttributes,
-}
 
 /// Each timeline that loses commits: the LSN from which it does, and its attributes before that.
 pub(crate) struct DroppedCommits(BTreeMap<TimelineId, (Lsn, TimelineAttributes)>);

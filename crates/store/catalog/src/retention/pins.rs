@@ -3,9 +3,6 @@
 //! A pin is an O(1) copy of the timeline tree. It changes no branch's behavior: it only adds its
 //! positions and their ancestry to what storage nodes are told to retain.
 
-use std::sync::Arc;
-
-use imbl::OrdMap;
 use pagefork_protocol::{
     backup::{
         BranchDescription, MAX_TIMELINES_PER_LISTING, PIN_DURATION, PinAction, PinDescription,
@@ -14,31 +11,19 @@ use pagefork_protocol::{
     },
     record::RecordOutcome,
     retention::RetentionUpdate,
-    tenant::TenantSettings,
 };
-use pagefork_types::{BranchId, Lsn, Result, SegmentIndex, TimelineId, Timestamp, ensure, error};
-use serde::{Deserialize, Serialize};
+use pagefork_types::{BranchId, Result, TimelineId, Timestamp, ensure, error};
 
 use crate::{
     Tenant,
-    deadlines::Deadline,
-    tenant::{ApplyContext, Lifecycle},
-    timelines::{BranchState, Timeline},
+    branches::timeline::{BranchState, Timeline},
+    retention::state::Pin,
+    tenant::{ApplyContext, Deadline, Lifecycle},
 };
 
 const MAX_PIN_COUNT: usize = 16;
 const MAX_PIN_HISTORY_TERMS: usize = 512;
 const MAX_V3_PIN_HISTORY_TERMS: usize = 32;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Pin {
-    expires_at: Timestamp,
-    lsn: Lsn,
-    settings: TenantSettings,
-    segments: Vec<(SegmentIndex, Lsn)>,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    pub timelines: OrdMap<TimelineId, Arc<Timeline>>,
-}
 
 impl Pin {
     /// Returns the live timelines and their ancestors, sorted by ID.

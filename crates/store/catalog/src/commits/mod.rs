@@ -1,5 +1,10 @@
 //! The commit record: its validation, and its division among segments.
 
+mod ownership;
+pub(crate) mod stage;
+mod staging;
+mod written_pages;
+
 use std::collections::BTreeMap;
 
 use pagefork_protocol::{
@@ -11,7 +16,7 @@ use pagefork_protocol::{
 use pagefork_types::{PageBatch, PageRange, Result, SegmentIndex, StageId, ensure};
 use smallvec::SmallVec;
 
-use crate::{Tenant, recovery_stages::StagedCommit, tenant::ApplyContext};
+use crate::{Tenant, commits::stage::StagedCommit, tenant::ApplyContext};
 
 const MAX_DISCARD_COUNT: usize = 4096;
 /// The event of a commit with more pages reports one range that covers them.

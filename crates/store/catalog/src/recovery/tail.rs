@@ -16,9 +16,9 @@ use pagefork_types::{Lsn, StageId, TimelineId, Timestamp};
 
 use crate::{
     RulesVersion, Tenant,
-    recovery_stages::DroppedCommits,
+    branches::timeline::{BranchState, ForkPoint},
+    recovery::dropped_commits::DroppedCommits,
     tenant::ApplyContext,
-    timelines::{BranchState, ForkPoint},
 };
 
 pub(crate) struct ReplayedTail {

@@ -3,7 +3,7 @@
 use pagefork_types::{TimelineId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::packed_map::{Key, PackedMap, Row};
+use crate::branches::packed_map::{Key, PackedMap, Row};
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RestorableEntry {

@@ -7,6 +7,9 @@
 //! - Distinct failure domains take precedence over the cell.
 //! - A node that is merely unreachable causes no move, and loses no replica to a move.
 
+pub(crate) mod segment;
+mod segment_changes;
+
 use std::collections::BTreeSet;
 
 use pagefork_protocol::cluster::{ClusterMap, NodeRole, NodeState};

@@ -11,7 +11,7 @@ use std::time::Duration;
 use pagefork_protocol::retention::RETENTION_GRACE_PERIOD;
 use pagefork_types::Timestamp;
 
-use crate::{Tenant, deadlines::Deadline};
+use crate::{Tenant, tenant::Deadline};
 
 /// Probes are at multiples of this interval, so one entry serves those of all tenants.
 const PROBE_INTERVAL_MICROS: u64 = 2_000_000;

@@ -3,87 +3,27 @@
 //! A timeline has no commits between its fork point and its creation, or while it is deleted. Such a
 //! position resolves unless another timeline may have answered for it under the same name.
 
-use imbl::{OrdMap, OrdSet};
+mod archive;
+pub(crate) mod state;
+
 use pagefork_protocol::tenant::Position;
 use pagefork_types::{Lsn, TimelineId, Timestamp, mix_bits};
-use serde::{Deserialize, Serialize};
 
 use crate::{
     RulesVersion, Tenant,
-    deadlines::Deadline,
-    release_archive::{ArchiveLimits, ReleaseArchive},
-    tenant::ApplyContext,
-    timelines::Timeline,
+    branches::{
+        name_history::{
+            archive::{ArchiveLimits, NameRelease},
+            state::{AmbiguousRange, MAX_EVICTED_NAME_COUNT},
+        },
+        timeline::Timeline,
+    },
+    tenant::{ApplyContext, Deadline},
 };
 
 const MAX_RELEASE_COUNT: usize = 1024;
 /// Further ranges before a timeline's next commit extend the last one, and refuse the times in between.
 const MAX_RANGES_PER_HEAD: usize = 16;
-const MAX_EVICTED_NAME_COUNT: usize = 4096;
-
-/// The tenant's last LSN and the time at which a timeline lost a name.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct NameRelease {
-    pub lsn: Lsn,
-    pub time: Timestamp,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct NameHistory {
-    /// The last release of each name, by the name's hash.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    releases: OrdMap<u64, (NameRelease, TimelineId)>,
-    release_order: OrdSet<(NameRelease, u64)>,
-    evicted_hashes: OrdSet<u64>,
-    /// An upper bound for each name of `evicted_hashes`.
-    last_evicted_release: NameRelease,
-    /// An upper bound for every other name: `last_evicted_release` when `evicted_hashes` last overflowed.
-    last_overflow_release: NameRelease,
-    /// An upper bound for the releases under `RulesVersion::Initial`, and those that a forced recovery lost.
-    last_unrecorded_release: NameRelease,
-    /// An upper bound for the releases of every name that the catalog can still generate.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
-    last_generatable_release: NameRelease,
-    /// The releases that exceeded `MAX_RELEASE_COUNT` within the retention period.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
-    archive: ReleaseArchive,
-    /// An upper bound for those that `archive` omits: of a generated name, by the timeline that it was generated for.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
-    last_generated_release: NameRelease,
-}
-
-impl NameHistory {
-    fn add_evicted_hash(&mut self, hash: u64, release: NameRelease) {
-        self.last_evicted_release = self.last_evicted_release.max(release);
-        self.evicted_hashes.insert(hash);
-        if self.evicted_hashes.len() > MAX_EVICTED_NAME_COUNT {
-            self.clear_evicted_hashes();
-        }
-    }
-
-    fn clear_evicted_hashes(&mut self) {
-        self.evicted_hashes.clear();
-        self.last_overflow_release = self.last_evicted_release;
-    }
-}
-
-/// The positions after `head_lsn` and from `start_time` on, up to `end`. The timeline has no commit in it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct AmbiguousRange {
-    pub head_lsn: Lsn,
-    start_time: Timestamp,
-    end: NameRelease,
-}
-
-impl AmbiguousRange {
-    fn contains_position(&self, position: Position) -> bool {
-        match position {
-            Position::Head => false,
-            Position::Lsn(lsn) => self.head_lsn < lsn && lsn <= self.end.lsn,
-            Position::Timestamp(time) => (self.start_time..self.end.time).contains(&time),
-        }
-    }
-}
 
 fn hash_name(name: &str) -> u64 {
     name.bytes().fold(0, |hash, byte| mix_bits(hash ^ u64::from(byte)))

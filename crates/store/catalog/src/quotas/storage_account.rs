@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RulesVersion, Tenant, deadlines::Deadline, tenant::ApplyContext};
+use crate::RulesVersion;
 
 /// A release lasts for one to two of these. An idle segment is collected after 60 s, and measured within 30 s.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(100);
@@ -65,6 +65,68 @@ impl StorageAccount {
         self.measured_bytes += bytes;
     }
 
+    pub fn release_charge(
+        &mut self,
+        charge: ReleasedCharge,
+        max_storage_bytes: u64,
+        rules_version: RulesVersion,
+    ) {
+        let ReleasedCharge { written_bytes, initial_collected_bytes, has_expired_history } = charge;
+        self.existing_bytes -= written_bytes;
+        if !rules_version.reconciles_measurements() {
+            return;
+        }
+        let mut stored_bytes =
+            written_bytes.saturating_sub(self.collected_bytes - initial_collected_bytes);
+        if rules_version.expires_released_bytes() && !has_expired_history {
+            // Compression can make this too much. The limit keeps the tenant below twice its quota.
+            let max_bytes = max_storage_bytes.saturating_sub(self.released_bytes);
+            let uncertain_bytes = written_bytes.min(max_bytes).saturating_sub(stored_bytes);
+            self.uncertain_released_bytes += uncertain_bytes;
+            stored_bytes += uncertain_bytes;
+        }
+        self.released_bytes += stored_bytes;
+        self.limit_released_bytes(self.measured_bytes);
+        if let Some(recent_bytes) = &mut self.recently_released_bytes {
+            *recent_bytes += stored_bytes;
+        }
+    }
+
+    pub fn apply_measurement(&mut self, measured_bytes: u64, rules_version: RulesVersion) {
+        let expected_bytes = std::mem::replace(&mut self.measured_bytes, measured_bytes);
+        if rules_version.reconciles_measurements() {
+            let freed_bytes = expected_bytes.saturating_sub(measured_bytes);
+            self.existing_bytes =
+                self.existing_bytes.saturating_add(measured_bytes.saturating_sub(expected_bytes));
+            let certain_bytes = self.released_bytes - self.uncertain_released_bytes;
+            self.collected_bytes =
+                self.collected_bytes.saturating_add(freed_bytes.saturating_sub(certain_bytes));
+            self.limit_released_bytes(self.released_bytes.saturating_sub(freed_bytes));
+        }
+        if rules_version.expires_released_bytes() {
+            if self.recently_released_bytes.is_none() {
+                // The releases under earlier rules have no deadline.
+                self.limit_released_bytes(0);
+            }
+            // A collection in the same interval can hide growth from the comparison with `expected_bytes`.
+            self.existing_bytes =
+                self.existing_bytes.max(measured_bytes.saturating_sub(self.released_bytes));
+        }
+    }
+
+    pub fn expire_releases(&mut self) {
+        let recent_bytes = self.recently_released_bytes.take().unwrap_or(0);
+        self.limit_released_bytes(recent_bytes);
+    }
+
+    /// Returns the delay of the `Deadline::ExpireReleasedBytes` that the caller must schedule, if any.
+    pub fn start_release_interval(&mut self) -> Option<Duration> {
+        (self.released_bytes > 0 && self.recently_released_bytes.is_none()).then(|| {
+            self.recently_released_bytes = Some(0);
+            RELEASE_INTERVAL
+        })
+    }
+
     fn limit_released_bytes(&mut self, max_bytes: u64) {
         self.released_bytes = self.released_bytes.min(max_bytes);
         self.uncertain_released_bytes = self.uncertain_released_bytes.min(max_bytes);
@@ -73,72 +135,5 @@ impl StorageAccount {
     /// Accounts for the history that was collected under the rules before `OutageDetection`.
     pub fn initialize_collected_bytes(&mut self) {
         self.collected_bytes = self.existing_bytes.saturating_sub(self.measured_bytes);
-    }
-}
-
-impl Tenant {
-    pub(crate) fn release_storage(&mut self, charge: ReleasedCharge, context: &ApplyContext) {
-        let ReleasedCharge { written_bytes, initial_collected_bytes, has_expired_history } = charge;
-        let account = &mut self.storage;
-        account.existing_bytes -= written_bytes;
-        if !context.rules_version.reconciles_measurements() {
-            return;
-        }
-        let mut stored_bytes =
-            written_bytes.saturating_sub(account.collected_bytes - initial_collected_bytes);
-        if context.rules_version.expires_released_bytes() && !has_expired_history {
-            // Compression can make this too much. The limit keeps the tenant below twice its quota.
-            let max_bytes =
-                self.settings.quota.max_storage_bytes.saturating_sub(account.released_bytes);
-            let uncertain_bytes = written_bytes.min(max_bytes).saturating_sub(stored_bytes);
-            account.uncertain_released_bytes += uncertain_bytes;
-            stored_bytes += uncertain_bytes;
-        }
-        account.released_bytes += stored_bytes;
-        account.limit_released_bytes(account.measured_bytes);
-        if let Some(recent_bytes) = &mut account.recently_released_bytes {
-            *recent_bytes += stored_bytes;
-        }
-        self.schedule_release_expiry(context);
-    }
-
-    pub(crate) fn apply_measurement(&mut self, measured_bytes: u64, rules_version: RulesVersion) {
-        let account = &mut self.storage;
-        let expected_bytes = std::mem::replace(&mut account.measured_bytes, measured_bytes);
-        if rules_version.reconciles_measurements() {
-            let freed_bytes = expected_bytes.saturating_sub(measured_bytes);
-            account.existing_bytes = account
-                .existing_bytes
-                .saturating_add(measured_bytes.saturating_sub(expected_bytes));
-            let certain_bytes = account.released_bytes - account.uncertain_released_bytes;
-            account.collected_bytes =
-                account.collected_bytes.saturating_add(freed_bytes.saturating_sub(certain_bytes));
-            account.limit_released_bytes(account.released_bytes.saturating_sub(freed_bytes));
-        }
-        if rules_version.expires_released_bytes() {
-            if account.recently_released_bytes.is_none() {
-                // The releases under earlier rules have no deadline.
-                account.limit_released_bytes(0);
-            }
-            // A collection in the same interval can hide growth from the comparison with `expected_bytes`.
-            account.existing_bytes =
-                account.existing_bytes.max(measured_bytes.saturating_sub(account.released_bytes));
-        }
-    }
-
-    pub(crate) fn expire_released_bytes(&mut self, context: &ApplyContext) {
-        let recent_bytes = self.storage.recently_released_bytes.take().unwrap_or(0);
-        self.storage.limit_released_bytes(recent_bytes);
-        self.schedule_release_expiry(context);
-    }
-
-    fn schedule_release_expiry(&mut self, context: &ApplyContext) {
-        if context.rules_version.expires_released_bytes()
-            && self.storage.released_bytes > 0
-            && self.storage.recently_released_bytes.is_none()
-        {
-            self.storage.recently_released_bytes = Some(0);
-            self.deadlines.insert((context.now + RELEASE_INTERVAL, Deadline::ExpireReleasedBytes));
-        }
     }
 }

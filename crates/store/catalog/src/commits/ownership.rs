@@ -10,7 +10,9 @@ use pagefork_protocol::{
 };
 use pagefork_types::{Lsn, PageBatch, Result, TimelineId, ensure};
 
-use crate::{Catalog, Tenant, access::require_admin, tenant::ApplyContext, timelines::Timeline};
+use crate::{
+    Catalog, Tenant, access::require_admin, branches::timeline::Timeline, tenant::ApplyContext,
+};
 
 fn get_epoch(timeline: &Timeline) -> Option<Lsn> {
     timeline.get_owner().map(|owner| owner.epoch)
