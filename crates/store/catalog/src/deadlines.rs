@@ -13,7 +13,7 @@ impl Tenant {
     }
 
     fn find_next_deadline(&self) -> Option<(Timestamp, Deadline)> {
-        let expiry = self.restorable_index.get_next_expiry();
+        let expiry = self.names.get_restorable().get_next_expiry();
         let expiry = expiry.map(|(time, timeline_id)| (time, Deadline::PurgeBranch(timeline_id)));
         expiry.into_iter().chain(self.deadlines.get_min().copied()).min()
     }

@@ -97,7 +97,7 @@ impl Tenant {
         let parent_ids = timelines.iter().filter_map(|timeline| timeline.link.parent_id);
         for parent_id in parent_ids.chain(self.retention.list_exported_timelines()) {
             assert!(
-                self.timelines.contains_key(&parent_id),
+                self.timelines.get_unpacked().contains_key(&parent_id),
                 "tenant_id={tenant_id}: parent_id={parent_id} is packed or removed"
             );
             *child_counts.entry(parent_id).or_default() += 1;
@@ -163,17 +163,17 @@ impl Tenant {
         for (field, is_consistent) in [
             ("usage.branch_count", self.usage.branch_count == live_branches.len() as u64),
             ("usage.logical_bytes", self.usage.logical_bytes == logical_bytes),
-            ("live_branches", self.live_branches.iter().eq(live_branches)),
+            ("live_branches", self.names.get_live().iter().eq(live_branches)),
             // No TTL runs during a restore from a backup.
             ("deadlines", self.settings.is_restoring || ttl_deadlines.eq(&ttl_ends)),
-            ("replaced_timelines", self.replaced_timelines.iter().eq(&replaced_timelines)),
+            ("replaced_timelines", self.names.get_replaced().iter().eq(&replaced_timelines)),
             (
                 "restorable_index.names",
-                self.restorable_index.list_entries("", TimelineId(0)).eq(restorable_entries),
+                self.names.get_restorable().list_entries("", TimelineId(0)).eq(restorable_entries),
             ),
             (
                 "restorable_index.expiries",
-                self.restorable_index.get_next_expiry() == retention_ends.pop_first(),
+                self.names.get_restorable().get_next_expiry() == retention_ends.pop_first(),
             ),
         ] {
             assert!(is_consistent, "tenant_id={}: {field} disagrees with the timelines", self.id);

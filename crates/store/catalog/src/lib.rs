@@ -38,7 +38,7 @@ mod retention;
 mod rules;
 mod sessions;
 mod tenant;
-mod token_rotation;
+mod tokens;
 
 pub use catalog::Catalog;
 pub use command::{

@@ -3,16 +3,16 @@
 use std::ops::Bound;
 
 use pagefork_protocol::{
-    lookup::{OpenSnapshot, SegmentInfo, SnapshotInfo},
+    lookup::{OpenSnapshot, SegmentInfo, SnapshotInfo, WrittenPages},
     retention::TimelineLink,
     tenant::{BranchInfo, DeletedBranchInfo, Position, Principal, TenantInfo},
 };
-use pagefork_types::{Lsn, Result, TimelineId, Timestamp, ensure};
+use pagefork_types::{Lsn, Result, TimelineId, Timestamp, TokenId, ensure};
 
 use crate::{
     RulesVersion, Tenant,
     access::{Permission, has_permission, require_tenant_scope},
-    branches::{timeline::BranchState, timeline_tree::list_ancestors},
+    branches::timeline::{BranchState, list_ancestors},
 };
 
 pub(crate) const MAX_LIST_LENGTH: u32 = 100_000;
@@ -23,11 +23,16 @@ impl Tenant {
     }
 
     pub fn get_timeline_id(&self, branch: &str) -> Option<TimelineId> {
-        self.live_branches.get(branch).copied()
+        self.names.get_live().get(branch).copied()
     }
 
     pub fn is_timeline_purged(&self, timeline_id: TimelineId) -> bool {
         self.find_timeline(timeline_id).is_none_or(|timeline| timeline.branch.is_none())
+    }
+
+    /// Returns whether 0.1.0 may have issued `token_id`, and no rotation has followed.
+    pub fn may_have_legacy_descendants(&self, token_id: TokenId) -> bool {
+        self.tokens.may_have_legacy_descendants(token_id, self.get_origin())
     }
 
     pub fn open_snapshot(&self, request: &OpenSnapshot, now: Timestamp) -> Result<SnapshotInfo> {
@@ -59,8 +64,8 @@ impl Tenant {
     pub fn describe_tenant(&self, principal: Principal) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
         require_tenant_scope(principal)?;
         let info = TenantInfo {
-            token_generation: self.get_issuing_generation(),
-            restorable_branch_count: self.restorable_index.get_entry_count(),
+            token_generation: self.tokens.get_issuing_generation(self.get_origin()),
+            restorable_branch_count: self.names.get_restorable().get_entry_count(),
             ..self.get_info()
         };
         Ok((info, self.list_segments_changed_after(Lsn::ZERO)))
@@ -82,7 +87,7 @@ impl Tenant {
     /// Sets the fields that the outcomes before `RulesVersion::PartitionOutcomes` lack.
     pub(crate) fn complete_branch_info(&self, info: &mut BranchInfo) {
         info.has_nested_name = self.has_nested_name(&info.name);
-        info.undelete_lsn = self.timelines[&info.timeline_id].get_undelete_lsn();
+        info.undelete_lsn = self.timelines.get_unpacked()[&info.timeline_id].get_undelete_lsn();
     }
 
     /// For a narrowly scoped token, this visits every branch.
@@ -92,7 +97,7 @@ impl Tenant {
         after: Option<&str>,
         limit: u32,
     ) -> Vec<BranchInfo> {
-        (self.live_branches)
+        (self.names.get_live())
             .range::<_, str>((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
             .filter(|&(_, &timeline_id)| {
                 has_permission(
@@ -115,7 +120,8 @@ impl Tenant {
         require_tenant_scope(principal)?;
         let (start_name, last_id) = after.unwrap_or_default();
         let entries = self
-            .restorable_index
+            .names
+            .get_restorable()
             .list_entries(&start_name, TimelineId(last_id.0.saturating_add(1)));
         let branches = entries.filter_map(|entry| {
             let timeline = self.find_timeline(entry.timeline_id)?;
@@ -133,11 +139,15 @@ impl Tenant {
         Ok(branches.take(limit.min(MAX_LIST_LENGTH) as usize).collect())
     }
 
+    pub fn list_written_pages(&self, timeline_id: TimelineId) -> Vec<WrittenPages> {
+        self.timelines.list_written_pages(timeline_id, self.last_lsn)
+    }
+
     /// Returns the links from `timeline_id` up to the root.
     pub fn list_ancestry(&self, timeline_id: TimelineId) -> Result<Vec<TimelineLink>> {
-        let timelines = (self.pins.values().map(|pin| &pin.timelines))
+        let timelines = (self.retention.list_pinned_trees())
             .find(|timelines| timelines.contains_key(&timeline_id))
-            .unwrap_or(&self.timelines);
+            .unwrap_or(self.timelines.get_unpacked());
         let first_timeline =
             timelines.get(&timeline_id).cloned().or_else(|| self.find_timeline(timeline_id));
         let mut links = Vec::from_iter(first_timeline.map(|timeline| timeline.link));

@@ -159,7 +159,7 @@ impl Tenant {
             }
             Record::RevokeAllTokens => {
                 require_admin(principal)?;
-                self.rotate_tokens(context)?;
+                self.tokens.rotate_tokens(context.now, context.rules_version)?;
                 Ok(RecordOutcome::Tenant(self.get_info().into()))
             }
             Record::StoreOutcome(result) => *result,
@@ -167,7 +167,11 @@ impl Tenant {
                 Err(error!(InvalidArgument, "only the partition applies this record"))
             }
             Record::RevokeInitialToken { token_id } => {
-                self.check_descendants_are_known(token_id, context.rules_version)?;
+                self.tokens.check_descendants_are_known(
+                    token_id,
+                    self.get_origin(),
+                    context.rules_version,
+                )?;
                 self.dispatch_record(principal, Record::RevokeToken { token_id }, context)
             }
             Record::RevokeToken { token_id } => {
@@ -178,7 +182,7 @@ impl Tenant {
                     "this request's token was created from that token, and would be revoked with it; \
                      if that is intended, send the request with that token or with the admin token"
                 );
-                self.revoked_tokens.insert(token_id);
+                self.tokens.revoke_token(token_id);
                 Ok(RecordOutcome::Done)
             }
         }
@@ -198,19 +202,7 @@ impl Tenant {
             "the tenant's restore from a backup is incomplete; wait for it, run it again, or delete \
              the tenant"
         );
-        let Some((id, _)) = principal.get_token() else { return Ok(()) };
-        let is_revoked = id.get_generation() < self.token_generation
-            || (id.get_generation() > self.token_generation
-                && id.get_generation() != self.get_issuing_generation()
-                && (self.is_token_generation_latest || self.last_restore.is_some()))
-            || self.revoked_tokens.contains(&id);
-        ensure!(!is_revoked, Unauthenticated, "the token has been revoked");
-        ensure!(
-            !principal.get_creators().list_ids().any(|id| self.revoked_tokens.contains(&id)),
-            Unauthenticated,
-            "the token has been revoked, together with a token that it was created from"
-        );
-        Ok(())
+        self.tokens.check_token(principal, self.get_origin())
     }
 
     fn update_settings(

@@ -22,7 +22,7 @@ impl Tenant {
         let BulkPurge { name_prefix, max_deleted_at, start } = purge;
         let max_deleted_at = max_deleted_at.min(context.now);
         let (start_name, start_id) = start.max((name_prefix.clone(), TimelineId(0)));
-        let mut entries: Vec<_> = (self.restorable_index.list_entries(&start_name, start_id))
+        let mut entries: Vec<_> = (self.names.get_restorable().list_entries(&start_name, start_id))
             .take_while(|entry| entry.name.starts_with(&name_prefix))
             .take(MAX_INSPECTED_COUNT + 1)
             .collect();

@@ -2,17 +2,18 @@
 
 mod bulk_purge;
 pub(crate) mod name_history;
+pub(crate) mod names;
 pub(crate) mod nested_names;
 mod optional_id;
 mod packed_map;
-pub(crate) mod packed_timelines;
 mod packing;
 mod parents;
 mod preconditions;
 mod replaced_timelines;
 pub(crate) mod restorable_index;
 pub(crate) mod timeline;
-pub(crate) mod timeline_tree;
+mod timeline_tree;
+pub(crate) mod timelines;
 pub(crate) mod ttl;
 
 use std::time::Duration;
@@ -92,7 +93,7 @@ impl Tenant {
             .name
             .as_deref()
             .map_or_else(|| self.generate_branch_name(name_rule).into(), ArcStr::from);
-        if !is_replacement && let Some(&timeline_id) = self.live_branches.get(&name) {
+        if !is_replacement && let Some(&timeline_id) = self.names.get_live().get(&name) {
             return self.renew_existing_fork(principal, timeline_id, &fork, context);
         }
 
@@ -147,7 +148,7 @@ impl Tenant {
                 )
             })?;
         self.find_branch(principal, &fork.parent, Permission::Fork)?;
-        let Some(&timeline_id) = self.live_branches.get(name) else {
+        let Some(&timeline_id) = self.names.get_live().get(name) else {
             return self.fork_branch(principal, fork, name_rule, false, context);
         };
         let (_, branch) = self.get_named_timeline(timeline_id);
@@ -164,7 +165,7 @@ impl Tenant {
     fn generate_branch_name(&self, name_rule: NameRule) -> String {
         let mut name = format!("branch-{}", self.last_lsn.0 + 1);
         for suffix in 2.. {
-            if !self.live_branches.contains_key(name.as_str())
+            if !self.names.get_live().contains_key(name.as_str())
                 && self.check_nesting(Principal::Admin, &name, name_rule).is_ok()
             {
                 break;
@@ -308,7 +309,7 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         // A token that cannot list deleted branches must not learn of them here.
         let is_live_branch_meant =
-            self.live_branches.contains_key(name) || require_tenant_scope(principal).is_err();
+            self.names.get_live().contains_key(name) || require_tenant_scope(principal).is_err();
         if timeline_id.is_none() && is_live_branch_meant {
             return self.delete_branch(principal, name, true, context);
         }
@@ -330,7 +331,8 @@ impl Tenant {
         name: &str,
         timeline_id: Option<TimelineId>,
     ) -> Option<(TimelineId, Branch)> {
-        let timeline_id = timeline_id.or_else(|| self.restorable_index.find_last_deleted(name))?;
+        let timeline_id =
+            timeline_id.or_else(|| self.names.get_restorable().find_last_deleted(name))?;
         let branch = self.find_timeline(timeline_id)?.branch.clone()?;
         (branch.name == name && !branch.state.is_live()).then_some((timeline_id, branch))
     }
@@ -372,7 +374,7 @@ impl Tenant {
                 error!(BranchNotFound, "no deleted or replaced branch {name:?} can be restored")
             })?;
         ensure!(
-            !self.live_branches.contains_key(new_name),
+            !self.names.get_live().contains_key(new_name),
             AlreadyExists,
             "branch {new_name:?} already exists; restore it under another name"
         );
@@ -382,7 +384,7 @@ impl Tenant {
         let timeline_id = self.complete_recovery(timeline_id, context);
         let lsn = self.allocate_lsn();
         if context.rules_version.fences_undeleted_timelines() {
-            let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
+            let commits = self.timelines.get_timeline_mut(timeline_id).get_commits_mut();
             (commits.undelete_lsn, commits.owner) = (Some(lsn), None);
         }
         let mut branch = self.detach_branch(timeline_id);

@@ -41,8 +41,8 @@ impl Tenant {
     ) -> (impl Iterator<Item = &str>, impl Iterator<Item = String>) {
         let has_prefix = move |name: &&str| name.starts_with(prefix);
         let live_entries =
-            self.live_branches.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
-        let deleted_entries = self.restorable_index.list_entries(prefix, TimelineId(0));
+            self.names.get_live().range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
+        let deleted_entries = self.names.get_restorable().list_entries(prefix, TimelineId(0));
         (
             live_entries.map(|(name, _)| name.as_str()).take_while(has_prefix),
             deleted_entries
@@ -77,8 +77,9 @@ impl Tenant {
         let prefix = [name, "/"].concat();
         let (mut live_names, mut deleted_names) = self.list_prefixed_names(&prefix);
         let mut directories = name.match_indices('/').map(|(index, _)| &name[..index]);
-        let live_name = (directories.find(|directory| self.live_branches.contains_key(*directory)))
-            .or(live_names.next());
+        let live_name = (directories
+            .find(|directory| self.names.get_live().contains_key(*directory)))
+        .or(live_names.next());
         let deleted_name = deleted_names.next();
         let is_visible =
             |other: &&str| self.find_branch(principal, other, Permission::Describe).is_ok();

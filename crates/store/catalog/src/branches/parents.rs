@@ -25,9 +25,9 @@ impl Tenant {
             let branch = self.find_timeline(*timeline_id)?.branch.clone();
             branch.filter(|branch| branch.id.0 == parent_id && !branch.state.is_replaced())
         };
-        (self.live_branches.get(name).and_then(match_parent))
+        (self.names.get_live().get(name).and_then(match_parent))
             .or_else(|| match_parent(&TimelineId(parent_id)))
-            .or_else(|| match_parent(&self.restorable_index.find_last_created(name)?))
+            .or_else(|| match_parent(&self.names.get_restorable().find_last_created(name)?))
     }
 
     /// Sets `parent_id` where only `parent_name` is known: after `RulesVersion::Initial`, and in a backup.
@@ -37,7 +37,7 @@ impl Tenant {
         // ID is greater than its parent's, so one pass suffices.
         let mut nearest_branches: HashMap<TimelineId, [Option<&Branch>; 2]> = HashMap::new();
         let mut parent_ids = Vec::new();
-        for (&timeline_id, timeline) in &self.timelines {
+        for (&timeline_id, timeline) in self.timelines.get_unpacked() {
             let inherited = timeline.link.parent_id.and_then(|id| nearest_branches.get(&id));
             let mut branches = inherited.copied().unwrap_or_default();
             if let Some(child) = &timeline.branch {
@@ -61,14 +61,14 @@ impl Tenant {
             }
         }
         for (timeline_id, parent_id) in parent_ids {
-            let branch = self.get_timeline_mut(timeline_id).branch.as_mut();
+            let branch = self.timelines.get_timeline_mut(timeline_id).branch.as_mut();
             branch.expect("the timeline has a branch").parent_id = Some(parent_id.0).into();
         }
     }
 
     /// Can return an unrelated branch. Only the replay of entries under the rules before `PackedTimelines` uses it.
     fn find_parent_by_name_and_age(&self, child: &Branch) -> Option<&Branch> {
-        let &timeline_id = self.live_branches.get(child.parent_name.as_ref()?)?;
+        let &timeline_id = self.names.get_live().get(child.parent_name.as_ref()?)?;
         Some(self.get_named_timeline(timeline_id).1)
             .filter(|parent| parent.id != child.id && parent.created_at <= child.created_at)
     }

@@ -19,7 +19,7 @@ impl Tenant {
         context: &mut ApplyContext,
     ) {
         let includes_former_names = context.rules_version.purges_replaced_timelines_with_branch();
-        let mut timeline_ids: Vec<_> = (self.replaced_timelines)
+        let mut timeline_ids: Vec<_> = (self.names.get_replaced())
             .range((branch_id, TimelineId(0))..=(branch_id, TimelineId(u64::MAX)))
             .map(|&(_, timeline_id)| timeline_id)
             .filter(|&id| includes_former_names || self.get_named_timeline(id).1.name == name)
@@ -60,7 +60,7 @@ impl Tenant {
 
     /// Returns when the throwaway expires whose reset replaced `replaced`. A throwaway never changes its name.
     pub(crate) fn find_successor_expiry(&self, replaced: &Branch) -> Option<Timestamp> {
-        let (_, successor) = self.get_named_timeline(*self.live_branches.get(&replaced.name)?);
+        let (_, successor) = self.get_named_timeline(*self.names.get_live().get(&replaced.name)?);
         (successor.state.get_purge_time())
             .filter(|_| successor.id == replaced.id && successor.state.is_throwaway())
     }

@@ -1,6 +1,9 @@
 //! A node of the timeline tree, and the branch that names it.
 
+use std::sync::Arc;
+
 use arcstr::ArcStr;
+use imbl::OrdMap;
 use pagefork_protocol::{
     ownership::BranchOwner,
     retention::TimelineLink,
@@ -154,4 +157,16 @@ pub(crate) struct ForkPoint {
     pub timeline_id: Option<TimelineId>,
     pub lsn: Lsn,
     pub attributes: TimelineAttributes,
+}
+
+pub(crate) type TimelineMap = OrdMap<TimelineId, Arc<Timeline>>;
+
+/// Iterates from the timeline, if it exists, up to the root.
+pub(crate) fn list_ancestors(
+    timelines: &TimelineMap,
+    timeline_id: TimelineId,
+) -> impl Iterator<Item = &Arc<Timeline>> {
+    std::iter::successors(timelines.get(&timeline_id), |timeline| {
+        timelines.get(&timeline.link.parent_id?)
+    })
 }

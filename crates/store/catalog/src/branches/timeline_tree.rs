@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
 use pagefork_protocol::{
     lookup::TimelineEvent,
     record::{Commit, Record},
@@ -17,7 +16,7 @@ use pagefork_types::{BranchId, Lsn, Result, TimelineId, ensure, error};
 use crate::{
     Tenant,
     access::{Permission, has_permission, require_permission},
-    branches::timeline::{Branch, BranchState, CommitState, ForkPoint, Timeline},
+    branches::timeline::{Branch, BranchState, ForkPoint, Timeline},
     quotas::storage_account::ReleasedCharge,
     tenant::{ApplyContext, Deadline},
 };
@@ -25,26 +24,12 @@ use crate::{
 /// Bounds the work of one record or deadline. A deadline continues it.
 pub(crate) const MAX_REMOVALS_PER_STEP: usize = 256;
 
-/// Iterates from the timeline, if it exists, up to the root.
-pub(crate) fn list_ancestors(
-    timelines: &OrdMap<TimelineId, Arc<Timeline>>,
-    timeline_id: TimelineId,
-) -> impl Iterator<Item = &Arc<Timeline>> {
-    std::iter::successors(timelines.get(&timeline_id), |timeline| {
-        timelines.get(&timeline.link.parent_id?)
-    })
-}
-
 impl Tenant {
-    pub(crate) fn get_timeline_mut(&mut self, timeline_id: TimelineId) -> &mut Timeline {
-        Arc::make_mut(self.timelines.get_mut(&timeline_id).expect("the timeline exists"))
-    }
-
     /// Returns a timeline that is known to have a branch, and not to be packed.
     pub(crate) fn get_named_timeline(&self, timeline_id: TimelineId) -> (&Timeline, &Branch) {
         #[cfg(test)]
         tests::LOOKUP_COUNT.set(tests::LOOKUP_COUNT.get() + 1);
-        let timeline = &self.timelines[&timeline_id];
+        let timeline = &self.timelines.get_unpacked()[&timeline_id];
         (timeline, timeline.branch.as_ref().expect("the timeline has a branch"))
     }
 
@@ -55,7 +40,7 @@ impl Tenant {
         name: &str,
         permission: Permission,
     ) -> Result<(&Timeline, &Branch)> {
-        let (timeline, branch) = (self.live_branches.get(name))
+        let (timeline, branch) = (self.names.get_live().get(name))
             .map(|&timeline_id| self.get_named_timeline(timeline_id))
             .filter(|(_, branch)| has_permission(principal, branch, Permission::Describe))
             .ok_or_else(|| {
@@ -73,7 +58,7 @@ impl Tenant {
         principal: Principal,
         timeline_id: TimelineId,
     ) -> Result<&Timeline> {
-        let (timeline, branch) = (self.timelines.get(&timeline_id))
+        let (timeline, branch) = (self.timelines.get_unpacked().get(&timeline_id))
             .and_then(|timeline| {
                 Some((timeline, timeline.branch.as_ref().filter(|branch| branch.state.is_live())?))
             })
@@ -95,7 +80,7 @@ impl Tenant {
     ) -> Result<()> {
         if let Record::Commit(Commit { timeline_id, .. })
         | Record::AcquireOwnership { timeline_id, .. } = record
-            && let Some(timeline) = self.timelines.get(timeline_id)
+            && let Some(timeline) = self.timelines.get_unpacked().get(timeline_id)
         {
             ensure!(
                 timeline.get_undelete_lsn() == undelete_lsn,
@@ -146,9 +131,6 @@ impl Tenant {
             parent_id: fork_point.timeline_id,
             fork_lsn: fork_point.lsn,
         };
-        if let Some(parent_id) = link.parent_id {
-            self.get_timeline_mut(parent_id).child_count += 1;
-        }
         let timeline = Timeline {
             link,
             created_at: context.now,
@@ -157,50 +139,39 @@ impl Tenant {
             commits: None,
             branch: None,
         };
-        self.timelines.insert(link.id, Arc::new(timeline));
+        self.timelines.insert_timeline(timeline);
         context.effects.events.push((self.id, lsn, TimelineEvent::Created(link)));
         link.id
     }
 
     /// Gives a timeline its branch, and enters the branch in every index.
     pub(crate) fn attach_branch(&mut self, timeline_id: TimelineId, branch: Branch) {
-        let (name, state) = (branch.name.clone(), branch.state);
-        self.index_restorable_timeline(timeline_id, &branch);
-        let timeline = self.get_timeline_mut(timeline_id);
+        let state = branch.state;
+        self.names.insert_branch(timeline_id, &branch);
+        let timeline = self.timelines.get_timeline_mut(timeline_id);
         timeline.branch = Some(branch);
         let attributes = timeline.get_head_attributes();
         if state.is_live() {
             self.deadlines.extend(
                 state.get_purge_time().map(|time| (time, Deadline::PurgeBranch(timeline_id))),
             );
-            self.live_branches.insert(name, timeline_id);
             self.usage.branch_count += 1;
             self.usage.logical_bytes += self.get_logical_bytes(attributes);
         }
     }
 
-    pub(crate) fn index_restorable_timeline(&mut self, timeline_id: TimelineId, branch: &Branch) {
-        if let BranchState::Restorable { was_replaced, deleted_at, until } = branch.state {
-            self.restorable_index.insert_entry(&branch.name, timeline_id, deleted_at, until);
-            self.replaced_timelines.extend(was_replaced.then_some((branch.id, timeline_id)));
-        }
-    }
-
     /// The inverse of [`Self::attach_branch`].
     pub(crate) fn detach_branch(&mut self, timeline_id: TimelineId) -> Branch {
-        let timeline = self.get_timeline_mut(timeline_id);
+        let timeline = self.timelines.get_timeline_mut(timeline_id);
         let (branch, attributes) = (
             timeline.branch.take().expect("the timeline has a branch"),
             timeline.get_head_attributes(),
         );
-        if let BranchState::Restorable { deleted_at, until, .. } = branch.state {
-            self.restorable_index.remove_entry(&branch.name, timeline_id, deleted_at, until);
-            self.replaced_timelines.remove(&(branch.id, timeline_id));
-        } else {
+        self.names.remove_branch(timeline_id, &branch);
+        if branch.state.is_live() {
             if let Some(time) = branch.state.get_purge_time() {
                 self.deadlines.remove(&(time, Deadline::PurgeBranch(timeline_id)));
             }
-            self.live_branches.remove(&branch.name);
             self.usage.branch_count -= 1;
             self.usage.logical_bytes -= self.get_logical_bytes(attributes);
         }
@@ -226,7 +197,7 @@ impl Tenant {
         let lsn = self.allocate_lsn();
         for _ in 0..MAX_REMOVALS_PER_STEP {
             let Some(Timeline { branch: None, child_count: 0, link, commits, .. }) =
-                self.timelines.get(&timeline_id).map(Arc::as_ref)
+                self.timelines.get_unpacked().get(&timeline_id).map(Arc::as_ref)
             else {
                 return;
             };
@@ -236,16 +207,13 @@ impl Tenant {
                 initial_collected_bytes: commits.initial_collected_bytes,
                 has_expired_history: commits.retained_from > link.fork_lsn,
             });
-            let page_count = commits.as_deref().map_or(0, CommitState::count_charged_pages);
-            self.charged_page_count = self.charged_page_count.saturating_sub(page_count);
             if let Some(charge) = charge {
                 self.release_storage(charge, context);
             }
-            self.timelines.remove(&timeline_id);
+            self.timelines.remove_timeline(timeline_id);
             self.record_retention_change(timeline_id);
             context.effects.events.push((self.id, lsn, TimelineEvent::Removed(timeline_id)));
             let Some(parent_id) = parent_id else { return };
-            self.get_timeline_mut(parent_id).child_count -= 1;
             self.pack_timeline(parent_id, context.rules_version);
             timeline_id = parent_id;
         }
@@ -255,16 +223,11 @@ impl Tenant {
     /// Frees a bounded part of a purged tenant. Returns whether little remains.
     pub(crate) fn free_memory_slice(&mut self) -> bool {
         (0..MAX_REMOVALS_PER_STEP).any(|_| {
-            let name = self.live_branches.get_min().map(|(name, _)| name.clone());
-            name.and_then(|name| self.live_branches.remove(&name));
             let key = self.idempotent_outcomes.get_min().map(|&(key, _)| key);
             key.and_then(|key| self.idempotent_outcomes.remove(&key));
-            let timeline_id = self.timelines.get_min().map(|&(timeline_id, _)| timeline_id);
-            timeline_id.and_then(|timeline_id| self.timelines.remove(&timeline_id));
-            self.replaced_timelines.remove_min();
-            let has_no_rows = self.restorable_index.free_memory_slice()
-                & self.packed_timelines.free_memory_slice();
-            self.deadlines.remove_min().is_none() && timeline_id.is_none() && has_no_rows
+            self.names.free_memory_slice()
+                & self.timelines.free_memory_slice()
+                & self.deadlines.remove_min().is_none()
         })
     }
 }

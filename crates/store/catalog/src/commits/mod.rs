@@ -3,7 +3,6 @@
 mod ownership;
 pub(crate) mod stage;
 mod staging;
-mod written_pages;
 
 use std::collections::BTreeMap;
 
@@ -136,9 +135,14 @@ impl Tenant {
             ranges.push(page_numbers[0]..page_numbers[page_numbers.len() - 1] + 1);
             page_numbers = SmallVec::new();
         }
-        self.add_written_pages(timeline_id, &page_numbers, &ranges, context.rules_version);
+        self.timelines.add_written_pages(
+            timeline_id,
+            &page_numbers,
+            &ranges,
+            context.rules_version,
+        );
         let collected_bytes = self.storage.collected_bytes;
-        let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
+        let commits = self.timelines.get_timeline_mut(timeline_id).get_commits_mut();
         if commits.written_bytes == 0 {
             commits.initial_collected_bytes = collected_bytes;
         }

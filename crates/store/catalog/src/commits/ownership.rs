@@ -47,7 +47,7 @@ impl Tenant {
         };
         self.apply_commit(principal, commit, context)?;
         let epoch = self.last_lsn;
-        self.get_timeline_mut(timeline_id).get_commits_mut().owner =
+        self.timelines.get_timeline_mut(timeline_id).get_commits_mut().owner =
             Some(BranchOwner { address, epoch }.into());
         Ok(RecordOutcome::OwnershipAcquired { epoch, attributes })
     }
@@ -59,9 +59,10 @@ impl Tenant {
         epoch: Lsn,
     ) -> Result<RecordOutcome> {
         require_admin(principal)?;
-        if self.timelines.get(&timeline_id).and_then(|timeline| get_epoch(timeline)) == Some(epoch)
+        if self.timelines.get_unpacked().get(&timeline_id).and_then(|timeline| get_epoch(timeline))
+            == Some(epoch)
         {
-            self.get_timeline_mut(timeline_id).get_commits_mut().owner = None;
+            self.timelines.get_timeline_mut(timeline_id).get_commits_mut().owner = None;
         }
         Ok(RecordOutcome::Done)
     }
@@ -76,14 +77,18 @@ impl Catalog {
         let request =
             OpenSnapshot { tenant_id, principal, branch, position, lock: None, known_lsn };
         let snapshot = tenant.open_snapshot(&request, self.get_time())?;
-        let owner = tenant.timelines[&snapshot.timeline.id].get_owner().cloned();
+        let owner = tenant.timelines.get_unpacked()[&snapshot.timeline.id].get_owner().cloned();
         Ok(OwnerInfo { snapshot, owner, owner_lease: NodeLeaseState::Expired })
     }
 
     /// Returns the address of the timeline's owner, if that has the epoch of `claim`.
     pub fn find_owner_address(&self, claim: OwnershipClaim) -> Option<&str> {
-        let owner =
-            self.get_tenant(claim.tenant_id)?.timelines.get(&claim.timeline_id)?.get_owner()?;
+        let owner = self
+            .get_tenant(claim.tenant_id)?
+            .timelines
+            .get_unpacked()
+            .get(&claim.timeline_id)?
+            .get_owner()?;
         (owner.epoch == claim.epoch).then_some(&owner.address)
     }
 

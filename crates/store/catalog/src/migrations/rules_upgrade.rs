@@ -26,7 +26,7 @@ impl Catalog {
             self.modify_all_tenants(effects, |tenant, _| tenant.invalidate_generatable_names(time));
         }
         if is_new(RulesVersion::limits_written_page_lists) {
-            self.modify_all_tenants(effects, |tenant, _| tenant.charge_all_page_lists());
+            self.modify_all_tenants(effects, |tenant, _| tenant.timelines.charge_all_page_lists());
         }
         if is_new(RulesVersion::stores_outcomes_in_partition) {
             self.migrate_outcomes(effects);
@@ -62,13 +62,14 @@ impl Tenant {
     /// Gives the full retention period to the timelines that `RulesVersion::Initial` limited to the TTL which
     /// their branch had at the reset.
     fn extend_replaced_timelines(&mut self) {
-        if self.replaced_timelines.is_empty() {
+        if self.names.get_replaced().is_empty() {
             return;
         }
-        let branches = self.timelines.values().filter_map(|timeline| timeline.branch.as_ref());
+        let branches =
+            self.timelines.get_unpacked().values().filter_map(|timeline| timeline.branch.as_ref());
         let branch_ids: BTreeSet<_> =
             branches.filter(|branch| !branch.state.is_replaced()).map(|branch| branch.id).collect();
-        for (branch_id, timeline_id) in self.replaced_timelines.clone() {
+        for (branch_id, timeline_id) in self.names.get_replaced().clone() {
             if let BranchState::Restorable { was_replaced, deleted_at, until } =
                 self.get_named_timeline(timeline_id).1.state
                 && branch_ids.contains(&branch_id)
@@ -82,7 +83,7 @@ impl Tenant {
 
     /// Earlier rules recorded no [`TtlOrigin`]. Only a TTL that began at the branch's creation proves it.
     fn identify_throwaway_branches(&mut self) {
-        for &timeline_id in self.live_branches.clone().values() {
+        for &timeline_id in self.names.get_live().clone().values() {
             let (_, branch) = self.get_named_timeline(timeline_id);
             if let BranchState::Expiring { ttl_seconds, expires_at, .. } = branch.state
                 && expires_at == branch.created_at + Duration::from_secs(ttl_seconds.into())
@@ -95,7 +96,7 @@ impl Tenant {
     }
 
     fn pack_all_timelines(&mut self, rules_version: RulesVersion) {
-        for timeline_id in Vec::from_iter(self.timelines.keys().copied()) {
+        for timeline_id in Vec::from_iter(self.timelines.get_unpacked().keys().copied()) {
             self.pack_timeline(timeline_id, rules_version);
         }
     }

@@ -26,14 +26,12 @@ impl Catalog {
 impl Tenant {
     /// Replaces the indexes and deadlines that restorable timelines have before format version 5.
     fn index_restorable_timelines(&mut self) {
-        self.legacy_restorable_branches.clear();
-        self.legacy_deletion_order.clear();
-        for (&timeline_id, timeline) in &self.timelines.clone() {
+        for (&timeline_id, timeline) in &self.timelines.get_unpacked().clone() {
             if let Some(branch) = &timeline.branch
                 && let BranchState::Restorable { until, .. } = branch.state
             {
                 self.deadlines.remove(&(until, Deadline::PurgeBranch(timeline_id)));
-                self.index_restorable_timeline(timeline_id, branch);
+                self.names.insert_branch(timeline_id, branch);
             }
         }
     }

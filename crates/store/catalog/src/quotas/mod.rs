@@ -86,7 +86,7 @@ impl Tenant {
         let max_bytes = (self.settings.quota.max_storage_bytes / STORAGE_BYTES_PER_HEAD_INDEX_BYTE)
             .max(MIN_HEAD_INDEX_LIMIT_BYTES);
         let reserve_bytes = if may_use_reserve { max_bytes / 8 } else { 0 };
-        self.retention.head_index.charged_bytes < max_bytes + reserve_bytes
+        self.retention.get_head_index_bytes() < max_bytes + reserve_bytes
     }
 
     /// Without `tolerates_io_errors`, the query node refuses statements instead, by `get_storage_state`.
@@ -96,7 +96,7 @@ impl Tenant {
             StorageQuotaExceeded,
             "the tenant's history of size and schema changes occupies {} bytes, the most that its quota \
              max_storage_bytes={} allows; lower retention_seconds, or purge branches",
-            self.retention.head_index.charged_bytes,
+            self.retention.get_head_index_bytes(),
             self.settings.quota.max_storage_bytes
         );
         Ok(())
@@ -132,8 +132,10 @@ impl Tenant {
             }
             _ => None,
         };
-        (timeline_id.and_then(|timeline_id| self.timelines.get(&timeline_id)?.branch.as_ref()))
-            .is_some_and(|branch| matches!(branch.state, BranchState::Protected))
+        (timeline_id.and_then(|timeline_id| {
+            self.timelines.get_unpacked().get(&timeline_id)?.branch.as_ref()
+        }))
+        .is_some_and(|branch| matches!(branch.state, BranchState::Protected))
     }
 
     pub(crate) fn apply_usage_update(&mut self, update: UsageUpdate, rules_version: RulesVersion) {
@@ -200,15 +202,17 @@ impl Tenant {
                     // The record can add nothing, and a quota error would reveal whether `fork.name` exists.
                     return Ok(());
                 }
-                let is_new =
-                    fork.name.as_deref().is_none_or(|name| !self.live_branches.contains_key(name));
+                let is_new = fork
+                    .name
+                    .as_deref()
+                    .is_none_or(|name| !self.names.get_live().contains_key(name));
                 (is_new, is_new || matches!(record, Record::ReplaceBranch(_)))
             }
             Record::ResetBranch { .. } => (false, true),
             Record::RestoreBranch { .. } | Record::LegacyRestoreBranch { .. } => (true, false),
             Record::RevokeToken { .. } if principal != Principal::Admin => {
                 ensure!(
-                    self.revoked_tokens.len() < MAX_REVOKED_TOKEN_COUNT,
+                    self.tokens.get_revoked_count() < MAX_REVOKED_TOKEN_COUNT,
                     QuotaExceeded,
                     "the tenant has revoked {MAX_REVOKED_TOKEN_COUNT} tokens; only the administrator \
                      can revoke more, or all at once"
@@ -223,14 +227,14 @@ impl Tenant {
             QuotaExceeded,
             "the tenant has reached its quota max_branches={max_branches}; delete a branch first"
         );
-        let retired_count = self.timelines.len() as u64 - self.usage.branch_count;
+        let retired_count = self.timelines.get_unpacked().len() as u64 - self.usage.branch_count;
         ensure!(
             !adds_timeline || retired_count < self.get_retired_timeline_limit(),
             QuotaExceeded,
             "the tenant keeps {retired_count} deleted or replaced branches, the most that its quota \
              max_branches={max_branches} allows; give throwaway branches a TTL, or purge them"
         );
-        let packed_count = self.packed_timelines.get_timeline_count();
+        let packed_count = self.timelines.get_packed_count();
         let (factor, advice) = match self.is_throwaway_fork(record) {
             true => (THROWAWAY_FORK_LIMIT_FACTOR, ""),
             false => (PACKED_TIMELINE_LIMIT_FACTOR, "fork with a TTL, or "),
@@ -342,7 +346,7 @@ mod tests {
             let error = (records.into_iter().cycle().take(1000))
                 .find_map(|record| tenant.dispatch_record(Principal::Admin, record, context).err());
             assert_eq!(error.map(|error| error.code), Some(ErrorCode::QuotaExceeded));
-            assert_eq!(tenant.packed_timelines.get_timeline_count(), expected_count);
+            assert_eq!(tenant.timelines.get_packed_count(), expected_count);
         }
     }
 }

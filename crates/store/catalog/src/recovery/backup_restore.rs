@@ -12,7 +12,7 @@ use pagefork_protocol::{
     tenant::{Engine, TenantSettings, TtlOrigin},
 };
 use pagefork_types::{
-    BranchId, Lsn, Result, TimelineId, Timestamp, ensure, error, mix_bits, validate_branch_name,
+    BranchId, Lsn, Result, TimelineId, Timestamp, ensure, error, validate_branch_name,
 };
 
 use crate::{
@@ -75,14 +75,17 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         for timeline_id in branch_parents.iter().flat_map(|&(id, parent_id)| [id, parent_id]) {
             ensure!(
-                self.timelines.get(&timeline_id).is_some_and(|timeline| timeline.branch.is_some()),
+                self.timelines
+                    .get_unpacked()
+                    .get(&timeline_id)
+                    .is_some_and(|timeline| timeline.branch.is_some()),
                 InvalidArgument,
                 "timeline_id={timeline_id} has no branch"
             );
         }
         for &(timeline_id, parent_id) in branch_parents {
             // A restored branch has the ID of its timeline.
-            let branch = self.get_timeline_mut(timeline_id).branch.as_mut();
+            let branch = self.timelines.get_timeline_mut(timeline_id).branch.as_mut();
             branch.expect("the timeline has a branch").parent_id = Some(parent_id.0).into();
         }
         Ok(RecordOutcome::Done)
@@ -114,7 +117,7 @@ impl Tenant {
         for &stage_id in self.stages.clone().keys() {
             self.abort_stage(stage_id, context);
         }
-        for &timeline_id in self.live_branches.clone().values() {
+        for &timeline_id in self.names.get_live().clone().values() {
             self.purge_branch(timeline_id, context);
         }
         let attempt = self.allocate_lsn();
@@ -139,7 +142,7 @@ impl Tenant {
 
     fn find_placeholder(&self, timeline_id: TimelineId) -> Result<&Timeline> {
         let is_placeholder = |branch: &Branch| branch.name.starts_with(PLACEHOLDER_PREFIX);
-        (self.timelines.get(&timeline_id).map(AsRef::as_ref))
+        (self.timelines.get_unpacked().get(&timeline_id).map(AsRef::as_ref))
             .filter(|timeline: &&Timeline| timeline.branch.as_ref().is_some_and(is_placeholder))
             .ok_or_else(|| {
                 error!(InvalidArgument, "timeline_id={timeline_id} is not being restored")
@@ -193,7 +196,7 @@ impl Tenant {
             let name = description.name.as_str();
             validate_branch_name(name)?;
             ensure!(
-                !self.live_branches.contains_key(name) && names.insert(name),
+                !self.names.get_live().contains_key(name) && names.insert(name),
                 AlreadyExists,
                 "branch {name:?} already exists"
             );
@@ -224,7 +227,7 @@ impl Tenant {
             // The positions between the fork point and the head are partial copies.
             self.retention.remove_history(timeline_id);
             self.record_retention_change(timeline_id);
-            let timeline = self.get_timeline_mut(timeline_id);
+            let timeline = self.timelines.get_timeline_mut(timeline_id);
             let head_lsn = timeline.get_head_lsn();
             if head_lsn > timeline.link.fork_lsn {
                 timeline.get_commits_mut().retained_from = head_lsn;
@@ -240,7 +243,7 @@ impl Tenant {
     }
 
     fn restart_ttls(&mut self, now: Timestamp) {
-        for &timeline_id in self.live_branches.clone().values() {
+        for &timeline_id in self.names.get_live().clone().values() {
             if let BranchState::Expiring { ttl_seconds, origin, .. } =
                 self.get_named_timeline(timeline_id).1.state
             {
@@ -259,7 +262,7 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         validate_settings(&settings)?;
         ensure!(
-            (self.live_branches.get_min())
+            (self.names.get_live().get_min())
                 .is_none_or(|(name, _)| !name.starts_with(PLACEHOLDER_PREFIX)),
             InvalidArgument,
             "a timeline of the restore is incomplete"
@@ -268,14 +271,11 @@ impl Tenant {
         if context.rules_version.restarts_ttls_after_restore() {
             self.restart_ttls(context.now);
         }
-        // A cluster with the lost one's join secret can give a tenant its old ID. The old tokens, revoked
-        // ones too, must not become valid, so a restored tenant accepts only its own generation.
-        self.token_generation = (1 << 14) + (mix_bits(context.now.0) >> 49) as u16;
+        self.tokens.randomize_generation(context.now);
         // Closes the epoch, so that each branch's next commit records the head that it supersedes.
         self.advance_retention(context.now);
         // No earlier time resolves, because the tenant was incomplete then.
-        self.time_index = Default::default();
-        self.time_index.add_entry(context.now, self.last_lsn);
+        self.retention.restart_time_index(context.now, self.last_lsn);
         Ok(RecordOutcome::Done)
     }
 }

@@ -53,7 +53,7 @@ impl Tenant {
                 dropped.0.entry(commit.timeline_id).or_insert((commit.lsn, commit.base_attributes));
             }
         }
-        for (&id, timeline) in self.timelines.range(TimelineId(common_lsn.0 + 1)..) {
+        for (&id, timeline) in self.timelines.get_unpacked().range(TimelineId(common_lsn.0 + 1)..) {
             let link = timeline.link;
             let attributes =
                 link.parent_id.and_then(|it| dropped.find_attributes(it, link.fork_lsn));

@@ -44,22 +44,22 @@ impl Tenant {
         let tail = self.replay_tail(common_lsn, surviving_lsn, context);
         self.unconfirmed_staged_commits.clear();
         self.retention.skip_versions(time.0);
-        self.is_token_generation_latest = false;
+        self.tokens.record_forced_recovery();
         self.mark_all_segments_changed();
         for &stage_id in self.stages.clone().keys() {
             self.abort_stage(stage_id, context);
         }
-        let throwaway_ids: BTreeSet<_> = (self.timelines.values())
+        let throwaway_ids: BTreeSet<_> = (self.timelines.get_unpacked().values())
             .filter_map(|timeline| timeline.branch.as_ref())
             .filter(|branch| branch.state.is_purged_on_removal(context.rules_version))
             .map(|branch| branch.id)
             .collect();
-        for (branch_id, timeline_id) in self.replaced_timelines.clone() {
+        for (branch_id, timeline_id) in self.names.get_replaced().clone() {
             if throwaway_ids.contains(&branch_id) {
                 self.unpack_timeline(timeline_id);
             }
         }
-        for (&timeline_id, timeline) in &self.timelines.clone() {
+        for (&timeline_id, timeline) in &self.timelines.get_unpacked().clone() {
             let Some(branch) = &timeline.branch else { continue };
             // A lost entry may have deleted a throwaway branch, whose pages are collected at once,
             // with those of the timelines that its resets replaced.
@@ -119,7 +119,7 @@ impl Tenant {
         if timeline_id.0 > self.last_surviving_lsn.0 {
             return timeline_id;
         }
-        let timeline = &self.timelines[&timeline_id];
+        let timeline = &self.timelines.get_unpacked()[&timeline_id];
         let head = ForkPoint {
             timeline_id: Some(timeline_id),
             lsn: timeline.get_head_lsn(),

@@ -98,9 +98,14 @@ impl Tenant {
     /// `RulesVersion::BranchIdentity`, which have no confirmations, use it.
     fn estimate_collected_lsn(&self, time: Timestamp) -> Lsn {
         let retention_micros = self.get_retention_period().as_micros() as u64;
-        let expired_lsn =
-            self.time_index.find_lsn(Timestamp(time.0.saturating_sub(retention_micros)));
-        let ancestors = self.list_surviving_ancestors().into_iter().map(|id| &self.timelines[&id]);
+        let expired_lsn = self
+            .retention
+            .get_time_index()
+            .find_lsn(Timestamp(time.0.saturating_sub(retention_micros)));
+        let ancestors = self
+            .list_surviving_ancestors()
+            .into_iter()
+            .map(|id| &self.timelines.get_unpacked()[&id]);
         // Of a purged timeline, only the fork points are retained. One with a TTL may have been purged.
         let purged_timelines = ancestors.filter(|timeline| {
             (timeline.branch.as_ref())
@@ -114,7 +119,7 @@ impl Tenant {
     /// Returns the ancestors of the branches without a TTL. The recovery purges the other branches.
     fn list_surviving_ancestors(&self) -> BTreeSet<TimelineId> {
         let mut ancestor_ids = BTreeSet::new();
-        for timeline in self.timelines.values() {
+        for timeline in self.timelines.get_unpacked().values() {
             let Some(branch) = &timeline.branch else { continue };
             if matches!(branch.state, BranchState::Expiring { .. }) {
                 continue;
@@ -123,7 +128,7 @@ impl Tenant {
             while let Some(id) = parent_id
                 && ancestor_ids.insert(id)
             {
-                parent_id = self.timelines[&id].link.parent_id;
+                parent_id = self.timelines.get_unpacked()[&id].link.parent_id;
             }
         }
         ancestor_ids
@@ -146,7 +151,7 @@ impl Tenant {
             copy_ids: BTreeMap::new(),
             dropped_commits,
         };
-        let timelines = self.timelines.clone();
+        let timelines = self.timelines.get_unpacked().clone();
         for (&id, timeline) in timelines.range(..=TimelineId(common_lsn.0)) {
             if timeline.get_head_lsn() > common_lsn {
                 tail.copy_ids.insert(id, self.create_copy(id, (Some(id), common_lsn), context));
@@ -165,7 +170,7 @@ impl Tenant {
     }
 
     fn list_used_lsns(&self, common_lsn: Lsn) -> Vec<Lsn> {
-        let timelines = self.timelines.range(TimelineId(common_lsn.0 + 1)..);
+        let timelines = self.timelines.get_unpacked().range(TimelineId(common_lsn.0 + 1)..);
         let mut lsns: BTreeSet<_> = timelines.map(|(id, _)| Lsn(id.0)).collect();
         for (_, segment) in self.list_segments() {
             for record in segment.list_records_after(common_lsn) {
@@ -188,11 +193,11 @@ impl Tenant {
     ) -> TimelineId {
         let id =
             self.create_timeline(ForkPoint { timeline_id, lsn, ..Default::default() }, context);
-        self.get_timeline_mut(id).get_commits_mut().written_pages = None;
+        self.timelines.get_timeline_mut(id).get_commits_mut().written_pages = None;
         if timeline_id != Some(original_id) || !context.rules_version.keeps_charges_in_recovery() {
-            let original = self.get_timeline_mut(original_id).get_commits_mut();
+            let original = self.timelines.get_timeline_mut(original_id).get_commits_mut();
             let written_bytes = std::mem::take(&mut original.written_bytes);
-            self.get_timeline_mut(id).get_commits_mut().written_bytes = written_bytes;
+            self.timelines.get_timeline_mut(id).get_commits_mut().written_bytes = written_bytes;
         }
         id
     }
@@ -222,7 +227,7 @@ impl Tenant {
                 SegmentChange::Commit { timeline, stage_id, .. } => {
                     *stage_id = stage_id.map(map_stage);
                     if let Some(&id) = tail.copy_ids.get(&timeline.id) {
-                        let copy = self.get_timeline_mut(id);
+                        let copy = self.timelines.get_timeline_mut(id);
                         copy.get_commits_mut().head_lsn = lsn.max(copy.get_head_lsn());
                         *timeline = copy.link;
                     } else {
@@ -249,7 +254,7 @@ impl Tenant {
     /// recovery creates a timeline whose ID, a time in microseconds, is not before its `created_at`, and
     /// of those, a copy has no attributes.
     pub(crate) fn list_replay_bases(&self) -> impl Iterator<Item = (TimelineId, Lsn)> {
-        (self.timelines.range(TimelineId(MIN_RECOVERED_LSN.0)..))
+        (self.timelines.get_unpacked().range(TimelineId(MIN_RECOVERED_LSN.0)..))
             .filter(|(id, timeline)| timeline.branch.is_none() && id.0 >= timeline.created_at.0)
             .filter(|(_, timeline)| timeline.fork_attributes == Default::default())
             .filter_map(|(_, timeline)| Some((timeline.link.parent_id?, timeline.link.fork_lsn)))

@@ -198,7 +198,7 @@ mod tests {
         let mut set_page_count = |page_count, may_use_storage_reserve| {
             let commit = Commit {
                 timeline_id: TimelineId(1),
-                base_lsn: tenant.timelines[&TimelineId(1)].get_head_lsn(),
+                base_lsn: tenant.timelines.get_unpacked()[&TimelineId(1)].get_head_lsn(),
                 attributes: TimelineAttributes { page_count, engine_tag: 0 },
                 discards: Vec::new(),
                 stage_id: None,

@@ -26,7 +26,7 @@ impl Tenant {
                 lsn,
                 previous_lsn: Some(previous_lsn),
                 time: (lsn > self.retention.get_cutoff_lsn())
-                    .then(|| self.time_index.find_time(lsn))
+                    .then(|| self.retention.time_index.find_time(lsn))
                     .flatten(),
                 logical_bytes: self.get_logical_bytes(attributes),
             }

@@ -49,7 +49,7 @@ impl Tenant {
         attributes: TimelineAttributes,
         now: Timestamp,
     ) {
-        let timeline = self.get_timeline_mut(timeline_id);
+        let timeline = self.timelines.get_timeline_mut(timeline_id);
         let base_lsn = std::mem::replace(&mut timeline.get_commits_mut().head_lsn, lsn);
         let base_attributes =
             std::mem::replace(&mut timeline.get_commits_mut().head_attributes, attributes);
@@ -62,7 +62,7 @@ impl Tenant {
             }
             self.retention.head_index.append_entry(timeline_id, (lsn, (base_lsn, base_attributes)));
         }
-        self.time_index.add_entry(now, lsn);
+        self.retention.time_index.add_entry(now, lsn);
         if !std::mem::replace(&mut self.retention.has_open_epoch, true) {
             let epoch_duration =
                 (self.get_retention_period() / EPOCHS_PER_RETENTION_PERIOD).max(MIN_EPOCH_DURATION);
@@ -128,7 +128,7 @@ impl Tenant {
 
     fn advance_cutoff(&mut self, cutoff_lsn: Lsn) {
         self.retention.increment_version();
-        self.time_index.remove_before(cutoff_lsn);
+        self.retention.time_index.remove_before(cutoff_lsn);
         while let Some(&(lsn, timeline_id)) = self.retention.commit_timelines.get_min()
             && lsn <= cutoff_lsn
         {
@@ -136,9 +136,10 @@ impl Tenant {
             self.retention.head_index.remove_entries(timeline_id, cutoff_lsn);
             let next_commit = self.retention.find_next_commit(timeline_id, cutoff_lsn);
             self.retention.commit_timelines.extend(next_commit.map(|(lsn, _)| (lsn, timeline_id)));
-            let retained_from =
-                self.compute_retained_from(&self.timelines[&timeline_id], cutoff_lsn);
-            self.get_timeline_mut(timeline_id).get_commits_mut().retained_from = retained_from;
+            let retained_from = self
+                .compute_retained_from(&self.timelines.get_unpacked()[&timeline_id], cutoff_lsn);
+            self.timelines.get_timeline_mut(timeline_id).get_commits_mut().retained_from =
+                retained_from;
             self.record_retention_change(timeline_id);
         }
     }
@@ -210,7 +211,7 @@ impl Tenant {
             "the timestamp is {:?} in the future",
             time.get_duration_since(now)
         );
-        let lsn = self.time_index.find_lsn(time).ok_or_else(|| {
+        let lsn = self.retention.time_index.find_lsn(time).ok_or_else(|| {
             error!(PositionNotRetained, "the timestamp precedes the tenant's retained history")
         })?;
         let min_lsn = if time >= timeline.created_at { timeline.link.fork_lsn } else { Lsn::ZERO };
@@ -247,7 +248,7 @@ impl Tenant {
         );
         if is_export {
             self.unpack_timeline(timeline_id);
-            self.get_timeline_mut(timeline_id).child_count += 1;
+            self.timelines.get_timeline_mut(timeline_id).child_count += 1;
         }
         self.release_lease(lease_id, now);
         let lease = Lease { timeline_id, lsn, expires_at: now + duration, is_export };
@@ -271,7 +272,7 @@ impl Tenant {
             self.retention.increment_version();
             self.deadlines.remove(&(lease.expires_at, Deadline::ReleaseLease(lease_id)));
             if lease.is_export {
-                let timeline = self.get_timeline_mut(lease.timeline_id);
+                let timeline = self.timelines.get_timeline_mut(lease.timeline_id);
                 timeline.child_count -= 1;
                 if timeline.child_count == 0 && timeline.branch.is_none() {
                     self.deadlines.insert((now, Deadline::RemoveTimeline(lease.timeline_id)));

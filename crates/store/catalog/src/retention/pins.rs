@@ -79,12 +79,12 @@ impl Tenant {
         action: PinAction,
         context: &ApplyContext,
     ) -> Result<RecordOutcome> {
-        let is_repeated =
-            self.pins.contains_key(&pin_id) && context.rules_version.keeps_repeated_pins();
+        let is_repeated = self.retention.pins.contains_key(&pin_id)
+            && context.rules_version.keeps_repeated_pins();
         let is_creation = matches!(action, PinAction::Create | PinAction::CreateInTerm { .. });
         let mut pin = if is_creation && !is_repeated {
             ensure!(
-                self.pins.len() < MAX_PIN_COUNT,
+                self.retention.pins.len() < MAX_PIN_COUNT,
                 QuotaExceeded,
                 "{MAX_PIN_COUNT} backups of the tenant are running, or ended within {PIN_DURATION:?}"
             );
@@ -93,7 +93,7 @@ impl Tenant {
                     true => MAX_PIN_HISTORY_TERMS,
                     false => MAX_V3_PIN_HISTORY_TERMS,
                 };
-                self.pin_history.add_pin(term_nonce, self.last_lsn, max_term_count);
+                self.retention.pin_history.add_pin(term_nonce, self.last_lsn, max_term_count);
             }
             self.create_pin()
         } else {
@@ -103,7 +103,7 @@ impl Tenant {
         if action != PinAction::Release {
             pin.expires_at = context.now + PIN_DURATION;
             self.schedule_expiry(pin.expires_at, Deadline::ReleasePin(pin_id), context.now);
-            self.pins.insert(pin_id, pin);
+            self.retention.pins.insert(pin_id, pin);
             self.retention.increment_version();
         }
         Ok(RecordOutcome::Done)
@@ -111,13 +111,13 @@ impl Tenant {
 
     pub(crate) fn expire_pin(&mut self, pin_id: PinId, now: Timestamp) {
         let Some(time) = self.get_postponed_time(now) else { return self.release_pin(pin_id) };
-        let Some(pin) = self.pins.get_mut(&pin_id) else { return };
+        let Some(pin) = self.retention.pins.get_mut(&pin_id) else { return };
         pin.expires_at = time;
         self.schedule_expiry(time, Deadline::ReleasePin(pin_id), now);
     }
 
     fn release_pin(&mut self, pin_id: PinId) {
-        if let Some(pin) = self.pins.remove(&pin_id) {
+        if let Some(pin) = self.retention.pins.remove(&pin_id) {
             self.retention.increment_version();
             self.deadlines.remove(&(pin.expires_at, Deadline::ReleasePin(pin_id)));
         }
@@ -130,12 +130,12 @@ impl Tenant {
             lsn: self.last_lsn,
             settings: self.settings.clone(),
             segments: segments.map(|(&index, segment)| (index, segment.last_write_lsn)).collect(),
-            timelines: self.timelines.clone(),
+            timelines: self.timelines.get_unpacked().clone(),
         }
     }
 
     fn find_pin(&self, pin_id: PinId) -> Result<&Pin> {
-        self.pins.get(&pin_id).ok_or_else(|| {
+        self.retention.pins.get(&pin_id).ok_or_else(|| {
             error!(PositionNotRetained, "the backup's pin was not renewed within {PIN_DURATION:?}")
         })
     }
@@ -179,7 +179,7 @@ impl Tenant {
             segments: pin.segments.clone(),
             timelines: Vec::new(),
             branch_parents: None,
-            pin_history: self.pin_history.clone(),
+            pin_history: self.retention.pin_history.clone(),
         };
         // What a live timeline reads of its ancestors never changes.
         let live_timelines = (pin.timelines.values().filter(|timeline| timeline.has_live_branch()))
@@ -193,7 +193,7 @@ impl Tenant {
 
     /// Adds the pinned positions and timelines that the tenant would otherwise no longer retain.
     pub(crate) fn add_pinned_positions(&self, update: &mut RetentionUpdate) {
-        for pinned in self.pins.values().flat_map(Pin::list_needed_timelines) {
+        for pinned in self.retention.pins.values().flat_map(Pin::list_needed_timelines) {
             let (link, head_lsn) = (pinned.link, pinned.get_head_lsn());
             let current = self.find_timeline(link.id).map(|timeline| timeline.describe_retention());
             update.pinned_links.extend(current.is_none().then_some(link));

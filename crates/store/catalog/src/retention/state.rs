@@ -1,12 +1,10 @@
 //! A tenant's epochs, leases and pins, and the commits that it has recorded.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeSet, VecDeque};
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
+    backup::{PinHistory, PinId},
     retention::LeaseId,
     tenant::{TenantSettings, TimelineAttributes},
 };
@@ -15,12 +13,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     RulesVersion,
-    branches::timeline::Timeline,
-    retention::head_index::{HeadEntry, HeadIndex},
+    branches::timeline::TimelineMap,
+    retention::{
+        head_index::{HeadEntry, HeadIndex},
+        time_index::TimeIndex,
+    },
 };
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct RetentionState {
+pub(crate) struct Retention {
     pub(super) version: u64,
     /// The end time and last LSN of each closed epoch that is still retained.
     pub(super) epochs: VecDeque<(Timestamp, Lsn)>,
@@ -40,16 +41,25 @@ pub(crate) struct RetentionState {
     pub(super) leases: OrdMap<LeaseId, Lease>,
     /// Has a timeline's first commit in each epoch, and every commit that changed the attributes.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    pub head_index: HeadIndex,
+    pub(super) head_index: HeadIndex,
     /// No epoch, lease or pin expires before it. `None` before `RulesVersion::OutageDetection`. See `retention/outages.rs`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    pub min_expiry_time: Option<Timestamp>,
+    pub(super) min_expiry_time: Option<Timestamp>,
     /// The consecutive outages that have raised `min_expiry_time`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
-    pub outage_count: u32,
+    pub(super) outage_count: u32,
     #[serde(skip)]
-    pub change_log: ChangeLog,
+    pub(super) change_log: ChangeLog,
+    /// `StoredTenant` has this field and the following ones at other positions.
+    #[serde(skip)]
+    pub(super) time_index: TimeIndex,
+    #[serde(skip)]
+    pub(super) pins: OrdMap<PinId, Pin>,
+    #[serde(skip)]
+    pub(super) pin_history: PinHistory,
 }
+
+type StoredRetention = (Retention, TimeIndex, OrdMap<PinId, Pin>, PinHistory);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Lease {
@@ -68,7 +78,7 @@ pub(crate) struct Pin {
     pub(super) settings: TenantSettings,
     pub(super) segments: Vec<(SegmentIndex, Lsn)>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    pub timelines: OrdMap<TimelineId, Arc<Timeline>>,
+    pub(super) timelines: TimelineMap,
 }
 
 #[derive(Clone, Default)]
@@ -86,10 +96,41 @@ impl ChangeLog {
     }
 }
 
-impl RetentionState {
+impl Retention {
     pub fn new(rules_version: RulesVersion) -> Self {
         let min_expiry_time = (rules_version.detects_outages()).then_some(Timestamp(0));
         Self { min_expiry_time, ..Self::default() }
+    }
+
+    pub fn from_stored((retention, time_index, pins, pin_history): StoredRetention) -> Self {
+        Self { time_index, pins, pin_history, ..retention }
+    }
+
+    pub fn into_stored(mut self) -> StoredRetention {
+        let time_index = std::mem::take(&mut self.time_index);
+        let pins = std::mem::take(&mut self.pins);
+        let pin_history = std::mem::take(&mut self.pin_history);
+        (self, time_index, pins, pin_history)
+    }
+
+    pub fn get_time_index(&self) -> &TimeIndex {
+        &self.time_index
+    }
+
+    /// Afterwards `now` resolves to `lsn`, and no earlier time resolves.
+    pub fn restart_time_index(&mut self, now: Timestamp, lsn: Lsn) {
+        self.time_index = TimeIndex::default();
+        self.time_index.add_entry(now, lsn);
+    }
+
+    /// Returns the part of the `HeadIndex` that counts against its limit.
+    pub fn get_head_index_bytes(&self) -> u64 {
+        self.head_index.charged_bytes
+    }
+
+    /// Returns each pin's copy of the unpacked timelines.
+    pub fn list_pinned_trees(&self) -> impl Iterator<Item = &TimelineMap> {
+        self.pins.values().map(|pin| &pin.timelines)
     }
 
     /// Moves `superseded_heads` into `head_index`, whose blocks then depend only on its entries.

@@ -24,17 +24,13 @@ impl Timeline {
 }
 
 impl Tenant {
-    fn count_timelines(&self) -> usize {
-        self.timelines.len() + self.packed_timelines.get_timeline_count() as usize
-    }
-
     /// Must accompany a timeline's purge, its removal, and each move of its `retained_from`. The same
     /// command must increment the retention version, before or afterwards.
     ///
     /// The exception is a move of the cutoff past the commits of a packed timeline.
     pub(crate) fn record_retention_change(&mut self, timeline_id: TimelineId) {
         // More changes than timelines would cost more to send than all timelines do.
-        let max_count = self.count_timelines().min(MAX_CHANGE_COUNT);
+        let max_count = self.timelines.count_timelines().min(MAX_CHANGE_COUNT);
         let (version, log) = (self.get_retention_version(), &mut self.retention.change_log);
         log.changes.insert((version, timeline_id));
         while log.changes.len() > max_count
@@ -86,7 +82,7 @@ impl Tenant {
             lsn: self.last_lsn,
             timelines: Vec::new(),
             removed_ids: Vec::new(),
-            timeline_count: self.count_timelines() as u64,
+            timeline_count: self.timelines.count_timelines() as u64,
             pinned_links: Vec::new(),
             leases: Vec::new(),
         };

@@ -171,7 +171,8 @@ impl Tenant {
         if end.lsn < head_lsn || end == NameRelease::default() {
             return;
         }
-        let ranges = &mut self.get_timeline_mut(timeline_id).get_commits_mut().ambiguous_ranges;
+        let ranges =
+            &mut self.timelines.get_timeline_mut(timeline_id).get_commits_mut().ambiguous_ranges;
         ranges.retain(|range| range.end.lsn >= retained_from);
         let range_count = ranges.iter().rev().take_while(|it| it.head_lsn == head_lsn).count();
         match ranges.last_mut() {

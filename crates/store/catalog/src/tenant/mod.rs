@@ -1,34 +1,28 @@
 //! One tenant's state. The modules that define its parts do not know the tenant, and those that change it import it.
 
-use std::{sync::Arc, time::Duration};
+mod stored;
 
-use arcstr::ArcStr;
+use std::time::Duration;
+
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    backup::{PinHistory, PinId, RestoreSource},
+    backup::{PinId, RestoreSource},
     policy::TenantPolicy,
     record::RecordOutcome,
     retention::LeaseId,
     tenant::{Engine, TenantInfo, TenantSettings, TenantUsage},
 };
-use pagefork_types::{
-    BranchId, Lsn, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp, TokenId, ensure,
-};
+use pagefork_types::{Lsn, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Effects, PartitionSettings, RulesVersion,
-    branches::{
-        name_history::state::NameHistory, packed_timelines::PackedTimelines,
-        restorable_index::RestorableIndex, timeline::Timeline,
-    },
+    branches::{name_history::state::NameHistory, names::BranchNames, timelines::Timelines},
     commits::stage::{Stage, StagedCommit},
     placement::segment::Segments,
     quotas::storage_account::StorageAccount,
-    retention::{
-        state::{Pin, RetentionState},
-        time_index::TimeIndex,
-    },
+    retention::state::Retention,
+    tokens::{TenantOrigin, Tokens},
 };
 
 /// The longest TTL and retention period: ten years.
@@ -43,6 +37,7 @@ pub(crate) struct ApplyContext<'a> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "stored::StoredTenant", into = "stored::StoredTenant")]
 pub struct Tenant {
     pub(crate) id: TenantId,
     pub(crate) engine: Engine,
@@ -51,65 +46,31 @@ pub struct Tenant {
     pub(crate) created_at: Timestamp,
     pub(crate) last_lsn: Lsn,
     pub(crate) usage: TenantUsage,
-    pub(crate) storage: StorageAccount,
     pub(crate) lifecycle: Lifecycle,
     /// Orders the controller's deletions and restores.
     pub(crate) directory_version: u64,
-
-    /// Lacks `packed_timelines`. `find_timeline` and `list_timelines` cover both.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    pub(crate) timelines: OrdMap<TimelineId, Arc<Timeline>>,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    pub(crate) live_branches: OrdMap<ArcStr, TimelineId>,
-    /// Empty, except in a snapshot from before format version 5. See `restorable_index`.
-    pub(crate) legacy_restorable_branches: OrdSet<(ArcStr, TimelineId)>,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    pub(crate) stages: OrdMap<StageId, Stage>,
-    pub(crate) segments: Segments,
-    pub(crate) retention: RetentionState,
-    pub(crate) time_index: TimeIndex,
-    pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
-    pub(crate) token_generation: u16,
-    pub(crate) revoked_tokens: OrdSet<TokenId>,
     /// The request hash and outcome for each recent idempotency key. Empty since `RulesVersion::PartitionOutcomes`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) idempotent_outcomes: OrdMap<u64, (u64, RecordOutcome)>,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    pub(crate) pins: OrdMap<PinId, Pin>,
     /// The source and the attempt of the restore that built the tenant, or is building it.
     pub(crate) last_restore: Option<(RestoreSource, Lsn)>,
-    /// The restorable timelines that resets replaced, each with the branch that had it.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
-    pub(crate) replaced_timelines: OrdSet<(BranchId, TimelineId)>,
     /// Distinguishes a repeated `CreateTenant` from one that reuses the ID.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub(crate) creation_nonce: Option<u64>,
-    /// Like `legacy_restorable_branches`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
-    pub(crate) legacy_deletion_order: OrdSet<(ArcStr, Timestamp, TimelineId)>,
-    /// Whether it is certain that no forced recovery has lost a rotation since `token_generation` began.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
-    pub(crate) is_token_generation_latest: bool,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
-    pub(crate) name_history: NameHistory,
     /// No leader can have superseded a record up to this LSN. See `Command::ConfirmLsns`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub(crate) confirmed_lsn: Lsn,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
-    pub(crate) pin_history: PinHistory,
-    /// At least the sum of `CommitState::count_charged_pages`. It is 0 before `RulesVersion::PartitionOutcomes`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
-    pub(crate) charged_page_count: usize,
     /// The staged commits after `confirmed_lsn`, in order. Empty before `RulesVersion::OutageDetection`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub(crate) unconfirmed_staged_commits: Vec<StagedCommit>,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
-    pub(crate) restorable_index: RestorableIndex,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
-    pub(crate) packed_timelines: PackedTimelines,
     /// The last LSN before the latest forced recovery, or zero. See `recovery/mod.rs`.
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
     pub(crate) last_surviving_lsn: Lsn,
+
+    pub(crate) timelines: Timelines,
+    pub(crate) names: BranchNames,
+    pub(crate) tokens: Tokens,
+    pub(crate) retention: Retention,
+    pub(crate) storage: StorageAccount,
+    pub(crate) stages: OrdMap<StageId, Stage>,
+    pub(crate) segments: Segments,
+    pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
+    pub(crate) name_history: NameHistory,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,31 +145,20 @@ impl Tenant {
             storage: StorageAccount::default(),
             lifecycle: Lifecycle::Live,
             directory_version: 0,
-            timelines: OrdMap::new(),
-            live_branches: OrdMap::new(),
-            legacy_restorable_branches: OrdSet::new(),
-            restorable_index: RestorableIndex::default(),
-            packed_timelines: PackedTimelines::default(),
             last_surviving_lsn: Lsn::ZERO,
+            timelines: Timelines::default(),
+            names: BranchNames::default(),
+            tokens: Tokens::new(context.rules_version),
+            retention: Retention::new(context.rules_version),
             stages: OrdMap::new(),
             segments: Segments::default(),
-            retention: RetentionState::new(context.rules_version),
-            time_index: TimeIndex::default(),
             deadlines: OrdSet::new(),
-            token_generation: 0,
-            revoked_tokens: OrdSet::new(),
             idempotent_outcomes: OrdMap::new(),
-            pins: OrdMap::new(),
-            pin_history: PinHistory::default(),
-            charged_page_count: 0,
             last_restore: None,
-            replaced_timelines: OrdSet::new(),
             creation_nonce: None,
             name_history: NameHistory::default(),
-            legacy_deletion_order: OrdSet::new(),
-            is_token_generation_latest: context.rules_version.skips_lost_token_generations(),
         };
-        tenant.time_index.add_entry(context.now, Lsn::ZERO);
+        tenant.retention.restart_time_index(context.now, Lsn::ZERO);
         if !tenant.settings.is_restoring {
             tenant.create_main_branch(context);
         }
@@ -223,7 +173,7 @@ impl Tenant {
             settings: self.settings.clone(),
             created_at: self.created_at,
             last_lsn: self.last_lsn,
-            token_generation: self.token_generation,
+            token_generation: self.tokens.get_generation(),
             usage: self.usage.clone(),
             storage_bytes: self.get_storage_bytes(),
             connection_count: 0,
@@ -233,6 +183,13 @@ impl Tenant {
 
     pub fn get_policy(&self) -> TenantPolicy {
         self.engine.get_policy()
+    }
+
+    pub(crate) fn get_origin(&self) -> TenantOrigin {
+        TenantOrigin {
+            is_legacy: self.creation_nonce.is_none(),
+            is_restored: self.last_restore.is_some(),
+        }
     }
 
     pub(crate) fn get_retention_period(&self) -> Duration {

@@ -2,11 +2,14 @@
 //! shares with its parent.
 
 use pagefork_protocol::lookup::WrittenPages;
-use pagefork_types::{PageNumber, PageRange, TimelineId};
+use pagefork_types::{Lsn, PageNumber, PageRange, TimelineId};
 
 use crate::{
-    RulesVersion, Tenant,
-    branches::{timeline::CommitState, timeline_tree::list_ancestors},
+    RulesVersion,
+    branches::{
+        timeline::{CommitState, list_ancestors},
+        timelines::Timelines,
+    },
 };
 
 /// A timeline that has changed more pages is treated as having changed all.
@@ -19,7 +22,7 @@ const UNCHARGED_PAGE_COUNT: usize = 64;
 const MAX_CHARGED_PAGE_COUNT: usize = 32 * MAX_PAGE_COUNT;
 
 impl CommitState {
-    pub(crate) fn count_charged_pages(&self) -> usize {
+    pub(super) fn count_charged_pages(&self) -> usize {
         self.written_pages.as_ref().map_or(0, Vec::len).saturating_sub(UNCHARGED_PAGE_COUNT)
     }
 
@@ -43,7 +46,7 @@ impl CommitState {
     }
 }
 
-impl Tenant {
+impl Timelines {
     pub(crate) fn add_written_pages(
         &mut self,
         timeline_id: TimelineId,
@@ -64,7 +67,7 @@ impl Tenant {
     /// Recomputes `charged_page_count`, and drops the lists that exceed its limit.
     pub(crate) fn charge_all_page_lists(&mut self) {
         self.charged_page_count = 0;
-        for (&timeline_id, timeline) in &self.timelines.clone() {
+        for (&timeline_id, timeline) in &self.unpacked.clone() {
             let page_count = timeline.get_written_pages().map_or(0, <[_]>::len);
             self.charge_page_list(timeline_id, page_count.saturating_sub(UNCHARGED_PAGE_COUNT));
         }
@@ -78,9 +81,9 @@ impl Tenant {
         }
     }
 
-    pub fn list_written_pages(&self, timeline_id: TimelineId) -> Vec<WrittenPages> {
+    pub fn list_written_pages(&self, timeline_id: TimelineId, last_lsn: Lsn) -> Vec<WrittenPages> {
         let mut page_count = 0;
-        list_ancestors(&self.timelines, timeline_id)
+        list_ancestors(&self.unpacked, timeline_id)
             .take(MAX_LISTED_TIMELINE_COUNT)
             .take_while(|timeline| {
                 page_count += timeline.get_written_pages().map_or(0, <[_]>::len);
@@ -89,7 +92,7 @@ impl Tenant {
             .map(|timeline| WrittenPages {
                 link: timeline.link,
                 head_lsn: timeline.get_head_lsn(),
-                last_lsn: self.last_lsn,
+                last_lsn,
                 page_numbers: timeline.get_written_pages().map(Vec::from),
             })
             .collect()

@@ -1,7 +1,5 @@
 //! The restorable timelines without children. Nothing changes such a timeline until its undelete or purge, so
 //! it is stored as one row of a [`PackedMap`], together with its history.
-//!
-//! Invariant: a timeline is either here or in `Tenant::timelines`, and its parent is always in `Tenant::timelines`.
 
 use arcstr::ArcStr;
 use pagefork_protocol::{retention::TimelineLink, tenant::TimelineAttributes};

@@ -1,0 +1,214 @@
+//! A tenant's format in a snapshot.
+//!
+//! The encoding is positional, and each release appended its fields, so those of one part are not adjacent.
+//! Add a field at the end, and never reorder or remove one.
+
+use arcstr::ArcStr;
+use imbl::{OrdMap, OrdSet};
+use pagefork_protocol::{
+    backup::{PinHistory, PinId, RestoreSource},
+    record::RecordOutcome,
+    tenant::{Engine, TenantSettings, TenantUsage},
+};
+use pagefork_types::{
+    BranchId, Lsn, StageId, TenantId, TenantLayout, TimelineId, Timestamp, TokenId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Tenant,
+    branches::{
+        name_history::state::NameHistory,
+        names::BranchNames,
+        restorable_index::RestorableIndex,
+        timeline::TimelineMap,
+        timelines::{Timelines, packed::PackedTimelines},
+    },
+    commits::stage::{Stage, StagedCommit},
+    placement::segment::Segments,
+    quotas::storage_account::StorageAccount,
+    retention::{
+        state::{Pin, Retention},
+        time_index::TimeIndex,
+    },
+    tenant::{Deadline, Lifecycle},
+    tokens::Tokens,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredTenant {
+    id: TenantId,
+    engine: Engine,
+    layout: TenantLayout,
+    settings: TenantSettings,
+    created_at: Timestamp,
+    last_lsn: Lsn,
+    usage: TenantUsage,
+    storage: StorageAccount,
+    lifecycle: Lifecycle,
+    directory_version: u64,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    timelines: TimelineMap,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    live_branches: OrdMap<ArcStr, TimelineId>,
+    /// Empty since format version 5, which has `restorable_index`.
+    legacy_restorable_branches: OrdSet<(ArcStr, TimelineId)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    stages: OrdMap<StageId, Stage>,
+    segments: Segments,
+    retention: Retention,
+    time_index: TimeIndex,
+    deadlines: OrdSet<(Timestamp, Deadline)>,
+    token_generation: u16,
+    revoked_tokens: OrdSet<TokenId>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    idempotent_outcomes: OrdMap<u64, (u64, RecordOutcome)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    pins: OrdMap<PinId, Pin>,
+    last_restore: Option<(RestoreSource, Lsn)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    replaced_timelines: OrdSet<(BranchId, TimelineId)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    creation_nonce: Option<u64>,
+    /// Empty since format version 5.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    legacy_deletion_order: OrdSet<(ArcStr, Timestamp, TimelineId)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    is_token_generation_latest: bool,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    name_history: NameHistory,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    confirmed_lsn: Lsn,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    pin_history: PinHistory,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    charged_page_count: usize,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    unconfirmed_staged_commits: Vec<StagedCommit>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    restorable_index: RestorableIndex,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    packed_timelines: PackedTimelines,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    last_surviving_lsn: Lsn,
+}
+
+impl From<Tenant> for StoredTenant {
+    fn from(tenant: Tenant) -> Self {
+        let Tenant {
+            id,
+            engine,
+            layout,
+            settings,
+            created_at,
+            last_lsn,
+            usage,
+            storage,
+            lifecycle,
+            directory_version,
+            stages,
+            segments,
+            deadlines,
+            idempotent_outcomes,
+            last_restore,
+            creation_nonce,
+            name_history,
+            confirmed_lsn,
+            unconfirmed_staged_commits,
+            last_surviving_lsn,
+            timelines,
+            names,
+            tokens,
+            retention,
+        } = tenant;
+        let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
+        let (live_branches, restorable_index, replaced_timelines) = names.into_stored();
+        let (token_generation, revoked_tokens, is_token_generation_latest) = tokens.into_stored();
+        let (retention, time_index, pins, pin_history) = retention.into_stored();
+        Self {
+            id,
+            engine,
+            layout,
+            settings,
+            created_at,
+            last_lsn,
+            usage,
+            storage,
+            lifecycle,
+            directory_version,
+            timelines,
+            live_branches,
+            legacy_restorable_branches: OrdSet::new(),
+            stages,
+            segments,
+            retention,
+            time_index,
+            deadlines,
+            token_generation,
+            revoked_tokens,
+            idempotent_outcomes,
+            pins,
+            last_restore,
+            replaced_timelines,
+            creation_nonce,
+            legacy_deletion_order: OrdSet::new(),
+            is_token_generation_latest,
+            name_history,
+            confirmed_lsn,
+            pin_history,
+            charged_page_count,
+            unconfirmed_staged_commits,
+            restorable_index,
+            packed_timelines,
+            last_surviving_lsn,
+        }
+    }
+}
+
+impl From<StoredTenant> for Tenant {
+    fn from(stored: StoredTenant) -> Self {
+        Self {
+            id: stored.id,
+            engine: stored.engine,
+            layout: stored.layout,
+            settings: stored.settings,
+            created_at: stored.created_at,
+            last_lsn: stored.last_lsn,
+            usage: stored.usage,
+            storage: stored.storage,
+            lifecycle: stored.lifecycle,
+            directory_version: stored.directory_version,
+            stages: stored.stages,
+            segments: stored.segments,
+            deadlines: stored.deadlines,
+            idempotent_outcomes: stored.idempotent_outcomes,
+            last_restore: stored.last_restore,
+            creation_nonce: stored.creation_nonce,
+            name_history: stored.name_history,
+            confirmed_lsn: stored.confirmed_lsn,
+            unconfirmed_staged_commits: stored.unconfirmed_staged_commits,
+            last_surviving_lsn: stored.last_surviving_lsn,
+            timelines: Timelines::from_stored((
+                stored.timelines,
+                stored.packed_timelines,
+                stored.charged_page_count,
+            )),
+            names: BranchNames::from_stored((
+                stored.live_branches,
+                stored.restorable_index,
+                stored.replaced_timelines,
+            )),
+            tokens: Tokens::from_stored((
+                stored.token_generation,
+                stored.revoked_tokens,
+                stored.is_token_generation_latest,
+            )),
+            retention: Retention::from_stored((
+                stored.retention,
+                stored.time_index,
+                stored.pins,
+                stored.pin_history,
+            )),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Which tokens a tenant accepts. A rotation starts a new generation, and so revokes all earlier ones.
+//!
+//! A forced recovery can lose rotations whose tokens are in use. Those stay valid until the next rotation,
+//! which must not issue one of them again, and after which only its own generation is accepted.
+
+use imbl::OrdSet;
+use pagefork_protocol::tenant::Principal;
+use pagefork_types::{Result, Timestamp, TokenId, ensure, mix_bits};
+
+use crate::RulesVersion;
+
+/// Up to as many more are skipped at random, so that two recoveries from one copy diverge.
+const MIN_SKIPPED_GENERATION_COUNT: u16 = 4096;
+/// Separates the IDs of new tokens from those of 0.1.0. The next rotation skips beyond both.
+const UPGRADE_GENERATION_OFFSET: u16 = MIN_SKIPPED_GENERATION_COUNT / 2;
+
+#[derive(Clone)]
+pub(crate) struct Tokens {
+    generation: u16,
+    revoked_ids: OrdSet<TokenId>,
+    /// Whether it is certain that no forced recovery has lost a rotation since `generation` began.
+    is_generation_latest: bool,
+}
+
+type StoredTokens = (u16, OrdSet<TokenId>, bool);
+
+/// How a tenant was created, which determines the generations that its tokens can have.
+#[derive(Clone, Copy)]
+pub(crate) struct TenantOrigin {
+    /// By `Record::LegacyCreateTenant`.
+    pub is_legacy: bool,
+    /// From a backup.
+    pub is_restored: bool,
+}
+
+impl Tokens {
+    pub fn new(rules_version: RulesVersion) -> Self {
+        Self {
+            generation: 0,
+            revoked_ids: OrdSet::new(),
+            is_generation_latest: rules_version.skips_lost_token_generations(),
+        }
+    }
+
+    pub fn from_stored((generation, revoked_ids, is_generation_latest): StoredTokens) -> Self {
+        Self { generation, revoked_ids, is_generation_latest }
+    }
+
+    pub fn into_stored(self) -> StoredTokens {
+        (self.generation, self.revoked_ids, self.is_generation_latest)
+    }
+
+    pub fn get_generation(&self) -> u16 {
+        self.generation
+    }
+
+    pub fn get_revoked_count(&self) -> usize {
+        self.revoked_ids.len()
+    }
+
+    pub fn revoke_token(&mut self, token_id: TokenId) {
+        self.revoked_ids.insert(token_id);
+    }
+
+    pub fn record_forced_recovery(&mut self) {
+        self.is_generation_latest = false;
+    }
+
+    /// A cluster with the lost one's join secret can give a tenant its old ID. The old tokens, revoked
+    /// ones too, must not become valid, so a restored tenant accepts only its own generation.
+    pub fn randomize_generation(&mut self, now: Timestamp) {
+        self.generation = (1 << 14) + (mix_bits(now.0) >> 49) as u16;
+    }
+
+    /// Fails if the principal's token, or one that it was created from, has been revoked.
+    pub fn check_token(&self, principal: Principal, origin: TenantOrigin) -> Result<()> {
+        let Some((id, _)) = principal.get_token() else { return Ok(()) };
+        let is_revoked = id.get_generation() < self.generation
+            || (id.get_generation() > self.generation
+                && id.get_generation() != self.get_issuing_generation(origin)
+                && (self.is_generation_latest || origin.is_restored))
+            || self.revoked_ids.contains(&id);
+        ensure!(!is_revoked, Unauthenticated, "the token has been revoked");
+        ensure!(
+            !principal.get_creators().list_ids().any(|id| self.revoked_ids.contains(&id)),
+            Unauthenticated,
+            "the token has been revoked, together with a token that it was created from"
+        );
+        Ok(())
+    }
+
+    /// Returns the generation of new tokens. It exceeds `generation` if that may have begun under 0.1.0,
+    /// whose tokens do not record their creators. A restore begins at a random generation.
+    pub fn get_issuing_generation(&self, origin: TenantOrigin) -> u16 {
+        let has_legacy_tokens = origin.is_legacy
+            && !self.is_generation_latest
+            && (self.generation < MIN_SKIPPED_GENERATION_COUNT || origin.is_restored);
+        let offset = if has_legacy_tokens { UPGRADE_GENERATION_OFFSET } else { 0 };
+        self.generation + offset.min((u16::MAX - self.generation) / 2)
+    }
+
+    /// Returns whether 0.1.0 may have issued `token_id`, and no rotation has followed.
+    pub fn may_have_legacy_descendants(&self, token_id: TokenId, origin: TenantOrigin) -> bool {
+        (self.generation..self.get_issuing_generation(origin)).contains(&token_id.get_generation())
+    }
+
+    pub fn check_descendants_are_known(
+        &self,
+        token_id: TokenId,
+        origin: TenantOrigin,
+        rules_version: RulesVersion,
+    ) -> Result<()> {
+        let (is_refused, subject) = if rules_version.separates_legacy_tokens() {
+            (self.may_have_legacy_descendants(token_id, origin), "token")
+        } else {
+            let generations = self.generation..MIN_SKIPPED_GENERATION_COUNT;
+            let is_refused = origin.is_legacy
+                && generations.contains(&token_id.get_generation())
+                && !self.revoked_ids.contains(&token_id);
+            (is_refused, "tenant token")
+        };
+        ensure!(
+            !is_refused,
+            InvalidArgument,
+            "nothing was revoked: this {subject} precedes an upgrade, so the tokens that it created may not \
+             record their creator; revoke it together with all of them by `pagefork token rotate`"
+        );
+        Ok(())
+    }
+
+    pub fn rotate_tokens(&mut self, now: Timestamp, rules_version: RulesVersion) -> Result<()> {
+        let remaining_count = u16::MAX - self.generation;
+        ensure!(
+            remaining_count > 0,
+            TooLarge,
+            "the tenant's tokens have been rotated {} times",
+            u16::MAX
+        );
+        if !self.is_generation_latest && rules_version.skips_lost_token_generations() {
+            let random_count = mix_bits(now.0) as u16 % MIN_SKIPPED_GENERATION_COUNT;
+            self.generation +=
+                (MIN_SKIPPED_GENERATION_COUNT + random_count).min(remaining_count / 2);
+            self.is_generation_latest = true;
+        }
+        self.generation += 1;
+        self.revoked_ids.clear();
+        Ok(())
+    }
+}
