@@ -13,6 +13,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Branch ownership](decisions/branch-ownership.md)
 - [Bulk work beside quiet requests, and overload](decisions/bulk-interference.md)
 - [Builds without `.cargo/config.toml`](decisions/cargo-install.md)
+- [Dividing the catalog without changing its snapshot](decisions/catalog-modules.md)
 - [Changing the catalog's rules and snapshot](decisions/catalog-versions.md)
 - [The catalog](decisions/catalog.md)
 - [Bounding each node's work in a large cluster](decisions/cells.md)
