@@ -107,7 +107,7 @@ async fn request_vote(
         "{target:?} may have acknowledged entries up to {fence:?}, which the candidate lacks"
     );
     if is_pre_vote {
-        replica.log.check_pre_vote_allowed()?;
+        replica.check_pre_vote_allowed()?;
     }
     let vote =
         async { if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await } };

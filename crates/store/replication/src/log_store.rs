@@ -50,6 +50,7 @@ pub(crate) struct LogStore {
     pub term_changed: Notify,
     /// Until this time, the election of the latest vote may be waiting for disks.
     election_sync_deadline: Mutex<Instant>,
+    last_vote_sync_duration: Mutex<Duration>,
 }
 
 impl LogStore {
@@ -66,6 +67,7 @@ impl LogStore {
             first_relocated_index: Mutex::default(),
             term_changed,
             election_sync_deadline: Mutex::new(Instant::now()),
+            last_vote_sync_duration: Mutex::default(),
         })
     }
 
@@ -236,20 +238,16 @@ impl LogStore {
         let start_time = Instant::now();
         *self.election_sync_deadline.lock() = start_time + MAX_ELECTION_SYNC_DURATION;
         self.node.wal.flush().await;
-        let delay = (start_time.elapsed() * ELECTION_SYNC_COUNT).min(MAX_ELECTION_SYNC_DURATION);
+        // A single slow sync does not predict the next ones, so the shorter of the last two counts.
+        let duration = start_time.elapsed();
+        let last_duration = std::mem::replace(&mut *self.last_vote_sync_duration.lock(), duration);
+        let delay =
+            (duration.min(last_duration) * ELECTION_SYNC_COUNT).min(MAX_ELECTION_SYNC_DURATION);
         *self.election_sync_deadline.lock() = Instant::now() + delay;
     }
 
-    /// Fails while this replica must neither request nor grant a pre-vote. If syncs take about as long as
-    /// the election timeout, each election would otherwise be replaced before its votes are stored.
-    pub fn check_pre_vote_allowed(&self) -> Result<()> {
-        ensure!(
-            Instant::now() >= *self.election_sync_deadline.lock(),
-            Unavailable,
-            "the previous election of replica_id={} may be waiting for slow disks",
-            self.replica_id
-        );
-        Ok(())
+    pub fn is_election_sync_pending(&self) -> bool {
+        Instant::now() < *self.election_sync_deadline.lock()
     }
 
     /// Appends an entry without a leader. Raft must not be running.

@@ -121,7 +121,7 @@ impl Peer {
     ) -> RaftResult<VoteResponse<RaftTypes>> {
         let generations = match is_pre_vote {
             true => {
-                self.replica.log.check_pre_vote_allowed().map_err(convert_error)?;
+                self.replica.check_pre_vote_allowed().map_err(convert_error)?;
                 self.replica.log.get_generations()
             }
             false => self

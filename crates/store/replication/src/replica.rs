@@ -213,6 +213,20 @@ impl Replica {
         self.log.term_changed.notify_one();
     }
 
+    /// Fails while this replica must neither request nor grant a pre-vote. If syncs take about as long as
+    /// the election timeout, each election would otherwise be replaced before its votes are stored.
+    pub fn check_pre_vote_allowed(&self) -> Result<()> {
+        let term = self.log.get_term();
+        let is_election_complete = self.applied_term.load(Ordering::Acquire) >= term;
+        ensure!(
+            is_election_complete || !self.log.is_election_sync_pending(),
+            Unavailable,
+            "the election of term={term} may be waiting for slow disks on replica_id={}",
+            self.id
+        );
+        Ok(())
+    }
+
     /// Returns whether this replica was elected in `term` and has not voted since.
     pub fn is_elected_in(&self, term: u64) -> bool {
         self.log.get_vote() == Some(Vote::new_committed(term, self.id))

@@ -12,3 +12,4 @@ mod reachability;
 mod rejoin;
 mod removal;
 mod scrubbing;
+mod slow_disks;
