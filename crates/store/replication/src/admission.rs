@@ -16,13 +16,14 @@ use tokio::time::{self, Instant};
 
 use crate::{
     fence::{
-        Fence, compute_complete_fence, compute_fence, find_latest_membership, list_external_members,
+        Fence, OVERRIDE_ADVICE, compute_complete_fence, compute_fence, find_latest_membership,
+        list_external_members,
     },
     generations::Generations,
-    group::{GroupState, Statuses},
+    group_state::GroupState,
     history::DIVERGENCE_ADVICE,
     identity::Origin,
-    messages::{RecordGeneration, ReplicaKey, ReplicaStatus},
+    messages::{RecordGeneration, ReplicaKey, ReplicaStatus, Statuses},
     raft_types::{Membership, ReplicaId, is_quorum},
     replica::Replica,
 };
@@ -32,8 +33,6 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
-pub(crate) const OVERRIDE_ADVICE: &str =
-    "if those members are lost for good, restart the others with the force-recovery override";
 
 /// Paces a polling loop, and logs why it waits.
 pub(crate) struct Poller {

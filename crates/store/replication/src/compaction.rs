@@ -20,9 +20,11 @@ use pagefork_types::Result;
 use tokio::time::Instant;
 
 use crate::{
-    host::{DISK_RETRY_DELAY, Node, OpenGroups},
-    raft_types::{Raft, ReplicaId},
-    replica::{Replica, convert_raft_error},
+    background_io::DISK_RETRY_DELAY,
+    node::Node,
+    open_groups::OpenGroups,
+    raft_types::ReplicaId,
+    replica::{Raft, Replica, convert_raft_error},
     snapshot_store::RECEIVING_EXTENSION,
 };
 

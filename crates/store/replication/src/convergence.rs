@@ -19,10 +19,10 @@ use parking_lot::Mutex;
 use tokio::time;
 
 use crate::{
-    group::{GroupState, Statuses},
-    messages::{RemovalProof, ReplicaKey, ResetReplica, Trust},
-    raft_types::{LogId, Membership, Raft, ReplicaId, get_address, is_quorum},
-    replica::{Replica, convert_raft_error},
+    group_state::GroupState,
+    messages::{RemovalProof, ReplicaKey, ResetReplica, Statuses, Trust},
+    raft_types::{LogId, Membership, ReplicaId, get_address, is_quorum},
+    replica::{Raft, Replica, convert_raft_error},
 };
 
 const STEP_INTERVAL: Duration = Duration::from_millis(200);

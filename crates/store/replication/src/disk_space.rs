@@ -6,36 +6,16 @@
 //! Invariant: only commands for which `StateMachine::may_use_disk_reserve` holds are proposed while the
 //! leader is low on space, or while the voters that are not are no quorum.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use pagefork_types::{Result, ensure};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{
-    group::GroupState,
-    host::Node,
-    raft_types::{ReplicaId, is_quorum},
-};
+use crate::{group_state::GroupState, node::Node, raft_types::is_quorum};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer's space can have returned for this long before its report arrives: a poll and a heartbeat.
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(300);
-
-/// The followers that last reported low space, and when each first did.
-#[derive(Default)]
-pub(crate) struct LowSpacePeers(Mutex<BTreeMap<ReplicaId, Instant>>);
-
-impl LowSpacePeers {
-    pub fn record_report(&self, replica_id: ReplicaId, is_space_low: bool) {
-        let mut start_times = self.0.lock();
-        if is_space_low {
-            start_times.entry(replica_id).or_insert_with(Instant::now);
-        } else {
-            start_times.remove(&replica_id);
-        }
-    }
-}
 
 impl Node {
     pub fn is_space_low(&self) -> bool {

@@ -15,10 +15,7 @@ use std::{sync::Arc, time::Duration};
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use tokio::time;
 
-use crate::{
-    host::{Node, OpenGroups},
-    replica::Replica,
-};
+use crate::{node::Node, open_groups::OpenGroups, replica::Replica};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay grows with the snapshots, so that consecutive erasures write at most this much on average.

@@ -14,11 +14,11 @@ use pagefork_types::{Result, Timestamp};
 
 use crate::{
     admission::{self, Poller},
+    background_io::DISK_RETRY_DELAY,
     fence,
-    group::{GroupState, Statuses},
-    host::DISK_RETRY_DELAY,
+    group_state::GroupState,
     identity::Identity,
-    messages::{CheckRemoval, ReplicaStatus, Trust},
+    messages::{CheckRemoval, ReplicaStatus, Statuses, Trust},
     raft_types::{CommandBatch, Payload, Vote},
     replica::Replica,
 };

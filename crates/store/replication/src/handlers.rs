@@ -10,13 +10,13 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     generations::CheckedResponse,
-    group::ResetRequest,
-    host::OpenGroups,
+    group_state::ResetRequest,
     messages::{
         AppendEntries, AppendResponse, CheckRemoval, CountReachablePeers, GetReplicaStatus,
         GetTerm, GetTime, RecordGeneration, ReplicaKey, RequestVote, ResetReplica,
         SendSnapshotChunk, TransferLeadership, Trust,
     },
+    open_groups::OpenGroups,
     raft_types::{RaftTypes, ReplicaId},
     replica::{Replica, convert_raft_error},
     snapshot_store::RECEIVING_EXTENSION,

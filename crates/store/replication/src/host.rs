@@ -1,4 +1,4 @@
-//! A node's WAL, connections and groups.
+//! Recovers a node's directory and opens its groups.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map},
@@ -7,10 +7,9 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
-    time::Duration,
 };
 
-use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Environment, File};
+use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{Result, ensure, error};
 use parking_lot::{Mutex, RwLock};
@@ -22,97 +21,17 @@ use tokio::{
 use crate::{
     Group, ReplicationConfig, StateMachine, compaction, erasure,
     forced_recovery::list_recovered_groups,
-    group::GroupState,
+    group_state::GroupState,
     handlers,
     identity::{Identity, Origin, read_identities},
+    node::Node,
+    open_groups::OpenGroups,
     proposals::Proposer,
-    replica::Replica,
     scrubbing, snapshot_reserve,
     snapshot_store::{SNAPSHOT_PREFIX, get_snapshot_name, is_partial_snapshot},
     supervisor::Supervisor,
     wal::{LogContent, QUARANTINE_PREFIX, Wal},
 };
-
-pub(crate) const DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The unit in which snapshots and new segments are written, sent and scrubbed.
-pub(crate) const BACKGROUND_CHUNK_BYTES: usize = 1024 * 1024;
-const BACKGROUND_WRITE_PAUSE: Duration = Duration::from_millis(2);
-
-/// Writes one chunk and pauses, so that a WAL sync waits behind at most one chunk.
-pub(crate) async fn write_paced_chunk(
-    environment: &Environment,
-    file: &Arc<dyn File>,
-    chunk: AlignedBuffer,
-    offset: u64,
-) -> Result<()> {
-    let file = file.clone();
-    environment.run_blocking(move || file.write_all_at(&chunk, offset)).await?;
-    tokio::time::sleep(BACKGROUND_WRITE_PAUSE).await;
-    Ok(())
-}
-
-/// Takes a group ID. The error is the reason not to found that group yet.
-type MemberSource = Box<dyn Fn() -> Result<Vec<String>, String> + Send + Sync>;
-type FoundingCheck = Box<dyn Fn(u32) -> Result<(), String> + Send + Sync>;
-
-/// What the groups of a node share.
-pub(crate) struct Node {
-    pub environment: Environment,
-    pub config: ReplicationConfig,
-    pub raft_config: Arc<openraft::Config>,
-    pub wal: Arc<Wal>,
-    /// Separate connections, so that entries and snapshots never delay heartbeats, votes and reads.
-    pub control_rpc: RpcClient,
-    pub append_rpc: RpcClient,
-    pub snapshot_rpc: RpcClient,
-    /// Only one encoded snapshot is in memory at a time.
-    pub snapshot_build_lock: tokio::sync::Mutex<()>,
-    /// Present while the disk is low on space.
-    pub low_space_start_time: Mutex<Option<Instant>>,
-    pub is_stopping: AtomicBool,
-    pub max_voter_count: AtomicUsize,
-    pub member_source: RwLock<Option<MemberSource>>,
-    pub founding_check: RwLock<FoundingCheck>,
-    start_time: Instant,
-}
-
-impl Node {
-    /// Returns the next multiple of `interval` since the start. Groups that wake together share their
-    /// context switches and their writes to a peer.
-    pub fn get_next_tick(&self, interval: Duration) -> Instant {
-        let tick_count = self.start_time.elapsed().as_nanos() / interval.as_nanos() + 1;
-        self.start_time + Duration::from_nanos_u128(tick_count * interval.as_nanos())
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct OpenGroups {
-    groups: RwLock<BTreeMap<u32, Arc<GroupState>>>,
-    requested_ids: watch::Sender<BTreeSet<u32>>,
-}
-
-impl OpenGroups {
-    pub fn get_group(&self, group_id: u32) -> Result<Arc<GroupState>> {
-        let group = self.groups.read().get(&group_id).cloned();
-        group.ok_or_else(|| error!(Unavailable, "group {group_id} is not open on this node"))
-    }
-
-    /// Like [`Self::get_group`], and asks the host's owner to open a group that is not open.
-    pub fn request_group(&self, group_id: u32) -> Result<Arc<GroupState>> {
-        self.get_group(group_id).inspect_err(|_| {
-            self.requested_ids.send_if_modified(|group_ids| group_ids.insert(group_id));
-        })
-    }
-
-    pub fn list_groups(&self) -> Vec<Arc<GroupState>> {
-        self.groups.read().values().cloned().collect()
-    }
-
-    /// Omits the replicas that are being loaded or restarted.
-    pub fn list_replicas(&self) -> Vec<Arc<Replica>> {
-        self.list_groups().iter().filter_map(|group| group.get_replica().ok()).collect()
-    }
-}
 
 type StoredGroups = BTreeMap<u32, (Identity, LogContent)>;
 

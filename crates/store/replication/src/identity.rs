@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    host::{DISK_RETRY_DELAY, Node},
+    background_io::{DISK_RETRY_DELAY, scrub_metadata_file},
+    node::Node,
     raft_types::{LogId, Membership, ReplicaId},
-    scrubbing::scrub_metadata_file,
     wal::is_corrupt,
 };
 

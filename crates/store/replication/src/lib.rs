@@ -11,6 +11,7 @@
 //! - A replica's data is deleted only on the word of a leader of its own history that has just confirmed its quorum.
 
 mod admission;
+mod background_io;
 mod compaction;
 mod config;
 mod convergence;
@@ -20,14 +21,18 @@ mod fence;
 mod forced_recovery;
 mod generations;
 mod group;
+mod group_state;
 mod group_status;
 mod handlers;
 mod history;
 mod host;
 mod identity;
 mod log_store;
+mod low_space_peers;
 mod messages;
-mod network;
+mod node;
+mod open_groups;
+mod peer_clocks;
 mod proposals;
 mod quorum_time;
 mod raft_runtime;
@@ -44,7 +49,7 @@ mod wal;
 
 pub use config::ReplicationConfig;
 pub use group::Group;
+pub use group_state::RequiredPeers;
 pub use host::ReplicationHost;
 pub use proposals::MAX_COMMAND_BYTES;
-pub use reachability::RequiredPeers;
 pub use state_machine::StateMachine;

@@ -22,7 +22,7 @@ use tokio::{sync::Notify, time::Instant};
 use crate::{
     generations::Generations,
     history::MembershipHistory,
-    host::Node,
+    node::Node,
     raft_types::{Entry, LogId, Membership, Payload, RaftTypes, ReplicaId, Vote, create_log_id},
     wal::{self, HardState, LogContent, StoredEntry},
 };

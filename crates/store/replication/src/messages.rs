@@ -1,11 +1,12 @@
 //! The requests between the replicas of a group.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-pub(crate) use pagefork_protocol::confirmation::{GetTerm, ReplicaKey};
 use pagefork_protocol::define_request;
 use pagefork_types::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ use crate::{
     identity::Origin,
     raft_types::{LogId, Membership, RaftTypes, ReplicaId, SnapshotMeta, Vote},
 };
+
+pub(crate) use pagefork_protocol::confirmation::{GetTerm, ReplicaKey};
 
 /// The response includes the follower's wall clock, and whether it is low on disk space.
 #[derive(Serialize, Deserialize)]
@@ -173,6 +176,9 @@ pub(crate) struct ReplicaStatus {
     /// The node's wall clock.
     pub time: Timestamp,
 }
+
+/// The status of each address that responded.
+pub(crate) type Statuses = BTreeMap<String, ReplicaStatus>;
 
 #[cfg(test)]
 mod tests {

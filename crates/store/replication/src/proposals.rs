@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{
     StateMachine, forced_recovery,
-    group::GroupState,
+    group_state::GroupState,
     raft_types::CommandBatch,
     replica::convert_raft_error,
     snapshot_store::SnapshotContent,

@@ -7,7 +7,7 @@ use openraft::{EntryPayload, impls::leader_id_std, type_config::alias};
 use pagefork_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{raft_runtime::RaftRuntime, state_machine::StateMachineAdapter};
+use crate::raft_runtime::RaftRuntime;
 
 /// The random Raft ID of one incarnation of a member's data.
 pub(crate) type ReplicaId = u64;
@@ -43,7 +43,6 @@ openraft::declare_raft_types!(
         AsyncRuntime = RaftRuntime,
 );
 
-pub(crate) type Raft = openraft::Raft<RaftTypes, StateMachineAdapter>;
 pub(crate) type Entry = alias::EntryOf<RaftTypes>;
 pub(crate) type Payload = openraft::EntryPayload<CommandBatch, Membership>;
 pub(crate) type LogId = alias::LogIdOf<RaftTypes>;

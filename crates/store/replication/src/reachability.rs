@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use tokio::time;
 
 use crate::{
-    group::GroupState,
-    host::Node,
+    group_state::{GroupState, RequiredPeers},
     messages::CountReachablePeers,
+    node::Node,
     raft_types::{ReplicaId, get_address, is_quorum},
     replica::Replica,
 };
@@ -20,14 +20,6 @@ use crate::{
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// The nodes outside a group that its leader must reach.
-#[derive(Clone, Default)]
-pub struct RequiredPeers {
-    pub addresses: Vec<String>,
-    /// Whether the leader's requests to any of them fail.
-    pub has_failure: bool,
-}
 
 impl Node {
     pub async fn count_reachable_peers(&self, addresses: &[String]) -> usize {

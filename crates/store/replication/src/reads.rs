@@ -11,14 +11,10 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pagefork_protocol::confirmation::{Confirmation, Witness};
 use pagefork_types::{Result, error};
-use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, SetOnce},
-    time::{self, Instant},
-};
+use tokio::time::{self, Instant};
 
 use crate::{
-    group::GroupState,
+    group_state::{GroupState, RoundResult},
     messages::{GetTerm, ReplicaKey},
     raft_types::{ReplicaId, StoredMembership, get_address, is_quorum},
     replica::Replica,
@@ -27,16 +23,6 @@ use crate::{
 /// A round asks only the quorum that completed the previous one, and the other voters after this.
 const HEDGE_DELAY: Duration = Duration::from_millis(2);
 const ROUND_TIMEOUT: Duration = Duration::from_millis(700);
-
-/// The peers that completed a round.
-type RoundResult = Result<Arc<[ReplicaId]>>;
-
-#[derive(Default)]
-pub(crate) struct ReadRounds {
-    /// The result of the round that has callers and has not started.
-    next_round: Mutex<Option<Arc<SetOnce<RoundResult>>>>,
-    round_requested: Notify,
-}
 
 impl GroupState {
     pub async fn confirm_leadership(&self) -> Result<()> {

@@ -11,7 +11,11 @@ use std::{io, sync::Arc, time::Duration};
 use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, File, IoMode};
 use pagefork_types::{Result, ensure};
 
-use crate::host::{BACKGROUND_CHUNK_BYTES, Node, OpenGroups, write_paced_chunk};
+use crate::{
+    background_io::{BACKGROUND_CHUNK_BYTES, write_paced_chunk},
+    node::Node,
+    open_groups::OpenGroups,
+};
 
 const FILE_NAME: &str = "reserve";
 const RESIZE_INTERVAL: Duration = Duration::from_secs(1);

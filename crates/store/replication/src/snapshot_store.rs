@@ -23,10 +23,10 @@ use pagefork_types::{ErrorCode, Result, codec, ensure, error};
 use parking_lot::Mutex;
 
 use crate::{
+    background_io::{BACKGROUND_CHUNK_BYTES, wait_for_next_read, write_paced_chunk},
     history::MembershipHistory,
-    host::{BACKGROUND_CHUNK_BYTES, Node, write_paced_chunk},
+    node::Node,
     raft_types::{ReplicaId, SnapshotMeta},
-    scrubbing::wait_for_next_read,
 };
 
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";

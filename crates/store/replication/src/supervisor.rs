@@ -12,17 +12,18 @@ use pagefork_types::{Error, Result, Timestamp, ensure};
 use tokio::{sync::mpsc, time};
 
 use crate::{
-    admission::{self, OVERRIDE_ADVICE, Poller},
+    admission::{self, Poller},
+    background_io::DISK_RETRY_DELAY,
     convergence,
+    fence::OVERRIDE_ADVICE,
     forced_recovery::{self, Decision},
     generations::Generations,
-    group::{GroupState, ResetRequest},
-    host::DISK_RETRY_DELAY,
+    group_state::{GroupState, ResetRequest},
     identity::{Identity, Origin},
     log_store::LogStore,
     messages::{CheckRemoval, RemovalProof, Trust},
-    raft_types::{Payload, Raft, SnapshotMeta, Vote},
-    replica::{Replica, ReplicaStorage, convert_raft_error},
+    raft_types::{Payload, SnapshotMeta, Vote},
+    replica::{Raft, Replica, ReplicaStorage, convert_raft_error},
     snapshot_store::SnapshotStore,
     state_machine::Application,
     wal::{LogContent, is_corrupt},

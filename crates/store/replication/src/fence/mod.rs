@@ -4,11 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    admission::OVERRIDE_ADVICE,
     generations::Generations,
-    group::Statuses,
     identity::Origin,
-    messages::{ReplicaStatus, Trust},
+    messages::{ReplicaStatus, Statuses, Trust},
     raft_types::{LogId, Membership, ReplicaId, get_address, is_quorum},
 };
 
@@ -159,3 +157,6 @@ pub(crate) fn compute_complete_fence(
 mod model;
 #[cfg(test)]
 mod tests;
+
+pub(crate) const OVERRIDE_ADVICE: &str =
+    "if those members are lost for good, restart the others with the force-recovery override";

@@ -18,10 +18,7 @@ use super::{
     recovery::{DISK_FILE_NAME, DISK_FORMAT},
     segments::get_segment_path,
 };
-use crate::{
-    host::BACKGROUND_CHUNK_BYTES,
-    scrubbing::{scrub_metadata_file, wait_for_next_read},
-};
+use crate::background_io::{BACKGROUND_CHUNK_BYTES, scrub_metadata_file, wait_for_next_read};
 
 impl Wal {
     pub async fn scrub_files(self: &Arc<Self>) {

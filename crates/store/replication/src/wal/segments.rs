@@ -19,7 +19,7 @@ use pagefork_types::Result;
 use tokio::sync::oneshot;
 
 use super::Wal;
-use crate::host::{BACKGROUND_CHUNK_BYTES, DISK_RETRY_DELAY, write_paced_chunk};
+use crate::background_io::{BACKGROUND_CHUNK_BYTES, DISK_RETRY_DELAY, write_paced_chunk};
 
 pub(super) const SEGMENT_PREFIX: &str = "wal-";
 /// A WAL keeps this many spares, or half as many as it has active segments. Its window varies with the size

@@ -1,5 +1,9 @@
 //! One run of a group's replica on this node, from loading its data until Raft stops.
 
+mod generation_checks;
+mod network;
+mod state_machine_adapter;
+
 use std::{
     sync::{
         Arc,
@@ -14,22 +18,27 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, watch};
 
 use crate::{
-    disk_space::LowSpacePeers,
-    generations::TermGenerations,
     history::{DIVERGENCE_ADVICE, MembershipHistory},
-    host::Node,
     identity::{Identity, Origin},
     log_store::LogStore,
+    low_space_peers::LowSpacePeers,
     messages::{RemovalProof, ReplicaKey, Trust},
-    network::NetworkFactory,
-    quorum_time::{ClockSource, ClockStepDetector, PeerClocks},
+    node::Node,
+    peer_clocks::{ClockSource, ClockStepDetector, PeerClocks},
     raft_runtime::RANDOM_SOURCE,
     raft_types::{
-        Entry, LogId, Membership, Payload, Raft, ReplicaId, SnapshotMeta, StoredMembership, Vote,
+        Entry, LogId, Membership, Payload, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership,
+        Vote,
+    },
+    replica::{
+        generation_checks::TermGenerations, network::NetworkFactory,
+        state_machine_adapter::StateMachineAdapter,
     },
     snapshot_store::{PartialSnapshot, SnapshotContent, SnapshotStore},
-    state_machine::{Application, ApplicationHandle, StateMachineAdapter},
+    state_machine::{Application, ApplicationHandle},
 };
+
+pub(crate) type Raft = openraft::Raft<RaftTypes, StateMachineAdapter>;
 
 /// What outlives a run, until the replica is discarded.
 #[derive(Clone)]

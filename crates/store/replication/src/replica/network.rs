@@ -30,7 +30,7 @@ use pagefork_types::{Error, Result, error};
 use tokio::time::Instant;
 
 use crate::{
-    host::BACKGROUND_CHUNK_BYTES,
+    background_io::BACKGROUND_CHUNK_BYTES,
     messages::{AppendEntries, ReplicaKey, RequestVote, SendSnapshotChunk, TransferLeadership},
     raft_types::{LogId, RaftTypes, ReplicaId, Vote, get_entry_size},
     replica::Replica,
