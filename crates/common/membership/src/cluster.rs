@@ -157,7 +157,7 @@ impl Cluster {
     /// responds only through replicas of `partition_id`, and otherwise `address`.
     pub async fn find_node_route(&self, address: String, partition_id: PartitionId) -> String {
         let relays = self.get_map().list_replica_addresses(partition_id);
-        self.0.find_responding_route(&address, relays).await.unwrap_or(address)
+        self.0.route_searches.find_responding_route(&address, relays).await.unwrap_or(address)
     }
 
     /// Sends a change to the controller leader, with retries. One that needs no ticket must be harmless
@@ -205,8 +205,14 @@ impl Cluster {
             addresses
         };
         // No external relays: their heartbeats would keep a storage node healthy that receives no records.
-        let response =
-            self.0.controller_route.call_leader(&self.0, list_addresses, Vec::new, request, policy);
+        let response = self.0.controller_route.call_leader(
+            &self.0.rpc,
+            &self.0.route_searches,
+            list_addresses,
+            Vec::new,
+            request,
+            policy,
+        );
         response
             .await
             .map_err(|error| name_unreachable_group(error, format_args!("the controller")))
@@ -262,7 +268,8 @@ impl Cluster {
         });
         let list_relays = || self.0.list_external_relays();
         let response = route.call_leader(
-            &self.0,
+            &self.0.rpc,
+            &self.0.route_searches,
             list_addresses,
             list_relays,
             request,

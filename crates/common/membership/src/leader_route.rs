@@ -11,8 +11,8 @@ use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
 use crate::{
-    cluster::ClusterState,
     relay::{find_responding_address, is_reachable},
+    route_search::RouteSearches,
 };
 
 const DIRECT_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,13 +49,14 @@ impl LeaderRoute {
     /// Returns the first definite response. `request` may reach several members, several times.
     pub async fn call_leader<R: Request>(
         self: &Arc<Self>,
-        cluster: &ClusterState,
+        rpc: &RpcClient,
+        route_searches: &Arc<RouteSearches>,
         list_addresses: impl Fn() -> Vec<String>,
         list_external_relays: impl Fn() -> Vec<String>,
         request: &R,
         RetryPolicy { timeout, mut expected_wait, max_retry_delay }: RetryPolicy,
     ) -> Result<R::Response> {
-        let (rpc, probe_rpc) = (&cluster.rpc, &cluster.route_searches.rpc);
+        let probe_rpc = &route_searches.rpc;
         let deadline = Instant::now() + timeout;
         let known_leader = self.leader_address.read().clone();
         let mut next_address = known_leader.clone();
@@ -78,7 +79,8 @@ impl LeaderRoute {
                 } else {
                     list_external_relays()
                 };
-                route_search = Some(cluster.find_member_routes(list_addresses(), relays).boxed());
+                route_search =
+                    Some(route_searches.find_member_routes(rpc, list_addresses(), relays).boxed());
             }
             let address = next_address.take().or_else(|| {
                 let mut addresses = list_addresses();

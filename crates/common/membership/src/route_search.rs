@@ -1,6 +1,6 @@
 //! Searches for relayed addresses of nodes that do not respond directly.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{
     FutureExt,
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{sync::oneshot, time};
 
-use crate::{cluster::ClusterState, relay::is_reachable};
+use crate::relay::is_reachable;
 
 /// Includes the TLS handshake of each hop.
 const RELAYED_PING_TIMEOUT: Duration = Duration::from_millis(500);
@@ -40,17 +40,16 @@ impl RouteSearches {
     pub fn new(rpc: &RpcClient) -> Self {
         Self { rpc: rpc.create_client_with_idle_timeout(IDLE_TIMEOUT), results: Mutex::default() }
     }
-}
 
-impl ClusterState {
     /// Like [`Self::find_relayed_routes`], for a request that has already tried `members`. If all of them
-    /// respond on its connections, the leader is only slow, and no further connection is opened.
+    /// respond through `rpc`, the leader is only slow, and no further connection is opened.
     pub async fn find_member_routes(
-        &self,
+        self: &Arc<Self>,
+        rpc: &RpcClient,
         members: Vec<String>,
         relays: Vec<String>,
     ) -> RelayedRoutes {
-        let results = join_all(members.iter().map(|member| is_reachable(&self.rpc, member))).await;
+        let results = join_all(members.iter().map(|member| is_reachable(rpc, member))).await;
         if !results.contains(&false) {
             return RelayedRoutes::new();
         }
@@ -62,7 +61,7 @@ impl ClusterState {
     /// Returns a route to each of `targets` that responds only through other `targets` or `relays`.
     /// Calls with equal arguments share one search, so the ping count is independent of the load.
     pub async fn find_relayed_routes(
-        &self,
+        self: &Arc<Self>,
         targets: Vec<String>,
         relays: Vec<String>,
     ) -> RelayedRoutes {
@@ -72,14 +71,14 @@ impl ClusterState {
     /// Like [`Self::find_relayed_routes`], for a request that is not retried. A cached route that no
     /// longer responds is replaced, if the other `relays` reach `target`.
     pub async fn find_responding_route(
-        &self,
+        self: &Arc<Self>,
         target: &str,
         mut relays: Vec<String>,
     ) -> Option<String> {
         let targets = vec![target.to_owned()];
         let route =
             self.find_relayed_routes(targets.clone(), relays.clone()).await.remove(target)?;
-        if self.route_searches.rpc.call(&route, &Ping, RELAYED_PING_TIMEOUT).await.is_ok() {
+        if self.rpc.call(&route, &Ping, RELAYED_PING_TIMEOUT).await.is_ok() {
             return Some(route);
         }
         relays.retain(|relay| !route.split(' ').any(|hop| hop == relay));
@@ -87,9 +86,13 @@ impl ClusterState {
     }
 
     /// `reached_nodes` have just responded, so the search opens no direct connection to them.
-    async fn share_search(&self, key: SearchKey, reached_nodes: Vec<String>) -> RelayedRoutes {
+    async fn share_search(
+        self: &Arc<Self>,
+        key: SearchKey,
+        reached_nodes: Vec<String>,
+    ) -> RelayedRoutes {
         let start_search = |key: &SearchKey| {
-            let (searches, key) = (self.route_searches.clone(), key.clone());
+            let (searches, key) = (self.clone(), key.clone());
             let (sender, receiver) = oneshot::channel();
             tokio::spawn(async move {
                 let _ =
@@ -99,8 +102,7 @@ impl ClusterState {
             });
             receiver.map(Result::unwrap_or_default).boxed().shared()
         };
-        let search =
-            self.route_searches.results.lock().entry(key).or_insert_with_key(start_search).clone();
+        let search = self.results.lock().entry(key).or_insert_with_key(start_search).clone();
         search.await
     }
 }

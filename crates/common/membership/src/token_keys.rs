@@ -102,8 +102,11 @@ impl Cluster {
         partition_id: PartitionId,
     ) -> Option<(TokenKeys, Option<u64>)> {
         let map = self.get_map();
-        let routes =
-            self.0.find_relayed_routes(map.list_replica_addresses(partition_id), Vec::new()).await;
+        let routes = self
+            .0
+            .route_searches
+            .find_relayed_routes(map.list_replica_addresses(partition_id), Vec::new())
+            .await;
         let address = routes.get(&map.get_node(node_id)?.descriptor.address)?;
         self.0.rpc.send_request(address, &GetCachedTokenKeys).await.ok()
     }

@@ -8,6 +8,7 @@ mod file_system;
 mod metadata_file;
 mod network;
 mod os_async_reader;
+mod os_file;
 mod os_file_system;
 
 use std::{sync::Arc, time::SystemTime};

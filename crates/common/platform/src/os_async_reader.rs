@@ -29,7 +29,7 @@ use tokio::{
 
 use crate::{
     AlignedBuffer, AsyncReader, File,
-    os_file_system::{OsFile, add_path},
+    os_file::{OsFile, add_path},
 };
 
 /// From `linux/aio_abi.h`.

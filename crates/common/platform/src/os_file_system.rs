@@ -1,33 +1,19 @@
 use std::{
     fs, io,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
-    path::{Path, PathBuf},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::Path,
     sync::Arc,
 };
 
-use crate::{AsyncReader, File, FileSystem, IoMode, os_async_reader::OsAsyncReader};
+use crate::{
+    AsyncReader, File, FileSystem, IoMode,
+    os_async_reader::OsAsyncReader,
+    os_file::{OsFile, add_path},
+};
 
 /// The operating system's file system. Errors name the path, and have the kind `InvalidData` if the
 /// stored data is unreadable. New files and directories are private to the user.
 pub struct OsFileSystem;
-
-pub(crate) struct OsFile {
-    pub file: fs::File,
-    pub path: PathBuf,
-}
-
-pub(crate) fn add_path<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {
-    result.map_err(|error| {
-        // The standard library has no kind for a device's or a file system's report of damaged data.
-        let kind = match error.raw_os_error() {
-            Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ENODATA | libc::EILSEQ) => {
-                io::ErrorKind::InvalidData
-            }
-            _ => error.kind(),
-        };
-        io::Error::new(kind, format!("cannot {operation} {}: {error}", path.display()))
-    })
-}
 
 fn open_os_file(path: &Path, mode: IoMode, create: bool) -> io::Result<Arc<dyn File>> {
     let mut options = fs::OpenOptions::new();
@@ -86,28 +72,6 @@ impl FileSystem for OsFileSystem {
 
     fn create_async_reader(&self, queue_depth: usize) -> io::Result<Box<dyn AsyncReader>> {
         Ok(Box::new(OsAsyncReader::new(queue_depth)?))
-    }
-}
-
-impl File for OsFile {
-    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        add_path(self.file.read_exact_at(buffer, offset), "read", &self.path)
-    }
-
-    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        add_path(self.file.write_all_at(buffer, offset), "write", &self.path)
-    }
-
-    fn sync_data(&self) -> io::Result<()> {
-        add_path(self.file.sync_data(), "sync", &self.path)
-    }
-
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(add_path(self.file.metadata(), "stat", &self.path)?.len())
-    }
-
-    fn set_length(&self, length: u64) -> io::Result<()> {
-        add_path(self.file.set_len(length), "resize", &self.path)
     }
 }
 

@@ -9,15 +9,18 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::pages::*;
+pub use self::{
+    pages::*,
+    record_submission::{BeginRestore, SubmitRecord},
+};
 use crate::{
     define_request,
-    record::{Record, RecordOutcome},
     retention::TimelineLink,
     tenant::{Engine, TenantSettings, TimelineAttributes},
 };
 
 mod pages;
+mod record_submission;
 
 /// A request is a `POST` to this path plus its method number. Both bodies are in the wire encoding.
 pub const HTTP_PATH_PREFIX: &str = "/internal/backup/v1/";
@@ -287,24 +290,6 @@ pub struct TenantSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMapVersion;
 define_request!(453, GetMapVersion => u64);
-
-/// Over HTTP: creates the tenant unless it exists, and appends [`RestoreStep::Begin`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BeginRestore {
-    pub name: String,
-    pub source: RestoreSource,
-    pub engine: Engine,
-    pub page_size: u32,
-}
-define_request!(451, BeginRestore => (TenantId, RecordOutcome));
-
-/// Over HTTP: appends a pin's record, a restore step, or a part of a commit.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SubmitRecord {
-    pub tenant_id: TenantId,
-    pub record: Record,
-}
-define_request!(452, SubmitRecord => RecordOutcome);
 
 #[cfg(test)]
 mod tests {

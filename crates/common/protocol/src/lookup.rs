@@ -1,29 +1,27 @@
 //! Linearizable reads of the catalog, and branch locks: requests to the leader of a partition.
 
+mod lock_owner;
+mod tenant_update;
+
 use std::time::Duration;
 
 use pagefork_types::{
-    BranchId, Lsn, NodeId, PageNumber, PageRange, PartitionId, Result, SegmentIndex, TenantId,
-    TenantLayout, TimelineId, TokenId,
+    BranchId, Lsn, PageNumber, PartitionId, Result, TenantId, TenantLayout, TimelineId, TokenId,
 };
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
+pub use self::tenant_update::{SegmentInfo, TenantUpdate, TimelineEvent};
 use crate::{
     confirmation::Confirmation,
     define_request,
-    record::{AppendRecord, AppendResponse, SessionGeneration},
+    record::{AppendRecord, AppendResponse},
     retention::TimelineLink,
     tenant::{
         BranchInfo, DeletedBranchInfo, Engine, Position, Principal, TenantInfo, TimelineAttributes,
     },
 };
 
-/// A random number that identifies one holder of a branch lock.
-///
-/// The lock is advisory: it orders writers first come, first served, so that a long transaction is
-/// not starved. It lives in the leader's memory. Safety depends only on `Commit::base_lsn`.
-pub type LockOwner = u64;
+pub use self::lock_owner::LockOwner;
 
 /// A lock that is not renewed for this long passes to the next waiter.
 pub const LOCK_LEASE_DURATION: Duration = Duration::from_secs(3);
@@ -89,43 +87,6 @@ pub struct SnapshotInfo {
     pub is_protected: bool,
     /// The position has left the retention window, so less than `RETENTION_GRACE_PERIOD` remains to lease it.
     pub needs_lease: bool,
-}
-
-/// What changed in a tenant after a client's `known_lsn`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct TenantUpdate {
-    pub last_lsn: Lsn,
-    /// Every segment that was created, written or moved after `known_lsn`. A segment that a client
-    /// has never been told about has never been written.
-    pub segments: Vec<SegmentInfo>,
-    /// Recent events after `known_lsn`, oldest first. Any of them may be missing: they only let a
-    /// client keep its cache warm.
-    pub events: Vec<TimelineEvent>,
-    /// Saves a commit that follows a lookup its own request for this value.
-    pub generation: SessionGeneration,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SegmentInfo {
-    pub index: SegmentIndex,
-    /// The LSN of the segment's last `SegmentRecord`.
-    pub last_write_lsn: Lsn,
-    pub replicas: SmallVec<[NodeId; 4]>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TimelineEvent {
-    Created(TimelineLink),
-    /// `pages` and `ranges` together contain every page that changed, and may contain more.
-    Committed {
-        timeline_id: TimelineId,
-        base_lsn: Lsn,
-        lsn: Lsn,
-        pages: SmallVec<[PageNumber; 6]>,
-        ranges: Vec<PageRange>,
-    },
-    /// No branch can read the timeline any more, directly or as an ancestor.
-    Removed(TimelineId),
 }
 
 /// Appends a commit that was built without a lookup. The leader takes the lock that `append` releases.

@@ -1,5 +1,7 @@
 //! Log records: every change to a tenant is one record, appended at the leader of its partition.
 
+mod session_generation;
+
 use std::time::Duration;
 
 use pagefork_types::{
@@ -8,6 +10,7 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::session_generation::{MIN_GENERATION_DURATION, SessionGeneration};
 use crate::{
     backup::{PinAction, PinId, RestoreStep},
     define_request,
@@ -38,11 +41,6 @@ pub struct RequestId {
     /// generations later the outcome may be forgotten, so the catalog refuses the request.
     pub generation: SessionGeneration,
 }
-
-/// Counts the times that a partition has forgotten its idle clients, which are at least
-/// [`MIN_GENERATION_DURATION`] apart.
-pub type SessionGeneration = u64;
-pub const MIN_GENERATION_DURATION: Duration = Duration::from_secs(600);
 
 /// Returns a generation that the partition has reached.
 #[derive(Clone, Debug, Serialize, Deserialize)]

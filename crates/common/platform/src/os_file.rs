@@ -1,0 +1,49 @@
+//! An open file of the operating system.
+
+use std::{
+    fs, io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use crate::File;
+
+pub(crate) struct OsFile {
+    pub file: fs::File,
+    pub path: PathBuf,
+}
+
+pub(crate) fn add_path<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {
+    result.map_err(|error| {
+        // The standard library has no kind for a device's or a file system's report of damaged data.
+        let kind = match error.raw_os_error() {
+            Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ENODATA | libc::EILSEQ) => {
+                io::ErrorKind::InvalidData
+            }
+            _ => error.kind(),
+        };
+        io::Error::new(kind, format!("cannot {operation} {}: {error}", path.display()))
+    })
+}
+
+impl File for OsFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        add_path(self.file.read_exact_at(buffer, offset), "read", &self.path)
+    }
+
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        add_path(self.file.write_all_at(buffer, offset), "write", &self.path)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        add_path(self.file.sync_data(), "sync", &self.path)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(add_path(self.file.metadata(), "stat", &self.path)?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        add_path(self.file.set_len(length), "resize", &self.path)
+    }
+}
