@@ -5,14 +5,17 @@
 //! - The map's version increases exactly when the map changes, and each entry has the version of its
 //!   last change.
 
+pub(super) mod migration;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::OrdMap;
-use pagefork_protocol::cluster::{
-    ClusterMap, LegacyClusterMap, MapUpdate, NodeDescriptor, NodeInfo, NodeRole, NodeState,
-    PartitionInfo,
+use pagefork_protocol::{
+    cluster::{
+        ClusterMap, MapUpdate, NodeDescriptor, NodeInfo, NodeRole, NodeState, PartitionInfo,
+    },
+    keys::{ChangeTokenKeys, KeyKind},
 };
-use pagefork_protocol::keys::{ChangeTokenKeys, KeyKind};
 use pagefork_types::{BootstrapId, NodeId, PartitionId, Result, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
@@ -78,46 +81,7 @@ pub(crate) struct Membership {
     max_lost_partition_id: Option<PartitionId>,
 }
 
-/// The layout of [`Membership`] in format version 1. Version 2 has another `Map`, and appends
-/// `max_lost_partition_id`.
-#[derive(Deserialize)]
-pub(super) struct LegacyMembership<Map = LegacyClusterMap> {
-    settings: Option<Arc<ClusterSettings>>,
-    min_controller_count: usize,
-    map: Map,
-    node_ids: BTreeMap<String, NodeId>,
-    last_node_id: NodeId,
-    removals: BTreeMap<u64, NodeId>,
-    min_delta_base_version: u64,
-}
-
 impl Membership {
-    pub(super) fn from_legacy(legacy: LegacyMembership) -> Self {
-        let mut membership = Self::from_older_layout(legacy, None);
-        let map = Arc::make_mut(&mut membership.map);
-        map.unfounded_partition_ids = map.partitions.iter().map(|partition| partition.id).collect();
-        if membership.settings.is_none() {
-            map.bootstrap_id = BootstrapId::Unknown;
-        }
-        membership
-    }
-
-    pub(super) fn from_older_layout(
-        legacy: LegacyMembership<impl Into<ClusterMap>>,
-        max_lost_partition_id: Option<PartitionId>,
-    ) -> Self {
-        Self {
-            settings: legacy.settings,
-            min_controller_count: legacy.min_controller_count,
-            map: Arc::new(legacy.map.into()),
-            node_ids: legacy.node_ids.into_iter().collect(),
-            last_node_id: legacy.last_node_id,
-            removals: legacy.removals.into_iter().collect(),
-            min_delta_base_version: legacy.min_delta_base_version,
-            max_lost_partition_id,
-        }
-    }
-
     pub fn get_settings(&self) -> Option<&ClusterSettings> {
         self.settings.as_deref()
     }

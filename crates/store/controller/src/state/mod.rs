@@ -7,6 +7,7 @@ mod audit_log;
 mod cells;
 mod directory;
 mod membership;
+mod migration;
 mod name_changes;
 mod placement;
 mod tenant_numbers;
@@ -14,24 +15,25 @@ mod tenant_refusals;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use directory::TenantIdConstraints;
-pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
 use imbl::{OrdMap, Vector};
-pub(crate) use membership::{ClusterSettings, Membership};
 use pagefork_protocol::{
     audit::AppendAuditEvents,
-    cluster::{ClusterMapV2, NodeDescriptor, NodeState},
+    cluster::{NodeDescriptor, NodeState},
     directory::{DirectoryRequestKey, StoreTenantRefusal},
     keys::{ChangeTokenKeys, KeyKind, TokenKey},
     ticket::Ticket,
 };
 use pagefork_types::{
-    BootstrapId, Error, ErrorCode, NodeId, PartitionId, Result, Timestamp, codec, ensure,
+    BootstrapId, Error, ErrorCode, NodeId, PartitionId, Result, Timestamp, ensure,
 };
-pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
 use serde::{Deserialize, Serialize};
+
+pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
+pub(crate) use membership::{ClusterSettings, Membership};
+pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
 pub(crate) use tenant_numbers::choose_first_tenant_number;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,42 +156,7 @@ pub(crate) struct ControllerState {
     pub tenant_refusals: tenant_refusals::TenantRefusals,
 }
 
-/// The layout of [`ControllerState`] in format version 2.
-#[derive(Deserialize)]
-struct ControllerStateV2 {
-    time: Timestamp,
-    membership: membership::LegacyMembership<ClusterMapV2>,
-    max_lost_partition_id: Option<PartitionId>,
-    directory: Directory,
-    audit_log: audit_log::AuditLog,
-    ticket_results: BTreeMap<Ticket, Result<()>>,
-    recent_keys: Vector<TokenKey>,
-}
-
 impl ControllerState {
-    /// Decodes format version 1, to the state that a replay of the snapshot's entries gives.
-    pub fn decode_legacy_snapshot(bytes: &[u8]) -> Result<Self> {
-        let (time, membership, directory, audit_log) = codec::decode_version(bytes, 1)?;
-        let membership = Membership::from_legacy(membership);
-        Ok(Self { time, membership, directory, audit_log, ..Self::default() })
-    }
-
-    pub fn decode_version_2_snapshot(bytes: &[u8]) -> Result<Self> {
-        let state: ControllerStateV2 = codec::decode_version(bytes, 2)?;
-        Ok(Self {
-            time: state.time,
-            membership: Membership::from_older_layout(
-                state.membership,
-                state.max_lost_partition_id,
-            ),
-            directory: state.directory,
-            audit_log: state.audit_log,
-            ticket_results: state.ticket_results.into_iter().collect(),
-            recent_keys: state.recent_keys,
-            ..Self::default()
-        })
-    }
-
     pub fn get_time(&self) -> Timestamp {
         self.time
     }
