@@ -18,16 +18,15 @@
 //! assert_eq!(byte.unwrap(), 42);
 //! ```
 
-mod async_reader;
 mod disk;
 mod file_content;
-mod host;
 mod network;
 mod panics;
+mod process;
 mod simulation;
 
 pub use disk::{DiskCopy, DiskOperation, SimulatedDisk};
-pub use host::Host;
+pub use simulation::host::Host;
 pub use simulation::{Simulation, get_current_elapsed_time, run_simulation};
 
 /// A generator whose output is the same on every platform and in every release.

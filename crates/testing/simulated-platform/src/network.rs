@@ -26,7 +26,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use crate::{SeededRandom, host::Process};
+use crate::{SeededRandom, process::Process};
 
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 /// On a link with a rate limit, a larger write arrives in parts.

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, panic, sync::Once};
 
-use crate::host::Process;
+use crate::process::Process;
 
 thread_local! {
     static RUNNING_PROCESS: RefCell<Option<Process>> = const { RefCell::new(None) };

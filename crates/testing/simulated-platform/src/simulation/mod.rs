@@ -4,6 +4,8 @@
 //! order, and what it sends arrives in a later step. The wall clock is constant within a step.
 //! `journal/decisions/simulator.md` explains why this is not built on turmoil.
 
+pub(crate) mod host;
+
 use std::{cell::Cell, hash::Hasher, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
 use pagefork_types::Timestamp;
@@ -16,9 +18,9 @@ use tokio::{
 
 use crate::{
     Host, SeededRandom,
-    host::Process,
     network::{NetworkState, SharedNetwork},
     panics::propagate_task_panics,
+    process::Process,
 };
 
 /// 2030-01-01T00:00:00Z.

@@ -5,6 +5,8 @@
 //!
 //! `/dev/shm` is a tmpfs: a power loss empties it, and disk copies and sizes do not include it.
 
+mod async_reader;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
@@ -21,7 +23,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use crate::{SeededRandom, async_reader::DelayedReader, file_content::FileContent};
+use crate::{SeededRandom, disk::async_reader::DelayedReader, file_content::FileContent};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 const TMPFS_DIRECTORY: &str = "/dev/shm";

@@ -8,22 +8,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use tokio::{runtime::Handle, task::JoinHandle};
 
-use crate::{SeededRandom, SimulatedDisk, Simulation, network::ProcessNetwork};
-
-/// The identity of one process. The disk defines its lifetime, so that a crash can happen in the
-/// middle of a blocking job.
-#[derive(Clone)]
-pub(crate) struct Process {
-    pub host_name: Arc<str>,
-    pub disk: SimulatedDisk,
-    process_id: u64,
-}
-
-impl Process {
-    pub fn is_alive(&self) -> bool {
-        self.disk.get_process_id() == self.process_id
-    }
-}
+use crate::{SeededRandom, SimulatedDisk, Simulation, network::ProcessNetwork, process::Process};
 
 /// Clones refer to the same host.
 #[derive(Clone)]

@@ -1,0 +1,20 @@
+//! A simulated process.
+
+use std::sync::Arc;
+
+use crate::SimulatedDisk;
+
+/// The identity of one process. The disk defines its lifetime, so that a crash can happen in the
+/// middle of a blocking job.
+#[derive(Clone)]
+pub(crate) struct Process {
+    pub host_name: Arc<str>,
+    pub disk: SimulatedDisk,
+    pub process_id: u64,
+}
+
+impl Process {
+    pub fn is_alive(&self) -> bool {
+        self.disk.get_process_id() == self.process_id
+    }
+}
