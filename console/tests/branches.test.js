@@ -96,23 +96,26 @@ declareBrowserTest("reset, delete and undelete after a confirmation", async (pag
   await page.getByText("No deleted branches").waitFor();
 });
 
-declareBrowserTest("notice a TTL and a deletion after the list loaded", async (page) => {
-  const token = await createTenant("stale");
-  await createBranch("stale", "dev");
-  await signIn(page, token);
-  const detailsResponse = page.waitForResponse("**/branches/dev");
-  await selectBranch(page, "dev");
-  await detailsResponse;
-  await callApi("PATCH", "/v1/tenants/stale/branches/dev", { ttl_seconds: 3600 });
-  await openDialog(page, "Delete");
-  assert.match(await page.getByRole("dialog").innerText(), /cannot be restored/);
-  await page.keyboard.press("Escape");
-  await callApi("DELETE", "/v1/tenants/stale/branches/dev");
-  await page.getByRole("button", { name: "Fork" }).click();
-  await page.getByText("This branch no longer exists").waitFor();
-  await page.keyboard.press("ArrowUp");
-  await waitForSelection(page, "main");
-});
+declareBrowserTest(
+  "promise a restore despite an added TTL, and notice a deletion",
+  async (page) => {
+    const token = await createTenant("stale");
+    await createBranch("stale", "dev");
+    await signIn(page, token);
+    const detailsResponse = page.waitForResponse("**/branches/dev");
+    await selectBranch(page, "dev");
+    await detailsResponse;
+    await callApi("PATCH", "/v1/tenants/stale/branches/dev", { ttl_seconds: 3600 });
+    await openDialog(page, "Delete");
+    assert.match(await page.getByRole("dialog").innerText(), /stays restorable/);
+    await page.keyboard.press("Escape");
+    await callApi("DELETE", "/v1/tenants/stale/branches/dev");
+    await page.getByRole("button", { name: "Fork" }).click();
+    await page.getByText("This branch no longer exists").waitFor();
+    await page.keyboard.press("ArrowUp");
+    await waitForSelection(page, "main");
+  },
+);
 
 declareBrowserTest("fork once when the first response is lost", async (page) => {
   await signIn(page, await createTenant("retry"));
