@@ -15,6 +15,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
     StoreOptions,
+    discard::DiscardSet,
     layer_format::{IndexEntry, LayerRoot},
     location::BlockKey,
     run_cache::{CacheKey, RunCache},
@@ -34,6 +35,7 @@ const FREE_SPACE_DIVISOR: u64 = 8;
 pub(crate) enum CachedBlock {
     Root(Arc<LayerRoot>),
     Index(Arc<[IndexEntry]>),
+    Discards(Arc<DiscardSet>),
 }
 
 #[derive(Clone)]
@@ -44,6 +46,7 @@ impl Weighter<BlockKey, CachedBlock> for BlockWeighter {
         let size_bytes = match block {
             CachedBlock::Root(root) => root.get_size_bytes(),
             CachedBlock::Index(entries) => size_of_val(&**entries),
+            CachedBlock::Discards(set) => set.get_size_bytes(),
         };
         // An allocator has four size classes per power of two.
         let class_step = (size_bytes.next_power_of_two() / 8).max(1);

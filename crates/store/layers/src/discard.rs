@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, convert::Infallible, iter};
 
 use pagefork_types::{Lsn, PageNumber, PageRange, TimelineId};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::lineage::Ancestry;
 
@@ -19,13 +19,42 @@ pub(crate) struct Discard {
     pub end: PageNumber,
 }
 
+/// The union of some discards' pages, as sorted, disjoint ranges.
+pub(crate) struct PageSet(Box<[PageRange]>);
+
+impl PageSet {
+    pub fn contains_page(&self, page_number: PageNumber) -> bool {
+        let index = self.0.partition_point(|range| range.end <= page_number);
+        self.0.get(index).is_some_and(|range| range.contains(&page_number))
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}
+
+impl FromIterator<PageRange> for PageSet {
+    fn from_iter<T: IntoIterator<Item = PageRange>>(ranges: T) -> Self {
+        let mut ranges = Vec::from_iter(ranges);
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|range, previous| {
+            let is_contiguous = range.start <= previous.end;
+            if is_contiguous {
+                previous.end = previous.end.max(range.end);
+            }
+            is_contiguous
+        });
+        Self(ranges.into())
+    }
+}
+
 /// The discards of one timeline.
 #[derive(Default)]
 struct DiscardList {
     /// Sorted by LSN.
     entries: Vec<(Lsn, PageRange)>,
-    /// For each of `GROUP_LENGTHS`, the pages of each complete group as sorted, disjoint ranges.
-    group_pages: [Vec<Box<[PageRange]>>; GROUP_LENGTHS.len()],
+    /// For each of `GROUP_LENGTHS`, the pages of each complete group.
+    group_pages: [Vec<PageSet>; GROUP_LENGTHS.len()],
 }
 
 impl DiscardList {
@@ -34,16 +63,7 @@ impl DiscardList {
         for (length, groups) in GROUP_LENGTHS.into_iter().zip(&mut self.group_pages) {
             if self.entries.len().is_multiple_of(length) {
                 let group = &self.entries[self.entries.len() - length..];
-                let mut ranges: Vec<_> = group.iter().map(|(_, pages)| pages.clone()).collect();
-                ranges.sort_unstable_by_key(|range| range.start);
-                ranges.dedup_by(|range, previous| {
-                    let is_contiguous = range.start <= previous.end;
-                    if is_contiguous {
-                        previous.end = previous.end.max(range.end);
-                    }
-                    is_contiguous
-                });
-                groups.push(ranges.into());
+                groups.push(group.iter().map(|(_, pages)| pages.clone()).collect());
             }
         }
     }
@@ -55,15 +75,12 @@ impl DiscardList {
         max_lsn: Lsn,
     ) -> impl Iterator<Item = &(Lsn, PageRange)> {
         let mut end = self.entries.partition_point(|&(lsn, _)| lsn <= max_lsn);
-        let has_page = move |ranges: &[PageRange]| {
-            let index = ranges.partition_point(|range| range.end <= page_number);
-            ranges.get(index).is_some_and(|range| range.contains(&page_number))
-        };
         iter::from_fn(move || {
             let entry = self.entries[..end].last()?;
             let skipped_group =
                 GROUP_LENGTHS.into_iter().zip(&self.group_pages).find(|&(length, groups)| {
-                    end.is_multiple_of(length) && !has_page(&groups[end / length - 1])
+                    end.is_multiple_of(length)
+                        && !groups[end / length - 1].contains_page(page_number)
                 });
             end -= skipped_group.map_or(1, |(length, _)| length);
             Some(entry)
@@ -71,7 +88,6 @@ impl DiscardList {
     }
 }
 
-/// Stored as a sequence of [`Discard`].
 #[derive(Default)]
 pub(crate) struct DiscardSet {
     lists: BTreeMap<TimelineId, DiscardList>,
@@ -119,18 +135,6 @@ impl FromIterator<Discard> for DiscardSet {
         discards.sort_unstable();
         discards.into_iter().for_each(|discard| set.add_discard(discard));
         set
-    }
-}
-
-impl Serialize for DiscardSet {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Vec::from_iter(self.iter()).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for DiscardSet {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Vec::deserialize(deserializer).map(Self::from_iter)
     }
 }
 

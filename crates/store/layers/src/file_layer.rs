@@ -11,7 +11,9 @@ use crate::{
     block_cache::CachedBlock,
     block_reader::{BlockReader, ReadResult},
     data_file::{DataFiles, Object},
-    layer_format::{IndexEntry, LayerRoot, VersionHeader},
+    discard::find_discard,
+    layer_discards::{DiscardBlock, LayerDiscards},
+    layer_format::{IndexEntry, LayerRoot, StoredRoot, VersionHeader},
     lineage::{Ancestry, AncestryStep},
     location::BlockHandle,
     search::find_partition_point,
@@ -42,13 +44,23 @@ pub(crate) struct FileLayer {
 }
 
 impl FileLayer {
+    /// Returns the root block with all of its discards, without the cache.
+    pub fn read_root(&self, files: &DataFiles, reader: &mut BlockReader) -> ReadResult<StoredRoot> {
+        Ok(codec::decode(reader.read_block(files, &self.object, self.object.location.root)?)?)
+    }
+
     pub fn load_root(
         &self,
         files: &DataFiles,
         reader: &mut BlockReader,
     ) -> ReadResult<Arc<LayerRoot>> {
-        let decode = |bytes: &[u8]| Ok(CachedBlock::Root(Arc::new(codec::decode(bytes)?)));
-        match reader.load_block(files, &self.object, self.object.location.root, decode)? {
+        let handle = self.object.location.root;
+        let decode = |bytes: &[u8]| {
+            let root =
+                LayerRoot::decode_block(bytes, handle.offset, files.options.max_block_discards)?;
+            Ok(CachedBlock::Root(root.into()))
+        };
+        match reader.load_block(files, &self.object, handle, decode)? {
             CachedBlock::Root(root) => Ok(root),
             _ => Err(self.create_format_error().into()),
         }
@@ -67,13 +79,46 @@ impl FileLayer {
         }
     }
 
-    /// Removes the root and index blocks of a replaced layer from the cache. Only other index blocks
+    /// Applies [`find_discard`] to the layer's discards.
+    pub fn find_discard(
+        &self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+        root: &LayerRoot,
+        ancestry: &Ancestry,
+        page_number: PageNumber,
+        (mut min_lsn, max_lsn): (Lsn, Lsn),
+    ) -> ReadResult<Option<Lsn>> {
+        if let LayerDiscards::Inline(set) = &root.discards {
+            return Ok(find_discard(set, ancestry, page_number, min_lsn, max_lsn));
+        }
+        let decode =
+            |bytes: &[u8]| Ok(CachedBlock::Discards(DiscardBlock::decode_discards(bytes)?.into()));
+        let mut newest_lsn = None;
+        for block in root.discards.list_blocks().iter().rev() {
+            if !block.may_have_discard(ancestry, page_number, min_lsn, max_lsn) {
+                continue;
+            }
+            let CachedBlock::Discards(set) =
+                reader.load_block(files, &self.object, block.handle, decode)?
+            else {
+                return Err(self.create_format_error().into());
+            };
+            if let Some(lsn) = find_discard(&set, ancestry, page_number, min_lsn, max_lsn) {
+                (newest_lsn, min_lsn) = (Some(lsn), lsn);
+            }
+        }
+        Ok(newest_lsn)
+    }
+
+    /// Removes the decoded blocks of a replaced layer from the cache. Only other index blocks
     /// would evict them, so until then they would take the space of runs.
     pub fn evict_index(&self, files: &DataFiles) {
         let location = self.object.location;
         let remove_block = |handle| files.cache.indexes.remove(&location.get_block_key(handle));
         if let Some((_, CachedBlock::Root(root))) = remove_block(location.root) {
             root.index_blocks.iter().for_each(|block| drop(remove_block(block.handle)));
+            root.discards.list_blocks().iter().for_each(|block| drop(remove_block(block.handle)));
         }
     }
 

@@ -6,15 +6,17 @@
 //! - An **index block** is a `Vec<IndexEntry>` with one entry per run, in key order. It holds all
 //!   entries of its pages, unless one page alone exceeds `max_index_block_entries` or `max_batch_runs`.
 //! - The **lineage block** is a `Vec<TimelineLink>`: the layer's timelines and their ancestors.
-//! - The **root block** is a [`LayerRoot`].
+//! - The **root block** is a [`StoredRoot`].
 
 use std::sync::OnceLock;
 
-use pagefork_types::PageNumber;
+use pagefork_types::{PageNumber, Result, codec};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{discard::DiscardSet, location::BlockHandle, version::VersionKey};
+use crate::{
+    discard::Discard, layer_discards::LayerDiscards, location::BlockHandle, version::VersionKey,
+};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct VersionHeader {
@@ -49,16 +51,27 @@ pub(crate) struct IndexBlock {
     pub chained_pages: OnceLock<[u64; 2]>,
 }
 
+/// Its discards are sorted.
+pub(crate) type StoredRoot = LayerRoot<Vec<Discard>>;
+
 #[derive(Serialize, Deserialize)]
-pub(crate) struct LayerRoot {
+pub(crate) struct LayerRoot<Discards = LayerDiscards> {
     /// The pages that have a version in the layer.
     pub pages: RoaringBitmap,
     pub index_blocks: Vec<IndexBlock>,
-    pub discards: DiscardSet,
+    pub discards: Discards,
     pub lineage: BlockHandle,
 }
 
 impl LayerRoot {
+    /// `block` starts at `offset` of the layer's object.
+    pub fn decode_block(block: &[u8], offset: u64, max_block_discards: usize) -> Result<Self> {
+        let StoredRoot { pages, index_blocks, discards, lineage } = codec::decode(block)?;
+        let end_offset = offset + (block.len() - codec::encode(&lineage).len()) as u64;
+        let discards = LayerDiscards::new(discards, end_offset, max_block_discards);
+        Ok(Self { pages, index_blocks, discards, lineage })
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>()
             + self.pages.serialized_size()

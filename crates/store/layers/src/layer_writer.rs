@@ -10,9 +10,9 @@ use crate::{
     StoreOptions,
     block_cache::create_run_key,
     data_file::{DataFiles, FileWriter},
-    discard::DiscardSet,
+    discard::Discard,
     file_layer::{FileLayer, LayerSummary},
-    layer_format::{IndexBlock, IndexEntry, LayerRoot, VersionHeader},
+    layer_format::{IndexBlock, IndexEntry, StoredRoot, VersionHeader},
     run_cache::QueueKind,
     version::{Version, VersionKey},
 };
@@ -173,7 +173,7 @@ impl LayerWriter {
     pub fn finish_layer(
         &mut self,
         file: &mut FileWriter,
-        discards: DiscardSet,
+        mut discards: Vec<Discard>,
         links: &[TimelineLink],
     ) -> Option<FileLayer> {
         if self.version_count == 0 && discards.is_empty() {
@@ -184,6 +184,7 @@ impl LayerWriter {
         self.finish_index_blocks(file);
         self.write_index_blocks(file);
         self.pages.optimize();
+        discards.sort_unstable();
         let summary = LayerSummary {
             min_lsn: discards.iter().map(|discard| discard.lsn).fold(self.min_lsn, Lsn::min),
             version_count: self.version_count,
@@ -192,7 +193,7 @@ impl LayerWriter {
         };
         let (pages, index_blocks) =
             (std::mem::take(&mut self.pages), std::mem::take(&mut self.index_blocks));
-        let root = LayerRoot { pages, index_blocks, discards, lineage };
+        let root = StoredRoot { pages, index_blocks, discards, lineage };
         let root = file.append_block(&codec::encode(&root));
         Some(FileLayer { object: file.finish_object(root), summary })
     }

@@ -24,6 +24,7 @@ mod discard;
 mod fault;
 mod file_layer;
 mod garbage;
+mod layer_discards;
 mod layer_format;
 mod layer_writer;
 mod legacy_formats;

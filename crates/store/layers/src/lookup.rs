@@ -11,7 +11,7 @@ use pagefork_types::{Lsn, PageNumber, Result};
 use crate::{
     block_reader::{BlockReader, ReadResult},
     data_file::DataFiles,
-    discard::{DiscardSet, find_discard},
+    discard::find_discard,
     file_layer::FileLayer,
     lineage::Ancestry,
     location::Location,
@@ -66,6 +66,9 @@ pub(crate) struct Chain {
     /// The image of a version, at which the search can stop.
     known_image: Option<Version>,
     is_complete: bool,
+    /// Whether a cache miss has interrupted the search of the current layer's discards. One of them can
+    /// still remove the versions of a complete chain.
+    has_pending_discards: bool,
     /// The layers, from the newest, whose search has ended, and `max_lsn` after the last of them.
     searched_layer_count: usize,
     layer_start_lsn: Lsn,
@@ -93,6 +96,7 @@ impl Chain {
             max_lsn: lsn,
             known_image,
             is_complete: false,
+            has_pending_discards: false,
             searched_layer_count: 0,
             layer_start_lsn: lsn,
             searched_after_lsn: Lsn::MAX,
@@ -113,7 +117,7 @@ impl Chain {
         for layer in layers.iter().rev().skip(self.searched_layer_count) {
             self.pass_fork_point();
             match layer {
-                _ if self.is_complete => break,
+                _ if self.is_complete && !self.has_pending_discards => break,
                 Layer::Memory(layer) => self.search_memory_layer(layer, ancestry),
                 // Not `max_lsn`: a resumed search may have passed the layer's first LSN, and must still
                 // apply the layer's discards.
@@ -152,7 +156,14 @@ impl Chain {
         {
             self.add_versions(versions.cloned());
         }
-        self.apply_discards(&layer.discards, ancestry);
+        let (min_lsn, max_lsn) = self.get_discard_bounds();
+        self.finish_layer(find_discard(
+            &layer.discards,
+            ancestry,
+            self.page_number,
+            min_lsn,
+            max_lsn,
+        ));
         self.searched_after_lsn = layer.min_lsn;
     }
 
@@ -183,7 +194,11 @@ impl Chain {
             self.add_versions(run.drain(..).rev());
             self.continue_before(entry.key.lsn);
         }
-        self.apply_discards(&root.discards, ancestry);
+        self.has_pending_discards = true;
+        let bounds = self.get_discard_bounds();
+        let discard_lsn =
+            layer.find_discard(files, reader, &root, ancestry, self.page_number, bounds)?;
+        self.finish_layer(discard_lsn);
         self.searched_after_lsn = layer.summary.min_lsn;
         Ok(())
     }
@@ -206,11 +221,15 @@ impl Chain {
         self.max_lsn = Lsn(lsn.0.saturating_sub(1));
     }
 
-    /// Ends the chain at a layer's newest visible discard. This concludes the search of that layer.
-    fn apply_discards(&mut self, discards: &DiscardSet, ancestry: &Ancestry) {
-        let start_lsn = std::mem::replace(&mut self.layer_start_lsn, self.max_lsn);
-        let min_lsn = if self.is_complete { self.max_lsn } else { Lsn::ZERO };
-        if let Some(lsn) = find_discard(discards, ancestry, self.page_number, min_lsn, start_lsn) {
+    /// Returns the lowest and highest LSN at which a discard of the current layer affects the chain.
+    fn get_discard_bounds(&self) -> (Lsn, Lsn) {
+        (if self.is_complete { self.max_lsn } else { Lsn::ZERO }, self.layer_start_lsn)
+    }
+
+    /// Ends the chain at the layer's newest visible discard, if it has one.
+    fn finish_layer(&mut self, discard_lsn: Option<Lsn>) {
+        (self.layer_start_lsn, self.has_pending_discards) = (self.max_lsn, false);
+        if let Some(lsn) = discard_lsn {
             self.versions.retain(|version| version.lsn >= lsn);
             self.is_complete = true;
         }

@@ -21,7 +21,7 @@ use crate::{
     RetentionRules, Segment,
     block_reader::{BlockReader, ReadError, ReadPurpose},
     data_file::FileWriter,
-    discard::{Discard, DiscardSet},
+    discard::Discard,
     file_layer::{FileLayer, find_last_entry},
     has_fault,
     layer_format::IndexEntry,
@@ -433,7 +433,6 @@ impl Merge {
         for Discard { timeline_id, lsn, .. } in dropped_discards {
             self.record_dropped_change(&get_rule(rules.as_deref(), timeline_id), lsn);
         }
-        let discards = DiscardSet::from_iter(discards);
         discards.iter().for_each(|discard| self.add_timeline(discard.timeline_id));
         let timeline_ids = self.timeline_ids.iter().copied();
         let links =

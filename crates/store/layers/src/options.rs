@@ -13,6 +13,8 @@ pub struct StoreOptions {
     pub index_block_entries: usize,
     /// An index block ends within a page at this many entries.
     pub max_index_block_entries: usize,
+    /// A layer with more discards is cached in blocks of this many.
+    pub max_block_discards: usize,
     /// The deltas in one run of a layer file, and between two images that reads leave in memory.
     pub max_run_deltas: usize,
     /// The runs, and so the data blocks, that a read of one page needs from layer files.
@@ -40,6 +42,7 @@ impl Default for StoreOptions {
             step_bytes: 512 << 10,
             index_block_entries: 128,
             max_index_block_entries: 4096,
+            max_block_discards: 4096,
             max_run_deltas: 64,
             max_chain_runs: 4,
             max_batch_runs: 16_384,

@@ -10,7 +10,7 @@ use crate::{
     data_file::DataFiles,
     discard::Discard,
     file_layer::FileLayer,
-    layer_format::{IndexEntry, LayerRoot},
+    layer_format::{IndexBlock, IndexEntry},
     lookup::Layer,
     retention_rules::{Mask, TimelineRule},
     stored_set::StoredSet,
@@ -87,7 +87,7 @@ pub(crate) fn get_rule(rules: Option<&RetentionRules>, id: TimelineId) -> Timeli
 
 /// A position in a file layer's index.
 struct IndexCursor {
-    root: Arc<LayerRoot>,
+    index_blocks: Vec<IndexBlock>,
     next_block_index: usize,
     entries: Arc<[IndexEntry]>,
     next_entry_index: usize,
@@ -133,13 +133,17 @@ impl PageScan {
                     cursors.push(None);
                 }
                 Layer::File(layer) => {
-                    let root = layer.load_root(&files, &mut reader)?;
-                    discards.extend(root.discards.iter());
+                    let root = layer.read_root(&files, &mut reader)?;
+                    discards.extend(root.discards);
                     next_pages
                         .push(root.index_blocks.first().map(|block| block.first_key.page_number));
                     let entries = Arc::default();
-                    let cursor =
-                        IndexCursor { root, next_block_index: 0, entries, next_entry_index: 0 };
+                    let cursor = IndexCursor {
+                        index_blocks: root.index_blocks,
+                        next_block_index: 0,
+                        entries,
+                        next_entry_index: 0,
+                    };
                     cursors.push(Some(cursor));
                 }
             }
@@ -281,7 +285,7 @@ impl PageScan {
                 let entry = layer.label_entry(entry);
                 runs.push(Run { key: entry.key, layer_index, content: RunContent::File(entry) });
                 cursor.next_entry_index += 1;
-            } else if let Some(block) = cursor.root.index_blocks.get(cursor.next_block_index) {
+            } else if let Some(block) = cursor.index_blocks.get(cursor.next_block_index) {
                 cursor.entries =
                     layer.load_index_block(&self.files, &mut self.reader, block.handle)?;
                 (cursor.next_block_index, cursor.next_entry_index) =

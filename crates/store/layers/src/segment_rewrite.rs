@@ -15,7 +15,6 @@ use crate::{
     FileId, MergedLayers, RetentionRules, SegmentGuard, SegmentManifest,
     block_reader::{BlockReader, ReadPurpose},
     data_file::{FileWriter, Object},
-    discard::DiscardSet,
     file_layer::FileLayer,
     layer_writer::LayerWriter,
     lookup::Layer,
@@ -216,7 +215,7 @@ impl SegmentRewrite {
             writer.begin_run(VersionKey::create_page_start(page_number), &image, 1);
             writer.finish_page(file);
         }
-        writer.finish_layer(file, DiscardSet::default(), &[])
+        writer.finish_layer(file, Vec::new(), &[])
     }
 
     /// Returns the copy of `object` if it was relocated, else `object`.

@@ -78,10 +78,15 @@ pub fn create_storage_config(scenario: &Scenario, random: &mut SeededRandom) -> 
         min_manifest_log_bytes: 4096,
         ..StoreOptions::default()
     };
-    // A scenario with small index blocks also has small batches of runs and few stored links.
+    // A scenario with small index blocks also has small batches of runs and discards, and few stored links.
     let (max_batch_runs, max_leaf_links) = (store.index_block_entries, store.index_block_entries);
     StorageConfig {
-        store: StoreOptions { max_batch_runs, max_leaf_links, ..store },
+        store: StoreOptions {
+            max_batch_runs,
+            max_leaf_links,
+            max_block_discards: max_batch_runs,
+            ..store
+        },
         cache_bytes: Some(unit_bytes * choose_value(&[1, 16, 1024], random)),
         flush_bytes: unit_bytes * choose_value(&[1, 4], random),
         flush_commit_count: choose_value(&[4, 64], random),

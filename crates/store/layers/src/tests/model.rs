@@ -64,6 +64,7 @@ impl ModelTest {
             max_batch_runs: *[1, 3, MAX_RUN_COUNT, MAX_RUN_COUNT, MAX_RUN_COUNT]
                 .choose(&mut random)
                 .unwrap(),
+            max_block_discards: [1, 3, 4096][seed as usize % 3],
             min_manifest_log_bytes: 2000,
             file_per_segment: random.random_bool(0.2),
             ..StoreOptions::default()

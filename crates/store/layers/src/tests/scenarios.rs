@@ -276,18 +276,22 @@ fn charge_discards_only_at_pages_where_they_change() {
     );
 }
 
-/// An open bug: see journal/bugs/storage/truncations-slow-reads.md.
 #[test]
-#[should_panic(expected = "each read decodes the root block again")]
-fn expect_failure_root_with_many_discards_exceeds_a_cache_shard() {
+fn read_from_the_cache_when_a_layer_has_more_discards_than_a_shard_holds() {
     let (mut model, _) = create_tenant(64);
-    let replica = Replica::new(1, StoreOptions { cache_bytes: 1 << 20, ..StoreOptions::default() });
+    let options =
+        StoreOptions { cache_bytes: 1 << 20, max_block_discards: 128, ..StoreOptions::default() };
+    let replica = Replica::new(1, options);
     let positions = add_many_discards(&mut model);
     replica.flush_all(&model).unwrap();
     replica.check_position(&model, positions[0]).unwrap();
-    let mut blocks = replica.store.files.cache.indexes.iter();
-    let has_root = blocks.any(|(_, block)| matches!(block, CachedBlock::Root(_)));
+    let blocks = Vec::from_iter(replica.store.files.cache.indexes.iter().map(|(_, block)| block));
+    let has_root = blocks.iter().any(|block| matches!(block, CachedBlock::Root(_)));
     assert!(has_root, "each read decodes the root block again");
+    assert_eq!(blocks.iter().filter(|block| matches!(block, CachedBlock::Discards(_))).count(), 1);
+    for &position in positions.iter().step_by(37) {
+        replica.check_position(&model, position).unwrap();
+    }
 }
 
 /// The page spans many index blocks, so the read misses the cache after the layer's oldest delta.
