@@ -12,11 +12,23 @@ of 0.30 to 0.38 s after the truncations, and 0.19 to 0.63 s before them, in a de
 **Rejected options.** One union per layer fails for a page that a single old discard covers, as after a `VACUUM`. A map from each page to its
 newest discard answers only reads at the head.
 
-**Still open.** A layer's root block holds all its discards, at 48 bytes each in the cache. A root that exceeds a cache shard, a 32nd of
-the memory budget, is decoded for each page. By that arithmetic, the default budget has room for about 700,000 retained truncations of one
-segment. Beyond that, the discards need blocks of their own, which was not built.
+**A second cause.** A layer's root block holds all its discards, at 48 bytes each in the cache. A root that exceeded a cache shard, a 32nd of
+the memory budget, was read and decoded for each page.
 
-**Tests.** `discard::tests` and `read_positions_between_many_discards` in `pagefork-layers`.
-`expect_failure_root_with_many_discards_exceeds_a_cache_shard` shows the open case.
+**Second fix.** When a root with more than 4,096 discards is decoded, they are replaced with the offset, checksum and bounds of each 4,096.
+A lookup loads only the parts that it needs, as cached blocks. Storing such blocks separately would also make a layer's first read cheap,
+but it needs a new format, and would not help existing files. So the first read, and each scan or merge, still decodes the whole root.
+
+| One page, with 500,000 discards and a cache of 256 MiB | Undivided root | Divided root |
+|---|---|---|
+| Disk reads for the first request | 7.0 MB | 7.0 MB |
+| Disk reads for each later request | 7.0 MB | 0 |
+| Time of a later request, in a development build on a busy machine | 1.1 s | Under 0.3 ms |
+
+The first attempt returned wrong pages, which the model test showed. A read that had found an image, and then missed a block of discards,
+counted as complete when it resumed.
+
+**Tests.** `discard::tests`, `read_positions_between_many_discards` and `read_from_the_cache_when_a_layer_has_more_discards_than_a_shard_holds`
+in `pagefork-layers`. The model test and the simulator use blocks of 1 to 16 discards.
 
 **Cost.** About 160 bytes of memory for each timeline that has discards in a layer.
