@@ -1,12 +1,13 @@
 //! Runs the browser tests in console/tests against the console that a real cluster serves.
 //!
-//! The test is reported as ignored without Chromium, which is `CHROMIUM_PATH` or else on `PATH`. With
-//! `PAGEFORK_REQUIRE_ALL_TESTS` set, as in CI, it fails instead.
+//! Chromium is `CHROMIUM_PATH`, or else `chromium` on `PATH`.
 
 use std::{env, path::PathBuf, process::ExitCode};
 
-use libtest_mimic::{Arguments, Completion, Failed, Trial};
-use pagefork_test_support::{TestCluster, create_client_command, use_single_nodes};
+use libtest_mimic::{Arguments, Completion, Failed};
+use pagefork_test_support::{
+    TestCluster, create_client_command, create_trial_with_requirements, use_single_nodes,
+};
 
 const CONSOLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../console");
 
@@ -19,13 +20,8 @@ fn find_browser() -> Option<PathBuf> {
 }
 
 async fn run_browser_tests() -> Result<Completion, Failed> {
-    let Some(browser_path) = find_browser() else {
-        let reason = "chromium is not on PATH, and CHROMIUM_PATH is not set";
-        return match env::var_os("PAGEFORK_REQUIRE_ALL_TESTS") {
-            Some(_) => Err(reason.into()),
-            None => Ok(Completion::ignored_with(reason)),
-        };
-    };
+    let browser_path =
+        find_browser().ok_or("chromium is not on PATH, and CHROMIUM_PATH is not set")?;
     let cluster =
         TestCluster::start_with_config(env!("CARGO_BIN_EXE_pagefork"), use_single_nodes).await;
     let description = cluster.get_description();
@@ -43,8 +39,8 @@ async fn run_browser_tests() -> Result<Completion, Failed> {
 }
 
 fn main() -> ExitCode {
-    let trial = Trial::ignorable_test("run_browser_tests", || {
-        tokio::runtime::Runtime::new()?.block_on(run_browser_tests())
-    });
+    let requirements = ["Chromium", "Node.js", "downloads"];
+    let trial =
+        create_trial_with_requirements("run_browser_tests", &requirements, run_browser_tests);
     libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit_code()
 }

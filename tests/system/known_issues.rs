@@ -1,10 +1,6 @@
 //! Runs the scripts in tests/known_issues. Each shows an open bug, and is expected to fail.
-//!
-//! They need root and tests/known_issues/install.sh, so they are reported as ignored unless
-//! `PAGEFORK_REQUIRE_ALL_TESTS` is set, as in CI.
 
 use std::{
-    env,
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt,
     path::Path,
@@ -12,8 +8,8 @@ use std::{
     thread,
 };
 
-use libtest_mimic::{Arguments, Completion, Failed, Trial};
-use pagefork_test_support::get_extension_path;
+use libtest_mimic::{Arguments, Completion, Failed};
+use pagefork_test_support::{create_trial_with_requirements, get_extension_path};
 
 const SCRIPT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/known_issues");
 const PYTHON_PATH: &str = "/opt/pagefork-known-issues/venv/bin/python";
@@ -25,9 +21,6 @@ const NAMESPACE_SCRIPT: &str =
     r#"ip link set lo up && mount -t tmpfs tmpfs /dev/shm && timeout -k 60 1200 "$@"; exit $?"#;
 
 fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion, Failed> {
-    if env::var_os("PAGEFORK_REQUIRE_ALL_TESTS").is_none() {
-        return Ok(Completion::ignored_with("needs root and PAGEFORK_REQUIRE_ALL_TESTS"));
-    }
     let output = Command::new("unshare")
         .args(["--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c", NAMESPACE_SCRIPT])
         .args(["sh", PYTHON_PATH])
@@ -41,7 +34,9 @@ fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion,
     let last_line = stdout.trim_end().lines().last().unwrap_or_default();
     match output.status.code() {
         Some(EXIT_CODE_VIOLATION) => Ok(Completion::Completed),
-        Some(EXIT_CODE_INCONCLUSIVE) => Ok(Completion::ignored_with(last_line)),
+        Some(EXIT_CODE_INCONCLUSIVE) => {
+            Ok(Completion::ignored_with(format!("inconclusive: {last_line}")))
+        }
         Some(0) => {
             Err("the bug is gone; remove its script and its entry in known-issues.md".into())
         }
@@ -64,9 +59,11 @@ fn main() -> std::io::Result<ExitCode> {
         let (entry, binary_directory) = (entry?, directory.path().to_owned());
         if let Some(name) = entry.file_name().to_string_lossy().strip_suffix(".py") {
             let script_path = entry.path().to_owned();
-            trials.push(Trial::ignorable_test(format!("expect_failure::{name}"), move || {
-                run_script(&script_path, &binary_directory)
-            }));
+            trials.push(create_trial_with_requirements(
+                format!("expect_failure::{name}"),
+                &["root", "tests/known_issues/install.sh"],
+                async move || run_script(&script_path, &binary_directory),
+            ));
         }
     }
     let mut arguments = Arguments::from_args();

@@ -1,7 +1,4 @@
 //! Opens the data that earlier releases wrote, which tests/releases holds, and data of a newer format.
-//!
-//! A PostgreSQL test is reported as ignored if the machine cannot run PostgreSQL 15. With
-//! `PAGEFORK_REQUIRE_ALL_TESTS` set, as in CI, it fails instead.
 
 use std::{
     env, fs,
@@ -21,14 +18,15 @@ use pagefork_protocol::{
 use pagefork_sdk::{ApiClient, CreateTokenRequest, TokenAccess};
 use pagefork_test_support::{
     ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster,
-    assert_contains, capture_output, create_client_command, use_single_nodes, wait_until,
+    assert_contains, capture_output, create_client_command, create_trial_with_requirements,
+    use_single_nodes, wait_until,
 };
 use pagefork_types::{BootstrapId, TenantId, TokenId, codec};
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/releases");
-const MISSING_POSTGRES_MESSAGES: [&str; 3] =
-    ["is not installed", "cannot mount FUSE", "cannot create a sandbox"];
+const ENGINE_REQUIREMENTS: [(&str, &[&str]); 2] =
+    [("sqlite", &["curl", "jq", "xz"]), ("postgres", &["curl", "jq", "xz", "PostgreSQL", "FUSE"])];
 
 fn extract_release_data(release_directory: &Path) -> Result<(fs::File, ClusterDirectory), Failed> {
     // The archive fixes the nodes' ports and the names of their marks, so only one copy can run.
@@ -72,15 +70,7 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
         assert_contains(&result.unwrap_err().message, "a newer release");
     }
 
-    let output = match result {
-        Err(output)
-            if MISSING_POSTGRES_MESSAGES.iter().any(|message| output.contains(message))
-                && env::var_os("PAGEFORK_REQUIRE_ALL_TESTS").is_none() =>
-        {
-            return Ok(Completion::ignored_with("the machine cannot run PostgreSQL 15"));
-        }
-        result => result?,
-    };
+    let output = result?;
     let expected_output =
         fs::read_to_string(release_directory.join(format!("expected-{engine}.txt")))?;
     for (line, expected_line) in output.lines().zip(expected_output.lines()) {
@@ -207,17 +197,21 @@ fn main() -> ExitCode {
     let mut trials = vec![Trial::test("refuse_newer_data_directory", || {
         tokio::runtime::Runtime::new()?.block_on(refuse_newer_data_directory())
     })];
-    trials.push(Trial::test("revoke_only_tokens_whose_descendants_are_known", || {
-        tokio::runtime::Runtime::new()?.block_on(revoke_only_tokens_whose_descendants_are_known())
-    }));
+    trials.push(create_trial_with_requirements(
+        "revoke_only_tokens_whose_descendants_are_known",
+        &["xz"],
+        async || {
+            revoke_only_tokens_whose_descendants_are_known().await?;
+            Ok(Completion::Completed)
+        },
+    ));
     let entries = fs::read_dir(RELEASES_DIRECTORY).expect("cannot list the releases");
     for entry in entries.map(Result::unwrap).filter(|entry| entry.path().is_dir()) {
-        trials.extend(["sqlite", "postgres"].map(|engine| {
+        trials.extend(ENGINE_REQUIREMENTS.map(|(engine, requirements)| {
             let name = format!("read_release_data::{}::{engine}", entry.file_name().display());
             let release_directory = entry.path();
-            Trial::ignorable_test(name, move || {
-                tokio::runtime::Runtime::new()?
-                    .block_on(read_release_data(release_directory, engine))
+            create_trial_with_requirements(name, requirements, async move || {
+                read_release_data(release_directory, engine).await
             })
         }));
     }

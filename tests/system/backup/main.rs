@@ -1,7 +1,4 @@
 //! Backup and restore on real clusters.
-//!
-//! The S3 test is reported as ignored if SeaweedFS's `weed` is neither on `PATH` nor in
-//! `/opt/seaweedfs/bin`. With `PAGEFORK_REQUIRE_ALL_TESTS` set, as in CI, it fails instead.
 
 mod costs;
 mod digests;
@@ -16,29 +13,21 @@ mod proxy;
 mod recovery;
 mod s3;
 
-use std::{env, process::ExitCode};
+use std::process::ExitCode;
 
-use libtest_mimic::{Arguments, Trial};
-
-fn create_trial<F: Future<Output = ()>>(
-    name: &str,
-    test: impl FnOnce() -> F + Send + 'static,
-) -> Trial {
-    Trial::test(name, move || {
-        tokio::runtime::Runtime::new()?.block_on(test());
-        Ok(())
-    })
-}
+use libtest_mimic::{Arguments, Completion};
+use pagefork_test_support::create_trial_with_requirements;
 
 macro_rules! create_trial {
-    ($test:path) => {
-        create_trial(stringify!($test), $test)
+    ($test:path $(, needs $requirement:literal)?) => {
+        create_trial_with_requirements(stringify!($test), &[$($requirement)?], async || {
+            $test().await;
+            Ok(Completion::Completed)
+        })
     };
 }
 
 fn main() -> ExitCode {
-    let is_s3_skipped =
-        s3::find_server().is_none() && env::var_os("PAGEFORK_REQUIRE_ALL_TESTS").is_none();
     let trials = vec![
         create_trial!(costs::read_no_shared_pack_until_its_verification_is_due),
         create_trial!(costs::store_small_changes_of_branches_as_deltas),
@@ -99,7 +88,7 @@ fn main() -> ExitCode {
         create_trial!(recovery::restore_small_changes_as_deltas),
         create_trial!(recovery::separate_tenants_with_one_name),
         create_trial!(recovery::share_pages_between_forks),
-        create_trial!(s3::recover_from_bucket).with_ignored_flag(is_s3_skipped),
+        create_trial!(s3::recover_from_bucket, needs "SeaweedFS"),
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

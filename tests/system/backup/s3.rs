@@ -13,7 +13,7 @@ const SECRET_KEY: &str = "secret-key-of-the-test";
 /// No outgoing connection takes a port of this address between its selection and the server's start.
 const HOST: &str = "127.0.0.83";
 
-pub fn find_server() -> Option<PathBuf> {
+fn find_server() -> Option<PathBuf> {
     let search_path = env::var_os("PATH").unwrap_or_default();
     let directories = env::split_paths(&search_path).chain(["/opt/seaweedfs/bin".into()]);
     directories.map(|directory| directory.join("weed")).find(|path| path.is_file())
@@ -37,21 +37,22 @@ pub async fn recover_from_bucket() {
     let port_options = services
         .into_iter()
         .flat_map(|service| [format!("-{service}.port"), format!("-{service}.port.grpc")]);
-    let _server = Command::new(find_server().expect("SeaweedFS is not installed"))
-        .args(["server", "-dir=.", &format!("-ip={HOST}"), "-master.telemetry=false"])
-        .args(["-master.peers=none", "-master.volumeSizeLimitMB=64", "-volume.max=32"])
-        .args(["-volume.minFreeSpace=0", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"])
-        .args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"])
-        .args(port_options.zip(ports).map(|(option, port)| format!("{option}={port}")))
-        .current_dir(directory)
-        .env_clear()
-        .envs([("HOME", directory), ("TMPDIR", directory)])
-        .stdin(Stdio::null())
-        .stdout(Stdio::null())
-        .stderr(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
+    let _server =
+        Command::new(find_server().expect("weed is neither on PATH nor in /opt/seaweedfs/bin"))
+            .args(["server", "-dir=.", &format!("-ip={HOST}"), "-master.telemetry=false"])
+            .args(["-master.peers=none", "-master.volumeSizeLimitMB=64", "-volume.max=32"])
+            .args(["-volume.minFreeSpace=0", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"])
+            .args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"])
+            .args(port_options.zip(ports).map(|(option, port)| format!("{option}={port}")))
+            .current_dir(directory)
+            .env_clear()
+            .envs([("HOME", directory), ("TMPDIR", directory)])
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
 
     let endpoint = format!("http://{HOST}:{}", ports[0]);
     let builder = AmazonS3Builder::new().with_endpoint(&endpoint).with_allow_http(true);

@@ -9,9 +9,11 @@ use std::{
     process::ExitCode,
 };
 
-use libtest_mimic::{Arguments, Failed, Trial};
+use libtest_mimic::{Arguments, Completion, Failed, Trial};
 use pagefork_launcher::{ClusterDirectory, PortReservations};
-use pagefork_test_support::{capture_output, create_client_command, get_extension_path};
+use pagefork_test_support::{
+    capture_output, create_client_command, create_trial_with_requirements, get_extension_path,
+};
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 const REPOSITORY_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
@@ -21,6 +23,17 @@ const START_CLUSTER: &str = "start_cluster --log-nodes 1 --storage-nodes 1 --con
     export PAGEFORK_TOKEN=$(cat pagefork-data/admin-token)";
 const CREATE_TENANT: &str = r#"pagefork tenant create acme
     pagefork sql acme main "CREATE TABLE users (name TEXT); INSERT INTO users VALUES ('Ada')""#;
+const CREATE_DATABASE_FILES: &str = "mkdir customers
+    sqlite3 customers/initech.db 'CREATE TABLE orders (id)'
+    cp customers/initech.db app.db";
+/// Each text that shows in a page's script that it needs another program, with that program.
+const REQUIREMENTS: [(&str, &str); 5] = [
+    ("curl ", "curl"),
+    ("jq ", "jq"),
+    ("sqlite3 ", "sqlite3"),
+    ("npm ", "Node.js, downloads"),
+    ("--engine postgres", "PostgreSQL, FUSE"),
+];
 
 fn list_pages() -> Vec<PathBuf> {
     let repository = Path::new(REPOSITORY_PATH);
@@ -50,31 +63,42 @@ fn translate_line(line: &str) -> String {
     }
 }
 
-async fn run_examples(examples: &str) -> Result<(), Failed> {
-    let (directory, mut ports) =
-        (ClusterDirectory::create_temporary()?, PortReservations::default());
-    let address = format!("127.0.0.1:{}", ports.reserve_free_port(Ipv4Addr::LOCALHOST.into())?);
-    let mut script = vec![include_str!("prelude.sh"), "set -x"];
+/// Returns `examples` after the commands that create what they assume.
+fn prepend_setup(examples: &str) -> String {
+    let mut script = vec!["set -x"];
     if examples.contains("start_cluster") {
         // Such a page starts from nothing.
-        script.push("rm app.db; unset PAGEFORK_TOKEN");
+        script.push("unset PAGEFORK_TOKEN");
     } else {
         script.push(START_CLUSTER);
         if !examples.contains("tenant create acme") {
             script.push(CREATE_TENANT);
         }
     }
+    if examples.contains("--directory customers") {
+        script.push(CREATE_DATABASE_FILES);
+    }
     script.push(examples);
+    script.join("\n")
+}
+
+async fn run_script(script: &str) -> Result<Completion, Failed> {
+    let (directory, mut ports) =
+        (ClusterDirectory::create_temporary()?, PortReservations::default());
+    let address = format!("127.0.0.1:{}", ports.reserve_free_port(Ipv4Addr::LOCALHOST.into())?);
     let binary_directory = Path::new(BINARY_PATH).parent().unwrap().display();
     let mut command = create_client_command("bash", &format!("http://{address}"), "");
     command
-        .args(["-c", &script.join("\n").replace(DEFAULT_ADDRESS, &address)])
+        .args([
+            "-c",
+            &[include_str!("prelude.sh"), script].concat().replace(DEFAULT_ADDRESS, &address),
+        ])
         .env("PATH", format!("{binary_directory}:{}", env::var("PATH")?))
         .env("REPOSITORY_PATH", REPOSITORY_PATH)
         .env("EXTENSION_PATH", get_extension_path())
         .current_dir(directory.get_path());
     capture_output(&mut command).await?;
-    Ok(())
+    Ok(Completion::Completed)
 }
 
 /// Returns the anchor that GitHub gives a heading.
@@ -117,11 +141,16 @@ fn main() -> ExitCode {
         if examples.is_empty() || name == "benchmarks" {
             continue;
         }
-        let is_ignored = examples.contains("--engine postgres")
-            && env::var_os("PAGEFORK_REQUIRE_ALL_TESTS").is_none();
-        let run = move || tokio::runtime::Runtime::new()?.block_on(run_examples(&examples));
-        trials
-            .push(Trial::test(format!("run_examples::{name}"), run).with_ignored_flag(is_ignored));
+        let script = prepend_setup(&examples);
+        let requirements: Vec<_> = REQUIREMENTS
+            .iter()
+            .filter_map(|&(text, requirement)| script.contains(text).then_some(requirement))
+            .collect();
+        trials.push(create_trial_with_requirements(
+            format!("run_examples::{name}"),
+            &requirements,
+            async move || run_script(&script).await,
+        ));
     }
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

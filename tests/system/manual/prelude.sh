@@ -41,9 +41,7 @@ assert_result() {
 
 # The files that the examples name.
 cp -r "$REPOSITORY_PATH/examples" .
-mkdir customers lib
+mkdir lib
 ln -s "$EXTENSION_PATH" lib/libpagefork.so
-sqlite3 customers/initech.db 'CREATE TABLE orders (id)'
-cp customers/initech.db app.db
 printf '#!/bin/sh\nexec psql "%s" -c "TABLE orders"\n' "\$DATABASE_URL" >manage.py
 chmod +x manage.py

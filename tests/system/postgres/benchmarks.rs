@@ -10,7 +10,7 @@ use crate::fixture::{BINARY_PATH, Fixture, TestResult};
 
 /// Returns the JSON that `pagefork ARGUMENTS` prints.
 async fn run_for_report(major_version: u8, arguments: &str) -> TestResult<Value> {
-    // Skips the test on a machine that cannot run PostgreSQL tenants.
+    // Reports the missing requirement on a machine that cannot run PostgreSQL tenants.
     drop(Fixture::start(major_version).await?);
     let directory = tempfile::tempdir().unwrap();
     // The local server runs as another user if the test runs as root.

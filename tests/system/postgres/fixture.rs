@@ -17,8 +17,8 @@ pub const TESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..
 pub const TENANT: &str = "acme";
 
 /// Why a test cannot run on this machine.
-pub struct Skip(pub String);
-pub type TestResult<T = ()> = Result<T, Skip>;
+pub struct MissingRequirement(pub String);
+pub type TestResult<T = ()> = Result<T, MissingRequirement>;
 
 /// A cluster with two query nodes and a PostgreSQL tenant, whose `main` the first node owns.
 pub struct Fixture {
@@ -48,7 +48,7 @@ impl Fixture {
             .and_then(|installations| {
                 select_installation(&installations, Some(major_version)).cloned()
             })
-            .map_err(|error| Skip(error.message))?;
+            .map_err(|error| MissingRequirement(error.message))?;
         let cluster = start_cluster(arguments, log_node_count).await;
         let admin = match arguments.iter().position(|&argument| argument == "--tls-cert") {
             Some(index) => cluster.client.with_ca_file(arguments[index + 1].as_ref()).unwrap(),
@@ -57,7 +57,7 @@ impl Fixture {
         let token = match admin.create_tenant(&create_tenant_request(TENANT, major_version)).await {
             Ok(created) => created.token,
             Err(error) if is_machine_unsuitable(&error.to_string()) => {
-                return Err(Skip(error.to_string()));
+                return Err(MissingRequirement(error.to_string()));
             }
             Err(error) => panic!("cannot create a tenant: {error}"),
         };

@@ -30,7 +30,7 @@ impl SmallDisk {
         let copy = tempfile::tempdir().unwrap();
         copy_content(&directory, copy.path()).await;
         mount("tmpfs", &directory, "tmpfs", MountFlags::empty(), c"size=240m")
-            .map_err(|cause| Skip(format!("cannot mount a tmpfs: {cause}")))?;
+            .map_err(|cause| MissingRequirement(format!("cannot mount a tmpfs: {cause}")))?;
         let disk = Self(directory);
         copy_content(copy.path(), &disk.0).await;
         fixture.cluster.start_node(node_id).await.unwrap();

@@ -1,7 +1,4 @@
 //! PostgreSQL tenants on real clusters.
-//!
-//! A test is reported as ignored if its major version is not installed, or if the machine does not
-//! permit FUSE or sandboxes. With `PAGEFORK_REQUIRE_ALL_TESTS` set, as in CI, it fails instead.
 
 mod access;
 mod autovacuum;
@@ -29,25 +26,25 @@ mod storage;
 mod storage_quota;
 mod unlogged;
 
-use std::{env, process::ExitCode};
+use std::process::ExitCode;
 
 use libtest_mimic::{Arguments, Completion, Trial};
+use pagefork_test_support::create_trial_with_requirements;
 
-use crate::fixture::{Skip, TestResult};
+use crate::fixture::{MissingRequirement, TestResult};
+
+/// Of the whole suite. Most tests need only PostgreSQL and FUSE.
+const REQUIREMENTS: [&str; 6] = ["PostgreSQL", "FUSE", "root", "Node.js", "Python", "downloads"];
 
 fn create_trial<F: Future<Output = TestResult>>(
     name: &str,
     major_version: u8,
     test: impl FnOnce(u8) -> F + Send + 'static,
 ) -> Trial {
-    Trial::ignorable_test(format!("{name}::version_{major_version}"), move || {
-        match tokio::runtime::Runtime::new()?.block_on(test(major_version)) {
-            Ok(()) => Ok(Completion::Completed),
-            Err(Skip(reason)) if env::var_os("PAGEFORK_REQUIRE_ALL_TESTS").is_some() => {
-                Err(reason.into())
-            }
-            Err(Skip(reason)) => Ok(Completion::ignored_with(reason)),
-        }
+    let name = format!("{name}::version_{major_version}");
+    create_trial_with_requirements(name, &REQUIREMENTS, async move || {
+        test(major_version).await.map_err(|MissingRequirement(message)| message)?;
+        Ok(Completion::Completed)
     })
 }
 

@@ -62,7 +62,9 @@ pub async fn match_local_server(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let script_path = format!("{TESTS_DIRECTORY}/postgres/fetch-regression-suite.sh");
     (try_command(fixture.create_command(script_path).arg(SUITE_DIRECTORY)).await).map_err(
-        |output| Skip(format!("cannot fetch the suite of the installed version: {output}")),
+        |output| {
+            MissingRequirement(format!("cannot fetch the suite of the installed version: {output}"))
+        },
     )?;
     let server = LocalServer::start(&fixture, "pagefork_admin").await;
     let arguments = ["-X", "-f", CREATE_ROLES_PATH, &server.format_url("postgres")];

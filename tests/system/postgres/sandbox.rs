@@ -137,7 +137,7 @@ async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
     let has_cgroup = fs::read_to_string(postmaster.join("cgroup")).unwrap().contains("/instance-");
     if has_cgroup != uses_cgroups {
         assert!(uses_cgroups, "the node created a cgroup despite {arguments:?}");
-        return Err(Skip("the query node is not permitted to create cgroups".into()));
+        return Err(MissingRequirement("the query node is not permitted to create cgroups".into()));
     }
     // Each of these sessions is within the limit of a process, but their sum exceeds the instance's.
     run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
@@ -177,7 +177,7 @@ async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
 }
 
 pub async fn refuse_installation_below_tmp(major_version: u8) -> TestResult {
-    // Skips the test on a machine without sandboxes.
+    // Reports the missing requirement on a machine without sandboxes.
     drop(Fixture::start(major_version).await?);
     let directory = tempfile::TempDir::new_in("/tmp").unwrap();
     let path = directory.path().to_str().unwrap();
@@ -190,7 +190,7 @@ pub async fn refuse_installation_below_tmp(major_version: u8) -> TestResult {
 }
 
 pub async fn create_no_tenant_if_initdb_fails(major_version: u8) -> TestResult {
-    // Skips the test on a machine without sandboxes.
+    // Reports the missing requirement on a machine without sandboxes.
     drop(Fixture::start(major_version).await?);
     let directory = tempfile::TempDir::new_in("/var/tmp").unwrap();
     let path = directory.path().to_str().unwrap();

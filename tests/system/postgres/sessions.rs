@@ -192,7 +192,9 @@ pub async fn terminate_paused_backend(major_version: u8) -> TestResult {
     let session = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
     let pids @ [_, backend_pid] = find_processes(&fixture, &session).await;
     if !fs::read_to_string(format!("/proc/{backend_pid}/cgroup")).unwrap().contains("/instance-") {
-        return Err(Skip("a query node without cgroups may resume the stopped backend".into()));
+        return Err(MissingRequirement(
+            "a query node without cgroups may resume the stopped backend".into(),
+        ));
     }
     pids.into_iter().for_each(|pid| kill_process(pid, Signal::STOP).unwrap());
     let (result, ()) = tokio::join!(try_query(&session, "INSERT INTO items VALUES (1)"), async {

@@ -213,7 +213,7 @@ pub async fn leave_the_disk_reserve_free(major_version: u8) -> TestResult {
     run_query(&session, "CREATE TEMPORARY TABLE pages (content text) WITH (fillfactor = 10)").await;
     let directory = get_mount_point(&fixture).with_file_name("spill");
     mount("tmpfs", &directory, "tmpfs", MountFlags::empty(), c"size=32m")
-        .map_err(|cause| Skip(format!("cannot mount a tmpfs: {cause}")))?;
+        .map_err(|cause| MissingRequirement(format!("cannot mount a tmpfs: {cause}")))?;
     let sql = "INSERT INTO pages SELECT repeat('x', 1000) FROM generate_series(1, 50000)";
     let result = try_query(&session, sql).await;
     let volume = rustix::fs::statvfs(&directory).unwrap();

@@ -1,6 +1,7 @@
 //! Helpers for tests on real processes.
 
 mod commands;
+mod trials;
 
 use std::{
     fmt::Debug,
@@ -14,6 +15,7 @@ pub use commands::{
 };
 pub use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole};
 use pagefork_sdk::ApiClient;
+pub use trials::create_trial_with_requirements;
 
 /// Long enough for a loaded 2-core machine. Only a failing test waits for this long.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
