@@ -145,6 +145,7 @@ async fn refuse_to_start_without_usable_tls() {
 }
 
 #[tokio::test]
+#[ignore = "needs sqlite3"]
 async fn serve_the_sqlite_extension_over_tls() {
     let certificates = Certificates::generate();
     let cluster = certificates.start_cluster().await;

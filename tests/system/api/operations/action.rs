@@ -74,6 +74,7 @@ async fn run_action_with_inputs(
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn create_reuse_recreate_and_delete_branch() {
     let fixture = &Fixture::start().await;
     for name in ["pr-12", "renovate/@types/größe", r#"a$(>x)`>y`;>z"'\%2F#{1,2}"#, "--help", "@x"]
@@ -99,6 +100,7 @@ async fn create_reuse_recreate_and_delete_branch() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn refuse_permanent_branch_and_report_errors() {
     let fixture = &Fixture::start().await;
     fixture
@@ -125,6 +127,7 @@ async fn refuse_permanent_branch_and_report_errors() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn refuse_a_permanent_branch_that_got_a_ttl() {
     let fixture = &Fixture::start().await;
     fixture
@@ -144,6 +147,7 @@ async fn refuse_a_permanent_branch_that_got_a_ttl() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn refuse_names_that_are_not_utf8() {
     let fixture = &Fixture::start().await;
     // jq would turn the Latin-1 name into this one.
@@ -162,6 +166,7 @@ async fn refuse_names_that_are_not_utf8() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn refuse_a_permanent_successor_of_the_branch() {
     let fixture = &Fixture::start().await;
     for (operation, suffix) in
@@ -178,6 +183,7 @@ async fn refuse_a_permanent_successor_of_the_branch() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn keep_the_branch_when_its_replacement_is_refused() {
     let fixture = &Fixture::start().await;
     run_action_with_inputs(fixture, &[("branch", "base")]).await.unwrap();
@@ -199,6 +205,7 @@ async fn keep_the_branch_when_its_replacement_is_refused() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn recreate_a_branch_at_max_branches() {
     let fixture = &Fixture::start().await;
     let body = r#"{"quota": {"max_branches": 2}}"#;
@@ -216,6 +223,7 @@ async fn recreate_a_branch_at_max_branches() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn repeat_a_fork_until_the_overload_ends() {
     let fixture = &Fixture::start().await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -43,6 +43,7 @@ async fn list_each_branch_of_a_cycle_once() {
 }
 
 #[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn check_every_precondition_header_line() {
     let fixture = Fixture::start().await;
     let script = r#"id=$(pagefork branch create acme job --ttl 1h --json | jq .timeline_id)

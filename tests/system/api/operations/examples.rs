@@ -19,6 +19,7 @@ async fn copy_example(name: &str) -> TempDir {
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn run_pytest_example() {
     let (directory, fixture) = tokio::join!(copy_example("pytest"), Fixture::start());
     let pytest_path = format!("{REPOSITORY_PATH}/tests/clients/.venv/bin/pytest");
@@ -30,6 +31,7 @@ async fn run_pytest_example() {
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn run_node_example_twice() {
     let (directory, fixture) = tokio::join!(copy_example("node"), Fixture::start());
     let modules_path = format!("{REPOSITORY_PATH}/tests/clients/node_modules");
@@ -44,6 +46,7 @@ async fn run_node_example_twice() {
 }
 
 #[tokio::test]
+#[ignore = "needs sqlite3"]
 async fn install_from_release_archive() {
     let (directory, fixture) = (TempDir::new().unwrap(), Fixture::start().await);
     let script = r#"set -e

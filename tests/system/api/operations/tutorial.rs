@@ -21,6 +21,7 @@ async fn execute_statements(fixture: &Fixture, script: &str) {
 }
 
 #[tokio::test]
+#[ignore = "needs jq"]
 async fn restore_a_table_after_later_commits_and_schema_changes() {
     let fixture = Fixture::start().await;
     execute_statements(&fixture, "DROP TABLE users; CREATE TABLE events (body); ANALYZE").await;
@@ -30,6 +31,7 @@ async fn restore_a_table_after_later_commits_and_schema_changes() {
 }
 
 #[tokio::test]
+#[ignore = "needs sqlite3"]
 async fn copy_back_nul_characters_the_sequence_and_indexes() {
     let fixture = Fixture::start().await;
     let script =
@@ -52,6 +54,7 @@ async fn copy_back_nul_characters_the_sequence_and_indexes() {
 }
 
 #[tokio::test]
+#[ignore = "needs jq"]
 async fn undo_the_last_commit_at_its_previous_lsn() {
     let fixture = Fixture::start().await;
     execute_statements(&fixture, "INSERT INTO users VALUES ('Grace'); DELETE FROM users").await;
@@ -62,6 +65,7 @@ async fn undo_the_last_commit_at_its_previous_lsn() {
 }
 
 #[tokio::test]
+#[ignore = "needs jq"]
 async fn restore_the_rows_of_a_table_that_was_created_again() {
     let fixture = Fixture::start().await;
     let script = "DROP TABLE users; CREATE TABLE users (name); CREATE INDEX names ON users (name)";
@@ -71,6 +75,7 @@ async fn restore_the_rows_of_a_table_that_was_created_again() {
 }
 
 #[tokio::test]
+#[ignore = "needs jq"]
 async fn skip_the_reset_without_a_new_fork_that_has_the_rows() {
     for setup in
         ["pagefork sql acme main 'DELETE FROM users'", "pagefork branch create acme rescued"]
@@ -87,6 +92,7 @@ async fn skip_the_reset_without_a_new_fork_that_has_the_rows() {
 }
 
 #[tokio::test]
+#[ignore = "needs sqlite3"]
 async fn copy_back_blobs_and_forward_references_without_a_rowid() {
     let fixture = Fixture::start().await;
     let script = "DROP TABLE users;
@@ -103,6 +109,7 @@ async fn copy_back_blobs_and_forward_references_without_a_rowid() {
 }
 
 #[tokio::test]
+#[ignore = "needs sqlite3"]
 async fn copy_back_exact_reals() {
     let fixture = Fixture::start().await;
     let script = "DROP TABLE users; CREATE TABLE users (name);

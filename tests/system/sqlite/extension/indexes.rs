@@ -22,16 +22,19 @@ async fn run_scenario(name: &str, library_directory: &str) {
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn allow_only_portable_indexes_in_system_library() {
     run_scenario("use_expression_indexes", "").await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn refuse_full_text_writes_in_system_library() {
     run_scenario("write_full_text_tables", "").await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn allow_every_index_in_shipped_library() {
     let directory = tempfile::tempdir().unwrap();
     let script_path =

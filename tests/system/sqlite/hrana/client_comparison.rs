@@ -164,12 +164,14 @@ async fn compare_with_local_file(
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn compare_python_libsql() {
     let interpreter = [".venv/bin/python", "comparison/interpreter.py", "libsql"];
     compare_with_local_file(&interpreter, "http", generate_python_program).await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn compare_turso_serverless() {
     let interpreter = [".venv/bin/python", "comparison/interpreter.py", "turso_serverless"];
     compare_with_local_file(&interpreter, "http", generate_python_program).await;
@@ -183,11 +185,13 @@ async fn compare_libsql_client(scheme: &str) {
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn compare_libsql_client_over_http() {
     compare_libsql_client("http").await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn compare_libsql_client_over_websocket() {
     compare_libsql_client("ws").await;
 }
@@ -207,6 +211,7 @@ fn end_transactions_after_rollback(mut program: Program) -> Program {
 
 /// The client has its own workspace, because it links another SQLite.
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn compare_rust_libsql() {
     let target_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/libsql-interpreter");
     let mut command =

@@ -73,31 +73,37 @@ async fn run_client_program(arguments: &[&str]) {
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn run_libsql_client_over_http() {
     run_client_program(&["node", "libsql-client.js", "http"]).await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn run_libsql_client_over_websocket() {
     run_client_program(&["node", "libsql-client.js", "ws"]).await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn run_drizzle() {
     run_client_program(&["node", "drizzle-client.js"]).await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn run_python_libsql() {
     run_client_program(&[".venv/bin/python", "python_client.py", "libsql"]).await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn run_turso_serverless() {
     run_client_program(&[".venv/bin/python", "python_client.py", "turso_serverless"]).await;
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn keep_the_session_of_python_libsql() {
     install_clients().await;
     let fixture = Fixture::start().await;
@@ -108,6 +114,7 @@ async fn keep_the_session_of_python_libsql() {
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn run_branch_jobs_with_libsql_client() {
     install_clients().await;
     let fixture = Fixture::start().await;
@@ -119,6 +126,7 @@ async fn run_branch_jobs_with_libsql_client() {
 
 /// Each driver idles inside and outside a transaction, on a node that stays up and on one that restarts.
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn keep_idle_clients_working() {
     const IDLE_DURATION: Duration = Duration::from_secs(60);
     install_clients().await;
@@ -160,6 +168,7 @@ async fn keep_idle_clients_working() {
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn keep_python_transactions_atomic_while_nodes_fail() {
     install_clients().await;
     let fixture = Fixture::start().await;

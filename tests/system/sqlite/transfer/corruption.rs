@@ -158,6 +158,7 @@ async fn keep_live_pages_of_a_corrupt_freelist_in_a_commit() {
 
 /// The transaction uses up the first trunk page, and so writes the second, which references a live page.
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs sqlite3"]
 async fn keep_live_pages_of_a_corrupt_freelist_in_an_extension_commit() {
     const PAGE_BYTES: usize = 512;
     let fixture = Fixture::start().await;
@@ -184,6 +185,7 @@ async fn keep_live_pages_of_a_corrupt_freelist_in_an_extension_commit() {
 
 /// The transaction takes one of two references to a page, after which the freelist looks consistent.
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs sqlite3"]
 async fn keep_live_pages_of_an_inconsistent_freelist_in_an_extension_commit() {
     const PAGE_BYTES: usize = 512;
     let fixture = Fixture::start().await;

@@ -35,6 +35,7 @@ async fn check_export(fixture: &Fixture, tenant: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs sqlite3"]
 async fn erase_rows_deleted_through_hrana_and_the_extension() {
     let fixture = Fixture::start().await;
     let client = &fixture.cluster.client;
@@ -100,6 +101,7 @@ async fn erase_rows_deleted_before_an_import() {
 
 /// SQLite does not journal free pages, so a rollback to a savepoint does not restore their zeros.
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs sqlite3"]
 async fn erase_free_pages_that_a_rolled_back_statement_filled() {
     const ROLLBACK_SQL: &str =
         "BEGIN; SAVEPOINT copy; CREATE TABLE copies AS SELECT email FROM people;
@@ -233,6 +235,7 @@ async fn store_no_deleted_row_at_any_position_of_an_upload() {
 
 /// Without a schema name, the pragma changes every database, and calls only the VFS of the main one.
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs sqlite3"]
 async fn keep_secure_delete_of_an_attached_branch_inside_a_transaction() {
     let fixture = Fixture::start().await;
     let (token, client) = (fixture.create_tenant("acme").await, &fixture.cluster.client);

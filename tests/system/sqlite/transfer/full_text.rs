@@ -142,6 +142,7 @@ async fn expect_failure_upload_misses_stale_fts4_tokens_after_the_lookup_limit()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs sqlite3"]
 async fn refuse_a_dump_without_rowids_if_an_index_may_refer_to_them() {
     const QUERY: &str = "SELECT notes.body FROM search JOIN notes ON notes.rowid = search.rowid
         WHERE search MATCH 'report'";

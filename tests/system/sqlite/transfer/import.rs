@@ -178,6 +178,7 @@ async fn import_one_snapshot_during_commits_and_checkpoints() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs sqlite3"]
 async fn import_dump_in_every_encoding_and_from_standard_input() {
     let fixture = Fixture::start().await;
     let local = fixture.create_database("source.db", "", 700);
@@ -266,6 +267,7 @@ async fn import_fork_and_export_past_the_lock_page() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs curl"]
 async fn read_the_wal_of_standard_input_or_refuse_the_stream() {
     let fixture = Fixture::start().await;
     let settings = "PRAGMA journal_mode = wal; PRAGMA wal_autocheckpoint = 0";
@@ -360,6 +362,7 @@ async fn refuse_a_stale_or_corrupt_fts4_index_of_external_content() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs sqlite3"]
 async fn import_a_dump_after_the_last_autoincrement_table_was_dropped() {
     let fixture = Fixture::start().await;
     let script = "CREATE TABLE dropped (id INTEGER PRIMARY KEY AUTOINCREMENT); DROP TABLE dropped;
