@@ -1,6 +1,6 @@
 # Dividing the catalog without changing its snapshot
 
-**Problem.** The catalog had 45 files in nearly one directory, and most of them imported each other. Any file could change any of the 35 fields of `Tenant`.
+**Problem.** The catalog had 45 files in nearly one directory, and those that held the state imported each other. Any file could change any of the 35 fields of `Tenant`.
 Five tested the SQL engine, and a comparison such as `>= V4` did not say which of that version's eleven rules it meant.
 
 | Question | Rejected | Chosen |
