@@ -64,39 +64,72 @@ pub fn run_tier(tier: Tier) -> Result<()> {
         }
     };
     let mut process = command.stdout(Stdio::piped()).spawn()?;
-    let mut skipped_tests = BTreeMap::<String, Vec<String>>::new();
+    let mut report = Report::default();
     for line in BufReader::new(process.stdout.take().expect("stdout is piped")).split(b'\n') {
         let line = String::from_utf8_lossy(&line?).into_owned();
         println!("{line}");
-        if let Some((name, reason)) = parse_skipped_test(&line) {
-            skipped_tests.entry(reason.to_owned()).or_default().push(name.to_owned());
-        }
+        report.record_line(&line);
     }
-    for (reason, names) in &skipped_tests {
-        println!("Skipped {} ({reason}):\n    {}", names.len(), names.join("\n    "));
-    }
+    report.print_summary();
     ensure!(process.wait()?.success(), "a test failed");
     ensure!(
-        skipped_tests.is_empty() || !matches!(tier, Tier::All),
+        report.skipped_tests.is_empty() || !matches!(tier, Tier::All),
         "the tier `all` must skip no test"
     );
     Ok(())
 }
 
+/// The tests that a harness reported as ignored.
+#[derive(Default)]
+struct Report {
+    /// The names for each reason.
+    skipped_tests: BTreeMap<String, Vec<String>>,
+    /// The scripts of tests/known_issues that ran, but missed the timing of their bug.
+    inconclusive_tests: Vec<String>,
+}
+
+impl Report {
+    fn record_line(&mut self, line: &str) {
+        let Some((name, reason)) = parse_ignored_test(line) else { return };
+        match reason.strip_prefix("inconclusive: ") {
+            Some(cause) => self.inconclusive_tests.push(format!("{name}: {cause}")),
+            None => self.skipped_tests.entry(reason.to_owned()).or_default().push(name.to_owned()),
+        }
+    }
+
+    fn print_summary(&self) {
+        for (reason, names) in &self.skipped_tests {
+            println!("Skipped {} ({reason}):\n    {}", names.len(), names.join("\n    "));
+        }
+        for test in &self.inconclusive_tests {
+            println!("Inconclusive: {test}");
+        }
+    }
+}
+
 /// Returns the name and the reason in a result line of `libtest` or `libtest-mimic`.
-/// An inconclusive script of tests/known_issues is reported as ignored too, but it has run.
-fn parse_skipped_test(line: &str) -> Option<(&str, &str)> {
+fn parse_ignored_test(line: &str) -> Option<(&str, &str)> {
     let (name, reason) = line.strip_prefix("test ")?.split_once(" ... ignored")?;
-    let reason = reason.trim_matches([',', ' ', '(', ')']);
-    (!reason.starts_with("inconclusive: ")).then_some((name.trim(), reason))
+    Some((name.trim(), reason.trim_matches([',', ' ', '(', ')'])))
 }
 
 #[test]
 fn parse_the_result_lines_of_both_harnesses() {
     for line in ["test a::b ... ignored, needs jq", "test a::b    ... ignored (needs jq)"] {
-        assert_eq!(parse_skipped_test(line), Some(("a::b", "needs jq")));
+        assert_eq!(parse_ignored_test(line), Some(("a::b", "needs jq")));
     }
-    assert_eq!(parse_skipped_test("test a::b ... ok"), None);
-    assert_eq!(parse_skipped_test("test a::b ... ignored (inconclusive: no violation)"), None);
-    assert_eq!(parse_skipped_test("test result: ok. 1 passed; 0 failed; 2 ignored"), None);
+    assert_eq!(parse_ignored_test("test a::b ... ok"), None);
+    assert_eq!(parse_ignored_test("test result: ok. 1 passed; 0 failed; 2 ignored"), None);
+}
+
+#[test]
+fn separate_inconclusive_tests_from_skipped_tests() {
+    let mut report = Report::default();
+    report.record_line("test expect_failure::a ... ignored (inconclusive: the bug did not show)");
+    report.record_line("test expect_failure::b ... ignored (needs root)");
+    assert_eq!(report.inconclusive_tests, ["expect_failure::a: the bug did not show"]);
+    assert_eq!(
+        report.skipped_tests,
+        [("needs root".into(), vec!["expect_failure::b".into()])].into()
+    );
 }
