@@ -1,6 +1,6 @@
 //! Confirms a leader in the round trip of the request that it answers, without trusting clocks.
 //!
-//! A client asks some followers, its *witnesses*, for their terms while it sends its request to the leader.
+//! A client asks some *confirming followers* for their terms while it sends its request to the leader.
 //! If they and the leader are a quorum, and none has a later term, then no other leader had been elected
 //! when the client started.
 
@@ -21,16 +21,16 @@ pub struct GetTerm(pub ReplicaKey);
 define_request!(504, GetTerm => u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Witness {
+pub struct ConfirmingFollower {
     pub address: String,
     pub key: ReplicaKey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Confirmation {
-    /// The response is valid only if every witness of the request reports at most this term.
+    /// The response is valid only if every follower of the request reports at most this term.
     Pending { term: u64 },
-    /// The request's witnesses were too few, so the leader asked these itself. They suffice for the next one.
+    /// The request's followers were too few, so the leader asked these itself. They suffice for the next one.
     /// No leader of a later term than `term` had been elected when the request arrived.
-    Complete { term: u64, witnesses: Vec<Witness> },
+    Complete { term: u64, followers: Vec<ConfirmingFollower> },
 }

@@ -47,7 +47,7 @@ pub struct OpenHeads {
     pub partition_id: PartitionId,
     pub requests: Vec<OpenSnapshot>,
     /// The replicas that the client asks for their terms meanwhile.
-    pub witness_ids: Vec<u64>,
+    pub confirmation_ids: Vec<u64>,
     /// Identifies the client while it has several unanswered batches. The leader then omits the events
     /// that it has sent in response to those.
     pub feed_reader_id: Option<u64>,

@@ -85,10 +85,10 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
 
 async fn open_heads(
     node: Arc<LogNode>,
-    OpenHeads { partition_id, requests, witness_ids, feed_reader_id }: OpenHeads,
+    OpenHeads { partition_id, requests, confirmation_ids, feed_reader_id }: OpenHeads,
 ) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
     let partition = node.find_partition_for_batch(partition_id, requests.len())?;
-    let confirmation = partition.group.confirm_with_witnesses(&witness_ids).await?;
+    let confirmation = partition.group.confirm_with_followers(&confirmation_ids).await?;
     // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
     let state = partition.machine.0.read();
     let find_head = |request: &OpenSnapshot| {

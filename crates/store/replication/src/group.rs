@@ -40,9 +40,9 @@ impl<S: StateMachine> Group<S> {
         self.proposer.group.confirm_leadership().await
     }
 
-    /// Like [`Self::confirm_leadership`], but asks no other node if the caller's witnesses suffice.
-    pub async fn confirm_with_witnesses(&self, witness_ids: &[u64]) -> Result<Confirmation> {
-        self.proposer.group.confirm_with_witnesses(witness_ids).await
+    /// Like [`Self::confirm_leadership`], but asks no other node if the followers in `confirmation_ids` suffice.
+    pub async fn confirm_with_followers(&self, confirmation_ids: &[u64]) -> Result<Confirmation> {
+        self.proposer.group.confirm_with_followers(confirmation_ids).await
     }
 
     /// Reports this node's belief without asking any other.

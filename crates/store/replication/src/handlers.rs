@@ -32,9 +32,9 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
         let replica = groups.get_group(target.group_id)?.get_replica()?;
         ensure!(
             replica.get_trust() == Trust::Verified
-                && replica.get_witness_id(replica.id) == target.replica_id,
+                && replica.get_confirmation_id(replica.id) == target.replica_id,
             Unavailable,
-            "the witness {target:?} is not on this node, or has not caught up"
+            "the follower {target:?} is not on this node, or has not caught up"
         );
         Ok(replica.log.get_term())
     });

@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use pagefork_protocol::confirmation::{Confirmation, Witness};
+use pagefork_protocol::confirmation::{Confirmation, ConfirmingFollower};
 use pagefork_types::{Result, error};
 use tokio::time::{self, Instant};
 
@@ -29,20 +29,24 @@ impl GroupState {
         self.join_next_round().await.map(drop)
     }
 
-    pub async fn confirm_with_witnesses(&self, witness_ids: &[ReplicaId]) -> Result<Confirmation> {
+    pub async fn confirm_with_followers(
+        &self,
+        confirmation_ids: &[ReplicaId],
+    ) -> Result<Confirmation> {
         let (term, replica, membership) = self.get_leader_state()?;
-        let is_witness = |id| id == replica.id || witness_ids.contains(&replica.get_witness_id(id));
-        if is_quorum(membership.membership(), is_witness) {
+        let is_confirming =
+            |id| id == replica.id || confirmation_ids.contains(&replica.get_confirmation_id(id));
+        if is_quorum(membership.membership(), is_confirming) {
             return Ok(Confirmation::Pending { term });
         }
-        let create_witness = |&replica_id: &ReplicaId| {
+        let create_follower = |&replica_id: &ReplicaId| {
             let address = get_address(membership.membership(), replica_id)?.to_owned();
-            let replica_id = replica.get_witness_id(replica_id);
-            Some(Witness { address, key: ReplicaKey { group_id: self.id, replica_id } })
+            let replica_id = replica.get_confirmation_id(replica_id);
+            Some(ConfirmingFollower { address, key: ReplicaKey { group_id: self.id, replica_id } })
         };
-        let witnesses = self.join_next_round().await?.iter().filter_map(create_witness).collect();
+        let followers = self.join_next_round().await?.iter().filter_map(create_follower).collect();
         // The round may have confirmed a later term than `term`.
-        Ok(Confirmation::Complete { term: self.get_leader_term()?, witnesses })
+        Ok(Confirmation::Complete { term: self.get_leader_term()?, followers })
     }
 
     /// Returns the term, the replica and the membership of a leader that has not voted since its election.
@@ -80,8 +84,8 @@ impl GroupState {
         let (term, replica, membership) = self.get_leader_state()?;
         let membership = membership.membership();
         let request_term = |replica_id: ReplicaId| {
-            let witness_id = replica.get_witness_id(replica_id);
-            let request = GetTerm(ReplicaKey { group_id: self.id, replica_id: witness_id });
+            let confirmation_id = replica.get_confirmation_id(replica_id);
+            let request = GetTerm(ReplicaKey { group_id: self.id, replica_id: confirmation_id });
             let address = get_address(membership, replica_id)?;
             let response = self.node.control_rpc.send_request(address, &request);
             Some(response.map(move |result| (replica_id, result)))

@@ -22,8 +22,8 @@ use tokio::{
 };
 
 use crate::{
-    BranchAddress, Client, Snapshot, lock::LockState, tenant_view::SharedTenantView,
-    witnesses::Witnesses,
+    BranchAddress, Client, Snapshot, leader_confirmation::LeaderConfirmations, lock::LockState,
+    tenant_view::SharedTenantView,
 };
 
 /// The next batch waits for the previous one, whose leader may have failed, at most this long for each
@@ -44,7 +44,7 @@ struct Waiter {
 }
 
 pub(crate) struct HeadLookups {
-    witnesses: Witnesses,
+    leader_confirmations: LeaderConfirmations,
     /// A partition has an entry exactly while a task sends its batches.
     queues: Mutex<FxHashMap<PartitionId, Vec<(OpenSnapshot, Waiter)>>>,
     pending_batches: PendingBatches,
@@ -54,7 +54,12 @@ pub(crate) struct HeadLookups {
 impl HeadLookups {
     pub fn new(cluster: &Cluster) -> Self {
         let (queues, pending_batches, feed_reader_id) = Default::default();
-        Self { witnesses: Witnesses::new(cluster), queues, pending_batches, feed_reader_id }
+        Self {
+            leader_confirmations: LeaderConfirmations::new(cluster),
+            queues,
+            pending_batches,
+            feed_reader_id,
+        }
     }
 }
 
@@ -129,7 +134,7 @@ impl Client {
                     .get_or_init(|| self.0.environment.random.generate_u64())
             });
             let request =
-                OpenHeads { partition_id, requests, witness_ids: Vec::new(), feed_reader_id };
+                OpenHeads { partition_id, requests, confirmation_ids: Vec::new(), feed_reader_id };
             let mut batch = Box::pin(self.clone().send_batch(request, waiters));
             if is_full || time::timeout(max_delay, &mut batch).await.is_err() {
                 tokio::spawn(batch);
@@ -147,7 +152,7 @@ impl Client {
             let is_first = tenant_ids.insert(request.tenant_id);
             request.known_lsn = is_first.then(|| waiter.view.read().known_lsn);
         }
-        let result = self.0.head_lookups.witnesses.open_heads(&mut batch).await;
+        let result = self.0.head_lookups.leader_confirmations.open_heads(&mut batch).await;
         self.0.head_lookups.pending_batches.end_batch(batch.partition_id);
         match result {
             Ok(responses) => {

@@ -10,6 +10,7 @@ mod client;
 mod commit;
 mod head_lookups;
 mod hedge_policy;
+mod leader_confirmation;
 mod lock;
 mod metrics;
 mod moved_replicas;
@@ -24,7 +25,6 @@ mod snapshot;
 mod storage_monitor;
 mod storage_reader;
 mod tenant_view;
-mod witnesses;
 
 pub use client::{BranchAddress, Client};
 pub use commit::CommitBuilder;

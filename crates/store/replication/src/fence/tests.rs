@@ -59,7 +59,7 @@ fn require_a_verified_quorum_or_all_voters_with_an_intact_majority() {
 /// A forgotten quorum consists of voters that are absent, stale, or unverified and rolled back. At
 /// most a minority of the disks is stale or rolled back.
 #[test]
-fn wait_exactly_while_a_quorum_may_have_left_no_witness() {
+fn wait_exactly_while_a_quorum_may_have_left_no_intact_replica() {
     let choices = [None, Some(Stale), Some(Unverified), Some(Verified)];
     for voter_count in [1, 3, 5] {
         for combination in 0..1 << (2 * voter_count) {
@@ -69,8 +69,8 @@ fn wait_exactly_while_a_quorum_may_have_left_no_witness() {
                 choices.map(|choice| trusts.iter().filter(|trust| **trust == choice).count());
             let minority = voter_count / 2;
             let lost_count = (stale_count + unverified_count).min(minority).max(stale_count);
-            let has_witness = absent_count + lost_count <= minority;
-            assert_eq!(compute_fence_of(&trusts).is_some(), has_witness, "{trusts:?}");
+            let has_intact_replica = absent_count + lost_count <= minority;
+            assert_eq!(compute_fence_of(&trusts).is_some(), has_intact_replica, "{trusts:?}");
         }
     }
 }

@@ -122,9 +122,9 @@ impl Replica {
         })
     }
 
-    /// Returns the ID under which `replica_id` confirms reads. A leader and a witness agree on it only if
-    /// they know the same generations, so the witness knows of no superseded run in the read's quorum.
-    pub fn get_witness_id(&self, replica_id: ReplicaId) -> u64 {
+    /// Returns the ID under which `replica_id` confirms reads. A leader and a follower agree on it only if
+    /// they know the same generations, so the follower knows of no superseded run in the read's quorum.
+    pub fn get_confirmation_id(&self, replica_id: ReplicaId) -> u64 {
         replica_id.wrapping_add(self.log.compute_generation_checksum())
     }
 }

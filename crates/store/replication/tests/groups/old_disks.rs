@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefork_protocol::confirmation::{Confirmation, GetTerm, Witness};
+use pagefork_protocol::confirmation::{Confirmation, ConfirmingFollower, GetTerm};
 use pagefork_rpc::RpcClient;
 use pagefork_simulated_platform::DiskOperation;
 use pagefork_types::ErrorCode;
@@ -294,13 +294,13 @@ fn confirm_no_read_of_a_leader_that_has_missed_a_generation() {
         run_seeds(2, (3, 3), async |cluster, _| {
             cluster.start_with_commits(3).await;
             cluster.nodes[1].host.crash_process();
-            let confirmation = cluster.nodes[0].get_group().confirm_with_witnesses(&[]).await;
-            let Ok(Confirmation::Complete { witnesses, .. }) = confirmation else {
-                panic!("expected witnesses, got {confirmation:?}")
+            let confirmation = cluster.nodes[0].get_group().confirm_with_followers(&[]).await;
+            let Ok(Confirmation::Complete { followers, .. }) = confirmation else {
+                panic!("expected followers, got {confirmation:?}")
             };
             cluster.start_with_commits(3).await;
             let rpc = RpcClient::new(cluster.simulation.add_host("client").start_process().network);
-            let Witness { address, key } = &witnesses[0];
+            let ConfirmingFollower { address, key } = &followers[0];
             rpc.send_request(address, &GetTerm(*key)).await.unwrap();
 
             move_to_second_machine(cluster, moved_index).await;

@@ -18,10 +18,10 @@ impl FaultInjector<'_> {
         let (forgetful_nodes, mut other_nodes): (Vec<_>, Vec<_>) = (self.nodes.iter())
             .filter(|node| node.role == role)
             .partition(|node| self.is_unreliable(node));
-        let witness = other_nodes.swap_remove(random.random_range(0..other_nodes.len()));
+        let intact_node = other_nodes.swap_remove(random.random_range(0..other_nodes.len()));
         let list_hosts =
             |nodes: &[&Node]| nodes.iter().map(|it| it.host.clone()).collect::<Vec<_>>();
-        let majority = list_hosts(&[&forgetful_nodes[..], &[witness]].concat());
+        let majority = list_hosts(&[&forgetful_nodes[..], &[intact_node]].concat());
         let copies: Vec<_> =
             forgetful_nodes.iter().map(|node| node.host.get_disk().create_copy()).collect();
         self.workload.simulation.partition_network(&majority, &list_hosts(&other_nodes));
@@ -36,7 +36,7 @@ impl FaultInjector<'_> {
             }
         }
         self.workload.simulation.heal_network();
-        self.stop_node(witness, sleep(Duration::from_millis(random.random_range(1000..5000))))
+        self.stop_node(intact_node, sleep(Duration::from_millis(random.random_range(1000..5000))))
             .await;
     }
 

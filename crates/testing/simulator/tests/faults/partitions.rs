@@ -178,7 +178,7 @@ fn replace_the_cached_route_of_a_crashed_relay() {
 }
 
 #[test]
-fn leave_no_lock_behind_when_a_witness_is_late() {
+fn leave_no_lock_behind_when_a_confirming_follower_is_late() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let tenant = TestTenant::create(&cluster, 1).await;
@@ -192,7 +192,7 @@ fn leave_no_lock_behind_when_a_witness_is_late() {
         take_and_release_lock().await;
         take_and_release_lock().await;
 
-        // The leader is asked to confirm itself, and does so only after the witness and the lock's release.
+        // The leader is asked to confirm itself, and does so only after the follower and the lock's release.
         let leader = &find_preferred_leader(&cluster, &tenant).host;
         let mut followers = Vec::from_iter(cluster.log_nodes.iter().map(|node| node.host.clone()));
         followers.retain(|host| host.get_name() != leader.get_name());
