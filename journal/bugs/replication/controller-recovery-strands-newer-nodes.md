@@ -14,6 +14,6 @@ that only the lost entries created stay lost. A node whose address the surviving
 
 **Rejected.** A new node ID would not help, because the partitions name the old one as the holder of their segments.
 
-**Test.** `founding::readmit_nodes_and_skip_partition_ids_after_a_forced_recovery` in `crates/testing/simulator/tests/faults`, which failed without the fix.
+**Test.** `bootstrap::readmit_nodes_and_skip_partition_ids_after_a_forced_recovery` in `crates/testing/simulator/tests/faults`, which failed without the fix.
 
 **Cost.** A node that the lost entries both added and removed can return if it still runs.

@@ -17,7 +17,7 @@ list until they have applied their logs. They asked its leader whether they had 
 If no other node runs, an emptied sole founder cannot be told from a new one. It founds a second cluster, which the others refuse, and the
 operator must empty it again. A flag that is required for founding would prevent that, but a service file would keep passing it.
 
-**Tests.** `founding::keep_the_directory_beside_a_second_founding` and `wait_on_an_emptied_sole_founder_while_its_cluster_runs` in `crates/testing/simulator/tests/faults`.
+**Tests.** `bootstrap::keep_the_directory_beside_a_second_founding` and `wait_on_an_emptied_sole_founder_while_its_cluster_runs` in `crates/testing/simulator/tests/faults`.
 Both failed without these checks.
 
 **Cost.** The first start of a cluster with one controller takes 2 s longer, and waits while nodes of a former cluster at its address run.

@@ -11,6 +11,6 @@ founds the partition again, without its tenants.
 
 **Rejected.** Marking a partition when it receives its first tenant would forbid the founding of one that has not started yet.
 
-**Test.** `founding::never_found_a_partition_again_on_emptied_log_nodes` in `crates/testing/simulator/tests/faults`, which failed without the fix.
+**Test.** `bootstrap::never_found_a_partition_again_on_emptied_log_nodes` in `crates/testing/simulator/tests/faults`, which failed without the fix.
 
 **Cost.** One more change of the map for each new partition.

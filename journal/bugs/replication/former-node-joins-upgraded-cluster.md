@@ -16,8 +16,8 @@ former disk could give the cluster the former ID for good.
 
 **Rejected.** Closing the connections alone leaves the leak open until the ID is chosen, which takes up to the replacement timeout.
 
-**Tests.** `founding::connect_legacy_and_upgraded_nodes_only_through_a_controller` in `crates/testing/simulator/tests/faults`, and
-`adopt_only_the_bootstrap_id_of_a_majority` in `crates/store/controller/src/founding.rs`. Both failed without the fix.
+**Tests.** `bootstrap::connect_legacy_and_upgraded_nodes_only_through_a_controller` in `crates/testing/simulator/tests/faults`, and
+`adopt_only_the_bootstrap_id_of_a_majority` in `crates/store/controller/src/bootstrap.rs`. Both failed without the fix.
 
 **Cost.** One byte in the handshake. Once its peers have the ID, a node that lacks it must reach the controller once before it serves.
 Controllers that return to a copy from before the upgrade refuse the nodes with the lost ID, unless those are more than half of the log and storage nodes.

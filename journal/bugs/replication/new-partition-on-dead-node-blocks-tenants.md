@@ -15,6 +15,6 @@ at the dead node's address.
 
 **Rejected.** Changing the members under the same partition ID: the old members may have founded the group unobserved, which gives two groups one ID.
 
-**Test.** `founding::replace_a_new_partition_that_lists_a_dead_node` in `crates/testing/simulator/tests/faults`, which failed without the fix.
+**Test.** `bootstrap::replace_a_new_partition_that_lists_a_dead_node` in `crates/testing/simulator/tests/faults`, which failed without the fix.
 
 **Cost.** Partition IDs can have gaps. A replaced partition leaves a group without tenants on its members, whose entries [compaction relocates](replaced-partition-fills-log-disk.md).

@@ -21,7 +21,7 @@ A disk that no release with bootstrap IDs has opened cannot be told from an upgr
 **Rejected.** A check in heartbeats alone leaves a refused node serving, and a node must serve without a controller. Exiting on a mismatch
 would let one emptied controller stop the real cluster. One constant ID for all upgraded clusters would not separate two of them.
 
-**Tests.** `founding::refuse_the_disks_of_a_former_cluster` in `crates/testing/simulator/tests/faults` and
+**Tests.** `bootstrap::refuse_the_disks_of_a_former_cluster` in `crates/testing/simulator/tests/faults` and
 `rebuilt_cluster::serve_nothing_through_a_query_node_of_a_former_cluster` in `tests/system/api/access`. Both failed with a constant ID.
 `tests/system/upgrade.rs` checks that the clusters of earlier releases receive an ID.
 

@@ -10,7 +10,7 @@ answers, its unlisted voters replace the failed nodes that are no voters. The li
 
 **Rejected.** Taking the lists from the nodes' cached maps: a node overwrites its map with the recovered one, and the newest copy may be on a node that is down.
 
-**Test.** `founding::find_the_partitions_whose_moves_a_forced_recovery_lost` in `crates/testing/simulator/tests/faults`, for one to three replaced nodes. It failed without the fix.
+**Test.** `bootstrap::find_the_partitions_whose_moves_a_forced_recovery_lost` in `crates/testing/simulator/tests/faults`, for one to three replaced nodes. It failed without the fix.
 
 **Cost.** In a cluster that has had a forced recovery, one request to each log node every 2 s for each partition with a failed replica.
 The lost removals must be repeated.

@@ -17,7 +17,7 @@ On a fast disk they end long before the election timeout. A longer fixed timeout
 
 **Limit.** A vote request times out after 2 s, so an election still needs syncs that are faster than that.
 
-**Test.** `found_partitions_on_disks_that_are_slower_than_the_election_timeout` in `crates/testing/simulator/tests/faults/founding.rs`.
+**Test.** `found_partitions_on_disks_that_are_slower_than_the_election_timeout` in `crates/testing/simulator/tests/faults/bootstrap.rs`.
 
 **Review.** The first fix used only the latest write, and kept waiting after a completed election. With three replicas and healthy disks, earlier syncs of 1 s on a follower then delayed a failover:
 it took 2.5 s after a completed election, and 3.1 s if the leader crashed during a single slow sync. Both now take less than 1 s of virtual time, counted from the crash or the end of the sync, whichever is later.

@@ -16,7 +16,7 @@ use pagefork_types::{BootstrapId, ErrorCode, Result};
 use tokio::sync::watch;
 
 use crate::{
-    Cluster, SharedBootstrapId, cell::keep_peers_alive, founding::wait_for_upgraded_map,
+    Cluster, SharedBootstrapId, bootstrap_id::wait_for_upgraded_map, cell::keep_peers_alive,
     peer_map::wait_for_newer_map,
 };
 

@@ -2,9 +2,9 @@
 //!
 //! Invariant: a node that has joined once starts and serves without the controller.
 
+mod bootstrap_id;
 mod cell;
 mod cluster;
-mod founding;
 mod health;
 mod heartbeat;
 mod leader_route;
@@ -17,9 +17,9 @@ mod token_keys;
 
 use std::path::PathBuf;
 
+pub use bootstrap_id::SharedBootstrapId;
 pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
-pub use founding::SharedBootstrapId;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
 pub use heartbeat::{MAP_FILE_NAME, join_cluster};
 use pagefork_platform::Environment;

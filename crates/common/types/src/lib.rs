@@ -1,10 +1,10 @@
 //! Identifiers, errors and page encodings shared by every crate. This crate performs no I/O.
 
+mod bootstrap_id;
 pub mod codec;
 mod delta;
 mod disk_reserve;
 mod error;
-mod founding;
 mod ids;
 mod layout;
 mod names;
@@ -12,9 +12,9 @@ mod page_batch;
 mod request_scope;
 mod timestamp;
 
+pub use bootstrap_id::BootstrapId;
 pub use disk_reserve::check_free_space;
 pub use error::{Error, ErrorCode, Result};
-pub use founding::BootstrapId;
 pub use ids::{
     BranchId, CellId, Lsn, NodeId, PartitionId, SegmentIndex, SegmentKey, StageId, TenantId,
     TimelineId, TokenId, mix_bits,

@@ -7,8 +7,8 @@
 //!   commands.
 
 mod access_service;
+mod bootstrap;
 mod directory_service;
-mod founding;
 mod load_tracker;
 mod membership_service;
 mod partition_count;
@@ -122,7 +122,7 @@ pub async fn start_controller(
     };
     initial_settings.validate()?;
 
-    let founding_check = founding::create_founding_check(
+    let founding_check = bootstrap::create_founding_check(
         bootstrap_id.clone(),
         controller_addresses.len() == 1,
         router.subscribe_to_member_requests(),

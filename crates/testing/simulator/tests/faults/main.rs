@@ -3,13 +3,13 @@
 mod addresses;
 mod admission;
 mod batched_repair;
+mod bootstrap;
 mod bulk_load;
 mod cached_maps;
 mod clocks;
 mod cluster;
 mod controllers;
 mod disks;
-mod founding;
 mod late_changes;
 mod log_disk_use;
 mod moves;
