@@ -10,7 +10,7 @@ At 20 Mbit/s, 6 of 6 transactions that scanned 64 MB got `SQLITE_BUSY` beside on
 **Open.** A writer still loses its lock if none of its pending reads completes for 2 s, as in a scan at 3 Mbit/s:
 `slow_read_loses_write_lock`. Without the check, [one cut node blocks all writers](../storage/storage-cut-blocks-other-writers.md).
 
-**Test.** `count_only_successful_reads_as_progress` in `crates/store/store-client/src/snapshot.rs`.
+**Test.** `count_only_successful_reads_as_progress` in `crates/store/store-client/src/client/snapshot.rs`.
 
 **Fixed later.** A part of a bulk response from one of the read's replicas now counts as progress. The script then passed at 3 Mbit/s, and
 `keep_the_lock_while_a_bulk_read_crosses_a_slow_link` in `crates/testing/simulator/tests/faults` replaces it. Counting answered pings lost, because a replica with a stalled disk answers them too.

@@ -21,8 +21,9 @@ use tokio::{
 };
 
 use crate::{
-    BranchLock, Client, Snapshot, change_index::PagePosition, renewal::renew_stage,
-    snapshot::SnapshotState,
+    BranchLock, Client, Snapshot,
+    change_index::PagePosition,
+    client::{renewal::renew_stage, snapshot::SnapshotState},
 };
 
 /// A batch of this size is complete: one more page still fits `MAX_RECORD_PAGE_BYTES`.

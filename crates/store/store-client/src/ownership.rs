@@ -8,7 +8,7 @@ use pagefork_protocol::{
 };
 use pagefork_types::{Result, TenantId, ensure, error};
 
-use crate::{BranchAddress, Client, Snapshot, snapshot::SnapshotState};
+use crate::{BranchAddress, Client, Snapshot, client::snapshot::SnapshotState};
 
 impl Client {
     /// Linearizable. Requires read access.

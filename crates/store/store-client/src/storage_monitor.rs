@@ -14,8 +14,6 @@ use tokio::{
     time::{self, Instant},
 };
 
-use crate::Client;
-
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const SEARCH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A ping's timeout elapses in these steps, so a pause or CPU starvation of this process uses up only one.
@@ -34,18 +32,6 @@ pub(crate) struct StorageMonitor {
 pub(crate) struct Reachability {
     pub is_unreachable: bool,
     pub last_failure_time: Option<Instant>,
-}
-
-impl Client {
-    /// Without this call, storage always counts as reachable. `node_address` is this node's RPC address.
-    pub fn start_storage_monitor(&self, node_address: String) {
-        tokio::spawn(run_pings(Arc::downgrade(&self.0.storage_monitor), node_address));
-    }
-
-    /// Returns whether some storage node has answered the last round of pings.
-    pub fn is_storage_reachable(&self) -> bool {
-        !self.0.storage_monitor.get_reachability().is_unreachable
-    }
 }
 
 impl StorageMonitor {
@@ -102,7 +88,7 @@ impl StorageMonitor {
     }
 }
 
-async fn run_pings(monitor: Weak<StorageMonitor>, node_address: String) {
+pub(crate) async fn run_pings(monitor: Weak<StorageMonitor>, node_address: String) {
     let mut node_id = None;
     while let Some(monitor) = monitor.upgrade() {
         node_id = monitor.find_responding_node(node_id.as_slice(), PING_INTERVAL).await;

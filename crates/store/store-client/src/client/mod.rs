@@ -1,3 +1,10 @@
+mod head_lookups;
+pub(crate) mod lock;
+pub(crate) mod node_lease;
+mod recent_heads;
+pub(crate) mod renewal;
+pub(crate) mod snapshot;
+
 use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::Cluster;
@@ -19,16 +26,18 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     BranchLock, Snapshot,
-    head_lookups::HeadLookups,
+    client::{
+        head_lookups::HeadLookups,
+        node_lease::NodeLeases,
+        recent_heads::RecentHeads,
+        renewal::{Renewals, SnapshotLease},
+        snapshot::SnapshotState,
+    },
     metrics::ClientMetrics,
-    node_lease::NodeLeases,
     page_cache::{PageCache, create_page_cache},
     quota::{Quotas, TenantQuota},
-    recent_heads::RecentHeads,
-    renewal::{Renewals, SnapshotLease},
     request_ids::RequestIds,
-    snapshot::SnapshotState,
-    storage_monitor::StorageMonitor,
+    storage_monitor::{StorageMonitor, run_pings},
     storage_reader::StorageReader,
     tenant_view::{SharedTenantView, TenantViews},
 };
@@ -366,5 +375,15 @@ impl Client {
             };
             self.get_tenant_quota(tenant_id).record_catalog_refusal(quota_name);
         })
+    }
+
+    /// Without this call, storage always counts as reachable. `node_address` is this node's RPC address.
+    pub fn start_storage_monitor(&self, node_address: String) {
+        tokio::spawn(run_pings(Arc::downgrade(&self.0.storage_monitor), node_address));
+    }
+
+    /// Returns whether some storage node has answered the last round of pings.
+    pub fn is_storage_reachable(&self) -> bool {
+        !self.0.storage_monitor.get_reachability().is_unreachable
     }
 }

@@ -16,7 +16,10 @@ use pagefork_types::{ErrorCode, Lsn, Result, StageId, TenantId, TimelineId};
 use parking_lot::Mutex;
 use tokio::time::{self, Instant};
 
-use crate::{Client, lock::LockState, snapshot::SnapshotState};
+use crate::{
+    Client,
+    client::{lock::LockState, snapshot::SnapshotState},
+};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// With one sweep, well below `RETENTION_GRACE_PERIOD`.

@@ -22,8 +22,8 @@ use tokio::{
 };
 
 use crate::{
-    BranchAddress, Client, Snapshot, leader_confirmation::LeaderConfirmations, lock::LockState,
-    tenant_view::SharedTenantView,
+    BranchAddress, Client, Snapshot, client::lock::LockState,
+    leader_confirmation::LeaderConfirmations, tenant_view::SharedTenantView,
 };
 
 /// The next batch waits for the previous one, whose leader may have failed, at most this long for each

@@ -9,7 +9,7 @@ use quick_cache::{UnitWeighter, sync::Cache};
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 
-use crate::{BranchAddress, BranchLock, Client, Snapshot, snapshot::SnapshotState};
+use crate::{BranchAddress, BranchLock, Client, Snapshot, client::snapshot::SnapshotState};
 
 const MAX_HEAD_COUNT: usize = 4096;
 /// With the delay before a snapshot's lease, well below `RETENTION_GRACE_PERIOD`.
