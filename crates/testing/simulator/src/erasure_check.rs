@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_types::{Result, ensure};
 
-use crate::{cluster::Node, final_checks::wait_until, workload::Workload};
+use crate::{cluster::Node, timeouts::wait_until, workload::Workload};
 
 const MARKER_BYTES: usize = 16;
 /// A marker follows the page's tag.

@@ -1,6 +1,6 @@
 //! The checks after the workload: all replicas are exact, and deleting data frees its space.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use pagefork_log::GetPartitionStatistics;
 use pagefork_membership::Cluster;
@@ -13,31 +13,16 @@ use pagefork_protocol::{
 };
 use pagefork_storage::admin::GetStorageStatistics;
 use pagefork_types::{NodeId, Result, SegmentKey, ensure};
-use tokio::time::{self, Instant};
 
-use crate::workload::{OpenedSnapshot, Tenant, Worker, assert_page_equals};
+use crate::{
+    timeouts::wait_until,
+    workload::{OpenedSnapshot, Tenant, Worker, assert_page_equals},
+};
 
 mod backup_reads;
 
-/// Longer than a stage's timeout, a lease and the grace period together.
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(180);
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// What a segment without data may keep: headers and tombstones.
 const MAX_EMPTY_SEGMENT_BYTES: u64 = 1024;
-
-/// Polls `check` in virtual time, and panics with its last error after a timeout.
-pub async fn wait_until<T, F: Future<Output = Result<T>>>(goal: &str, check: impl Fn() -> F) -> T {
-    let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
-    loop {
-        match check().await {
-            Ok(value) => return value,
-            Err(error) => {
-                assert!(Instant::now() < deadline, "timeout waiting until {goal}: {error:?}")
-            }
-        }
-        time::sleep(POLL_INTERVAL).await;
-    }
-}
 
 async fn list_branches(cluster: &Cluster, tenant: &Tenant) -> Vec<BranchInfo> {
     let (tenant_id, principal) = (tenant.id, Principal::Admin);

@@ -6,17 +6,20 @@
 
 mod cluster;
 mod erasure_check;
+mod fault_kinds;
 mod faults;
 mod fence_check;
 mod final_checks;
 mod membership_changes;
 mod model;
 mod node_configs;
+mod operation_kinds;
 mod replacement_checks;
 mod runner;
 mod scenario;
 mod scripts;
 mod seed_range;
+mod timeouts;
 mod workload;
 
 pub use fence_check::create_fence_check;

@@ -18,7 +18,7 @@ use pagefork_types::{ErrorCode, NodeId, Result, Timestamp, ensure};
 use rand::{RngExt, seq::IteratorRandom};
 use tokio::time::{self, Instant};
 
-use crate::{cluster::Node, faults::FaultInjector, final_checks::wait_until, workload::Workload};
+use crate::{cluster::Node, faults::FaultInjector, timeouts::wait_until, workload::Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(20);

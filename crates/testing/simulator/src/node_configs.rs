@@ -12,8 +12,8 @@ use pagefork_simulated_platform::SeededRandom;
 use pagefork_storage::{StorageConfig, StoreOptions};
 
 use crate::{
-    runner::RUN_TIMEOUT,
     scenario::{Scenario, choose_value},
+    timeouts::RUN_TIMEOUT,
 };
 
 fn choose_duration(millis: &[u64], random: &mut SeededRandom) -> Duration {

@@ -15,8 +15,9 @@ use tokio::time;
 use crate::{
     cluster::Node,
     faults::FaultInjector,
-    final_checks::{check_backlogs_are_empty, check_replicas, list_segments, wait_until},
+    final_checks::{check_backlogs_are_empty, check_replicas, list_segments},
     membership_changes::{submit_change, wait_until_balanced},
+    timeouts::wait_until,
     workload::Worker,
 };
 

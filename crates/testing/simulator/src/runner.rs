@@ -18,12 +18,13 @@ use crate::{
     cluster::{Node, create_nodes},
     erasure_check::wait_for_log_erasure,
     faults::FaultInjector,
-    final_checks::{self, check_backlogs_are_empty, wait_until},
+    final_checks::{self, check_backlogs_are_empty},
     membership_changes::{Operator, wait_until_balanced},
     model::{Interval, check_history},
     replacement_checks::{check_log_replacement, check_storage_replacement},
-    scenario::{Mode, Scenario},
-    scripts::{REQUEST_DELAY, Script, ScriptRunner},
+    scenario::{Mode, Scenario, Script},
+    scripts::{REQUEST_DELAY, ScriptRunner},
+    timeouts::{RUN_TIMEOUT, wait_until},
     workload::{Worker, Workload},
 };
 
@@ -35,8 +36,6 @@ const DEGRADED_DURATION: Duration = Duration::from_secs(5);
 const STORAGE_METADATA_SUFFIXES: [&str; 6] =
     ["identity", "cluster-map", "manifest", ".log", ".count", ".tmp"];
 const MAX_STORAGE_METADATA_BYTES: u64 = 64 * 1024;
-/// Ends a run in which an operation never completes.
-pub const RUN_TIMEOUT: Duration = Duration::from_secs(1200);
 const SCRIPT_RUN_TIMEOUT: Duration = RUN_TIMEOUT.saturating_add(REQUEST_DELAY);
 
 type StartedClient<'a> = (&'a Node, (Environment, Cluster));

@@ -10,9 +10,8 @@ use pagefork_types::TenantLayout;
 use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
-    faults::{FAULT_WEIGHTS, Fault},
-    scripts::Script,
-    workload::{OPERATION_WEIGHTS, Operation},
+    fault_kinds::{FAULT_WEIGHTS, Fault},
+    operation_kinds::{OPERATION_WEIGHTS, Operation},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -140,5 +139,68 @@ impl Scenario {
                 choose_value(&[&["group-"][..], &["wal-", "disk"]], random);
         }
         scenario
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Script {
+    StaleDns,
+    ReusedAddress,
+    FormerMembership,
+    EarlierMachine,
+    StalledRemoval,
+    LateReport,
+    DelayedRequests,
+}
+
+impl Script {
+    /// Consecutive seeds run the scripts in turn.
+    pub fn from_seed(seed: u64) -> Self {
+        use Script::*;
+        let scripts = [
+            StaleDns,
+            ReusedAddress,
+            FormerMembership,
+            EarlierMachine,
+            StalledRemoval,
+            LateReport,
+            DelayedRequests,
+        ];
+        scripts[(seed % scripts.len() as u64) as usize]
+    }
+
+    /// Gives `scenario` the nodes that the script needs.
+    pub fn adjust_scenario(self, scenario: &mut Scenario) {
+        scenario.has_operator = false;
+        if self == Self::StaleDns {
+            return;
+        }
+        (scenario.partition_count, scenario.replacement_timeout) = (Some(1), None);
+        match self {
+            Self::ReusedAddress => scenario.log_node_count = scenario.log_replica_count + 1,
+            Self::FormerMembership => {
+                scenario.controller_count = 5;
+                (scenario.log_node_count, scenario.log_replica_count) = (5, 3);
+            }
+            Self::EarlierMachine => (scenario.log_node_count, scenario.log_replica_count) = (3, 3),
+            Self::StalledRemoval | Self::LateReport => {
+                scenario.storage_node_count = 4;
+                scenario.sweep_intervals_millis = [200, 500];
+                // A purge would delete the segments that the script observes.
+                scenario.operation_weights.retain(|&(it, _)| it != Operation::ChangeTenant);
+            }
+            Self::StaleDns | Self::DelayedRequests => {}
+        }
+    }
+
+    /// Returns whether the workers run during the script. Otherwise they start after it.
+    pub fn choose_concurrency(self, random: &mut SeededRandom) -> bool {
+        match self {
+            // A worker repeats a request without limit, which is safe only within the deduplication window.
+            Self::DelayedRequests => false,
+            // A flush postpones a segment's removal, and an ingest postpones a node's report.
+            Self::StalledRemoval | Self::LateReport => random.random_bool(0.3),
+            _ => true,
+        }
     }
 }

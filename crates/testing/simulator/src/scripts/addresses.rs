@@ -8,8 +8,8 @@ use tokio::time::sleep;
 
 use super::ScriptRunner;
 use crate::{
-    cluster::Node, final_checks::wait_until, membership_changes::wait_until_balanced,
-    replacement_checks::find_node_id, scenario::choose_value,
+    cluster::Node, membership_changes::wait_until_balanced, replacement_checks::find_node_id,
+    scenario::choose_value, timeouts::wait_until,
 };
 
 impl ScriptRunner<'_, '_> {

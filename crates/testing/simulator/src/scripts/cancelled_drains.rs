@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 
 use super::ScriptRunner;
 use crate::{
-    cluster::Node, final_checks::wait_until, membership_changes::wait_until_balanced,
-    replacement_checks::find_node_id,
+    cluster::Node, membership_changes::wait_until_balanced, replacement_checks::find_node_id,
+    timeouts::wait_until,
 };
 
 const ROUND_COUNT: usize = 4;

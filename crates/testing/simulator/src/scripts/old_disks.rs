@@ -6,7 +6,7 @@ use pagefork_types::ensure;
 use tokio::time::sleep;
 
 use super::ScriptRunner;
-use crate::{cluster::Node, final_checks::wait_until, scenario::choose_value};
+use crate::{cluster::Node, scenario::choose_value, timeouts::wait_until};
 
 impl<'b> ScriptRunner<'_, 'b> {
     /// Moves two of a group's three replicas, and reboots the third from a disk that precedes the move.

@@ -23,53 +23,19 @@ use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
 };
-pub use reads::{OpenedSnapshot, assert_page_equals};
 use tokio::{sync::Notify, time};
 
 use crate::{
     model::{ClientHostId, END_OF_TIME, FaultRecord, Interval, Tag, TenantModel, is_transient},
+    operation_kinds::Operation,
     scenario::Scenario,
 };
+
+pub use reads::{OpenedSnapshot, assert_page_equals};
 
 /// Every tenant uses the same branch names.
 const BRANCH_NAME_COUNT: u32 = 10;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Operation {
-    Read,
-    HoldSnapshot,
-    ReadHeldSnapshot,
-    Commit,
-    CommitRepeatedly,
-    CommitOnHeldSnapshot,
-    Fork,
-    ForkChain,
-    UpdateBranch,
-    ResetBranch,
-    DeleteBranch,
-    RestoreBranch,
-    ChangeTenant,
-    ReplaceClient,
-}
-
-/// The relative frequencies of the operations, before each scenario scales them.
-pub const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
-    (Operation::Read, 300),
-    (Operation::HoldSnapshot, 10),
-    (Operation::ReadHeldSnapshot, 40),
-    (Operation::Commit, 250),
-    (Operation::CommitRepeatedly, 10),
-    (Operation::CommitOnHeldSnapshot, 5),
-    (Operation::Fork, 80),
-    (Operation::ForkChain, 2),
-    (Operation::UpdateBranch, 15),
-    (Operation::ResetBranch, 20),
-    (Operation::DeleteBranch, 40),
-    (Operation::RestoreBranch, 20),
-    (Operation::ChangeTenant, 2),
-    (Operation::ReplaceClient, 3),
-];
 
 /// The state that all workers share.
 pub struct Workload {
