@@ -2,13 +2,11 @@
 
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
+use pagefork_sandbox::{Program, Sandbox};
 use pagefork_types::{Result, ensure, error};
 use tokio::{io::AsyncReadExt, sync::Mutex, time};
 
-use crate::{
-    Installation,
-    sandbox::{Program, Sandbox},
-};
+use crate::Installation;
 
 const INITDB_TIMEOUT: Duration = Duration::from_secs(600);
 const SUCCESS_MARKER: &str = "initdb succeeded";

@@ -7,9 +7,8 @@ use std::{
     process::Command,
 };
 
+use pagefork_sandbox::{DATA_DIRECTORY, FILES_DIRECTORY};
 use pagefork_types::{Result, ensure, error};
-
-use crate::sandbox::{DATA_DIRECTORY, FILES_DIRECTORY};
 
 /// The major version, name and content of each compiled C file of `assets`, by ascending version.
 const LIBRARIES: &[(u8, &str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/libraries.rs"));

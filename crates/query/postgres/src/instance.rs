@@ -9,6 +9,7 @@ use std::{
 };
 
 use pagefork_protocol::ownership::OwnerInfo;
+use pagefork_sandbox::{EXTRA_RECOVERY_BYTES, Program, Sandbox};
 use pagefork_scheduler::Priority;
 use pagefork_types::{Error, Result, error};
 use pagefork_volume::Volume;
@@ -27,7 +28,6 @@ use crate::{
     installation::{Installation, select_installation},
     pacing::pace_processes,
     registry::Instance,
-    sandbox::{EXTRA_RECOVERY_BYTES, Program, Sandbox},
     server::Server,
     tenant::Tenant,
 };

@@ -27,7 +27,6 @@ mod registry;
 mod relay;
 mod remote_session;
 mod runtime;
-mod sandbox;
 mod server;
 mod session;
 mod session_request;
@@ -47,6 +46,7 @@ use pagefork_protocol::{
     tenant::{Engine, Position, Principal},
 };
 use pagefork_rpc::Router;
+pub use pagefork_sandbox::SPAWNER_SUBCOMMAND;
 use pagefork_scheduler::Isolation;
 use pagefork_store_client::{BranchAddress, Client};
 use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};
@@ -62,7 +62,6 @@ use crate::{
 pub use crate::{
     installation::{Installation, find_installations, select_installation},
     options::PostgresOptions,
-    sandbox::{SPAWNER_SUBCOMMAND, run_sandbox_spawner},
 };
 
 /// The first byte that a client sends without TLS: the high byte of a length. No HTTP method and no
@@ -250,6 +249,11 @@ impl PostgresService {
             Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).await;
         }
     }
+}
+
+/// Serves [`SPAWNER_SUBCOMMAND`], with the files that an instance needs. The process must have one thread.
+pub fn run_sandbox_spawner() -> anyhow::Result<()> {
+    pagefork_sandbox::run_sandbox_spawner(&installation::list_sandbox_files())
 }
 
 fn get_major_version(engine: Engine) -> Result<u8> {

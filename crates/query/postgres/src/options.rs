@@ -1,9 +1,8 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use pagefork_sandbox::MAX_SANDBOXES;
 use rustix::process::{Resource, getrlimit};
-
-use crate::sandbox::MAX_SANDBOXES;
 
 /// About twice what an instance with one session uses.
 const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;

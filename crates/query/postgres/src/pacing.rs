@@ -7,6 +7,7 @@ use std::{
 };
 
 use pagefork_protocol::quota::Rate;
+use pagefork_sandbox::ProcessTree;
 use pagefork_scheduler::Priority;
 use pagefork_types::{Error, error};
 use tokio::{
@@ -14,7 +15,7 @@ use tokio::{
     time::{self, Instant},
 };
 
-use crate::{Service, sandbox::ProcessTree, tenant::Tenant};
+use crate::{Service, tenant::Tenant};
 
 /// The interval doubles after a sample with little CPU time, so that idle instances are cheap.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);

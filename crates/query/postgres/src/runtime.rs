@@ -3,6 +3,7 @@
 
 use std::{fs, io, sync::Arc};
 
+use pagefork_sandbox::{Cgroup, Sandbox, SandboxPool, SpawnerConfig};
 use pagefork_types::{Error, Result, error};
 use pagefork_volume::{Mount, MountConfig};
 use tokio::{sync::Mutex, task};
@@ -11,7 +12,6 @@ use crate::{
     Service,
     initdb_check::InitdbCheck,
     installation::{Installation, find_installations, list_sandbox_paths},
-    sandbox::{Cgroup, Sandbox, SandboxPool, SpawnerConfig},
 };
 
 pub struct Runtime {

@@ -7,13 +7,14 @@
 use std::{io, sync::Arc, time::Duration};
 
 use pagefork_protocol::quota::Rate;
+use pagefork_sandbox::TenantCgroup;
 use pagefork_scheduler::TokenBucket;
 use pagefork_store_client::TenantQuota;
 use pagefork_types::{Result, TenantId};
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, task, time};
 
-use crate::{Service, metrics::CpuCounter, runtime::Runtime, sandbox::TenantCgroup};
+use crate::{Service, metrics::CpuCounter, runtime::Runtime};
 
 const CHARGE_INTERVAL: Duration = Duration::from_millis(100);
 /// Without debt, one interval can use the quota's burst of one second.

@@ -15,15 +15,14 @@ use rustix::{
     process,
 };
 
-use super::channel::SpawnerConfig;
-use crate::installation::list_sandbox_files;
+use crate::channel::SpawnerConfig;
 
 pub const DATA_DIRECTORY: &str = "/data";
 pub const FILES_DIRECTORY: &str = "/pagefork";
 
 /// Builds the root that every sandbox inherits, and detaches the host's. Requires a mount namespace
 /// of its own.
-pub fn enter_root(config: &SpawnerConfig) -> Result<()> {
+pub fn enter_root(config: &SpawnerConfig, files: &[(String, Vec<u8>)]) -> Result<()> {
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("cannot make the mounts private")?;
     mount_tmpfs(&config.root_directory, "mode=755")?;
@@ -36,7 +35,7 @@ pub fn enter_root(config: &SpawnerConfig) -> Result<()> {
     // The time zone database links to it, and `pg_timezone_names` fails on a dangling link.
     symlink("/usr/share/zoneinfo/UTC", "etc/localtime")?;
     symlink("/tmp/passwd", "etc/passwd")?;
-    for (name, content) in list_sandbox_files() {
+    for (name, content) in files {
         fs::write(strip_root(FILES_DIRECTORY.as_ref()).join(name), content)?;
     }
     for path in config.read_only_paths.iter().filter(|path| path.exists()) {

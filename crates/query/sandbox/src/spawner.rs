@@ -24,7 +24,7 @@ use rustix::{
     thread::{self, UnshareFlags},
 };
 
-use super::{
+use crate::{
     EXTRA_RECOVERY_BYTES,
     cgroups::remove_cgroup_tree,
     channel::{
@@ -35,13 +35,14 @@ use super::{
 };
 
 /// Runs the spawner on the channel in standard input. The process must have one thread.
-pub fn run_sandbox_spawner() -> Result<()> {
+/// `files` has the names and contents that each sandbox sees in [`crate::FILES_DIRECTORY`].
+pub fn run_sandbox_spawner(files: &[(String, Vec<u8>)]) -> Result<()> {
     let channel = stdio::stdin();
     let (config, _) = receive_message::<SpawnerConfig>(channel)?;
     // A signal to the node's process group must not prevent the cleanup below.
     process::setsid()?;
     let result = match enter_user_namespace().and_then(|()| fork_into_pid_namespace()) {
-        Ok(None) => exit(serve_requests(channel, &config).is_err().into()),
+        Ok(None) => exit(serve_requests(channel, &config, files).is_err().into()),
         Ok(Some(pid)) => {
             process::waitpid(Some(pid), WaitOptions::empty()).map(drop).map_err(Into::into)
         }
@@ -88,9 +89,13 @@ fn report_status(channel: impl AsFd, result: Result<()>) -> Result<()> {
 }
 
 /// Returns only with an error, such as the end of the node.
-fn serve_requests(channel: BorrowedFd, config: &SpawnerConfig) -> Result<Infallible> {
+fn serve_requests(
+    channel: BorrowedFd,
+    config: &SpawnerConfig,
+    files: &[(String, Vec<u8>)],
+) -> Result<Infallible> {
     let result = unshare_namespaces(UnshareFlags::NEWNS).context("cannot create a mount namespace");
-    report_status(channel, result.and_then(|()| enter_root(config)))?;
+    report_status(channel, result.and_then(|()| enter_root(config, files)))?;
     // SAFETY: the handler only makes a system call. `signal` restarts an interrupted call.
     unsafe { libc::signal(libc::SIGCHLD, reap_children as *const () as libc::sighandler_t) };
     loop {
