@@ -7,6 +7,9 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::TryStreamExt;
+use pagefork_postgres_transfer::{
+    EncodedStatement, PostgresSplitter, convert_error, take_statement,
+};
 use pagefork_sdk::{ApiClient, Column, ColumnTypeRecorder, Value};
 use pagefork_sqlite_transfer::sql_splitter::INPUT_CHUNK_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -16,12 +19,7 @@ use tokio_postgres::{
     types::Type,
 };
 
-use super::{
-    output::escape_text,
-    postgres_splitter::{EncodedStatement, PostgresSplitter},
-    sql_output::ResultPrinter,
-    sql_progress::ScriptProgress,
-};
+use super::{output::escape_text, sql_output::ResultPrinter, sql_progress::ScriptProgress};
 
 /// The two times are equal only in a transaction's first statement.
 const SELECT_IF_IN_TRANSACTION: &str =
@@ -65,28 +63,6 @@ pub async fn run_script(
 /// PostgreSQL reports a `GRANT` or `REVOKE` without effect only in a warning.
 fn print_notice(notice: DbError) {
     let _ = writeln!(io::stderr(), "{}: {}", notice.severity(), escape_text(notice.message()));
-}
-
-/// Splits off the next statement by the session's `standard_conforming_strings` and `client_encoding`.
-pub async fn take_statement(
-    splitter: &mut PostgresSplitter,
-    client: &Client,
-) -> Result<Option<EncodedStatement>> {
-    if splitter.needs_backslash_escapes() {
-        let (has_standard_strings, encoding) = tokio::try_join!(
-            read_setting(client, "standard_conforming_strings"),
-            read_setting(client, "client_encoding")
-        )?;
-        splitter.set_backslash_escapes(has_standard_strings == "off");
-        splitter.set_encoding(&encoding);
-    }
-    splitter.take_statement()
-}
-
-/// Unlike a query, this takes no snapshot, so that `SET TRANSACTION` can follow.
-pub async fn read_setting(client: &Client, name: &str) -> Result<String> {
-    let row = client.query_typed_one(&format!("SHOW {name}"), &[]).await;
-    Ok(row.map_err(convert_error)?.try_get(0)?)
 }
 
 async fn run_statement(
@@ -161,11 +137,4 @@ fn convert_statement_error(error: tokio_postgres::Error) -> anyhow::Error {
         false => "",
     };
     anyhow!("{:#}{code}{hint}", convert_error(error))
-}
-
-pub fn convert_error(error: tokio_postgres::Error) -> anyhow::Error {
-    match error.as_db_error() {
-        Some(error) => anyhow!("{error}"),
-        None => error.into(),
-    }
 }

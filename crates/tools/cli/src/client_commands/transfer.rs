@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use pagefork_postgres_transfer::{ExportSource, PostgresImportOptions, export_dump, import_dump};
 use pagefork_sdk::{ApiClient, Branch, ExportOptions, is_postgres_url};
 use pagefork_sqlite::{SqliteEngine, provide_math_functions};
 use pagefork_sqlite_transfer::{
@@ -18,10 +19,9 @@ use serde_json::json;
 
 use super::{
     directory_import::import_directory,
-    output::Output,
+    output::{Output, escape_text},
     position::PositionOptions,
-    postgres_export::{ExportSource, export_dump, run_at_position},
-    postgres_import::{PostgresImportOptions, import_dump},
+    postgres_export::run_at_position,
 };
 
 pub const IMPORT_EXAMPLES: &str = "\
@@ -145,9 +145,17 @@ impl ExportCommand {
         if is_postgres_url(&description.url) {
             ensure!(!raw, "--raw applies only to a SQLite tenant");
             let path = (!is_standard_stream(&file)).then_some(file.as_path());
+            let print_warning = |message: &str| eprintln!("warning: {}", escape_text(message));
             let export = async |source: ExportSource<'_>| {
-                run_until_signal(export_dump(client, source, database.as_deref(), path, force))
-                    .await
+                run_until_signal(export_dump(
+                    client,
+                    source,
+                    database.as_deref(),
+                    path,
+                    force,
+                    print_warning,
+                ))
+                .await
             };
             (run_at_position(client, &tenant, description, position, export).await)
                 .with_context(|| format!("cannot export to {file:?}"))?;

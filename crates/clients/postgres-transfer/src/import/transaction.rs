@@ -14,9 +14,9 @@ use super::{
     ImportConnection,
     roles::{check_syntax, execute_statement, run_with_roles},
 };
-use crate::client_commands::{
-    postgres_splitter::{list_tokens, split_keywords},
-    postgres_sql::convert_error,
+use crate::{
+    session::convert_error,
+    splitter::{list_tokens, split_keywords},
 };
 
 const BEGIN_IMPORT: &str = "RESET pagefork_import";

@@ -6,7 +6,7 @@
 use anyhow::{Result, ensure};
 use tokio_postgres::{Client, types::Type};
 
-use crate::client_commands::postgres_sql::convert_error;
+use crate::session::convert_error;
 
 /// Returns the owner's quoted name if the statement could otherwise act as another role.
 pub async fn find_grantor(client: &Client, tokens: &[&str]) -> Result<Option<String>> {

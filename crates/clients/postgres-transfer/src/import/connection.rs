@@ -10,7 +10,7 @@ use tokio_postgres::{
     types::Type,
 };
 
-use crate::client_commands::{postgres_splitter::split_keywords, postgres_sql::convert_error};
+use crate::{session::convert_error, splitter::split_keywords};
 
 const PRIVILEGE_WARNINGS: [SqlState; 2] =
     [SqlState::WARNING_PRIVILEGE_NOT_GRANTED, SqlState::WARNING_PRIVILEGE_NOT_REVOKED];

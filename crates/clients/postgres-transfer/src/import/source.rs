@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::archive_definition::ArchiveDefinition;
-use crate::client_commands::postgres_properties::{ARCHIVE_MAGIC, DatabaseLocale, EXPORT_HEADER};
+use crate::properties::{ARCHIVE_MAGIC, DatabaseLocale, EXPORT_HEADER};
 
 const PREFIX_BYTES: u64 = 512;
 /// Bounds the line of a plain export that has its locale.

@@ -16,7 +16,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use tokio_postgres::Client;
 
 pub use self::locale::DatabaseLocale;
-use super::postgres_sql::convert_error;
+use crate::session::convert_error;
 
 /// The first and the last line of a plain export.
 pub const EXPORT_HEADER: &[u8] = b"-- Pagefork export";

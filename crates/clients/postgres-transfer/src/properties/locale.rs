@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
 
 use super::quote_identifier;
-use crate::client_commands::{postgres_splitter::split_keywords, postgres_sql::convert_error};
+use crate::{session::convert_error, splitter::split_keywords};
 
 /// Starts the line of a plain export that has its locale as JSON.
 const COMMENT_PREFIX: &str = "-- Locale of the database: ";

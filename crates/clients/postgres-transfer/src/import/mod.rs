@@ -38,13 +38,11 @@ use self::{
     target_database::TargetDatabase,
     transaction::ImportTransaction,
 };
-use super::{
-    postgres_export::{create_tool_command, select_database},
-    postgres_properties::{
-        EXPORT_HEADER, EXPORT_TRAILER, list_session_statements, read_archive_properties,
-    },
-    postgres_splitter::{EncodedStatement, PostgresSplitter, list_tokens},
-    postgres_sql::{convert_error, read_setting, take_statement},
+use crate::{
+    export::{create_tool_command, select_database},
+    properties::{EXPORT_HEADER, EXPORT_TRAILER, list_session_statements, read_archive_properties},
+    session::{convert_error, read_setting, take_statement},
+    splitter::{EncodedStatement, PostgresSplitter, list_tokens},
 };
 
 const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";

@@ -10,12 +10,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use pagefork_sdk::ApiClient;
 use tokio_postgres::{Client, error::SqlState};
 
-use crate::client_commands::{
-    postgres_export::select_database,
-    postgres_properties::{
+use crate::{
+    export::select_database,
+    properties::{
         DatabaseLocale, connect_for_catalog_queries, list_property_statements, quote_identifier,
     },
-    postgres_sql::convert_error,
+    session::convert_error,
 };
 
 /// A session cannot rename its own database.

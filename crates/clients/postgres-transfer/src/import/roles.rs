@@ -12,7 +12,7 @@ use tokio_postgres::{
 };
 
 use super::grantor::find_grantor;
-use crate::client_commands::{postgres_properties::quote_identifier, postgres_sql::convert_error};
+use crate::{properties::quote_identifier, session::convert_error};
 
 /// `SET ROLE` stands in for `SET SESSION AUTHORIZATION`, so `RESET ROLE` must return to that role.
 const RECORD_SESSION_ROLE: &str = "SELECT pg_catalog.set_config(

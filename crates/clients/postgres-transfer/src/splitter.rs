@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
-
 use pagefork_sqlite_transfer::sql_splitter::{BYTE_ORDER_MARK, MAX_STATEMENT_BYTES};
 
 /// A statement in the session's `client_encoding`.

@@ -4,10 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::client_commands::{
-    postgres_export::create_tool_command,
-    postgres_properties::DatabaseLocale,
-    postgres_splitter::{EncodedStatement, PostgresSplitter},
+use crate::{
+    export::create_tool_command,
+    properties::DatabaseLocale,
+    splitter::{EncodedStatement, PostgresSplitter},
 };
 
 /// Its SQL is in the archive's encoding.

@@ -1,0 +1,12 @@
+//! The client side of import and export for PostgreSQL.
+
+mod export;
+mod import;
+mod properties;
+mod session;
+mod splitter;
+
+pub use export::{ExportSource, export_dump};
+pub use import::{PostgresImportOptions, import_dump};
+pub use session::{convert_error, take_statement};
+pub use splitter::{EncodedStatement, PostgresSplitter};
