@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 const RESERVATION_DURATION: Duration = Duration::from_secs(1);
-/// Counts from the request, or from the last grant to a request of the same tenant and kind.
+/// Counts from the request, or from the last grant to a request of the same tenant and at least its priority.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// In the order of priority.
@@ -125,7 +125,7 @@ impl<T> MemoryQueue<T> {
         let tenant_id = self.tenant_order.remove(index).expect("the index was found");
         let lists = self.wait_lists.get_mut(&tenant_id).expect("an ordered tenant has lists");
         let (_, waiter) = lists[kind as usize].waiters.pop_front().expect("the request was found");
-        lists[kind as usize].grant_time = now;
+        lists[kind as usize..].iter_mut().for_each(|list| list.grant_time = now);
         if lists.iter().all(|list| list.waiters.is_empty()) {
             self.wait_lists.remove(&tenant_id);
         } else {
@@ -326,6 +326,19 @@ mod tests {
         assert_eq!(queue.remove_stalled_waiters(now + STALL_TIMEOUT / 2), []);
         assert_eq!(queue.remove_stalled_waiters(now + STALL_TIMEOUT), [0]);
         assert!(!queue.has_waiters());
+    }
+
+    #[test]
+    fn keep_new_transactions_queued_while_started_ones_progress() {
+        let mut now = Instant::now();
+        let queue = &mut create_queue(now, &[(0, Transaction)]);
+        for index in 1..3 * STALL_TIMEOUT.as_secs() as usize {
+            now += RESERVATION_DURATION;
+            queue.push_waiter(now, TenantId(0), Growth, index);
+            assert_eq!(grant_all(queue, now, [190, 0]), [index]);
+            assert_eq!(queue.remove_stalled_waiters(now), [], "index={index}");
+        }
+        assert_eq!(queue.remove_stalled_waiters(now + STALL_TIMEOUT), [0]);
     }
 
     #[test]
