@@ -205,7 +205,11 @@ impl<T> MemoryQueue<T> {
                 if list.waiters.is_empty() {
                     continue;
                 }
-                if self.has_room(kind, free_bytes, reserved_bytes) {
+                // The waiters themselves hold the tenant's memory, so only the end of one can free any.
+                let is_deadlocked = kind == Growth
+                    && reserved_bytes == 0
+                    && list.waiters.len() > self.config.max_growth_waiter_count;
+                if is_deadlocked || self.has_room(kind, free_bytes, reserved_bytes) {
                     if self.has_room(kind, free_node_bytes, self.reserved_bytes) {
                         return Some((index, kind));
                     }
@@ -345,6 +349,26 @@ mod tests {
     fn start_no_statement_of_a_tenant_behind_many_waiters_that_hold_memory() {
         let now = Instant::now();
         let requests = [(0, Growth), (0, Growth), (0, Growth), (0, Transaction), (1, Transaction)];
-        assert_eq!(grant_all(&mut create_queue(now, &requests), now, [195, 0]), [4]);
+        assert_eq!(grant_all(&mut create_queue(now, &requests), now, [195, 0]), [0, 4]);
+    }
+
+    #[test]
+    fn resume_one_waiter_at_a_time_if_waiters_hold_all_memory_of_their_tenant() {
+        let now = Instant::now();
+        let queue = &mut create_queue(now, &[(0, Growth); 5]);
+        assert_eq!(grant_all(queue, now, [195, 0]), [0]);
+        assert_eq!(grant_all(queue, now + RESERVATION_DURATION, [195, 0]), [1]);
+    }
+
+    /// An open bug: see journal/decisions/overload-admission.md.
+    #[test]
+    #[should_panic(expected = "the grants exceed the free memory")]
+    fn expect_failure_to_bound_grants_while_statements_are_stalled() {
+        let now = Instant::now();
+        let queue = &mut create_queue(now, &[(0, Statement); 200]);
+        let grant_count: usize = (0..3)
+            .map(|index| grant_all(queue, now + RESERVATION_DURATION * index, [100, 0]).len())
+            .sum();
+        assert!(grant_count <= 100, "the grants exceed the free memory");
     }
 }
