@@ -49,6 +49,11 @@ The review read the code and tested counterexamples. It did not repeat the bench
 | One tenant overloads the queue model, and another only forks, as a PostgreSQL tenant does | The only reader was the median, so the other tenant's forks were refused | A single tenant's delay sets only its own limit. Its goodput stays above 97% |
 | Idle transactions of two tenants hold three quarters of the memory, and a third uses 1/64 to 1/32 | Each of its statements waited for the timeout of 10 s, although the limits reserve memory for it | It gets a reservation when no other exists |
 | A proxy's copy of a refused fork is applied | The SDK repeated the fork with a new idempotency key, and the command failed | All attempts have one key |
+| Started statements take all grants for 10 s | The tenant's other waiters timed out, and started without reservations | A grant also restarts the timeout of lower priorities |
+| The waiters hold nearly all of their tenant's memory | No large reservation fitted. All waited for 10 s, and then grew together | One at a time continues with the memory that is free |
+
+For the last row, `finish_every_started_transaction_while_memory_is_short` ran unoptimized on a busy machine, and signals stopped it for 80% to 92% of the time.
+Before that change, five of eight runs failed 6 to 111 of their 192 transactions. After it, one of eight runs failed 5.
 
 ## What remains
 
@@ -57,3 +62,4 @@ The review read the code and tested counterexamples. It did not repeat the bench
 - A statement that needs over 8 MiB can still reach the memory limit. The limits on request memory and open streams still refuse requests of open transactions.
 - If most of the tenants that read have queues of their own, and there are at least two, the node's limit applies to all tenants.
 - An interrupt does not end a running statement's wait for memory. A grant or the queue's timeout does.
+- A reservation also expires if its statement has had no CPU, so a starved node grants more than its free memory.
