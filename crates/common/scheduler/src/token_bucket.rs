@@ -73,7 +73,7 @@ impl TokenBucket {
     }
 
     /// Subtracts `cost` unconditionally. Returns the time until the debt is repaid.
-    pub fn charge(&mut self, cost: u64, now: Instant) -> Duration {
+    pub fn consume_tokens(&mut self, cost: u64, now: Instant) -> Duration {
         self.balance = self.get_balance(now) - cost as f64;
         self.get_delay(now)
     }
@@ -137,7 +137,7 @@ mod tests {
     fn never_lengthen_a_delay_by_changing_the_rate() {
         let now = Instant::now();
         let mut bucket = TokenBucket::new(1_000, SECOND, now);
-        assert_eq!(bucket.charge(3_000, now), 2 * SECOND);
+        assert_eq!(bucket.consume_tokens(3_000, now), 2 * SECOND);
         bucket.set_rate(250, now);
         assert_eq!(bucket.get_delay(now), 2 * SECOND);
         bucket.set_rate(500, now);

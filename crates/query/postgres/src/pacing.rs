@@ -58,7 +58,7 @@ pub async fn pace_processes(
         let cost_micros = cost.as_micros() as u64;
         quota.charge_work(Rate::SqlCpuMicros, cost_micros);
         let now = Instant::now();
-        let share_delay = tenant.machine_share.lock().charge(cost_micros, now);
+        let share_delay = tenant.machine_share.lock().consume_tokens(cost_micros, now);
         let (_, has_debt) = quota.get_local_rate(Rate::SqlCpuMicros);
         if has_debt || !share_delay.is_zero() {
             let nice_value = (!share_delay.is_zero()).then_some(HEAVY_NICE_VALUE);

@@ -125,7 +125,7 @@ impl CongestionControl {
         let rate = min_rate.max((congested_bytes_per_second * (1.0 - RATE_REDUCTION)) as u64);
         bucket.set_rate(rate, now);
         if rate > min_rate {
-            bucket.charge((rate as f64 * DRAIN_DURATION.as_secs_f64()) as u64, now);
+            bucket.consume_tokens((rate as f64 * DRAIN_DURATION.as_secs_f64()) as u64, now);
         }
         self.limit = Some(RateLimit { congestion_time: now, congested_bytes_per_second, bucket });
         self.congestion_count += 1;
@@ -137,7 +137,7 @@ impl CongestionControl {
         self.advance_interval(now);
         self.add_cost(tenant_id, bytes);
         self.bulk_bytes += bytes;
-        self.limit.as_mut().map_or(Duration::ZERO, |limit| limit.bucket.charge(bytes, now))
+        self.limit.as_mut().map_or(Duration::ZERO, |limit| limit.bucket.consume_tokens(bytes, now))
     }
 
     fn add_cost(&mut self, tenant_id: TenantId, bytes: u64) -> u64 {
@@ -204,7 +204,7 @@ mod tests {
                     bulk_bytes += STEP_BYTES;
                 }
                 if *time <= now {
-                    (*time, *is_running) = (now + disk.charge(STEP_BYTES, now), true);
+                    (*time, *is_running) = (now + disk.consume_tokens(STEP_BYTES, now), true);
                 }
             }
             let (tenant_id, delay) =

@@ -19,7 +19,7 @@ impl Pacer {
 
     /// Accounts for `bytes` of finished work, and waits if that exceeds the rate.
     pub async fn pay_for_bytes(&self, bytes: u64) {
-        let delay = self.0.lock().charge(bytes, Instant::now());
+        let delay = self.0.lock().consume_tokens(bytes, Instant::now());
         if !delay.is_zero() {
             time::sleep(delay).await;
         }

@@ -81,7 +81,7 @@ impl Account {
             let (limit, cost) = (quota.get_rate_limit(rate), usage.used[rate]);
             let scale = (limit as f64 / report.rate_limits[rate] as f64).min(1.0);
             self.buckets[rate].set_rate(limit, now);
-            self.buckets[rate].charge((cost as f64 * scale) as u64, now);
+            self.buckets[rate].consume_tokens((cost as f64 * scale) as u64, now);
             client.demands[rate] += cost as f32;
         }
 

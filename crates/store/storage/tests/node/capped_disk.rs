@@ -35,7 +35,7 @@ impl<T> Capped<T> {
     }
 
     fn charge_bytes(&self, length: usize) {
-        self.bucket.lock().charge(length as u64, Instant::now());
+        self.bucket.lock().consume_tokens(length as u64, Instant::now());
     }
 }
 

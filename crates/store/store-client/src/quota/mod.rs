@@ -137,7 +137,7 @@ impl TenantQuota {
     /// Charges finished work. The tenant's next work waits for it.
     pub fn charge_work(&self, rate: Rate, cost: u64) {
         let mut state = self.lock_for_use();
-        state.buckets[rate].charge(cost, Instant::now());
+        state.buckets[rate].consume_tokens(cost, Instant::now());
         state.unreported_usage.used[rate] += cost;
     }
 
@@ -213,7 +213,7 @@ impl TenantQuota {
                 "the tenant exceeds its quota {name}={value}; retry later"
             ));
         }
-        let delay = state.buckets[rate].charge(cost, now);
+        let delay = state.buckets[rate].consume_tokens(cost, now);
         state.unreported_usage.used[rate] += cost;
         if priority == Priority::Low {
             state.low_priority_deadlines[rate] = now + delay;
