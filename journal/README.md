@@ -74,6 +74,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Isolating tenants on a storage node](decisions/storage-isolation.md)
 - [Keeping a storage node within its memory budget](decisions/storage-memory.md)
 - [One ledger of a storage node's disk space](decisions/storage-space-ledger.md)
+- [Test tiers](decisions/test-tiers.md)
 - [Only a branch that has had a TTL since its creation is a throwaway](decisions/throwaway-branches.md)
 - [Tokens and tenant names](decisions/tokens.md)
 - [Version lookup](decisions/version-lookup.md)
