@@ -17,3 +17,16 @@ peaks at 37 layers, where it exceeded 40. The isolated run peaks at 27, so the t
 
 **Independent review.** The bound of 30 layers is stricter for the isolated run, and the control run still exceeds it. One delay remains, found by reading the code: if the largest segments
 belong to tenants whose flushes wait for compaction, another rejected tenant waits with them. Each such wait is at most 1.6 s.
+
+## Slow flushes
+
+**Symptom.** With that fix, one of seven loads of the standard data on an idle VM still failed with the same error. A replica was being repaired, which suggests a nearly full backlog.
+
+**Likely cause**, found by reading the code, because the run's logs were not kept. The log sizes its backlog for the unflushed memory plus the reclaimable block cache. A storage node used that cache only while
+flushes *failed*. While they were merely slow, it rejected acknowledged records, and a read of those waited for the disk.
+
+**Fix.** A record for which a read waits may displace the cache too, within the same memory budget. So may a light tenant's record, because the former can use up its reserve.
+
+**Rejected**, without being built: letting every record displace the cache. Any bulk load on a slow disk would then evict other tenants' blocks.
+
+**Test.** `read_rejected_records_without_waiting_for_slow_flushes` failed with that error before the fix.

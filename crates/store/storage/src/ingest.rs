@@ -14,7 +14,7 @@ use crate::node::Node;
 
 /// Other tasks get the thread after this many bytes of records.
 const SLICE_BYTES: usize = 256 << 10;
-/// While flushes fail, a tenant may hold this multiple of the free memory.
+/// While its records displace the block cache, a tenant may hold this multiple of the free memory.
 const OVERFLOW_SHARE_FACTOR: u64 = 4;
 /// This fraction of `max_unflushed_bytes` is reserved for light tenants.
 const LIGHT_RESERVE_DIVISOR: u64 = 16;
@@ -49,7 +49,7 @@ impl Node {
                 rejected_keys.insert(key);
             }
         }
-        if self.disk_space.has_failed_flushes() {
+        if self.store.get_unflushed_bytes() > self.max_unflushed_bytes {
             self.resize_cache();
         }
         IngestResponse { incarnation, rejected }
@@ -113,8 +113,9 @@ impl Node {
     /// stop first, over however many segments they write. Each of them halves the free memory, so a few would use all of it
     /// without the reserve.
     ///
-    /// While flushes fail, a rejected record stays unreadable although the log has acknowledged it, so
-    /// records may also displace the block cache.
+    /// A rejected record is unreadable although the log has acknowledged it. A record may therefore also
+    /// displace the block cache while flushes fail, or while a read waits for it. So may a light tenant's,
+    /// because those records can use up its reserve.
     fn is_memory_exhausted(&self, summary: &SegmentSummary, record: &SegmentRecord) -> bool {
         let is_isolating = self.config.store.isolation.is_enabled();
         let reserve_bytes = self.max_unflushed_bytes / LIGHT_RESERVE_DIVISOR;
@@ -123,13 +124,16 @@ impl Node {
             summary.tenant_memory_bytes + record_bytes > reserve_bytes / LIGHT_TENANT_DIVISOR;
         let unflushed_bytes = self.store.get_unflushed_bytes()
             + if is_isolating && is_heavy { reserve_bytes } else { 0 };
-        let free_bytes = if self.disk_space.has_failed_flushes() {
-            let max_bytes = self.max_unflushed_bytes + self.store.get_reclaimable_cache_bytes();
-            OVERFLOW_SHARE_FACTOR * max_bytes.saturating_sub(unflushed_bytes)
-        } else {
-            self.max_unflushed_bytes.saturating_sub(unflushed_bytes)
-        };
-        free_bytes <= if is_isolating { summary.tenant_memory_bytes } else { 0 }
+        let tenant_bytes = if is_isolating { summary.tenant_memory_bytes } else { 0 };
+        if self.max_unflushed_bytes.saturating_sub(unflushed_bytes) > tenant_bytes {
+            return false;
+        }
+        let may_displace_cache = (is_isolating && !is_heavy)
+            || self.disk_space.has_failed_flushes()
+            || self.waiting_reads.is_record_awaited(record.segment, record.lsn);
+        let max_bytes = self.max_unflushed_bytes + self.store.get_reclaimable_cache_bytes();
+        !may_displace_cache
+            || OVERFLOW_SHARE_FACTOR * max_bytes.saturating_sub(unflushed_bytes) <= tenant_bytes
     }
 
     pub fn get_replica_status(&self, key: SegmentKey) -> SegmentStatus {

@@ -30,6 +30,7 @@ mod rewrite;
 mod startup;
 mod sweep;
 mod verification;
+mod waiting_reads;
 mod work_scheduler;
 mod write_limits;
 

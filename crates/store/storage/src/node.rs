@@ -33,6 +33,7 @@ use crate::{
     replaced::RemovalCandidates,
     retention::RetentionCache,
     sweep::SweptSegments,
+    waiting_reads::WaitingReads,
     work_scheduler::WorkScheduler,
 };
 
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     pub counters: Counters,
     pub scheduler: WorkScheduler,
     pub disk_reader: Box<dyn AsyncReader>,
+    pub waiting_reads: WaitingReads,
     pub flush_queue: FlushQueue,
     pub flush_pacer: Pacer,
     pub compaction_queue: CompactionQueue,

@@ -42,8 +42,12 @@ impl Node {
         );
         ensure!(wait_lsn > Lsn::ZERO, InvalidArgument, "wait_lsn must not be 0");
         let is_ready = |segment: &Segment| segment.get_applied_lsn() >= wait_lsn;
-        let segment = (self.wait_for_segment(key, self.config.read_wait_timeout, is_ready).await)
-            .ok_or_else(|| {
+        let mut segment = self.store.get_segment(key).filter(|segment| is_ready(segment));
+        if segment.is_none() {
+            let _waiting_read = self.waiting_reads.add_read(key, wait_lsn);
+            segment = self.wait_for_segment(key, self.config.read_wait_timeout, is_ready).await;
+        }
+        let segment = segment.ok_or_else(|| {
             error!(Unavailable, "segment {key} has not reached wait_lsn={wait_lsn}")
         })?;
         let segment_pages = segment.layout.get_segment_pages(key.index);

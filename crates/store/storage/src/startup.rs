@@ -25,6 +25,7 @@ use crate::{
     replaced::RemovalCandidates,
     retention::RetentionCache,
     sweep::SweptSegments,
+    waiting_reads::WaitingReads,
     work_scheduler::WorkScheduler,
 };
 
@@ -78,6 +79,7 @@ pub async fn start_storage_node(
         counters: Counters::default(),
         scheduler: WorkScheduler::new(&config),
         disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
+        waiting_reads: WaitingReads::default(),
         flush_queue: FlushQueue::default(),
         flush_pacer: Pacer::new(config.flush_bytes_per_second),
         compaction_queue: CompactionQueue::new(config.store.isolation),

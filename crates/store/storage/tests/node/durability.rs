@@ -175,3 +175,31 @@ fn free_memory_after_every_rejection_without_waiting_for_the_flush_age() {
         });
     }
 }
+
+#[test]
+fn read_rejected_records_without_waiting_for_slow_flushes() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        cluster.hosts[0].set_job_delay(NEVER..=NEVER);
+        for index in 0..32 {
+            let start = index * LAYOUT.pages_per_segment;
+            cluster.overwrite_pages(1, start..start + 8);
+        }
+        assert!(!cluster.send_records(0, 1).await, "no record was rejected");
+        let head = cluster.get_tenant(1).get_head(ROOT_ID);
+        let read_head = async { cluster.read_position(0, 1, head).await.unwrap() };
+        tokio::join!(read_head, cluster.deliver_records(0, 1));
+
+        // A waiting read does not lift the memory budget.
+        for _ in 0..MEMORY_BUDGET_BYTES / u64::from(8 * LAYOUT.page_size) {
+            cluster.overwrite_pages(1, 0..8);
+        }
+        let head = cluster.get_tenant(1).get_head(ROOT_ID);
+        let send_records = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            cluster.send_records(0, 1).await
+        };
+        let (result, is_accepted) = tokio::join!(cluster.read_position(0, 1, head), send_records);
+        assert!(result.is_err() && !is_accepted);
+    });
+}
