@@ -111,11 +111,12 @@ fn read_no_lost_commit_after_repeated_forced_recoveries() {
     );
 }
 
-#[test]
-fn reuse_no_lost_lsn_after_the_recovery_of_an_unconfirmed_recovery() {
-    let mut fixture = Fixture::new();
+/// The first two recoveries apply under `rules_version`, without a confirmation between them.
+fn check_three_recoveries(rules_version: RulesVersion) {
+    let mut fixture = Fixture::with_rules(rules_version);
     for is_confirmed in [false, false, true] {
         if is_confirmed {
+            fixture.set_rules(RulesVersion::CURRENT);
             confirm_and_trim_records(&mut fixture);
         }
         let survivor = fixture.catalog.clone();
@@ -126,4 +127,16 @@ fn reuse_no_lost_lsn_after_the_recovery_of_an_unconfirmed_recovery() {
         let timeline_id = fixture.get_tenant().get_timeline_id("main").unwrap();
         assert!(timeline_id.0 > lost_lsn.0, "timeline_id={timeline_id}, lost_lsn={lost_lsn}");
     }
+}
+
+#[test]
+fn reuse_no_lost_lsn_after_the_recovery_of_an_unconfirmed_recovery() {
+    check_three_recoveries(RulesVersion::CURRENT);
+}
+
+/// A known issue: the earlier rules have moved the LSNs beyond the time, from which a recovery continues.
+#[test]
+#[should_panic(expected = "lost_lsn=")]
+fn expect_failure_recovery_reuses_lsns_that_earlier_rules_moved_beyond_the_time() {
+    check_three_recoveries(RulesVersion::OutageDetection);
 }
