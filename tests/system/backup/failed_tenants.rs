@@ -1,9 +1,13 @@
 //! A tenant that cannot be copied does not prevent the backup of the others, and keeps its last copy.
 
-use pagefork_protocol::backup::ReadBlocks;
+use std::mem::MaybeUninit;
+
+use pagefork_protocol::backup::{ReadBlocks, SubmitRecord};
 use pagefork_sdk::Method;
 use pagefork_test_support::{TestCluster, assert_contains};
 use pagefork_types::Lsn;
+use rustix::fs::inotify;
+use tokio::sync::OnceCell;
 
 use crate::{
     fixture::*,
@@ -134,4 +138,75 @@ pub async fn back_up_the_other_tenants_during_a_restore_in_place() {
         let backups = location.run_command(&cluster, "list").await;
         assert_eq!(backups.as_array().unwrap().len(), expected_backup_count);
     }
+}
+
+/// Backs up two versions of `broken`, purges it, and returns the ID of the older backup.
+async fn back_up_twice_and_purge(
+    cluster: &TestCluster,
+    location: &Location,
+    create_arguments: &str,
+) -> String {
+    let older_id = get_id(&location.run_command(cluster, create_arguments).await);
+    update_rows(&cluster.client, "broken", "main", "true").await;
+    location.run_command(cluster, create_arguments).await;
+    cluster.client.delete_tenant("broken", true).await.unwrap();
+    older_id
+}
+
+pub async fn keep_a_restore_source_of_another_selection() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    let source_id = back_up_twice_and_purge(&cluster, &location, "create --tenant broken").await;
+    begin_restore(&cluster, &location, &format!("broken {source_id}")).await;
+    assert_contains(&location.capture_error(&cluster, "create").await, "restore is incomplete");
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    location.run_command(&cluster, &format!("restore {source_id} --tenant broken")).await;
+}
+
+pub async fn keep_a_restore_source_until_the_tenant_is_copied() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    let source_rows = read_rows(&cluster.client, "broken", "main").await;
+    let source_id = back_up_twice_and_purge(&cluster, &location, "create").await;
+    let create_error = OnceCell::new();
+    let create_during_restore = async |request: &ProxiedRequest| {
+        if request.decode_body::<SubmitRecord>().is_some() {
+            create_error.get_or_init(|| location.capture_error(&cluster, "create")).await;
+        }
+    };
+    let arguments = format!("restore {source_id} --tenant broken");
+    location.run_through_proxy(&cluster, &arguments, create_during_restore).await.unwrap();
+    assert_contains(create_error.get().unwrap(), "restore is incomplete");
+    create_partial_backup(&cluster, &location).await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+
+    let new_cluster = start_cluster("1MiB").await;
+    location.run_command(&new_cluster, "restore").await;
+    assert_eq!(read_rows(&new_cluster.client, "broken", "main").await, source_rows);
+}
+
+/// Without the failure that followed it, an old deletion would date the tenant's grace period after a kill.
+pub async fn delete_the_oldest_root_first() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    let oldest_id = get_id(&location.run_command(&cluster, "create").await);
+    for _ in 0..2 {
+        location.run_command(&cluster, "create").await;
+    }
+    let watcher =
+        inotify::init(inotify::CreateFlags::CLOEXEC | inotify::CreateFlags::NONBLOCK).unwrap();
+    let root_paths = location.list_files(&oldest_id);
+    inotify::add_watch(&watcher, root_paths[0].parent().unwrap(), inotify::WatchFlags::DELETE)
+        .unwrap();
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    let mut buffer = [MaybeUninit::uninit(); 1024];
+    let mut events = inotify::Reader::new(watcher, &mut buffer);
+    assert_eq!(events.next().unwrap().file_name().unwrap().to_str().unwrap(), oldest_id);
+}
+
+/// A restore only reads the location, so `delete` learns of it only from a later `create`.
+pub async fn expect_failure_to_keep_the_source_of_an_unrecorded_restore() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    let source_id = back_up_twice_and_purge(&cluster, &location, "create").await;
+    begin_restore(&cluster, &location, &format!("broken {source_id}")).await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    let arguments = format!("restore {source_id} --tenant broken");
+    assert_contains(&location.capture_error(&cluster, &arguments).await, "does not exist");
 }

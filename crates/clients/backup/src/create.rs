@@ -136,7 +136,7 @@ pub async fn create_backup(
         }
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
         failures.sort_by(|left, right| left.0.name.cmp(&right.0.name));
-        let (failed_tenants, failures): (Vec<_>, Vec<_>) = failures.into_iter().unzip();
+        let (mut failed_tenants, failures): (Vec<_>, Vec<_>) = failures.into_iter().unzip();
         if tenants.is_empty() {
             match failures.into_iter().next() {
                 Some(failure) => {
@@ -148,6 +148,7 @@ pub async fn create_backup(
             }
         }
 
+        job.inherit_restore_sources(&mut failed_tenants).await?;
         let mut deleted_tenant_ids =
             job.list_deleted_tenants(&selection, &tenants, &failed_tenants).await?;
         let tenant_ids = tenants.iter().map(|entry| entry.key.id);

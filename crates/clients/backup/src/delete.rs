@@ -39,7 +39,8 @@ pub async fn delete_backups(repository: &Repository, ids: Vec<String>) -> Result
                 format!("nothing was deleted, because backup {id} cannot be read")
             })?;
         }
-        for id in &deleted_ids {
+        // Oldest first, so that an interruption leaves no backup without the newer ones that date its grace period.
+        for id in deleted_ids.iter().rev() {
             repository.store.delete(&Repository::format_root_path(id)).await?;
         }
 

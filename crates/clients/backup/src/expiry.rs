@@ -50,26 +50,23 @@ struct NewerBackups {
     last_superseded: Option<(Root, usize)>,
     oldest_id: Option<String>,
     tenant_keys: FxHashSet<TenantKey>,
+    /// For each failed tenant, the backup that follows its last failure, or `None` if the newest one failed.
     /// By name, because a restore in place gives the tenant another key.
-    last_failures: FxHashMap<String, LastFailure>,
-}
-
-struct LastFailure {
-    /// The backup that follows the failure. `None` if the newest one failed.
-    successor_id: Option<String>,
-    restore_source: Option<ObjectId>,
+    ids_after_failure: FxHashMap<String, Option<String>>,
 }
 
 impl NewerBackups {
-    /// Returns a tenant for which the newest backup failed, if `root` has its last copy or the source of its
-    /// incomplete restore. A deletion in between does not count, because an undelete or a restore followed it.
-    fn find_failed_name(&self, root: &Root) -> Option<String> {
+    /// Returns a tenant of `root` that is one of `restore_sources`, or is the last copy of a tenant for which the
+    /// newest backup failed. A deletion in between does not count, because an undelete or a restore followed it.
+    fn find_failed_name(
+        &self,
+        root: &Root,
+        restore_sources: &FxHashSet<ObjectId>,
+    ) -> Option<String> {
         let is_needed = |tenant: &&TenantEntry| {
-            self.last_failures.get(&tenant.name).is_some_and(|failure| {
-                failure.successor_id.is_none()
-                    && (failure.restore_source == Some(tenant.manifest_id)
-                        || !self.tenant_keys.contains(&tenant.key))
-            })
+            let has_failed = self.ids_after_failure.get(&tenant.name) == Some(&None);
+            restore_sources.contains(&tenant.manifest_id)
+                || (has_failed && !self.tenant_keys.contains(&tenant.key))
         };
         root.tenants.iter().find(is_needed).map(|tenant| tenant.name.clone())
     }
@@ -78,16 +75,14 @@ impl NewerBackups {
     fn add_tenants(&mut self, id: &str, root: &Root) -> FxHashSet<String> {
         let successor_id = self.oldest_id.replace(id.to_owned());
         for tenant in &root.failed_tenants {
-            self.last_failures.entry(tenant.name.clone()).or_insert_with(|| LastFailure {
-                successor_id: successor_id.clone(),
-                restore_source: tenant.restore_source,
-            });
+            self.ids_after_failure
+                .entry(tenant.name.clone())
+                .or_insert_with(|| successor_id.clone());
         }
         (root.tenants.iter())
             .filter(|tenant| self.tenant_keys.insert(tenant.key))
             .filter_map(|tenant| {
-                let failure = self.last_failures.get(&tenant.name);
-                failure.map_or(&successor_id, |failure| &failure.successor_id).clone()
+                self.ids_after_failure.get(&tenant.name).unwrap_or(&successor_id).clone()
             })
             .collect()
     }
@@ -126,6 +121,8 @@ pub async fn list_expired_backups(
     let (mut expired, mut verifier) = (ExpiredBackups::default(), ReplacementVerifier::default());
     let recent_ids = list_recent_ids(repository).await?;
     let mut grace_ids = FxHashSet::default();
+    // Not per selection, because a restore can read a backup of any selection.
+    let mut restore_sources = FxHashSet::default();
     let mut newer_by_selection = BTreeMap::<_, NewerBackups>::new();
     for id in repository.list_backup_ids().await? {
         let root = repository.read_root(&id).await?;
@@ -134,7 +131,10 @@ pub async fn list_expired_backups(
             root.deleted_tenant_ids.contains(&tenant.key.id)
                 && !newer.tenant_keys.contains(&tenant.key)
         });
-        let failed_name = newer.find_failed_name(&root);
+        if newer.oldest_id.is_none() {
+            restore_sources.extend(root.failed_tenants.iter().filter_map(|it| it.restore_source));
+        }
+        let failed_name = newer.find_failed_name(&root, &restore_sources);
         let omitting_ids = newer.add_tenants(&id, &root);
         if newer.kept_backups.len() >= kept_count {
             if let Some(name) = failed_name {

@@ -122,7 +122,7 @@ pub struct Root {
 pub struct FailedTenant {
     pub name: String,
     pub key: TenantKey,
-    /// The `manifest_id` of the copy from which the tenant was being restored.
+    /// The `manifest_id` of the copy from which the tenant is or was being restored, until a backup has the tenant.
     pub restore_source: Option<ObjectId>,
 }
 

@@ -135,6 +135,32 @@ impl BackupJob {
         Ok(deleted_ids.collect().await)
     }
 
+    /// Gives each of `failed_tenants` that lacks a `restore_source` the one of its previous failure, unless it was
+    /// copied since. The cluster reports none while the log partition is unavailable, or once the restore has ended.
+    pub async fn inherit_restore_sources(&self, failed_tenants: &mut [FailedTenant]) -> Result<()> {
+        let mut missing_sources: FxHashMap<_, _> = (failed_tenants.iter_mut())
+            .filter(|tenant| tenant.restore_source.is_none())
+            .map(|tenant| (tenant.key, &mut tenant.restore_source))
+            .collect();
+        if missing_sources.is_empty() {
+            return Ok(());
+        }
+        for id in self.repository.list_backup_ids().await? {
+            let Some(root) = ignore_damage(self.repository.read_root(&id).await)? else { continue };
+            let copies = root.tenants.iter().map(|tenant| (tenant.key, None));
+            let failures = root.failed_tenants.iter().map(|it| (it.key, it.restore_source));
+            for (key, previous_source) in copies.chain(failures) {
+                if let Some(source) = missing_sources.remove(&key) {
+                    *source = previous_source;
+                }
+            }
+            if missing_sources.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns those of `names` that a backup contains. A name with a restore source matches only that copy of
     /// the tenant.
     pub async fn find_backed_up_names(
