@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_protocol::backup::{TenantStatus, TenantSummary};
 use pagefork_sdk::ApiClient;
-use pagefork_types::{TenantId, Timestamp};
+use pagefork_types::TenantId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -15,6 +15,7 @@ use crate::{
     Counter, MessageList, Repository,
     cluster::{concerns_all_tenants, has_error_code},
     format::{FailedTenant, Root, TenantEntry, TenantKey},
+    job::BackupJob,
     lock::LockKind,
     pass::{Pass, get_current_time, get_restore_source},
     pin::PinCreationError,
@@ -59,17 +60,6 @@ pub struct CreateReport {
 pub struct TenantFailure {
     pub name: String,
     pub error: String,
-}
-
-pub(crate) struct BackupJob {
-    pub client: ApiClient,
-    pub repository: Arc<Repository>,
-    pub start_time: Timestamp,
-    pub large_copies: Semaphore,
-    pub digest_requests: Semaphore,
-    pub read_pages: Counter,
-    pub verified_pages: Counter,
-    pub previous_backup_errors: MessageList,
 }
 
 /// What the passes of one command have achieved.

@@ -18,6 +18,7 @@ mod delete;
 mod digests;
 mod expiry;
 mod format;
+mod job;
 mod lock;
 mod pass;
 mod pin;

@@ -13,9 +13,9 @@ use tokio::time::{self, Instant};
 
 use crate::{
     cluster::{has_error_code, send_first_request, send_read},
-    create::BackupJob,
     expiry::is_directory_continued,
     format::{FailedTenant, TenantEntry, TenantKey},
+    job::BackupJob,
     repository::ignore_damage,
 };
 

@@ -9,8 +9,9 @@ use pagefork_types::{Timestamp, mix_bits};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    create::{BackupJob, MAX_CONCURRENT_TENANTS},
+    create::MAX_CONCURRENT_TENANTS,
     format::{TenantEntry, TenantKey},
+    job::BackupJob,
     repository::is_damage,
     spawn_task,
     verify::verify_tenant,

@@ -12,12 +12,12 @@ use crate::{
     Counter, Repository,
     cluster::{concerns_all_tenants, has_error_code},
     format::TenantEntry,
+    job::{MAX_CONCURRENT_BLOCKS, RestoreJob},
     spawn_task,
     tenant_restore::restore_tenant,
 };
 
 const MAX_CONCURRENT_TENANTS: usize = 16;
-pub(crate) const MAX_CONCURRENT_BLOCKS: usize = 24;
 const MAX_REPORTED_FAILURES: usize = 20;
 /// After this many consecutive tenants were `unavailable`, the whole cluster is taken to be.
 const MAX_UNAVAILABLE_TENANTS: usize = 4 * MAX_CONCURRENT_TENANTS;
@@ -41,13 +41,6 @@ pub struct RestoreReport {
     /// Written to the cluster, and read back.
     pub verified_pages: u64,
     pub downloaded_bytes: u64,
-}
-
-pub(crate) struct RestoreJob {
-    pub client: ApiClient,
-    pub repository: Arc<Repository>,
-    pub blocks: Semaphore,
-    pub verified_pages: Counter,
 }
 
 /// A tenant that fails does not stop the others, unless the cause concerns all of them.

@@ -8,9 +8,9 @@ use pagefork_protocol::backup::{PinDescription, TenantSummary};
 use pagefork_types::{Lsn, SegmentIndex};
 
 use crate::{
-    create::BackupJob,
     digests::DigestPlan,
     format::{Manifest, ObjectKind, SegmentReference, TenantEntry, TenantKey},
+    job::BackupJob,
     pin::run_with_pin,
     repository::is_damage,
     spawn_task,
@@ -79,7 +79,12 @@ impl BackupJob {
                 == Some(true)
             {
                 let previous_tree = Tree::new(&manifest.description)?;
-                let is_covering = tree.is_covered_by(description, &manifest, &previous_tree);
+                let is_covering = tree.is_covered_by(
+                    description,
+                    manifest.lsn,
+                    &manifest.description,
+                    &previous_tree,
+                );
                 digest_plan.add_previous_backup(&tree, &manifest, &previous_tree);
                 previous = Some(PreviousCopy { manifest, tree: previous_tree, is_covering });
                 verified_at = entry.verified_at;

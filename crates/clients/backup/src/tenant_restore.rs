@@ -25,7 +25,7 @@ use crate::{
     blocks::{BlockPart, visit_cluster_pages},
     cluster::{send_first_request, submit_record},
     format::{Manifest, TenantEntry, TenantKey},
-    restore::{MAX_CONCURRENT_BLOCKS, RestoreJob},
+    job::{MAX_CONCURRENT_BLOCKS, RestoreJob},
     spawn_task,
     tree::Tree,
 };

@@ -17,8 +17,6 @@ use pagefork_protocol::{
 };
 use pagefork_types::{Lsn, TimelineId};
 
-use crate::format::Manifest;
-
 #[derive(Clone)]
 pub struct TreePosition {
     pub link: TimelineLink,
@@ -162,22 +160,23 @@ impl Tree {
     }
 
     /// Returns whether, in a segment without a write after `earlier_lsn`, each readable position has
-    /// the pages of a readable position of `earlier`. A fork into history is the usual exception.
+    /// the pages of a readable position of the earlier backup. A fork into history is the usual exception.
     pub fn is_covered_by(
         &self,
         description: &TenantDescription,
-        earlier: &Manifest,
+        earlier_lsn: Lsn,
+        earlier_description: &TenantDescription,
         earlier_tree: &Self,
     ) -> bool {
         let is_covered = |timeline_id: TimelineId, lsn| {
             // The fork point of a newer timeline is checked in its place.
-            timeline_id.0 > earlier.lsn.0
+            timeline_id.0 > earlier_lsn.0
                 || earlier_tree.find_readable_position(timeline_id, lsn).is_some()
-                || find_timeline(&earlier.description, timeline_id)
+                || find_timeline(earlier_description, timeline_id)
                     .is_some_and(|timeline| timeline.branch.is_some() && lsn >= timeline.head_lsn)
         };
         let new_links = description.timelines.iter().map(|timeline| timeline.link);
-        let fork_points = (new_links.filter(|link| link.id.0 > earlier.lsn.0))
+        let fork_points = (new_links.filter(|link| link.id.0 > earlier_lsn.0))
             .filter_map(|link| Some((link.parent_id?, link.fork_lsn)));
         let readable_positions = self.positions.iter().filter(|position| position.is_readable());
         (readable_positions.map(|position| (position.link.id, position.lsn)))
