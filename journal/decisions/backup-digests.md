@@ -86,6 +86,9 @@ Objects are deleted one by one, because some S3-compatible servers are reported 
 | A wrong full backup and one increment replaced the last right backup. `--keep` took a block that it had already read for a shared one, and skipped the digests | It records verified blocks and verified segments separately |
 | A replica that died during a listing in parts failed the tenant | The listing starts again on another replica |
 | A segment's digests are stored with its reference, so nothing covered a missing segment | A manifest must have each segment of its description |
+| `--keep` removed the source of an incomplete restore if that was a `--tenant` backup, and a backup of the whole cluster had recorded the restore | The recorded sources apply to every selection |
+| The next backup failed for the restored tenant for another reason, and recorded no source. `--keep` removed the source, and `restore` omitted the tenant | A failure inherits the source of the tenant's previous failure |
+| `delete` removed the newest root first, so a kill could remove a failure and leave an older deletion to date the grace period | It removes the oldest root first |
 
 Eight random runs made 344 backups, 24 of them with 94ad23a before an upgrade. They mixed writes, truncations, forks, resets, deletions, undeletes and settings,
 also during the copy, with a collection sweep every 100 ms. Each run had two rollbacks of every disk, the second with `--force-recovery`.
