@@ -33,3 +33,4 @@ Apply it with `patch -p1` in a copy of the scripts' directory, and set `PYTHONPA
 - `upgrade_breaks_idempotent_fork` accepts [the refusal after an upgrade](../replication/retry-after-upgrade-reaches-new-tenant.md), and checks that the fork exists once.
 
 Seven scripts passed with it, on a development build. They cover every support file but that of the audit.
+The patch also gives the backup scripts the new number of the listing request that three of them intercept.
