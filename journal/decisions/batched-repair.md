@@ -45,3 +45,4 @@ The special case for damaged segments is gone. `copy_the_rest_of_a_batch_without
 
 New tests of a fence on either node, and of a crash at each disk operation of a batch, passed at once. Reading the code for purges, moves, dropped cursors and trim candidates found no defect.
 The window is now `LogConfig::max_requested_repairs`, and the simulator chooses among 1, 4 and 4,096. With batches of one segment, both tests of the file count fail.
+An unoptimized simulator finished at least 26 seeds of `faults` and 38 of `scripts` without a failure, before its time limit ended both runs of 40.

@@ -57,3 +57,21 @@ Deletions on a full disk leave only a quarter of the reserve for collections. A 
 `stage_a_deletion_of_a_rationed_tenant` stopped terminating. Its probe for the refusal rewrote a page with the same content, which the client omits if it has the page cached.
 The probe now writes new content. The former script for a collection that does not fit could no longer load 240 MB onto disks of 420 MiB, presumably because of the room
 left for a collection. With 216 MB, it passed.
+
+## Independent review
+
+Two defects were fixed, each with a test that failed before.
+
+- **A balancing move could drop a failure domain.** The domain check covered only additions. With a full third node, the move kept its own source and target, which share a domain,
+  and removed the replica on the full node. Three of six segments did so in the test. A removal must now keep as many domains as the original plan.
+- **One tenant could take the whole share for small deletions.** The node then became read-only for all tenants. Each tenant now leaves half of what remains.
+  Three tenants that delete until they are refused are all admitted, but eight are not, which is a known issue.
+
+These points come from reading the code, and are unchanged.
+
+- A report without free space refuses PostgreSQL's statements at once, while other writes wait 800 ms for a confirmation. The same delay would let a PostgreSQL load write into the reserve.
+- Nodes that share a disk do not see each other's ledgers. The output of one node's collection counts as used for the others, so it can restrict writes if less than that output is free.
+- The thresholds depend on the node's own data and on the available space, not on the disk's size. A unit test checks a load of 8 GiB with 10 GiB available to each node.
+
+To check that the tests can fail, the reviewer made a node without free space read-only, and removed the share for small deletions. The tests of logins, of bounded deletions and of
+a small deletion after a refused commit then failed. `drop_a_table_whose_load_has_filled_the_disk` still passed, so it does not protect that share.

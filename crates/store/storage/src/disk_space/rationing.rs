@@ -168,3 +168,23 @@ impl Rationing {
         sizes.into_iter().map(restrict_tenant).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The files of other programs are neither used nor available, so the disk's size does not matter.
+    #[test]
+    fn restrict_no_load_of_8_gib_with_10_gib_available() {
+        let (mut rationing, reserve_bytes, unflushed_bytes) =
+            (Rationing::default(), 256 << 20, 512 << 20);
+        for used_bytes in (0..=8 << 30).step_by(64 << 20) {
+            let available_bytes = (10 << 30) - used_bytes;
+            let free_bytes = available_bytes - unflushed_bytes - reserve_bytes;
+            let balance =
+                Balance { used_bytes, available_bytes, unflushed_bytes, reserve_bytes, free_bytes };
+            assert_eq!(rationing.restrict_node(balance), (Unrestricted, None));
+            assert!(!rationing.is_space_short(balance), "used_bytes={used_bytes}");
+        }
+    }
+}

@@ -343,9 +343,22 @@ fn admit_a_bounded_amount_of_deletions_when_another_program_has_filled_the_stora
 
 #[test]
 fn leave_a_part_of_the_reserve_to_other_tenants_after_many_small_deletions() {
+    check_first_deletions(3);
+}
+
+/// A known issue: the reserve is finite.
+#[test]
+#[should_panic(expected = "the first deletion of the tenant")]
+fn expect_failure_deletions_of_many_tenants_exhaust_the_reserve() {
+    check_first_deletions(8);
+}
+
+/// Leaves only the reserve on the storage disks. Each tenant in turn then deletes until it is refused.
+fn check_first_deletions(tenant_count: u128) {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
-        let mut tenants = join_all((0..3).map(|index| TestTenant::create(&cluster, index))).await;
+        let mut tenants =
+            join_all((0..tenant_count).map(|index| TestTenant::create(&cluster, index))).await;
         for tenant in &mut tenants {
             tenant.write_pages(0..PAGES_PER_COMMIT, 0).await.unwrap();
         }
