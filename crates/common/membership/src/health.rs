@@ -78,7 +78,7 @@ async fn detect_revived_controllers(cluster: &Cluster, map: &ClusterMap) -> bool
 }
 
 impl ClusterHealth {
-    pub async fn collect(cluster: &Cluster) -> Self {
+    pub async fn collect_health(cluster: &Cluster) -> Self {
         let map = cluster.get_map();
         let ask_partition = async |partition_id| {
             let requests = (GetPartitionStatus { partition_id }, CountSegments { partition_id });

@@ -168,7 +168,7 @@ impl Controller {
         }
         if node.descriptor.role != NodeRole::Query
             && let Some(reason) =
-                ClusterHealth::collect(&self.cluster).await.assess_node(node).removal_blocker
+                ClusterHealth::collect_health(&self.cluster).await.assess_node(node).removal_blocker
         {
             return Err(error!(NodeRequired, "cannot remove node {node_id}: {reason}"));
         }

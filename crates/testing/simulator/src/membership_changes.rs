@@ -94,7 +94,7 @@ impl Operator<'_, '_> {
     }
 
     async fn restart_if_safe(&self, node: &Node, node_id: NodeId) {
-        let health = ClusterHealth::collect(&self.cluster).await;
+        let health = ClusterHealth::collect_health(&self.cluster).await;
         let node_health = health.map.get_node(node_id).map(|info| health.assess_node(info));
         if node_health.is_some_and(|health| health.stop_blocker.is_none()) {
             tracing::info!(host = node.host.get_name(), "restarting a node that is safe to stop");
@@ -126,7 +126,7 @@ pub async fn wait_until_balanced(cluster: &Cluster, allows_problems: bool) {
 }
 
 async fn check_balance(cluster: &Cluster, allows_problems: bool) -> Result<()> {
-    let health = ClusterHealth::collect(cluster).await;
+    let health = ClusterHealth::collect_health(cluster).await;
     let (move_count, problems) = (health.count_moves(), health.list_problems());
     ensure!(
         move_count == 0

@@ -22,7 +22,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Only the controller's leader updates the nodes' states in the map. Without one, they are probed.
 pub(super) async fn collect_health(cluster: &Cluster) -> ClusterHealth {
-    let mut health = ClusterHealth::collect(cluster).await;
+    let mut health = ClusterHealth::collect_health(cluster).await;
     if health.controller.is_none() {
         let update_state = async |node: &mut NodeInfo| {
             if tokio::time::timeout(PROBE_TIMEOUT, probe_node(cluster, node)).await == Ok(true) {

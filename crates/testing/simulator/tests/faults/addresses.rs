@@ -52,7 +52,10 @@ fn recover_after_nodes_restart_with_permuted_dns_records() {
                 }
                 time::sleep(duration).await;
             }
-            assert_eq!(ClusterHealth::collect(&cluster.cluster).await.list_problems(), [""; 0]);
+            assert_eq!(
+                ClusterHealth::collect_health(&cluster.cluster).await.list_problems(),
+                [""; 0]
+            );
             tenant.write_pages(1..32, 2).await.unwrap();
             tenant.verify_pages().await;
         });

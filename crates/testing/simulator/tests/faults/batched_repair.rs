@@ -51,7 +51,10 @@ fn repair_small_segments_in_shared_files_despite_writes_and_faults() {
             }
             target.host.get_disk().clear_faults();
             time::sleep(RECOVERY_TIMEOUT).await;
-            assert_eq!(ClusterHealth::collect(&cluster.cluster).await.list_problems(), [""; 0]);
+            assert_eq!(
+                ClusterHealth::collect_health(&cluster.cluster).await.list_problems(),
+                [""; 0]
+            );
             let file_count = target.host.get_disk().list_files().len();
             assert!(file_count < TENANT_COUNT / 2, "file_count={file_count}");
 

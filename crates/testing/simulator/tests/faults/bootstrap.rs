@@ -27,7 +27,7 @@ fn list_servers(cluster: &TestCluster) -> Vec<TestNode> {
 }
 
 async fn list_problems(cluster: &TestCluster) -> Vec<String> {
-    ClusterHealth::collect(&cluster.cluster).await.list_problems()
+    ClusterHealth::collect_health(&cluster.cluster).await.list_problems()
 }
 
 /// Every node's join list names only the first controller.

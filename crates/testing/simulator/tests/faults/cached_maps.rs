@@ -82,7 +82,7 @@ fn report_controllers_that_were_restored_to_before_another_joined() {
         let successor = TestNode::new(&simulation, NodeRole::Controller, 3);
         successor.start_process().await.unwrap();
         time::sleep(RECOVERY_TIMEOUT).await;
-        assert_eq!(ClusterHealth::collect(&cluster.cluster).await.list_problems(), [""; 0]);
+        assert_eq!(ClusterHealth::collect_health(&cluster.cluster).await.list_problems(), [""; 0]);
 
         successor.host.crash_process();
         for (disk, copy) in disks.iter().zip(&copies) {
@@ -91,7 +91,7 @@ fn report_controllers_that_were_restored_to_before_another_joined() {
         }
         cluster.controllers.iter().for_each(|node| drop(node.start_process()));
         time::sleep(RECOVERY_TIMEOUT).await;
-        let problems = ClusterHealth::collect(&cluster.cluster).await.list_problems();
+        let problems = ClusterHealth::collect_health(&cluster.cluster).await.list_problems();
         assert!(problems.iter().any(|it| it.contains("Diverged histories")), "{problems:?}");
     });
 }

@@ -410,13 +410,13 @@ fn list_failing_flushes_in_the_status() {
         write_until_refused(&mut tenant, COMMIT_INTERVAL, ErrorCode::Unavailable).await;
         time::sleep(RECOVERY_TIMEOUT).await;
         let error = tenant.write_pages(0..1, 2).await.unwrap_err();
-        let problems = ClusterHealth::collect(&cluster.cluster).await.list_problems();
+        let problems = ClusterHealth::collect_health(&cluster.cluster).await.list_problems();
         let flush_problems =
             problems.iter().filter(|problem| problem.contains("cannot write to its disk"));
         assert_eq!(flush_problems.count(), 3, "problems={problems:?}, and a write got: {error}");
         cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
         time::sleep(RECOVERY_TIMEOUT).await;
-        assert_eq!(ClusterHealth::collect(&cluster.cluster).await.list_problems(), [""; 0]);
+        assert_eq!(ClusterHealth::collect_health(&cluster.cluster).await.list_problems(), [""; 0]);
     });
 }
 
@@ -565,7 +565,7 @@ fn drain_a_node_whose_full_peer_has_never_flushed_a_segment() {
         let node_id = cluster.cluster.get_map().find_node(address).unwrap().id;
         cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
         time::sleep(RECOVERY_TIMEOUT).await;
-        let health = ClusterHealth::collect(&cluster.cluster).await;
+        let health = ClusterHealth::collect_health(&cluster.cluster).await;
         let node = health.map.get_node(node_id).unwrap();
         assert_eq!(health.assess_node(node).replica_count, 0, "the drain has not ended");
     });
@@ -585,7 +585,7 @@ fn keep_the_failure_domain_of_a_full_node_during_a_balancing_move() {
         target.config.descriptor.failure_domain = source.config.descriptor.failure_domain.clone();
         target.start_process().await.unwrap();
         let count_replicas = async |node: &TestNode| {
-            let health = ClusterHealth::collect(&cluster.cluster).await;
+            let health = ClusterHealth::collect_health(&cluster.cluster).await;
             let info = health.map.find_node(&node.config.descriptor.address).unwrap();
             health.assess_node(info).replica_count as u128
         };
@@ -667,7 +667,7 @@ fn check_drain(node_count: usize, inject_fault: fn(&TestNode)) {
             cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
         }
         time::sleep(RECOVERY_TIMEOUT).await;
-        let health = ClusterHealth::collect(&cluster.cluster).await;
+        let health = ClusterHealth::collect_health(&cluster.cluster).await;
         for node in full_nodes {
             let info = health.map.find_node(&node.config.descriptor.address).unwrap();
             assert_eq!(health.assess_node(info).replica_count, 0, "the drain has not ended");

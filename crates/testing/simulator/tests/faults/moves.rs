@@ -42,7 +42,7 @@ async fn drain_node(cluster: &TestCluster, node: &TestNode) {
 }
 
 async fn assess_node(cluster: &TestCluster, node: &TestNode) -> NodeHealth {
-    let health = ClusterHealth::collect(&cluster.cluster).await;
+    let health = ClusterHealth::collect_health(&cluster.cluster).await;
     health.assess_node(health.map.find_node(&node.config.descriptor.address).unwrap())
 }
 
@@ -85,7 +85,7 @@ fn leave_a_drained_log_target_that_is_low_on_space() {
         drain_node(&cluster, old_node).await;
         time::sleep(Duration::from_secs(20)).await;
         let partition_id = tenant.get_main_address().tenant_id.get_partition_id();
-        let health = ClusterHealth::collect(&cluster.cluster).await;
+        let health = ClusterHealth::collect_health(&cluster.cluster).await;
         let status = &health.partitions[&partition_id].group;
         assert_eq!((status.ready_voters.len(), status.learners.len()), (3, 1), "{status:?}");
         join_cluster(&cluster, &spare).await;

@@ -73,14 +73,14 @@ fn serve_through_a_follower_and_report_the_cut_link() {
         let [query_id, leader_id] = ["Query0:1", &leader.config.descriptor.address]
             .map(|address| map.find_node(address).unwrap().id);
         assert_eq!(
-            ClusterHealth::collect(&cluster.cluster).await.list_problems(),
+            ClusterHealth::collect_health(&cluster.cluster).await.list_problems(),
             [format!("query node {query_id} cannot reach node {leader_id}")]
         );
 
         // Only a route that has returned to the direct link is unaffected by a cut from the followers.
         simulation.heal_network();
         time::sleep(Duration::from_secs(8)).await;
-        assert_eq!(ClusterHealth::collect(&cluster.cluster).await.list_problems(), [""; 0]);
+        assert_eq!(ClusterHealth::collect_health(&cluster.cluster).await.list_problems(), [""; 0]);
         for node in
             cluster.log_nodes.iter().filter(|it| it.host.get_name() != leader.host.get_name())
         {

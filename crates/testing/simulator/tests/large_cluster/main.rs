@@ -76,8 +76,10 @@ impl Trial {
             (Instant::now() + CONVERGENCE_TIMEOUT, self.get_observer());
         loop {
             let cluster = cluster.clone();
-            let health =
-                node.host.run_task(async move { ClusterHealth::collect(&cluster).await }).await;
+            let health = node
+                .host
+                .run_task(async move { ClusterHealth::collect_health(&cluster).await })
+                .await;
             let state = (health.map.nodes.len(), health.count_moves(), health.list_problems());
             if state == (self.nodes.len(), 0, Vec::new()) {
                 return;
