@@ -47,6 +47,8 @@ One run of `bench deleted-branches`, on tmpfs and without link-time optimization
 - **A third forced recovery could reuse lost LSNs.** A recovery continues the LSNs from the time in microseconds, and moved the unconfirmed records by a constant
   offset. If those included an earlier recovery, its gap was repeated, and the LSNs passed the time. The next recovery then reused lost timeline IDs, so a
   branch showed another branch's lost commits. The replayed records now get consecutive LSNs. This does not repair LSNs that have already passed the time.
+  `replay_superseded_forks_and_staged_commits_at_unused_lsns` found no fault in that fix. Its 2,000 random steps add staged commits, partial trims, entries that
+  only the survivor has, and repeated recoveries from one survivor. Each stage has one chunk, directly after its start, in one segment.
 
 ## Not covered
 
