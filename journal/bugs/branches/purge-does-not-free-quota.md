@@ -34,4 +34,9 @@ collection of the purged branch. The new branch then seemed uncompressed, and it
 The account now records which part of a release is uncertain, and that part explains no decrease. The same history stops at two quotas.
 Limiting all releases to one quota was rejected, because it would refuse a tenant whose jobs write and purge more than that between two collections.
 
+**Second review.** That fix refused overlapping jobs that used 80% of the quota. The limit shortened their releases, so a measurement took the purged pages
+for growth and raised the written bytes permanently. The account now records each whole release, and applies the limit only when it counts the bytes.
+In a model of 180 workloads, those with refused writes fell from 7 to 0. If the written bytes already exceed the quota, because history was collected,
+7 remain, against 27 under the former rules. Removing those needs sizes by timeline.
+
 **Not covered.** Those timelines, and what small updates take beyond their charge, are released only by a later measurement.

@@ -45,7 +45,7 @@ impl Tenant {
 
     /// Returns what counts against `max_storage_bytes`.
     pub fn get_storage_bytes(&self) -> u64 {
-        self.storage.get_counted_bytes()
+        self.storage.get_counted_bytes(self.settings.quota.max_storage_bytes)
     }
 
     /// Returns the last measurement plus the charges since.
@@ -152,11 +152,7 @@ impl Tenant {
     }
 
     pub(crate) fn release_storage(&mut self, charge: ReleasedCharge, context: &ApplyContext) {
-        self.storage.release_charge(
-            charge,
-            self.settings.quota.max_storage_bytes,
-            context.rules_version,
-        );
+        self.storage.release_charge(charge, context.rules_version);
         self.schedule_release_expiry(context);
     }
 

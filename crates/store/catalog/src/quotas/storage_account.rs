@@ -56,8 +56,12 @@ impl StorageAccount {
         self.measured_bytes
     }
 
-    pub fn get_counted_bytes(&self) -> u64 {
-        self.existing_bytes.min(self.measured_bytes.saturating_sub(self.released_bytes))
+    /// Subtracts at most `max_storage_bytes` of uncertain releases, which keeps the tenant below twice its quota.
+    /// `released_bytes` has no such limit, or a measurement would add the excess to `existing_bytes` permanently.
+    pub fn get_counted_bytes(&self, max_storage_bytes: u64) -> u64 {
+        let excess_bytes = self.uncertain_released_bytes.saturating_sub(max_storage_bytes);
+        let released_bytes = self.released_bytes - excess_bytes;
+        self.existing_bytes.min(self.measured_bytes.saturating_sub(released_bytes))
     }
 
     pub fn charge_bytes(&mut self, bytes: u64) {
@@ -65,12 +69,7 @@ impl StorageAccount {
         self.measured_bytes += bytes;
     }
 
-    pub fn release_charge(
-        &mut self,
-        charge: ReleasedCharge,
-        max_storage_bytes: u64,
-        rules_version: RulesVersion,
-    ) {
+    pub fn release_charge(&mut self, charge: ReleasedCharge, rules_version: RulesVersion) {
         let ReleasedCharge { written_bytes, initial_collected_bytes, has_expired_history } = charge;
         self.existing_bytes -= written_bytes;
         if !rules_version.reconciles_measurements() {
@@ -79,11 +78,8 @@ impl StorageAccount {
         let mut stored_bytes =
             written_bytes.saturating_sub(self.collected_bytes - initial_collected_bytes);
         if rules_version.expires_released_bytes() && !has_expired_history {
-            // Compression can make this too much. The limit keeps the tenant below twice its quota.
-            let max_bytes = max_storage_bytes.saturating_sub(self.released_bytes);
-            let uncertain_bytes = written_bytes.min(max_bytes).saturating_sub(stored_bytes);
-            self.uncertain_released_bytes += uncertain_bytes;
-            stored_bytes += uncertain_bytes;
+            self.uncertain_released_bytes += written_bytes - stored_bytes;
+            stored_bytes = written_bytes;
         }
         self.released_bytes += stored_bytes;
         self.limit_released_bytes(self.measured_bytes);

@@ -288,6 +288,41 @@ fn release_at_most_one_quota_too_much_for_compressible_branches() {
     assert_eq!(commit_count, 20);
 }
 
+/// Runs jobs that write 40% of the quota each, two at a time. Only the first ten are compressible, and a purged
+/// branch is collected three jobs later. Before them, storage nodes collect `collected_commit_count` commits.
+fn run_overlapping_jobs(collected_commit_count: usize) {
+    let mut fixture = Fixture::new();
+    let commit_bytes = create_pages([0]).as_bytes().len() as u64;
+    (0..collected_commit_count).for_each(|_| assert!(fixture.write_branch("main", 1).is_ok()));
+    apply_measurement(&mut fixture, 0);
+    set_quota(&mut fixture, "max_storage_bytes", 10 * commit_bytes);
+    for job_index in 0..30_usize {
+        let name = ["a", "b"][job_index % 2];
+        if job_index >= 2 {
+            fixture.delete_branch(name, true).unwrap();
+        }
+        fixture.fork_branch(name, "main").unwrap();
+        for _ in 0..4 {
+            fixture.write_branch(name, 1).expect("the live branches fit the quota");
+        }
+        let stored_bytes = (job_index.saturating_sub(4)..=job_index)
+            .map(|index| commit_bytes * if index < 10 { 2 } else { 4 });
+        apply_measurement(&mut fixture, stored_bytes.sum());
+    }
+}
+
+#[test]
+fn accept_overlapping_jobs_whose_purged_branches_exceed_the_quota() {
+    run_overlapping_jobs(0);
+}
+
+/// A known issue: only the measured estimate is below the quota, and its uncertain releases are limited.
+#[test]
+#[should_panic(expected = "the live branches fit the quota")]
+fn expect_failure_overlapping_jobs_are_refused_after_a_quota_of_collected_history() {
+    run_overlapping_jobs(10);
+}
+
 /// A known issue: a measurement does not tell whose small updates took more than their charge.
 #[test]
 #[should_panic(expected = "the purged branch still counts")]
