@@ -47,6 +47,8 @@ struct ModelTest {
     is_deep: bool,
     /// Some snapshots contain deletions that a forced recovery then undoes, so any read may be refused.
     has_lost_deletions: bool,
+    /// The probability that a commit has one more discard.
+    discard_probability: f64,
 }
 
 impl ModelTest {
@@ -86,6 +88,7 @@ impl ModelTest {
             has_disk_faults,
             is_deep,
             has_lost_deletions: false,
+            discard_probability: 0.1,
         }
     }
 
@@ -135,7 +138,7 @@ impl ModelTest {
     fn commit_changes(&mut self) {
         let id = self.choose_live_timeline();
         let mut commit = ModelCommit { pages: self.generate_pages(id), ..ModelCommit::default() };
-        while self.random.random_bool(0.1) {
+        while self.random.random_bool(self.discard_probability) {
             let start = self.random.random_range(0..PAGE_COUNT);
             let ends = [start + 1, start + 4, PageNumber::MAX];
             commit.discards.push(start..*ends.choose(&mut self.random).unwrap());
@@ -520,7 +523,16 @@ impl ModelTest {
 }
 
 fn run_seed(seed: u64) -> Result<()> {
-    let mut test = ModelTest::new(seed, false);
+    run_model_test(ModelTest::new(seed, false))
+}
+
+fn run_seed_with_evictions(seed: u64) -> Result<()> {
+    let mut test = ModelTest { discard_probability: 0.5, ..ModelTest::new(seed, seed % 4 == 3) };
+    test.replica.evicts_during_reads = true;
+    run_model_test(test)
+}
+
+fn run_model_test(mut test: ModelTest) -> Result<()> {
     (0..2000).try_for_each(|_| test.run_operation())?;
     test.check_all_positions()?;
     test.check_full_collection()?;
@@ -554,6 +566,11 @@ fn run_seeds(default_count: u64, run: fn(u64) -> Result<()>) {
 #[test]
 fn match_model_under_random_operations() {
     run_seeds(200, run_seed);
+}
+
+#[test]
+fn match_model_with_many_discards_and_evictions_during_reads() {
+    run_seeds(24, run_seed_with_evictions);
 }
 
 #[test]

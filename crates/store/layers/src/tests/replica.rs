@@ -33,6 +33,8 @@ pub struct Replica {
     pub disk: SimulatedDisk,
     pub store: Arc<Store>,
     pub options: StoreOptions,
+    /// Evicts blocks before each attempt of a read, and supplies only one missing range after it.
+    pub evicts_during_reads: bool,
     random: Arc<SeededSource>,
 }
 
@@ -52,7 +54,7 @@ impl Replica {
         let disk = SimulatedDisk::new(seed);
         let random = Arc::new(SeededSource(Mutex::new(SeededRandom::seed_from_u64(seed))));
         let store = open_store(&disk, random.clone(), options.clone(), false).unwrap();
-        Self { disk, store, options, random }
+        Self { disk, store, options, evicts_during_reads: false, random }
     }
 
     /// Opens the disk again. Unless `has_replicas`, any damage is an error.
@@ -121,13 +123,33 @@ impl Replica {
         self.run_rewrite(model, None)
     }
 
+    /// Evicts each decoded block, and the whole run cache, with a probability of 1/4.
+    fn evict_random_blocks(&self) {
+        let (cache, salt) = (&self.store.files.cache, self.random.generate_u64());
+        let is_evicted = |offset| SeededRandom::seed_from_u64(salt ^ offset).random_bool(0.25);
+        cache.indexes.retain(|&(_, offset), _| !is_evicted(offset));
+        if is_evicted(u64::MAX) {
+            cache.runs.clear();
+        }
+    }
+
     /// Reads as a node does, with the model as its source of ancestry.
     pub fn read_pages(&self, model: &TenantModel, request: &ReadPages) -> Result<PageBatch> {
         let segment = self.store.get_segment(request.segment);
         let segment = segment.ok_or_else(|| error!(Unavailable, "the segment is missing"))?;
         let mut read = PageRead::new(&segment, request)?;
         loop {
-            match read.finish_read() {
+            let result = if self.evicts_during_reads {
+                self.evict_random_blocks();
+                read.continue_read()
+            } else {
+                read.finish_read()
+            };
+            match result {
+                Err(ReadError::CacheMiss) => {
+                    let range = read.take_missing_ranges()[0];
+                    read.add_content(range, self.store.files.read_range(range)?);
+                }
                 Err(ReadError::UnknownAncestor(id)) => {
                     let links = model.get_ancestry(id);
                     segment
