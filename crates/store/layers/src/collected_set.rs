@@ -161,10 +161,11 @@ impl CollectedSet {
     }
 }
 
-/// `ranges` is sorted and disjoint.
+/// `ranges` is sorted and disjoint. They never contain LSN 0, at which no version is visible. A timeline
+/// with a point at LSN 0 has no gap before it, so it can be unlisted although its parent is collected.
 fn contains_position(ranges: &[PositionRange], position: Position) -> bool {
     let index = find_partition_point(ranges, |range| range.last < position);
-    ranges.get(index).is_some_and(|range| range.first <= position)
+    position.1 > Lsn::ZERO && ranges.get(index).is_some_and(|range| range.first <= position)
 }
 
 /// Sorts `ranges`, and joins those that overlap or have only removed timelines between them.

@@ -298,6 +298,10 @@ impl TimelineRule<'_> {
 
     /// Returns the LSN before the first retained position that follows `lsn`, or `Lsn::MAX`.
     fn find_gap_end(&self, lsn: Lsn) -> Lsn {
+        // The LSNs up to a timeline's ID equal its fork point, which is retained while the timeline is live.
+        if self.is_live() && lsn.0 <= self.timeline_id.0 {
+            return lsn;
+        }
         let points = select_entries(&self.index.points, self.timeline_id, |&(id, _)| id);
         let next_point = points.get(points.partition_point(|point| point.1 <= lsn));
         let next_lsn = next_point.map(|point| point.1).or(self.retained_from);
