@@ -49,6 +49,7 @@ The review read the code and tested counterexamples. It did not repeat the bench
 | One tenant overloads the queue model, and another only forks, as a PostgreSQL tenant does | The only reader was the median, so the other tenant's forks were refused | A single tenant's delay sets only its own limit. Its goodput stays above 97% |
 | Idle transactions of two tenants hold three quarters of the memory, and a third uses 1/64 to 1/32 | Each of its statements waited for the timeout of 10 s, although the limits reserve memory for it | It gets a reservation when no other exists |
 | A proxy's copy of a refused fork is applied | The SDK repeated the fork with a new idempotency key, and the command failed | All attempts have one key |
+| In the queue model, the log stalls for 300 ms and runs for 60 to 150 ms, repeatedly | No fork was refused, because each stall's interval ended before its reads were counted | The update after a stall waits 50 ms for them. At 100,000 reads/s, runs of 90 ms or more still start no limit |
 | Started statements take all grants for 10 s | The tenant's other waiters timed out, and started without reservations | A grant also restarts the timeout of lower priorities |
 | The waiters hold nearly all of their tenant's memory | No large reservation fitted. All waited for 10 s, and then grew together | One at a time continues with the memory that is free |
 

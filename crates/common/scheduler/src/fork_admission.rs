@@ -21,6 +21,7 @@ use crate::adaptive_rate::AdaptiveRate;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// No read starts during a stall either, so a short absence of samples must not raise a limit.
 const IDLE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
 /// The target is this plus the partition's minimum delay, because a longer path also varies more.
 const TARGET_QUEUE_SECONDS: f64 = 0.005;
 /// The pressure exceeds 1 only if on average more reads than this are queued.
@@ -47,6 +48,8 @@ struct DelaySamples {
 
 pub struct ForkAdmission {
     update_time: Instant,
+    /// The update after a stall waits until this time, so that its interval includes the stalled reads.
+    deferred_update_time: Option<Instant>,
     samples: FxHashMap<TenantId, DelaySamples>,
     window_start: Instant,
     /// Of the current window and the previous one.
@@ -64,6 +67,7 @@ impl ForkAdmission {
     pub fn new(now: Instant) -> Self {
         Self {
             update_time: now,
+            deferred_update_time: None,
             samples: FxHashMap::default(),
             window_start: now,
             min_delay_seconds: FxHashMap::default(),
@@ -75,6 +79,11 @@ impl ForkAdmission {
     }
 
     pub fn record_start_delay(&mut self, now: Instant, tenant_id: TenantId, delay: Duration) {
+        let is_after_stall =
+            delay >= MIN_STALL_DURATION && now - self.update_time >= MIN_STALL_DURATION;
+        if is_after_stall {
+            self.deferred_update_time.get_or_insert(now + UPDATE_INTERVAL);
+        }
         self.update_rates(now);
         let seconds = delay.as_secs_f64();
         let empty_samples = DelaySamples { count: 0.0, sum_seconds: 0.0, min_seconds: seconds };
@@ -113,7 +122,10 @@ impl ForkAdmission {
         if interval < if self.samples.is_empty() { IDLE_UPDATE_INTERVAL } else { UPDATE_INTERVAL } {
             return;
         }
-        self.update_time = now;
+        if self.deferred_update_time.is_some_and(|time| now < time) {
+            return;
+        }
+        (self.update_time, self.deferred_update_time) = (now, None);
         let seconds = interval.as_secs_f64();
         // A standing queue must not become part of the minimum. If a longer path is the cause of the pressure
         // instead, the limit falls until this condition holds.
@@ -298,6 +310,34 @@ mod tests {
         assert!(admitted_rates[0] > 970.0, "{admitted_rates:?}");
         assert!(max_delay < STEP * 30, "max_delay={max_delay:?}");
         assert!((0..100).all(|_| node.admission.try_admit_fork(node.now, TenantId(1))));
+    }
+
+    #[test]
+    fn refuse_forks_during_repeated_stalls() {
+        let mut undetected_cases = Vec::new();
+        for reads_per_step in [5, 20] {
+            for run_step_count in [30, 45, 60, 90, 150] {
+                let mut now = Instant::now();
+                let mut admission = ForkAdmission::new(now);
+                admission.record_start_delay(now, TenantId(0), STEP);
+                let mut arrival_times = VecDeque::from([now; 200]);
+                for _ in 0..30 {
+                    now += STEP * 300;
+                    for _ in 0..run_step_count {
+                        now += STEP;
+                        for _ in 0..reads_per_step {
+                            let delay = now - arrival_times.pop_front().unwrap();
+                            admission.record_start_delay(now, TenantId(0), delay);
+                            arrival_times.push_back(now);
+                        }
+                    }
+                }
+                if (0..50).all(|_| admission.try_admit_fork(now, TenantId(0))) {
+                    undetected_cases.push((reads_per_step, run_step_count));
+                }
+            }
+        }
+        assert_eq!(undetected_cases, []);
     }
 
     #[test]
