@@ -5,7 +5,8 @@
 //!
 //! Invariant: the merge consults no layer above its input, and an older retention snapshot retains
 //! every position that a newer one does. The result is therefore exact once its collected ranges are
-//! added to the set that the segment has by then.
+//! added to the set that the segment has by then. A forced recovery can undo deletions, so the result is
+//! discarded if that set was written after a recovery that follows the merge's snapshot.
 
 use std::{ops::Range, sync::Arc};
 
@@ -22,6 +23,9 @@ use crate::{
     segment::LayerStack,
     stored_set::CollectedRanges,
 };
+
+/// A forced recovery raises the retention version to the time in microseconds.
+const MIN_RECOVERY_VERSION_STEP: u64 = 1_000_000;
 
 /// Raises [`Segment::get_merge_floor`] above these layers while it exists.
 struct ReservedLayers {
@@ -60,8 +64,13 @@ pub struct MergedLayers {
 }
 
 impl MergedLayers {
-    /// Returns `None` if `stack` no longer has the input.
+    /// Returns `None` if `stack` no longer has the input, or was collected after a later forced recovery.
     pub(crate) fn replace_input(&self, stack: &LayerStack) -> Option<LayerStack> {
+        if let (Some(set), Some(ranges)) = (&stack.collected_set, &self.collected_ranges)
+            && set.version.saturating_sub(ranges.rules.get_version()) >= MIN_RECOVERY_VERSION_STEP
+        {
+            return None;
+        }
         let (range, mut stack) = (self.input.find_range(stack)?, stack.clone());
         stack.layers.splice(range, self.output.clone().map(Layer::File));
         Some(stack)

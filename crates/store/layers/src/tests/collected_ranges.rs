@@ -1,10 +1,13 @@
-//! A collected set must not grow over a retained position.
+//! A collected set must refuse each position that lacks a version, and no retained position.
 
+use std::sync::Arc;
+
+use pagefork_protocol::{retention::RetentionSnapshot, storage::MIN_RECOVERED_LSN};
 use pagefork_types::{Lsn, TenantId, TenantLayout};
 
-use super::replica::Replica;
+use super::replica::{Replica, run_job};
 use crate::{
-    RetentionRules, StoreOptions,
+    DetachedMerge, RetentionRules, Rewrite, RewriteRequest, StoreOptions,
     collected_set::{CollectedSet, PositionChecker},
     position::PositionRange,
     tenant_model::{Position, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
@@ -55,4 +58,41 @@ fn keep_a_fork_at_lsn_zero_readable_when_its_ancestors_are_deleted() {
     let set = CollectedSet::default().add_ranges(&[PositionRange { first, last }], &rules);
     assert!(is_collected(&set, &rules, deleted_head));
     assert!(!is_collected(&set, &rules, head));
+}
+
+#[test]
+fn return_no_wrong_page_when_a_merge_spans_a_recovery_that_undoes_a_purge() {
+    let mut model = TenantModel::new(TenantId(7), LAYOUT);
+    let replica = Replica::new(1, StoreOptions::default());
+    let fork_point = model.edit_pages(ROOT_ID, [0]);
+    let revived_id = model.fork_timeline(fork_point);
+    let position @ (_, lsn) = model.edit_pages(revived_id, [0]);
+    replica.flush_all(&model).unwrap();
+    let mut lost_model = model.clone();
+    lost_model.set_retained_from(revived_id, None);
+    let lost_rules = replica.create_rules(lost_model.create_snapshot());
+    let (store, segment) = (replica.store.clone(), replica.store.list_segments().remove(0));
+    let merge = DetachedMerge::new(store.clone(), segment.clone(), 0, Some(lost_rules), true);
+    let merged_layers = run_job(merge.unwrap()).unwrap().into_result();
+
+    // The flush lists `parent_id` in the collected set, so reads of its child consult no older range.
+    let [_, (_, head_lsn)] = [(); 2].map(|()| model.edit_pages(revived_id, [0]));
+    let parent_id = model.fork_timeline(position);
+    let child_id = model.fork_timeline((parent_id, lsn));
+    model.set_retained_from(parent_id, None);
+    model.set_retained_from(revived_id, Some(head_lsn));
+    replica.catch_up(&model);
+    let snapshot = RetentionSnapshot { version: MIN_RECOVERED_LSN.0, ..model.create_snapshot() };
+    run_job(replica.create_rewrite(None, Some(snapshot))).unwrap();
+
+    let segment = segment.try_lock().unwrap();
+    let request = RewriteRequest {
+        segment,
+        merged_layers,
+        merge_from: None,
+        rules: None,
+        is_collecting: false,
+    };
+    run_job(Rewrite::new(store, vec![request], Arc::default())).unwrap();
+    replica.check_position(&model, model.get_head(child_id)).unwrap();
 }

@@ -30,6 +30,8 @@ const LAYOUT: TenantLayout = TenantLayout { page_size: 64, pages_per_segment: 6 
 const PAGE_COUNT: PageNumber = 16;
 /// No page of the model has this many runs.
 const MAX_RUN_COUNT: usize = 1 << 20;
+/// A forced recovery raises the retention version to the time in microseconds.
+const RECOVERY_INTERVAL_MICROSECONDS: u64 = 10_000_000;
 
 struct ModelTest {
     random: SeededRandom,
@@ -47,6 +49,7 @@ struct ModelTest {
     is_deep: bool,
     /// Some snapshots contain deletions that a forced recovery then undoes, so any read may be refused.
     has_lost_deletions: bool,
+    recovery_count: u64,
     /// The probability that a commit has one more discard.
     discard_probability: f64,
 }
@@ -88,6 +91,7 @@ impl ModelTest {
             has_disk_faults,
             is_deep,
             has_lost_deletions: false,
+            recovery_count: 0,
             discard_probability: 0.1,
         }
     }
@@ -188,10 +192,13 @@ impl ModelTest {
     }
 
     fn create_snapshot(&mut self) -> RetentionSnapshot {
-        let snapshot @ RetentionSnapshot { version, lsn, .. } = self.model.create_snapshot();
+        let mut snapshot = self.model.create_snapshot();
+        snapshot.version += self.recovery_count * RECOVERY_INTERVAL_MICROSECONDS;
+        let RetentionSnapshot { version, lsn, .. } = snapshot;
         if !self.has_lost_deletions || self.random.random_bool(0.8) {
             return snapshot;
         }
+        self.recovery_count += 1;
         let mut lost_model = self.model.clone();
         for id in self.model.list_live_timelines() {
             match self.random.random_range(0..8) {
