@@ -99,3 +99,21 @@ The log's CPU time was measured again, with both builds side by side on a machin
 Every role used about a quarter more. Functions of retention had 9 of the log nodes' 14,798 profile samples. The kernel's samples were equal, and
 the new profile had functions such as `Mutex::lock` that were not inlined. So retention is not the cause. The build setting is the likely one,
 but two builds with the same settings were not compared.
+
+## Second review
+
+Seeds of the model test beyond its default range found three faults of the collected set. Each has a test in `tests::collected_ranges` that failed first.
+
+| Fault | Fix |
+|---|---|
+| A detached merge finished under a snapshot in which a since deleted timeline was live. It widened a range over that timeline's fork point, so a later fork from that point became unreadable (seed 4117) | A range that ends at or before a live timeline's ID is not extended |
+| A range from a legacy set contained LSN 0 of a deleted timeline. Its deleted child had no gap before its point at LSN 0, so it stayed unlisted, and a live fork below it became unreadable (seed 3110, with many discards) | LSN 0 is never collected, because no version is visible there |
+| A forced recovery undid a purge while a detached merge dropped that timeline's versions. A flush listed a new fork of the timeline first. The merge's snapshot lacked that fork, so it stayed readable and returned older pages (seeds 30071, 30816 and 30877, with lost deletions) | The merge's result is discarded if the set's version exceeds the snapshot's by a million or more. Discarding it after any newer snapshot would waste most long merges. The model now raises the version after lost deletions, as a recovery does |
+
+With the first two fixes, 3,300 ordinary seeds and 1,319 with many discards passed. With all three, 1,155 with lost deletions passed.
+
+Two gaps remain.
+
+- A log that returns to old disks without a forced recovery, which exceeds the fault bounds, does not raise the version, so the third fix does not apply.
+  A storage node also collects under the lost history's snapshot until a transfer from the new leader completes. This was found by reading.
+- The first positions of 256 runs can still displace that of another run. Its expired deltas then stay until its last version leaves the window.

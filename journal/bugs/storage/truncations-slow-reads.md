@@ -32,3 +32,7 @@ counted as complete when it resumed.
 in `pagefork-layers`. The model test and the simulator use blocks of 1 to 16 discards.
 
 **Cost.** About 160 bytes of memory for each timeline that has discards in a layer.
+
+**Review.** `match_model_with_many_discards_and_evictions_during_reads` evicts blocks between the attempts of a read. It returned no wrong page in over 1,900 seeds,
+and fails within two seeds without `has_pending_discards`, or with a wrong timeline or LSN bound of a block. A cached root still takes 8 bytes for each
+disjoint page range of a block, so millions of scattered discards could exceed a shard. That was not measured.
