@@ -561,11 +561,12 @@ fn run_seed_with_lost_deletions(seed: u64) -> Result<()> {
     Ok(())
 }
 
-/// `PAGEFORK_MODEL_SEEDS` sets the number of seeds.
+/// `PAGEFORK_MODEL_SEEDS` sets the number of seeds, and `PAGEFORK_MODEL_FIRST_SEED` the first one.
 fn run_seeds(default_count: u64, run: fn(u64) -> Result<()>) {
-    let seed_count =
-        std::env::var("PAGEFORK_MODEL_SEEDS").map_or(default_count, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    let parse_variable = |name| std::env::var(name).ok().map(|value| value.parse().unwrap());
+    let first_seed = parse_variable("PAGEFORK_MODEL_FIRST_SEED").unwrap_or(0);
+    let seed_count = parse_variable("PAGEFORK_MODEL_SEEDS").unwrap_or(default_count);
+    for seed in first_seed..first_seed + seed_count {
         run(seed).unwrap_or_else(|error| panic!("seed={seed}: {error}"));
     }
 }
@@ -587,15 +588,15 @@ fn return_no_wrong_page_after_deletions_are_undone() {
 
 #[test]
 fn match_model_at_depth_1000() {
-    for seed in 0..2 {
+    run_seeds(2, |seed| {
         let mut test = ModelTest::new(seed, true);
         while test.model.list_timelines().len() <= 1000 {
-            test.run_operation().unwrap_or_else(|error| panic!("seed={seed}: {error}"));
+            test.run_operation()?;
         }
         let leaf_id = test.choose_live_timeline();
         assert_eq!(test.model.get_ancestry(leaf_id).unwrap().len(), 1001);
-        test.check_full_collection().unwrap_or_else(|error| panic!("seed={seed}: {error}"));
-    }
+        test.check_full_collection()
+    });
 }
 
 #[test]
