@@ -117,3 +117,13 @@ Two gaps remain.
 - A log that returns to old disks without a forced recovery, which exceeds the fault bounds, does not raise the version, so the third fix does not apply.
   A storage node also collects under the lost history's snapshot until a transfer from the new leader completes. This was found by reading.
 - The first positions of 256 runs can still displace that of another run. Its expired deltas then stay until its last version leaves the window.
+
+## Third review
+
+The review found no counterexample to the three fixes. Each test in `tests::collected_ranges` fails when its fix is disabled, and so do seeds 30071, 30816
+and 30877 of the changed model. Seeds from 100,000 on all passed: 8,164 ordinary ones, 6,285 with many discards, 10,862 with lost deletions and 325 at depth 1,000.
+
+The catalog does not add a million to the retention version. Every forced recovery raises it to the time in microseconds, which has two consequences.
+
+- A second recovery makes a smaller step only if its clock is less than about a second ahead of the first one's.
+- A merge is also discarded if its tenant has a million records before the segment's set is next written during that merge. That wastes the merge, and loses no data.
