@@ -188,3 +188,10 @@ mostly idle segments, faster sweeps, retuned delays and a fourth round, each fou
   stops a replica or its start. So the exemption was deleted instead of narrowed. `faults` seeds 0 to 599 pass without it.
 - **Divergence.** A false fence failed a seed only if it lasted until the final checks, and a restart clears one. Polling would change every
   seed's schedule, so the check observes the storage node's log event. The planted bug `false-divergence` tests it.
+
+## A pause between a lookup and its response
+
+`faults` 2080 failed at 234c7709. A client was paused for 15.7 s after the log had resolved its lookup of a head. The next commit superseded that position, and the tenant's retention was 0, so its read
+got `position_not_retained`. That is the documented result of a pause beyond the grace period. The checker started the grace period when the response arrived, and so required the read to succeed.
+
+It now also accepts that error if the client was disconnected for a whole grace period within the lookup, and the position was no longer retained when the response arrived.

@@ -443,7 +443,11 @@ impl<'a> History<'a> {
         };
         let start = read.opened_at + MAX_LEASE_DELAY;
         let end = read.opened_at + RETENTION_GRACE_PERIOD;
-        has_gap(Interval { start, end }, end.get_duration_since(start))
+        // The grace period can pass while the lookup's response waits for a paused client.
+        let was_response_late = has_gap(read.lookup, RETENTION_GRACE_PERIOD)
+            && !self.is_retained(read.timeline_id, read.lsn, read.opened_at);
+        was_response_late
+            || has_gap(Interval { start, end }, end.get_duration_since(start))
             || has_gap(Interval { start, ..read.interval }, LEASE_RETRY_DURATION)
     }
 

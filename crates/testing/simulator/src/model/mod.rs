@@ -108,6 +108,8 @@ pub struct FailedRead {
     pub timeline_id: TimelineId,
     pub lsn: Lsn,
     pub opened_at: Timestamp,
+    /// When the branch's name was resolved.
+    pub lookup: Interval,
     pub interval: Interval,
     pub error: Error,
 }

@@ -187,7 +187,9 @@ impl Worker {
                 self.workload.count_event("failed_reads");
                 let (info, opened_at) = (opened.snapshot.get_info(), opened.opened_at);
                 let (host_id, timeline_id, lsn) = (self.host_id, info.timeline.id, info.lsn);
-                let read = FailedRead { host_id, timeline_id, lsn, opened_at, interval, error };
+                let lookup = opened.lookup;
+                let read =
+                    FailedRead { host_id, timeline_id, lsn, opened_at, lookup, interval, error };
                 tracing::debug!(tenant_id = %opened.tenant.id, ?read);
                 opened.tenant.model.lock().failed_reads.push(read);
             }
