@@ -165,6 +165,20 @@ impl Authenticator {
         }
     }
 
+    /// Resolves `name` at the controller if the mirror maps it to an ID other than `tenant_id`.
+    ///
+    /// Call it before acknowledging that `tenant_id` has `name`. The mirror may hold a tenant whose creation a
+    /// forced recovery of the controller lost, and the catalog still accepts that tenant's ID.
+    pub async fn refresh_tenant_name(&self, name: &str, tenant_id: TenantId) -> Result<()> {
+        if self.0.directory.get_tenant_id(name).is_none_or(|cached_id| cached_id == tenant_id) {
+            return Ok(());
+        }
+        match self.resolve_tenant(name).await {
+            Err(error) if error.code != ErrorCode::TenantNotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the names of the live tenants among `tenant_ids`, without asking the controller.
     pub fn find_tenant_names(&self, tenant_ids: &HashSet<TenantId>) -> HashMap<TenantId, String> {
         self.0.directory.find_tenant_names(tenant_ids)

@@ -2,7 +2,8 @@
 //! while the controller is down.
 //!
 //! An entry may be stale. That is safe because a tenant ID keeps its name for life, and the catalog
-//! rejects the ID of a deleted tenant.
+//! rejects the ID of a deleted tenant. The exception is a tenant whose creation a forced recovery of the
+//! controller lost: see [`crate::Authenticator::refresh_tenant_name`].
 //!
 //! Format: a metadata file that holds the directory's version and the map from names to IDs.
 

@@ -19,16 +19,18 @@ use tokio::sync::{Notify, watch};
 
 const DELETED_ID: TenantId = TenantId(1);
 const LIVE_ID: TenantId = TenantId(2);
+/// A forced recovery of the controller lost this tenant's creation, so the log still accepts its ID.
+const LOST_ID: TenantId = TenantId(3);
 
-/// Acts as controller and log. Notifies `mirror_filled` once the mirror holds `DELETED_ID`.
-fn create_router(mirror_filled: Arc<Notify>) -> Router {
+/// Acts as controller and log. Notifies `mirror_filled` once the mirror holds `stale_id`.
+fn create_router(mirror_filled: Arc<Notify>, stale_id: TenantId) -> Router {
     let mut router = Router::default();
-    router.add_route(mirror_filled, async |mirror_filled, request: WatchDirectory| {
+    router.add_route(mirror_filled, move |mirror_filled, request: WatchDirectory| async move {
         if request.known_version > 0 {
             mirror_filled.notify_one();
             std::future::pending::<()>().await;
         }
-        Ok(DirectoryChanges { version: 1, changes: vec![("acme".into(), Some(DELETED_ID))] })
+        Ok(DirectoryChanges { version: 1, changes: vec![("acme".into(), Some(stale_id))] })
     });
     router.add_route((), async |(), GetTokenKeys| Ok(TokenKeys::default()));
     router.add_route((), async |(), ResolveTenant { name }| {
@@ -36,7 +38,7 @@ fn create_router(mirror_filled: Arc<Notify>) -> Router {
         Ok(DirectoryEntry { id: LIVE_ID, name, engine, created_at, restorable_until: None })
     });
     router.add_route((), async |(), request: GetBranch| match request.tenant_id {
-        LIVE_ID => Err(error!(BranchNotFound, "main was deleted")),
+        LIVE_ID | LOST_ID => Err(error!(BranchNotFound, "main was deleted")),
         _ => Err(error!(TenantNotFound, "the tenant was deleted")),
     });
     router
@@ -56,14 +58,14 @@ fn create_map(address: String) -> ClusterMap {
     }
 }
 
-/// Returns an authenticator whose mirror holds `DELETED_ID`, and the admin token.
-async fn create_stale_authenticator() -> (Authenticator, String) {
+/// Returns an authenticator whose mirror holds `stale_id`, and the admin token.
+async fn create_stale_authenticator(stale_id: TenantId) -> (Authenticator, String) {
     let environment = Environment::from_os();
     let network = environment.network.clone();
     let listener = network.listen("127.0.0.1:0").await.unwrap();
     let address = listener.get_address().unwrap();
     let mirror_filled = Arc::new(Notify::new());
-    tokio::spawn(create_router(mirror_filled.clone()).serve(listener));
+    tokio::spawn(create_router(mirror_filled.clone(), stale_id).serve(listener));
     let (_map_sender, map) = watch::channel(Arc::new(create_map(address.clone())));
     let cluster = Cluster::new(RpcClient::new(network), vec![address], map);
     let secret = JoinSecret::parse(&"a".repeat(32)).unwrap();
@@ -77,7 +79,7 @@ async fn create_stale_authenticator() -> (Authenticator, String) {
 
 #[tokio::test]
 async fn authenticate_for_recreated_tenant() {
-    let (authenticator, token) = create_stale_authenticator().await;
+    let (authenticator, token) = create_stale_authenticator(DELETED_ID).await;
     assert_eq!(authenticator.authenticate(Some(&token), "acme").await.unwrap().tenant_id, LIVE_ID);
     let get_tenant_id = async |access: Access| Ok(access.tenant_id);
     let cached_id = authenticator.run_with_access(Some(&token), "acme", get_tenant_id).await;
@@ -86,7 +88,7 @@ async fn authenticate_for_recreated_tenant() {
 
 #[tokio::test]
 async fn retry_operation_once_for_recreated_tenant() {
-    let (authenticator, token) = create_stale_authenticator().await;
+    let (authenticator, token) = create_stale_authenticator(DELETED_ID).await;
     let attempted_ids = Mutex::new(Vec::new());
     let result = authenticator.run_with_access(Some(&token), "acme", async |access| {
         attempted_ids.lock().push(access.tenant_id);
@@ -94,4 +96,18 @@ async fn retry_operation_once_for_recreated_tenant() {
     });
     assert!(result.await.unwrap_err().message.contains("\"acme\""));
     assert_eq!(*attempted_ids.lock(), [DELETED_ID, LIVE_ID]);
+}
+
+#[tokio::test]
+async fn replace_lost_tenant_after_name_refresh() {
+    let (authenticator, token) = create_stale_authenticator(LOST_ID).await;
+    authenticator.refresh_tenant_name("acme", LIVE_ID).await.unwrap();
+    assert_eq!(authenticator.authenticate(Some(&token), "acme").await.unwrap().tenant_id, LIVE_ID);
+}
+
+#[tokio::test]
+async fn keep_live_tenant_after_name_refresh_with_older_id() {
+    let (authenticator, token) = create_stale_authenticator(LIVE_ID).await;
+    authenticator.refresh_tenant_name("acme", LOST_ID).await.unwrap();
+    assert_eq!(authenticator.authenticate(Some(&token), "acme").await.unwrap().tenant_id, LIVE_ID);
 }

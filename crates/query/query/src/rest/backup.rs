@@ -206,6 +206,7 @@ async fn begin_restore(
         }
         result => result?,
     };
+    context.state.authenticator.refresh_tenant_name(&entry.name, entry.id).await?;
     let record = Record::RestoreBackup(RestoreStep::Begin { source, engine, page_size });
     Ok((entry.id, client.append_record(entry.id, Principal::Admin, record, None).await?))
 }

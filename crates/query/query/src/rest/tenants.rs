@@ -187,6 +187,14 @@ async fn describe_changed_tenant(
     context: &RequestContext,
     entry: DirectoryEntry,
 ) -> Result<Tenant> {
+    (context.state.authenticator.refresh_tenant_name(&entry.name, entry.id).await).map_err(
+        |cause| {
+            error!(
+                OutcomeUnknown,
+                "tenant {:?} was changed, but cannot be resolved: {cause}", entry.name
+            )
+        },
+    )?;
     let access = Access { tenant_id: entry.id, principal: Principal::Admin, expires_at: None };
     let (info, _) = context.fetch_tenant(access).await.map_err(|cause| {
         error!(OutcomeUnknown, "the change was applied, but the tenant cannot be read: {cause}")

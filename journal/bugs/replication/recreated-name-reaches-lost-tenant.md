@@ -1,0 +1,16 @@
+# The admin token reached a lost tenant after its name was reused
+
+**Found by** one CI failure of `forced_recovery::back_up_after_a_recovery_of_the_controller`. After a forced recovery of the controller from an
+older disk, the first `CREATE TABLE` in a new tenant failed with "table t already exists".
+
+**Cause** (from reading the code; the failure was not reproduced on a cluster). A query node's directory mirror follows the controller asynchronously, and after
+an outage its watch request waits for a retry delay. A stale entry is normally harmless, because the catalog rejects the ID of a deleted tenant.
+A tenant whose creation the recovery lost was never deleted, so the catalog accepts its ID. Directory versions are not reused: a recovery advances them to the current time.
+
+**Fix.** Before a query node acknowledges a creation, an undelete or the start of a restore, it compares the tenant's ID with its mirror.
+If they differ, it resolves the name at the controller. Storing the ID directly would let the retry of an older creation overwrite a newer entry.
+
+**Test.** `replace_lost_tenant_after_name_refresh` in `crates/query/auth/tests/stale_mirror.rs`, whose mock controller never answers the second watch request.
+
+**Open.** Every other query node sends the admin token's requests to the lost tenant until its mirror receives the new creation.
+Tenant tokens contain the tenant ID and are not affected.
