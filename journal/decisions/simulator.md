@@ -194,4 +194,4 @@ mostly idle segments, faster sweeps, retuned delays and a fourth round, each fou
 `faults` 2080 failed at 234c7709. A client was paused for 15.7 s after the log had resolved its lookup of a head. The next commit superseded that position, and the tenant's retention was 0, so its read
 got `position_not_retained`. That is the documented result of a pause beyond the grace period. The checker started the grace period when the response arrived, and so required the read to succeed.
 
-It now also accepts that error if the client was disconnected for a whole grace period within the lookup, and the position was no longer retained when the response arrived.
+It now also accepts that error if the client was disconnected for a whole grace period within the lookup, and the position's grace period ended before the client could request a lease. A model reviewer confirmed the cause, and added the grace period to the second condition.

@@ -445,7 +445,7 @@ impl<'a> History<'a> {
         let end = read.opened_at + RETENTION_GRACE_PERIOD;
         // The grace period can pass while the lookup's response waits for a paused client.
         let was_response_late = has_gap(read.lookup, RETENTION_GRACE_PERIOD)
-            && !self.is_retained(read.timeline_id, read.lsn, read.opened_at);
+            && !self.is_retained(read.timeline_id, read.lsn, start - RETENTION_GRACE_PERIOD);
         was_response_late
             || has_gap(Interval { start, end }, end.get_duration_since(start))
             || has_gap(Interval { start, ..read.interval }, LEASE_RETRY_DURATION)
