@@ -39,6 +39,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [A SQLite import decides by the schema](decisions/import-checks-by-schema.md)
 - [Import and export of SQLite files](decisions/import-export.md)
 - [Key rotation](decisions/key-rotation.md)
+- [The layout of the repository](decisions/layout.md)
 - [Erasing purged tenants from the log nodes](decisions/log-erasure.md)
 - [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
 - [Admission in an overload](decisions/overload-admission.md)
