@@ -18,7 +18,8 @@ dead bytes of all segments, and a flag that refused every page write. The gaps b
 
 - **A merge borrows.** It enters its real output after each step of 512 KiB, and that output still counts as free for writers. It is cancelled before it takes the space
   of a flush. Small collections and relocations now obey the same rule. A cancelled collection waits six sweeps, or until the space has grown by an eighth.
-- **Growth leaves room for a collection.** A tenant's share excludes the size of the node's largest segment, up to a twentieth of the space.
+- **Growth leaves room for a collection.** A tenant's share excludes the size of its own largest segment, up to a twentieth of the space. It first excluded the node's largest,
+  and `leave_space_for_other_tenants_after_a_fast_load` failed: beside a full tenant, one of 2 MB was refused although 5.5 MB were free.
 - **Restrictions are ordered:** none, deletions only, small deletions only, read-only. One rule moves a tenant through them, and the node as a whole has one too.
   Without free space, deletions and PostgreSQL's starts use three quarters of the reserve. If the disk has no space at all, they stay in memory and in the log's backlog.
 - **A move also replaces a kept replica that cannot become complete**, if its node reports that it cannot write and the new node keeps the failure domains distinct.

@@ -40,6 +40,8 @@ struct TenantSize {
     physical_bytes: u64,
     /// The part of `physical_bytes` in memory.
     unflushed_bytes: u64,
+    /// The size of the layer files of the tenant's largest segment.
+    max_segment_bytes: u64,
 }
 
 #[derive(Default)]
@@ -51,17 +53,16 @@ pub(super) struct Rationing {
     full_size_bytes: Option<u64>,
 }
 
-/// Returns the size of each tenant, and that of the largest segment's layer files.
-fn measure_tenants(store: &Store) -> (BTreeMap<TenantId, TenantSize>, u64) {
-    let (mut sizes, mut max_segment_bytes) = (BTreeMap::<_, TenantSize>::new(), 0);
+fn measure_tenants(store: &Store) -> BTreeMap<TenantId, TenantSize> {
+    let mut sizes = BTreeMap::<_, TenantSize>::new();
     for segment in store.list_segments() {
         let (size, summary) =
             (sizes.entry(segment.key.tenant_id).or_default(), segment.get_summary());
         size.physical_bytes += summary.get_physical_bytes();
         size.unflushed_bytes += summary.memory_bytes;
-        max_segment_bytes = summary.file_bytes.max(max_segment_bytes);
+        size.max_segment_bytes = summary.file_bytes.max(size.max_segment_bytes);
     }
-    (sizes, max_segment_bytes)
+    sizes
 }
 
 impl Rationing {
@@ -128,10 +129,7 @@ impl Rationing {
         store: &Store,
     ) -> Vec<(TenantId, WriteRestriction)> {
         let Balance { used_bytes, reserve_bytes, free_bytes, .. } = balance;
-        let (sizes, max_segment_bytes) = measure_tenants(store);
-        let collection_bytes = max_segment_bytes.min(used_bytes / COLLECTION_SPACE_DIVISOR);
-        let growth_share_bytes =
-            free_bytes.saturating_sub(collection_bytes).max(free_bytes / MIN_SHARE_DIVISOR);
+        let sizes = measure_tenants(store);
         let has_free_space = free_bytes > reserve_bytes / NEGLIGIBLE_SPACE_DIVISOR;
         let usable_bytes = if has_free_space { free_bytes } else { reserve_bytes };
         let (deletion_share_bytes, small_deletion_share_bytes) = match small_deletion_bytes {
@@ -144,6 +142,11 @@ impl Rationing {
         });
         all_base_sizes.retain(|tenant_id, _| sizes.contains_key(tenant_id));
         let restrict_tenant = |(tenant_id, size): (TenantId, TenantSize)| {
+            // A tenant leaves space for collecting its own segments. A larger tenant's would leave a small one no share.
+            let collection_bytes =
+                size.max_segment_bytes.min(used_bytes / COLLECTION_SPACE_DIVISOR);
+            let growth_share_bytes =
+                free_bytes.saturating_sub(collection_bytes).max(free_bytes / MIN_SHARE_DIVISOR);
             let margin_bytes = UNFLUSHED_MARGIN_FACTOR * size.unflushed_bytes;
             let shares = [
                 (Unrestricted, growth_share_bytes, margin_bytes),
