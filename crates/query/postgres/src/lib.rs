@@ -46,7 +46,7 @@ use pagefork_protocol::{
     tenant::{Engine, Position, Principal},
 };
 use pagefork_rpc::Router;
-pub use pagefork_sandbox::SPAWNER_SUBCOMMAND;
+pub use pagefork_sandbox::{Cgroup, SPAWNER_SUBCOMMAND};
 use pagefork_scheduler::Isolation;
 use pagefork_store_client::{BranchAddress, Client};
 use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};

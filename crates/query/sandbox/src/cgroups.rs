@@ -40,7 +40,7 @@ pub struct Cgroup {
 impl Cgroup {
     /// Creates the parent of the node's tenants.
     pub fn create_root(self) -> Result<Self> {
-        let root = self.create_child(&format!("pagefork-{}", std::process::id()))?;
+        let root = self.create_child(&format_root_name(std::process::id()))?;
         root.set_up_root()?;
         Ok(root)
     }
@@ -56,8 +56,46 @@ impl Cgroup {
 
     /// On cgroup v2 it moves the node into a leaf, which requires that it has no child process yet.
     pub fn find_own_cgroup() -> Result<Self> {
-        let process = Process::myself()?;
-        let (memberships, mounts) = (process.cgroups()?.0, process.mountinfo()?.0);
+        let cgroup = Self::find_process_cgroup(&Process::myself()?)?;
+        let directory = &cgroup.cpu_directory;
+        if cgroup.is_version_2 && !directory.ends_with(NODE_LEAF_NAME) {
+            let process_count = fs::read_to_string(directory.join("cgroup.procs"))?.lines().count();
+            ensure!(process_count == 1, "the node shares {directory:?} with other processes");
+            fs::create_dir_all(directory.join(NODE_LEAF_NAME))?;
+            write_value(&directory.join(NODE_LEAF_NAME), "cgroup.procs", 0)?;
+        }
+        Ok(cgroup.strip_node_leaf())
+    }
+
+    /// Returns the parent of the tenants of the node with `node_pid`, if that node has created it.
+    pub fn find_node_root(node_pid: u32) -> Option<Self> {
+        let cgroup = Self::find_process_cgroup(&Process::new(node_pid as i32).ok()?).ok()?;
+        let root = cgroup.strip_node_leaf().get_child(&format_root_name(node_pid));
+        root.accounting_directory.exists().then_some(root)
+    }
+
+    /// Returns the processes of this cgroup and its descendants.
+    pub fn list_pids(&self) -> Vec<i32> {
+        let mut pids = Vec::new();
+        visit_cgroup_tree(&self.accounting_directory, &mut |directory| {
+            let text = fs::read_to_string(directory.join("cgroup.procs")).unwrap_or_default();
+            pids.extend(text.lines().flat_map(str::parse::<i32>));
+        });
+        pids
+    }
+
+    fn strip_node_leaf(mut self) -> Self {
+        let Self { cpu_directory, accounting_directory, memory_directory, .. } = &mut self;
+        for directory in [cpu_directory, accounting_directory, memory_directory] {
+            if directory.ends_with(NODE_LEAF_NAME) {
+                directory.pop();
+            }
+        }
+        self
+    }
+
+    fn find_process_cgroup(process: &Process) -> Result<Self> {
+        let (memberships, mounts) = (process.cgroups()?.0, Process::myself()?.mountinfo()?.0);
         // `None` selects the unified hierarchy.
         let find_directory = |controller: Option<&str>| {
             let membership = memberships.iter().find(|membership| match controller {
@@ -82,15 +120,7 @@ impl Cgroup {
                 memory_directory,
             });
         }
-        let mut directory = find_directory(None).context("no cgroup file system is mounted")?;
-        if directory.ends_with(NODE_LEAF_NAME) {
-            directory.pop();
-        } else {
-            let process_count = fs::read_to_string(directory.join("cgroup.procs"))?.lines().count();
-            ensure!(process_count == 1, "the node shares {directory:?} with other processes");
-            fs::create_dir_all(directory.join(NODE_LEAF_NAME))?;
-            write_value(&directory.join(NODE_LEAF_NAME), "cgroup.procs", 0)?;
-        }
+        let directory = find_directory(None).context("no cgroup file system is mounted")?;
         Ok(Self {
             is_version_2: true,
             cpu_directory: directory.clone(),
@@ -103,14 +133,35 @@ impl Cgroup {
         if self.is_version_2 {
             write_value(&self.cpu_directory, "cgroup.subtree_control", "+cpu +memory")?;
         }
-        let child = Self {
+        let child = self.get_child(name);
+        child.list_directories().iter().try_for_each(fs::create_dir_all)?;
+        Ok(child)
+    }
+
+    fn get_child(&self, name: &str) -> Self {
+        Self {
             is_version_2: self.is_version_2,
             cpu_directory: self.cpu_directory.join(name),
             accounting_directory: self.accounting_directory.join(name),
             memory_directory: self.memory_directory.join(name),
-        };
-        child.list_directories().iter().try_for_each(fs::create_dir_all)?;
-        Ok(child)
+        }
+    }
+
+    /// Returns the CPU time of its processes and descendants, past ones included.
+    pub fn read_cpu_time(&self) -> Result<Duration> {
+        if !self.is_version_2 {
+            let text = fs::read_to_string(self.accounting_directory.join("cpuacct.usage"))?;
+            return Ok(Duration::from_nanos(text.trim().parse()?));
+        }
+        let text = fs::read_to_string(self.accounting_directory.join("cpu.stat"))?;
+        let value = text.lines().find_map(|line| line.strip_prefix("usage_usec "));
+        Ok(Duration::from_micros(value.context("cpu.stat has no usage_usec")?.parse()?))
+    }
+
+    /// Returns the memory of its processes and descendants, with their page cache and kernel memory.
+    pub fn read_memory_bytes(&self) -> Result<u64> {
+        let name = if self.is_version_2 { "memory.current" } else { "memory.usage_in_bytes" };
+        Ok(fs::read_to_string(self.memory_directory.join(name))?.trim().parse()?)
     }
 
     pub fn list_directories(&self) -> Vec<PathBuf> {
@@ -133,13 +184,7 @@ pub struct TenantCgroup(Cgroup);
 impl TenantCgroup {
     /// Returns the CPU time of its processes and descendants, past ones included.
     pub fn read_cpu_time(&self) -> Result<Duration> {
-        if !self.0.is_version_2 {
-            let text = fs::read_to_string(self.0.accounting_directory.join("cpuacct.usage"))?;
-            return Ok(Duration::from_nanos(text.trim().parse()?));
-        }
-        let text = fs::read_to_string(self.0.accounting_directory.join("cpu.stat"))?;
-        let value = text.lines().find_map(|line| line.strip_prefix("usage_usec "));
-        Ok(Duration::from_micros(value.context("cpu.stat has no usage_usec")?.parse()?))
+        self.0.read_cpu_time()
     }
 
     pub fn set_cpu_limit(&self, micros_per_second: u64) -> io::Result<()> {
@@ -202,6 +247,10 @@ impl Drop for InstanceCgroup {
     }
 }
 
+fn format_root_name(node_pid: u32) -> String {
+    format!("pagefork-{node_pid}")
+}
+
 fn write_value(directory: &Path, name: &str, value: impl ToString) -> io::Result<()> {
     let path = directory.join(name);
     fs::write(&path, value.to_string())
@@ -210,10 +259,15 @@ fn write_value(directory: &Path, name: &str, value: impl ToString) -> io::Result
 
 /// Leaves a cgroup that still has processes. The spawner removes it when the node ends.
 pub fn remove_cgroup_tree(directory: &Path) {
+    visit_cgroup_tree(directory, &mut |directory| drop(fs::remove_dir(directory)));
+}
+
+/// Visits each cgroup after its children.
+fn visit_cgroup_tree(directory: &Path, visit_directory: &mut dyn FnMut(&Path)) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
         if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
-            remove_cgroup_tree(&entry.path());
+            visit_cgroup_tree(&entry.path(), visit_directory);
         }
     }
-    let _ = fs::remove_dir(directory);
+    visit_directory(directory);
 }

@@ -7,7 +7,7 @@ use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig, Node
 use tempfile::TempDir;
 
 use crate::{
-    process_tree::measure_descendants,
+    process_tree::measure_instances,
     usage::{RoleUsage, measure_directory_bytes},
 };
 
@@ -166,8 +166,7 @@ impl TemporaryCluster {
     /// Returns the usage of the query nodes' PostgreSQL instances, and of what starts them.
     pub async fn sample_instances(&self) -> Result<RoleUsage> {
         let description = self.nodes.get_description();
-        measure_descendants(description.list_nodes(NodeRole::Query).map(|it| it.pid).collect())
-            .await
+        measure_instances(description.list_nodes(NodeRole::Query).map(|it| it.pid).collect()).await
     }
 
     /// Prints the end of every node's log, which is removed with the cluster.

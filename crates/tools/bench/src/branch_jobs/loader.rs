@@ -1,8 +1,11 @@
 //! Creates the tenants, their rows and their chains of parents.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefork_sdk::Engine;
 
 use super::{
@@ -12,6 +15,9 @@ use super::{
 };
 
 const MAX_CONCURRENT_TENANT_COUNT: usize = 12;
+/// The largest table has a fifth of the rows, so more connections would not finish sooner.
+const MAX_CONNECTIONS_PER_TENANT: u64 = 5;
+const MIN_ROWS_PER_CONNECTION: u64 = 500_000;
 const MAX_ROWS_PER_TRANSACTION: u32 = 40_000;
 /// Each statement carries the text corpus, so this bounds the size of a request.
 const MAX_STATEMENTS_PER_TRANSACTION: usize = 16;
@@ -41,24 +47,17 @@ async fn load_tenant(
     let main = BranchRef { tenant: &tenant.name, name: &tenant.parents[0].name, node_index };
     run_transaction(backend, tenant, main, tenant.data.build_schema_statements()).await?;
 
-    let (mut statements, mut pending_row_count) = (Vec::new(), 0);
-    for table_index in 0..tenant.data.get_table_count() {
-        let (mut first_id, row_count) = (0, tenant.data.get_row_count(table_index));
-        while first_id < row_count {
-            let count = (row_count - first_id).min(MAX_ROWS_PER_TRANSACTION - pending_row_count);
-            statements
-                .push(tenant.data.build_load_statement(table_index, first_id..first_id + count));
-            first_id += count;
-            pending_row_count += count;
-            if pending_row_count == MAX_ROWS_PER_TRANSACTION
-                || statements.len() == MAX_STATEMENTS_PER_TRANSACTION
-            {
-                run_transaction(backend, tenant, main, std::mem::take(&mut statements)).await?;
-                pending_row_count = 0;
-            }
-        }
-    }
-    run_transaction(backend, tenant, main, statements).await?;
+    let connection_count = match tenant.data.engine {
+        // It has one writer at a time.
+        Engine::Sqlite => 1,
+        Engine::Postgres => (tenant.data.get_total_row_count() / MIN_ROWS_PER_CONNECTION)
+            .clamp(1, MAX_CONNECTIONS_PER_TENANT) as usize,
+    };
+    let next_table_index = AtomicUsize::new(0);
+    try_join_all(
+        (0..connection_count).map(|_| load_tables(backend, tenant, main, &next_table_index)),
+    )
+    .await?;
     let final_sql: &[&str] = match tenant.data.engine {
         Engine::Sqlite => {
             &["SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"]
@@ -86,6 +85,35 @@ async fn load_tenant(
         backend.close_connections(branch);
     }
     Ok(*size_bytes as u64)
+}
+
+/// Loads whole tables until none is left, so that each table's rows are in the order of their IDs.
+async fn load_tables(
+    backend: &dyn Backend,
+    tenant: &Tenant,
+    branch: BranchRef<'_>,
+    next_table_index: &AtomicUsize,
+) -> Result<Answer, JobError> {
+    let (mut statements, mut pending_row_count) = (Vec::new(), 0);
+    while let table_index = next_table_index.fetch_add(1, Ordering::Relaxed)
+        && table_index < tenant.data.get_table_count()
+    {
+        let (mut first_id, row_count) = (0, tenant.data.get_row_count(table_index));
+        while first_id < row_count {
+            let count = (row_count - first_id).min(MAX_ROWS_PER_TRANSACTION - pending_row_count);
+            statements
+                .push(tenant.data.build_load_statement(table_index, first_id..first_id + count));
+            first_id += count;
+            pending_row_count += count;
+            if pending_row_count == MAX_ROWS_PER_TRANSACTION
+                || statements.len() == MAX_STATEMENTS_PER_TRANSACTION
+            {
+                run_transaction(backend, tenant, branch, std::mem::take(&mut statements)).await?;
+                pending_row_count = 0;
+            }
+        }
+    }
+    run_transaction(backend, tenant, branch, statements).await
 }
 
 async fn run_transaction(

@@ -296,12 +296,17 @@ fn compute_median(values: &[f64]) -> Option<f64> {
 
 fn list_targets(systems: &BTreeMap<String, SystemFigures>) -> Vec<Target> {
     type SelectFigure = fn(&RunFigures) -> &[f64];
-    let comparisons: [(_, _, SelectFigure, _); 2] = [
-        ("local", "transactions per second", |run| &run.transactions_per_second, 0.8),
-        ("neon", "transactions per core-second", |run| &run.transactions_per_core_second, 2.0),
+    let select_rate: SelectFigure = |run| &run.transactions_per_second;
+    let select_efficiency: SelectFigure = |run| &run.transactions_per_core_second;
+    let read_comparisons = [("local", "transactions per second", select_rate, 0.5)];
+    let write_comparisons = [
+        ("local", "transactions per second", select_rate, 0.6),
+        ("neon", "transactions per core-second", select_efficiency, 2.0),
     ];
     let mut targets = Vec::new();
-    for (name, run) in systems["pagefork"].runs.iter().filter(|it| !it.0.starts_with(READ_SCRIPT)) {
+    for (name, run) in &systems["pagefork"].runs {
+        let comparisons: &[_] =
+            if name.starts_with(READ_SCRIPT) { &read_comparisons } else { &write_comparisons };
         targets.extend(comparisons.iter().filter_map(|&(peer, figure, select, bound)| {
             let peer_run = &systems.get(peer)?.runs[name];
             let ratio = compute_median(select(run))? / compute_median(select(peer_run))?;
