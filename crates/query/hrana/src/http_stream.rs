@@ -10,7 +10,7 @@ use futures_util::{
 };
 use pagefork_executor::reach_sql_thread;
 use pagefork_protocol::cluster::NodeState;
-use pagefork_sqlite::{ControlStatement, SqlError, SqlResult};
+use pagefork_sqlite::{Abort, ControlStatement, SqlError, SqlResult};
 use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{ErrorCode, Result, error};
 use serde::Deserialize;
@@ -340,7 +340,7 @@ async fn resume_stream(
                     ) => {
                         if may_commit(&store) {
                             lease.record_possible_commit();
-                            stream.may_repeat_commit = stream.is_outcome_unknown;
+                            stream.record_possible_commit();
                         }
                         let lease = Some(lease);
                         return Ok(Ok(ActiveStream { stream, store, connection_permit, lease }));
@@ -371,9 +371,12 @@ async fn resume_stream(
         store.store_sql(service, target, sql_id, sql)?;
     }
     let is_aborted = state.abort_reason.is_some();
-    let mut stream = Stream::open(service, target, state.session, state.abort_reason)?;
-    stream.is_outcome_unknown = !is_outcome_known;
-    stream.may_repeat_commit = !is_outcome_known && may_commit(&store);
+    let abort =
+        state.abort_reason.map(|reason| Abort { reason, is_outcome_unknown: !is_outcome_known });
+    let mut stream = Stream::open(service, target, state.session, abort)?;
+    if is_aborted && may_commit(&store) {
+        stream.record_possible_commit();
+    }
     if !is_aborted {
         stream.require_admission();
     }
@@ -408,7 +411,9 @@ fn issue_baton(
     store: &SqlStore,
     lease: &mut Option<Lease<HttpStream>>,
 ) -> String {
-    let Checkpoint { state, is_in_transaction, abort_reason, is_outcome_unknown } = checkpoint;
+    let Checkpoint { state, is_in_transaction, abort } = checkpoint;
+    let is_outcome_unknown = abort.as_ref().is_some_and(|abort| abort.is_outcome_unknown);
+    let abort_reason = abort.map(|abort| abort.reason);
     let state = state.and_then(|session| {
         Some(StreamState { session, stored_sql: store.export_texts()?, abort_reason })
     });
@@ -439,12 +444,7 @@ impl ActiveStream {
     fn return_stream(self) {
         let Self { mut stream, store, connection_permit, lease } = self;
         if let Some(lease) = lease {
-            stream.skip_admission();
-            // A cursor reports no LSN, and the next pipeline must report only its own.
-            stream.session.take_lsn();
-            stream.may_repeat_commit = false;
-            stream.prerequisite_error = None;
-            stream.first_error = None;
+            stream.finish_request();
             let is_in_transaction = !stream.session.is_autocommit();
             lease.return_stream(HttpStream { stream, store, connection_permit }, is_in_transaction);
         }

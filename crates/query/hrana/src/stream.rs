@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use pagefork_executor::yield_after_slice;
 use pagefork_sqlite::{
-    Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session, SessionState,
-    SqlError, SqlResult, classify_control_statement, may_commit, split_first_statement,
+    Abort, Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session,
+    SessionState, SqlError, SqlResult, TransactionEvent, TransactionState,
+    classify_control_statement, may_commit, split_first_statement,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;
@@ -37,23 +38,17 @@ pub struct Stream {
     state_before_transaction: Option<SessionState>,
     /// Applies if `state_before_transaction` is `None`.
     settings_before_transaction: SessionState,
-    abort_reason: Option<String>,
-    /// Set from the loss of a transaction that may have committed until the client ends it.
-    pub is_outcome_unknown: bool,
     /// Set for a request that may repeat one which committed the transaction before it was lost.
-    pub may_repeat_commit: bool,
+    may_repeat_commit: bool,
     /// Set if the client cannot tell whether a constraint has ended its transaction, as in Hrana 1 and 2.
     pub lacks_get_autocommit: bool,
     admission: Admission,
     /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
     pub prerequisite_error: Option<SqlError>,
-    /// The first statement failure in the current HTTP request. The transport clears it.
-    pub first_error: Option<SqlError>,
+    /// The first statement failure in the current HTTP request.
+    first_error: Option<SqlError>,
     /// Set once a statement has failed because a `close` would discard its effect. That `close` must follow.
     pub has_refused_state: bool,
-    /// Set during a call of the session that began in a transaction.
-    is_call_in_transaction: bool,
-    has_released_lock: bool,
     work_tracker: TaskTracker,
     /// Present during a statement or a transaction, so that a stopping node waits for it.
     work_token: Option<TaskTrackerToken>,
@@ -75,8 +70,7 @@ pub struct Checkpoint {
     /// temporary objects.
     pub state: Option<SessionState>,
     pub is_in_transaction: bool,
-    pub abort_reason: Option<String>,
-    pub is_outcome_unknown: bool,
+    pub abort: Option<Abort>,
 }
 
 impl Stream {
@@ -84,24 +78,25 @@ impl Stream {
         service: &Service,
         target: &Arc<Target>,
         state: SessionState,
-        abort_reason: Option<String>,
+        abort: Option<Abort>,
     ) -> Result<Self> {
+        let mut session =
+            service.engine.restore_session(target.branch.clone(), target.position, state.clone());
+        if let Some(abort) = abort {
+            session.apply_event(TransactionEvent::Abort(abort));
+        }
         Ok(Self {
             _permit: service.stream_limiter.acquire_permit(target.branch.tenant_id, 1)?,
-            settings_before_transaction: state.clone(),
-            session: service.engine.restore_session(target.branch.clone(), target.position, state),
+            settings_before_transaction: state,
+            session,
             target: target.clone(),
             state_before_transaction: None,
-            abort_reason,
-            is_outcome_unknown: false,
             may_repeat_commit: false,
             lacks_get_autocommit: false,
             admission: Admission::Admitted,
             prerequisite_error: None,
             first_error: None,
             has_refused_state: false,
-            is_call_in_transaction: false,
-            has_released_lock: false,
             work_tracker: service.work_tracker.clone(),
             work_token: None,
         })
@@ -127,7 +122,7 @@ impl Stream {
         self.admission = Admission::Pending;
     }
 
-    pub fn skip_admission(&mut self) {
+    fn skip_admission(&mut self) {
         self.admission = Admission::Admitted;
     }
 
@@ -139,7 +134,24 @@ impl Stream {
     }
 
     pub fn is_autocommit(&self) -> bool {
-        self.abort_reason.is_none() && self.session.is_autocommit()
+        *self.session.get_transaction_state() == TransactionState::Autocommit
+    }
+
+    fn get_abort(&self) -> Option<&Abort> {
+        self.session.get_transaction_state().get_abort()
+    }
+
+    /// Called before an HTTP request that contains a commit.
+    pub fn record_possible_commit(&mut self) {
+        self.may_repeat_commit = self.get_abort().is_some_and(|abort| abort.is_outcome_unknown);
+    }
+
+    /// Discards the state that applies to one HTTP request.
+    pub fn finish_request(&mut self) {
+        self.skip_admission();
+        // A cursor reports no LSN, and the next pipeline must report only its own.
+        self.session.take_lsn();
+        (self.may_repeat_commit, self.prerequisite_error, self.first_error) = (false, None, None);
     }
 
     pub fn create_checkpoint(&self) -> Checkpoint {
@@ -148,18 +160,12 @@ impl Stream {
             true => self.state_before_transaction.clone(),
             false => self.session.export_state(),
         };
-        Checkpoint {
-            state,
-            is_in_transaction,
-            abort_reason: self.abort_reason.clone(),
-            is_outcome_unknown: self.is_outcome_unknown,
-        }
+        Checkpoint { state, is_in_transaction, abort: self.get_abort().cloned() }
     }
 
     /// Lets other writers go first until the next statement.
     pub fn release_lock(&mut self) {
         self.session.release_lock();
-        self.has_released_lock = true;
     }
 
     /// Aborts the transaction if another writer has committed since [`Self::release_lock`].
@@ -171,20 +177,23 @@ impl Stream {
             );
             self.abort_transaction(reason).await;
         }
-        self.has_released_lock = false;
         Ok(())
     }
 
     pub async fn abort_transaction(&mut self, reason: String) {
-        self.abort_reason = Some(reason);
-        // If this fails, the client's own ROLLBACK reaches the session and reports the error.
-        let _ = self.session.execute_sequence("ROLLBACK").await;
+        self.session
+            .apply_event(TransactionEvent::Abort(Abort { reason, is_outcome_unknown: false }));
+        if !self.session.is_autocommit() {
+            // If this fails, the client's own ROLLBACK reaches the session and reports the error.
+            let _ = self.session.execute_sequence("ROLLBACK").await;
+        }
         self.restore_session();
     }
 
-    fn record_abort(&mut self, reason: String) {
+    /// Aborts a transaction that SQLite has already ended.
+    fn record_abort(&mut self, abort: Abort) {
+        self.session.apply_event(TransactionEvent::Abort(abort));
         self.restore_session();
-        self.abort_reason = Some(reason);
     }
 
     /// Returns the session to its state before the transaction or autocommit statement that has ended.
@@ -202,12 +211,10 @@ impl Stream {
     /// transaction. `may_commit` describes that request.
     pub async fn abort_stopped_request(&mut self, reason: String, may_commit: bool) {
         self.session.clear_interrupt();
-        let was_in_transaction = std::mem::take(&mut self.is_call_in_transaction);
         if !self.session.is_autocommit() {
             self.abort_transaction(reason).await;
-        } else if was_in_transaction {
-            self.record_abort(reason);
-            self.is_outcome_unknown = may_commit;
+        } else if *self.session.get_transaction_state() == TransactionState::Dropped {
+            self.record_abort(Abort { reason, is_outcome_unknown: may_commit });
         } else if self.session.is_cancelled() {
             self.restore_session();
         }
@@ -217,7 +224,7 @@ impl Stream {
     pub async fn fail_prerequisite(&mut self, error: &SqlError) {
         if !self.session.is_autocommit() {
             Box::pin(self.abort_transaction(format!("an earlier statement failed: {error}"))).await;
-        } else if self.abort_reason.is_none() {
+        } else if self.get_abort().is_none() {
             self.prerequisite_error.get_or_insert_with(|| error.clone());
         }
     }
@@ -295,9 +302,9 @@ impl Stream {
             SqlOperation::Describe(source) => {
                 self.check_admission()?;
                 let sql = store.resolve_sql(source)?;
-                self.begin_call();
+                let was_autocommit = self.begin_call();
                 let result = self.session.describe(sql).await;
-                self.finish_call("", result.as_ref().err());
+                self.finish_call(was_autocommit, "", result.as_ref().err());
                 let result = result.and_then(|description| {
                     output.reserve_description(&description)?;
                     Ok(description)
@@ -348,10 +355,10 @@ impl Stream {
             positional: &statement.positional_arguments,
             named: &statement.named_arguments,
         };
-        self.begin_call();
+        let was_autocommit = self.begin_call();
         let mut visitor = AuthorizedVisitor::new(&self.target.token, visitor);
         let result = self.session.execute(sql, arguments, &mut visitor).await;
-        self.finish_call(sql, result.as_ref().err());
+        self.finish_call(was_autocommit, sql, result.as_ref().err());
         result
     }
 
@@ -385,9 +392,9 @@ impl Stream {
             {
                 self.refuse_final_commit(statement, is_closing).await?;
             }
-            self.begin_call();
+            let was_autocommit = self.begin_call();
             let result = self.session.execute(statement, Arguments::default(), &mut ()).await;
-            self.finish_call(sql, result.as_ref().err());
+            self.finish_call(was_autocommit, sql, result.as_ref().err());
             result?;
             *remaining_sql = remainder;
         }
@@ -413,9 +420,9 @@ impl Stream {
         if !self.session.may_commit_unused_object(sql) {
             return Ok(());
         }
-        self.begin_call();
+        let was_autocommit = self.begin_call();
         let result = Box::pin(self.session.find_overriding_object()).await;
-        self.finish_call("", result.as_ref().err());
+        self.finish_call(was_autocommit, "", result.as_ref().err());
         self.fail_if_closing(result.unwrap_or_else(Some), is_closing).await
     }
 
@@ -440,11 +447,12 @@ impl Stream {
         Ok(())
     }
 
-    /// Precedes each call of the session that can begin or end a transaction.
-    fn begin_call(&mut self) {
+    /// Precedes each call of the session that can begin or end a transaction. Returns the `was_autocommit`
+    /// of [`Self::finish_call`].
+    fn begin_call(&mut self) -> bool {
         self.work_token.get_or_insert_with(|| self.work_tracker.token());
-        self.is_call_in_transaction = !self.session.is_autocommit();
         self.save_session();
+        self.session.is_autocommit()
     }
 
     fn save_session(&mut self) {
@@ -457,16 +465,17 @@ impl Stream {
     }
 
     /// `request_sql` is all that the client's request executes.
-    fn finish_call(&mut self, request_sql: &str, error: Option<&SqlError>) {
+    fn finish_call(&mut self, was_autocommit: bool, request_sql: &str, error: Option<&SqlError>) {
         self.end_work();
         self.decide_admission(error);
-        if std::mem::take(&mut self.is_call_in_transaction)
+        if !was_autocommit
             && let Some(error) = error
             && self.session.is_autocommit()
             && !is_expected_end(request_sql, error)
             && (self.lacks_get_autocommit || !is_constraint_error(error))
         {
-            self.record_abort(format!("an earlier statement failed: {error}"));
+            let reason = format!("an earlier statement failed: {error}");
+            self.record_abort(Abort { reason, is_outcome_unknown: false });
         }
     }
 
@@ -486,26 +495,24 @@ impl Stream {
             control_statement,
             Some(ControlStatement::Rollback | ControlStatement::RollbackToSavepoint)
         ) {
-            if self.has_released_lock {
+            if matches!(self.session.get_transaction_state(), TransactionState::Unlocked(_)) {
                 Box::pin(self.restore_lock()).await?;
             }
             self.target.token.check_key_and_expiry().await?;
         }
-        if let Some(reason) = &self.abort_reason {
+        if let Some(&Abort { ref reason, is_outcome_unknown }) = self.get_abort() {
             let mut message =
                 format!("the transaction was aborted and must be rolled back: {reason}");
-            if self.is_outcome_unknown {
+            if is_outcome_unknown {
                 message.push_str("; a commit that was sent before that may have been applied");
             }
-            let may_repeat_commit =
-                self.may_repeat_commit || self.is_outcome_unknown && may_commit(sql);
-            let is_rolled_back = self.session.is_autocommit();
+            let may_repeat_commit = self.may_repeat_commit || is_outcome_unknown && may_commit(sql);
             if control_statement == Some(ControlStatement::Rollback) {
-                (self.abort_reason, self.is_outcome_unknown) = (None, false);
-                return Ok(!is_rolled_back);
+                self.session.apply_event(TransactionEvent::ClientRollback);
+                return Ok(!self.session.is_autocommit());
             }
-            if control_statement == Some(ControlStatement::Commit) && is_rolled_back {
-                (self.abort_reason, self.is_outcome_unknown) = (None, false);
+            if control_statement == Some(ControlStatement::Commit) {
+                self.session.apply_event(TransactionEvent::ClientCommit);
             }
             return Err(match may_repeat_commit {
                 true => create_repeated_commit_error(),

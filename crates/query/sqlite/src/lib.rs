@@ -63,7 +63,10 @@ pub use index_allowlist::TableDefinition;
 pub use interrupt::Interrupt;
 pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};
-pub use session::{Session, SessionState};
+pub use session::{
+    Session, SessionState,
+    transaction_state::{Abort, AccessMode, TransactionEvent, TransactionState},
+};
 pub use spill_file::SpillFile;
 pub use sql_text::{
     ControlStatement, classify_control_statement, is_query, is_write, may_commit,

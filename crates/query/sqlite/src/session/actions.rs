@@ -9,7 +9,7 @@ use pagefork_types::error;
 use rusqlite::ffi;
 use tokio::time::Instant;
 
-use super::{Session, TransactionState};
+use super::{Session, TransactionEvent};
 use crate::{
     Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine, StatementDescription,
     authorizer_state::SqlSource,
@@ -33,7 +33,7 @@ impl Drop for CancellationGuard<'_> {
     fn drop(&mut self) {
         if self.0.is_cancelled {
             self.0.connection = None;
-            self.0.transaction = TransactionState::default();
+            self.0.apply_event(TransactionEvent::DropStatement);
         }
     }
 }

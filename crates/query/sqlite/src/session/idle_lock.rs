@@ -3,7 +3,7 @@
 
 use rusqlite::ffi;
 
-use super::Session;
+use super::{Session, TransactionEvent};
 use crate::{SqlResult, database_file::convert_lock_error};
 
 impl Session {
@@ -12,6 +12,7 @@ impl Session {
         if let Some(connection) = &self.connection {
             connection.get_context().release_lock();
         }
+        self.apply_event(TransactionEvent::ReleaseLock);
     }
 
     /// Undoes [`Self::release_lock`], waiting up to the busy timeout. Returns `false` if another
@@ -24,6 +25,7 @@ impl Session {
                 transaction.write_access.as_ref()?.lock.is_none().then(|| *transaction.get_info())
             })
         else {
+            self.apply_event(TransactionEvent::RestoreLock);
             return Ok(true);
         };
         let request =
@@ -37,6 +39,7 @@ impl Session {
         {
             access.lock = Some(lock);
         }
+        self.apply_event(TransactionEvent::RestoreLock);
         Ok(is_head)
     }
 }

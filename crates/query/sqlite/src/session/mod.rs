@@ -8,6 +8,7 @@
 mod actions;
 mod idle_lock;
 mod optimistic_write;
+pub(crate) mod transaction_state;
 mod transactions;
 mod unused_state;
 
@@ -18,7 +19,11 @@ use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_types::Lsn;
 use serde::{Deserialize, Serialize};
 
-use self::{actions::Action, unused_state::UnusedState};
+use self::{
+    actions::Action,
+    transaction_state::{AccessMode, TransactionEvent, TransactionState},
+    unused_state::UnusedState,
+};
 use crate::{
     Arguments, ExecutionSummary, Interrupt, RowVisitor, SqlResult, SqliteEngine,
     StatementDescription,
@@ -55,6 +60,8 @@ pub struct Session {
     state: SessionState,
     connection: Option<Box<Connection>>,
     transaction: TransactionState,
+    /// When a lookup last checked the branch and the token of the current snapshot.
+    validated_at: Option<Instant>,
     /// Replaces the next lookup.
     guessed_head: Option<(Snapshot, BranchLock)>,
     /// Whether a lookup has followed the last guess.
@@ -64,14 +71,6 @@ pub struct Session {
     is_cancelled: bool,
     interrupt: Interrupt,
     unused_state: UnusedState,
-}
-
-#[derive(Default)]
-struct TransactionState {
-    /// A deferred BEGIN reaches SQLite with the next statement, which decides the kind of lookup.
-    has_pending_begin: bool,
-    is_read_only: bool,
-    validated_at: Option<Instant>,
 }
 
 impl SqliteEngine {
@@ -104,7 +103,8 @@ impl Session {
             position,
             state,
             connection: None,
-            transaction: TransactionState::default(),
+            transaction: TransactionState::Autocommit,
+            validated_at: None,
             guessed_head: None,
             is_head_confirmed: false,
             commit_lsn: None,
@@ -128,16 +128,16 @@ impl Session {
         match kind {
             _ if has_arguments || self.is_cancelled => {}
             StatementKind::BeginDeferred { is_read_only } if self.is_autocommit() => {
-                self.transaction = TransactionState {
-                    has_pending_begin: true,
-                    is_read_only,
-                    ..TransactionState::default()
-                };
+                let mode = if is_read_only { AccessMode::ReadOnly } else { AccessMode::ReadWrite };
+                self.apply_event(TransactionEvent::BeginDeferred(mode));
                 visitor.visit_columns(&[]);
                 return Ok(ExecutionSummary::default());
             }
-            StatementKind::EndTransaction if self.transaction.has_pending_begin => {
-                self.transaction = TransactionState::default();
+            StatementKind::EndTransaction
+                if matches!(self.transaction, TransactionState::Deferred(_)) =>
+            {
+                // The transaction is empty, so a commit and a rollback have the same effect.
+                self.apply_event(TransactionEvent::ClientRollback);
                 visitor.visit_columns(&[]);
                 return Ok(ExecutionSummary::default());
             }
@@ -186,20 +186,32 @@ impl Session {
         Ok(description.expect("a successful action sets the description"))
     }
 
+    /// An aborted transaction counts as ended once it is rolled back.
     pub fn is_autocommit(&self) -> bool {
-        !self.transaction.has_pending_begin
-            && self.connection.as_ref().is_none_or(|connection| connection.is_autocommit())
+        self.transaction.get_access_mode().is_none()
+    }
+
+    pub fn get_transaction_state(&self) -> &TransactionState {
+        &self.transaction
+    }
+
+    /// A server applies `Abort`, and the client's end of an aborted transaction. The session applies the other events.
+    pub fn apply_event(&mut self, event: TransactionEvent) {
+        self.transaction = std::mem::take(&mut self.transaction).apply_event(event);
     }
 
     pub fn is_cancelled(&self) -> bool {
         self.is_cancelled
     }
 
-    /// Discards everything but the LSNs and the interrupt, and continues from a result of [`Self::export_state`].
+    /// Discards everything but the LSNs, the interrupt and an abort, and continues from a result of [`Self::export_state`].
     pub fn restore_state(&mut self, state: SessionState) {
         let session = Self::new(self.engine.clone(), (*self.branch).clone(), self.position, state);
-        let interrupt = self.interrupt.clone();
-        *self = Self { commit_lsn: self.commit_lsn, read_lsn: self.read_lsn, interrupt, ..session };
+        self.apply_event(TransactionEvent::RestoreSession);
+        let (interrupt, transaction) =
+            (self.interrupt.clone(), std::mem::take(&mut self.transaction));
+        let (commit_lsn, read_lsn) = (self.commit_lsn, self.read_lsn);
+        *self = Self { commit_lsn, read_lsn, interrupt, transaction, ..session };
     }
 
     /// Returns the argument for [`Self::restore_settings`]. Unlike [`Self::export_state`], it may not
@@ -239,7 +251,7 @@ impl Session {
             return true;
         }
         Arc::make_mut(&mut self.branch).principal = principal;
-        self.transaction.validated_at = None;
+        self.validated_at = None;
         let mut has_lock = false;
         if let Some(connection) = &self.connection
             && let Some(mut transaction) = connection.get_transaction()

@@ -6,7 +6,7 @@ use pagefork_protocol::tenant::{Engine, Position};
 use pagefork_types::{Error, ErrorCode};
 use rusqlite::ffi;
 
-use super::{Session, TransactionState};
+use super::{AccessMode, Session, TransactionEvent, TransactionState};
 use crate::{
     Interrupt, SqlResult,
     connection::{Connection, get_shareable_tag},
@@ -42,18 +42,16 @@ impl Session {
             .connection
             .as_ref()
             .and_then(|connection| Some(*connection.get_transaction()?.get_info()));
-        let can_write = self.position == Position::Head && !self.transaction.is_read_only;
+        let can_write = self.position == Position::Head
+            && self.transaction.get_access_mode() != Some(AccessMode::ReadOnly);
         let takes_lock = takes_lock && can_write && !self.has_read();
         let busy_timeout = self.get_busy_timeout();
         let (engine, branch) = (&*self.engine.0, &self.branch);
         if let Some(info) = current_info.filter(|_| !takes_lock) {
-            let is_due = self
-                .transaction
-                .validated_at
-                .is_none_or(|time| time.elapsed() >= VALIDATION_INTERVAL);
+            let is_due = self.validated_at.is_none_or(|time| time.elapsed() >= VALIDATION_INTERVAL);
             if is_due && needs_validation {
                 engine.client.open_same_branch(branch, &info).await?;
-                self.transaction.validated_at = Some(Instant::now());
+                self.validated_at = Some(Instant::now());
             }
             return Ok(None);
         }
@@ -90,7 +88,7 @@ impl Session {
                 .check_same_branch(branch.tenant_id, &info, Ok(snapshot.get_info()))
                 .await?;
         }
-        self.transaction.validated_at = Some(Instant::now());
+        self.validated_at = Some(Instant::now());
         let write_access = can_write.then(|| WriteAccess {
             client: engine.client.clone(),
             branch: branch.clone(),
@@ -145,9 +143,9 @@ impl Session {
             connection.load_page_count(runner).await?;
         }
         // Compilation can read, as for a virtual table, which would fix the snapshot before the lock.
-        if self.transaction.has_pending_begin && !is_description {
+        if matches!(self.transaction, TransactionState::Deferred(_)) && !is_description {
             connection.query_integer(runner, "BEGIN").await?;
-            self.transaction.has_pending_begin = false;
+            self.apply_event(TransactionEvent::SqliteInTransaction);
         }
         Ok(())
     }
@@ -186,6 +184,9 @@ impl Session {
         }
         if connection.is_autocommit() {
             self.release_connection(runner).await;
+            self.apply_event(TransactionEvent::SqliteInAutocommit);
+        } else {
+            self.apply_event(TransactionEvent::SqliteInTransaction);
         }
         has_conflict
     }
@@ -193,9 +194,6 @@ impl Session {
     async fn release_connection(&mut self, runner: &mut Runner<'_>) {
         let Some(mut connection) = self.connection.take() else { return };
         let keeps_connection = connection.has_session_state(runner).await;
-        if !self.transaction.has_pending_begin {
-            self.transaction = TransactionState::default();
-        }
         connection.end_transaction();
         if keeps_connection {
             self.connection = Some(connection);
