@@ -41,10 +41,9 @@ const DETAILS_DELAY_MILLIS = 200;
 /** @param {import("./api.js").Identity} identity @param {Branch} branch @returns {Action[]} */
 function listPermittedActions({ access, branch_id }, branch) {
   if ((access ?? "tenant") === "tenant") return ["fork", "reset", "protect", "expire", "delete"];
-  /** @type {Action[]} */
-  const actions = branch.may_delete ? ["expire", "delete"] : [];
-  const mayFork = access === "fork" && (branch_id ?? branch.id) === branch.id;
-  return mayFork ? ["fork", ...actions] : actions;
+  if (branch.may_delete) return ["fork", "reset", "expire", "delete"];
+  const mayFork = (access === "fork" || access === "run") && (branch_id ?? branch.id) === branch.id;
+  return mayFork ? ["fork"] : [];
 }
 
 const DIALOGS = {

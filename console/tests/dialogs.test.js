@@ -180,7 +180,7 @@ declareBrowserTest("offer a fork token Expiry and Delete only on its own forks",
   await submitDialog(page);
   await page.reload();
   await selectBranch(page, "own");
-  assert.deepEqual(await buttons.allTextContents(), ["Fork", "Expiry", "Delete"]);
+  assert.deepEqual(await buttons.allTextContents(), ["Fork", "Reset", "Expiry", "Delete"]);
 });
 
 declareBrowserTest("keep a Unicode space in the source of a reset", async (page) => {

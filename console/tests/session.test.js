@@ -65,7 +65,8 @@ declareBrowserTest("offer a fork token only the actions that it may take", async
   await page.getByLabel("Name").fill("job");
   await submitDialog(page);
   await waitForSelection(page, "job");
-  assert.deepEqual(await page.locator(".actions button").allTextContents(), ["Expiry", "Delete"]);
+  const actions = await page.locator(".actions button").allTextContents();
+  assert.deepEqual(actions, ["Fork", "Reset", "Expiry", "Delete"]);
 });
 
 declareBrowserTest("keep the token during an outage", async (page) => {

@@ -1,4 +1,4 @@
-"""Gives each test its own fork of `main`.
+"""Gives each test its own fork of `main`, or of the fork of an enclosing `pagefork branch run`.
 
 Set PAGEFORK_URL, PAGEFORK_TENANT and PAGEFORK_TOKEN. A fork token is enough.
 """

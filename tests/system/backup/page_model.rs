@@ -112,7 +112,8 @@ pub async fn match_model_after_random_changes() {
                 9 if name != "main" => {
                     let source = branches.keys().choose(&mut random).unwrap().clone();
                     let fork = create_fork(&branches[&source].at_head);
-                    let request = ResetBranchRequest { source, lsn: None, timestamp: None };
+                    let request =
+                        ResetBranchRequest { source: Some(source), lsn: None, timestamp: None };
                     admin.reset_branch("acme", &name, &request).await.unwrap();
                     commits.retain(|commit| commit.0 != name);
                     branches.insert(name, fork);

@@ -174,7 +174,7 @@ pub async fn end_sessions_on_reset_and_delete(major_version: u8) -> TestResult {
     run_query(&writer, "BEGIN; INSERT INTO items VALUES (3)").await;
     run_query(&reader, "BEGIN; SELECT id FROM items").await;
 
-    let request = ResetBranchRequest { source: "main".into(), lsn: None, timestamp: None };
+    let request = ResetBranchRequest { source: Some("main".into()), lsn: None, timestamp: None };
     fixture.admin.reset_branch(TENANT, "test", &request).await.unwrap();
     assert!(try_query(&reader, LIST_ITEMS).await.is_err());
     assert!(try_query(&writer, "COMMIT").await.is_err());

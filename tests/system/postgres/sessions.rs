@@ -79,7 +79,8 @@ pub async fn resolve_the_branch_again_after_a_pending_login(major_version: u8) -
     let replace_timeline = async {
         let is_stopping = async || fs::read_to_string(&status_path).unwrap().contains("stopping");
         wait_until(is_stopping, TEST_TIMEOUT).await;
-        let request = ResetBranchRequest { source: "idle".into(), lsn: None, timestamp: None };
+        let request =
+            ResetBranchRequest { source: Some("idle".into()), lsn: None, timestamp: None };
         fixture.admin.reset_branch(TENANT, "dev", &request).await.unwrap();
         let request = UndeleteBranchRequest { timeline_id: None, new_name: Some("former".into()) };
         fixture.admin.undelete_branch(TENANT, "dev", &request).await.unwrap();
@@ -463,7 +464,8 @@ pub async fn log_in_after_an_undelete_during_the_start(major_version: u8) -> Tes
     let url = fixture.format_url(0, "dev");
     let (_, session) = tokio::join!(connect_url(&url, &fixture.token), async {
         time::sleep(Duration::from_secs(1)).await;
-        let request = ResetBranchRequest { source: "main".into(), lsn: None, timestamp: None };
+        let request =
+            ResetBranchRequest { source: Some("main".into()), lsn: None, timestamp: None };
         fixture.admin.reset_branch(TENANT, "dev", &request).await.unwrap();
         let request = UndeleteBranchRequest { timeline_id: None, new_name: Some("former".into()) };
         fixture.admin.undelete_branch(TENANT, "dev", &request).await.unwrap();

@@ -8,9 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use pagefork_postgres::find_installations;
-use pagefork_sdk::ApiClient;
+use pagefork_sdk::{ApiClient, encode_path_segment};
 use pagefork_sqlite_transfer::write_output_file;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::{
     fs::File,
     io::{self, AsyncSeekExt, AsyncWrite, AsyncWriteExt, SeekFrom},
@@ -43,7 +42,7 @@ pub fn select_database(url: &str, database: Option<&str>) -> String {
     let (base, query) = url.split_at(url.find('?').unwrap_or(url.len()));
     match base.rsplit_once('/').zip(database) {
         Some(((server, _), name)) => {
-            format!("{server}/{}{query}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+            format!("{server}/{}{query}", encode_path_segment(name))
         }
         None => url.to_owned(),
     }

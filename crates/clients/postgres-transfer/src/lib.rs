@@ -6,7 +6,7 @@ mod properties;
 mod session;
 mod splitter;
 
-pub use export::{ExportSource, export_dump};
+pub use export::{ExportSource, export_dump, select_database};
 pub use import::{PostgresImportOptions, import_dump};
 pub use session::{convert_error, take_statement};
 pub use splitter::{EncodedStatement, PostgresSplitter};

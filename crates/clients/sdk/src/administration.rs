@@ -21,6 +21,10 @@ impl ApiClient {
         self.send_delete(&format!("/v1/keys/{key_id}")).await
     }
 
+    pub async fn list_tokens(&self, tenant: &str, options: &PageOptions) -> Result<TokenList> {
+        self.get_json(&add_query(&format_tenant_path(tenant, "/tokens"), options)).await
+    }
+
     /// Revokes every token of `tenant`, and returns a new tenant token.
     pub async fn rotate_tokens(&self, tenant: &str) -> Result<Token> {
         let path = format_tenant_path(tenant, "/tokens/rotate");

@@ -8,7 +8,7 @@ pub struct CreateBranchRequest {
     /// Any Git branch name of up to 255 bytes. The default is a generated name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// The default is `main`.
+    /// The default is the branch of a `run` token, and otherwise `main`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub parent: Option<String>,
     /// Forks at this position instead of the parent's head.
@@ -53,8 +53,10 @@ pub struct UpdateBranchRequest {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ResetBranchRequest {
-    /// Any branch, the reset one included.
-    pub source: String,
+    /// Any branch, the reset one included. The default is the branch itself with `lsn` or `timestamp`, and
+    /// otherwise the branch whose `id` is its `parent_id`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
     /// Resets to this position instead of the source's head.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lsn: Option<u64>,

@@ -20,6 +20,7 @@ pub mod stage;
 pub mod storage;
 pub mod tenant;
 pub mod ticket;
+pub mod token_list;
 pub mod verification;
 
 use serde::{Serialize, de::DeserializeOwned};

@@ -20,6 +20,7 @@ use crate::{
         BranchInfo, Engine, Position, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate,
         TimelineAttributes, TokenScope,
     },
+    token_list::TokenInfo,
 };
 
 /// The largest `PageBatch` in one record. A larger transaction is staged in chunks.
@@ -191,8 +192,8 @@ pub enum Record {
     /// See [`RestoreStep`] for the outcomes.
     RestoreBackup(RestoreStep),
 
-    /// Applies a `Fork`, `ReplaceBranch`, `UpdateBranch`, `ResetBranch`, `DeleteBranch` or `PurgeBranch` if the
-    /// precondition holds, and is otherwise rejected with `PreconditionFailed`. Nesting combines
+    /// Applies a `Fork`, `ReplaceBranch`, `UpdateBranch`, `ResetBranch`, `ResetToParent`, `DeleteBranch` or
+    /// `PurgeBranch` if the precondition holds, and is otherwise rejected with `PreconditionFailed`. Nesting combines
     /// several preconditions.
     Conditional(Box<(BranchPrecondition, Record)>),
     /// Outcome: `Branch`.
@@ -228,6 +229,10 @@ pub enum Record {
     SetExportLease { lease_id: LeaseId, timeline_id: TimelineId, lsn: Lsn, duration_seconds: u32 },
     /// Purges a bounded batch of restorable timelines. Outcome: `BranchesPurged`.
     PurgeDeletedBranches(BulkPurge),
+    /// A `ResetBranch` from the head of the live branch that has the `parent_id` of `name`. Outcome: `Branch`.
+    ResetToParent { name: String },
+    /// Adds a token to the tenant's list. Outcome: `TokenCreated`.
+    RegisterToken(Box<TokenInfo>),
 }
 
 /// Selects restorable timelines.
@@ -298,6 +303,8 @@ impl Record {
                 | Self::ReplaceBranch(_)
                 | Self::UpdateBranch { .. }
                 | Self::ResetBranch { .. }
+                | Self::ResetToParent { .. }
+                | Self::RegisterToken(_)
                 | Self::DeleteBranch { .. }
                 | Self::PurgeBranch { .. }
                 | Self::PurgeDeletedBranches(_)
@@ -388,7 +395,7 @@ pub enum RecordOutcome {
         layout: TenantLayout,
     },
     TimelinesCreated(Vec<TimelineId>),
-    /// What a query node signs again for a repeated request. Only [`Record::StoreOutcome`] has it.
+    /// What a query node signs again for a repeated request.
     TokenCreated {
         tenant_id: TenantId,
         token_id: TokenId,

@@ -273,6 +273,21 @@ pub enum TokenScope {
     Tenant,
     Read(Option<BranchId>),
     Write(Option<BranchId>),
-    /// Fork the parent; read, write, update and delete the forks that this token created.
+    /// A `Fork` that cannot fork or reset its own forks. Only the replay of an older WAL has it, because an
+    /// entry encodes the variant's index, and a token its name.
+    LegacyFork(Option<BranchId>),
+    /// Fork the parent; read, write, fork, reset, update and delete the forks that this token's ID created.
     Fork(Option<BranchId>),
+    /// Read, write and fork the branch, and use like `Fork` the forks that this ID created with this scope.
+    Run(BranchId),
+}
+
+impl TokenScope {
+    pub fn get_branch_id(self) -> Option<BranchId> {
+        match self {
+            Self::Tenant => None,
+            Self::Read(id) | Self::Write(id) | Self::LegacyFork(id) | Self::Fork(id) => id,
+            Self::Run(id) => Some(id),
+        }
+    }
 }

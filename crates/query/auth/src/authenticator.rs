@@ -189,6 +189,15 @@ impl Authenticator {
         self.verify_token(token).map(drop)
     }
 
+    /// Returns the branch that `token` forks if its request names no parent.
+    pub fn get_default_parent(&self, token: Option<&str>) -> Result<String> {
+        let name = match &self.verify_token(token)?.claims.grant {
+            Grant::Tenant(grant) => grant.default_parent.clone(),
+            Grant::Admin => None,
+        };
+        Ok(name.unwrap_or_else(|| MAIN_BRANCH.to_owned()))
+    }
+
     /// Like [`Self::check_token`], but accepts a token that has expired.
     pub(crate) fn check_key(&self, token: &str) -> Result<()> {
         self.verify_signature(token)?.check_key(self.0.clock.get_time())

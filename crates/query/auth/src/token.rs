@@ -35,6 +35,9 @@ pub struct TenantGrant {
     pub scope: TokenScope,
     #[serde(rename = "by", default, skip_serializing_if = "TokenCreators::is_empty")]
     pub creators: TokenCreators,
+    /// The name of the branch of a `TokenScope::Run`, which a fork without a parent uses.
+    #[serde(rename = "parent", default, skip_serializing_if = "Option::is_none")]
+    pub default_parent: Option<String>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,6 +202,7 @@ mod tests {
             token_id: TokenId(u64::MAX),
             scope: TokenScope::Read(Some(BranchId(5))),
             creators: TokenCreators::default().append_id(TokenId(3)).unwrap(),
+            default_parent: None,
         }
     }
 

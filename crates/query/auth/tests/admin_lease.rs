@@ -102,6 +102,7 @@ fn refuse_a_rotated_admin_token_without_a_controller() {
         assert!(is_confirmed);
 
         let grant = TenantGrant {
+            default_parent: None,
             tenant_id: TENANT_ID,
             tenant_name: "acme".into(),
             token_id: TokenId(1),

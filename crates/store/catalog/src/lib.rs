@@ -38,6 +38,7 @@ mod retention;
 mod rules;
 mod sessions;
 mod tenant;
+mod token_list;
 mod tokens;
 
 pub use catalog::Catalog;

@@ -6,12 +6,13 @@ use pagefork_protocol::{
     lookup::{OpenSnapshot, SegmentInfo, SnapshotInfo, WrittenPages},
     retention::TimelineLink,
     tenant::{BranchInfo, DeletedBranchInfo, Position, Principal, TenantInfo},
+    token_list::{ListTokens, TokenInfo},
 };
 use pagefork_types::{Lsn, Result, TimelineId, Timestamp, TokenId, ensure};
 
 use crate::{
     RulesVersion, Tenant,
-    access::{Permission, has_permission, require_tenant_scope},
+    access::{Permission, require_tenant_scope},
     branches::timeline::{BranchState, list_ancestors},
 };
 
@@ -55,7 +56,8 @@ impl Tenant {
             undelete_lsn: timeline.get_undelete_lsn(),
             lsn: position.lsn,
             attributes: position.attributes,
-            is_writable: is_head && has_permission(request.principal, branch, Permission::Write),
+            is_writable: is_head
+                && self.has_permission(request.principal, branch, Permission::Write),
             is_protected: matches!(branch.state, BranchState::Protected),
             needs_lease: self.is_in_grace_period(timeline, position.lsn, now),
         })
@@ -78,7 +80,7 @@ impl Tenant {
 
     fn describe_branch_to(&self, principal: Principal, timeline_id: TimelineId) -> BranchInfo {
         let (timeline, branch) = self.get_named_timeline(timeline_id);
-        let is_deletion_denied = !has_permission(principal, branch, Permission::Delete);
+        let is_deletion_denied = !self.has_permission(principal, branch, Permission::Delete);
         let mut info = BranchInfo { is_deletion_denied, ..self.describe_branch(timeline, branch) };
         self.complete_branch_info(&mut info);
         info
@@ -100,7 +102,7 @@ impl Tenant {
         (self.names.get_live())
             .range::<_, str>((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
             .filter(|&(_, &timeline_id)| {
-                has_permission(
+                self.has_permission(
                     principal,
                     self.get_named_timeline(timeline_id).1,
                     Permission::Describe,
@@ -137,6 +139,12 @@ impl Tenant {
             })
         });
         Ok(branches.take(limit.min(MAX_LIST_LENGTH) as usize).collect())
+    }
+
+    pub fn list_tokens(&self, request: &ListTokens) -> Result<Vec<TokenInfo>> {
+        require_tenant_scope(request.principal)?;
+        let tokens = self.token_list.list_tokens(request.after, request.now);
+        Ok(tokens.take(request.limit.min(MAX_LIST_LENGTH) as usize).cloned().collect())
     }
 
     pub fn list_written_pages(&self, timeline_id: TimelineId) -> Vec<WrittenPages> {

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use pagefork_protocol::{
     record::{IdempotencyKey, Record, RecordOutcome, StoredOutcome},
-    tenant::{Principal, TenantSettings, TenantSettingsUpdate},
+    tenant::{Position, Principal, TenantSettings, TenantSettingsUpdate},
 };
 use pagefork_types::{MAIN_BRANCH, Result, Timestamp, ensure, error};
 
 use crate::{
     RecordCommand, Tenant,
-    access::{require_admin, require_tenant_scope},
+    access::{Permission, require_admin, require_tenant_scope},
     branches::{nested_names::NameRule, timeline::BranchState},
     idempotency::store::{IDEMPOTENCY_WINDOW, compute_key},
     tenant::{ApplyContext, Deadline, Lifecycle, validate_settings},
@@ -95,6 +95,10 @@ impl Tenant {
             Record::ResetBranch { name, source, position } => {
                 self.reset_branch(principal, &name, &source, position, context)
             }
+            Record::ResetToParent { name } => {
+                let source = self.resolve_parent_name(principal, &name)?;
+                self.reset_branch(principal, &name, &source, Position::Head, context)
+            }
             Record::DeleteBranch { name, purge } => {
                 self.delete_branch(principal, &name, purge, context)
             }
@@ -160,7 +164,23 @@ impl Tenant {
             Record::RevokeAllTokens => {
                 require_admin(principal)?;
                 self.tokens.rotate_tokens(context.now, context.rules_version)?;
+                self.token_list = Default::default();
                 Ok(RecordOutcome::Tenant(self.get_info().into()))
+            }
+            Record::RegisterToken(token) => {
+                require_tenant_scope(principal)?;
+                let outcome = token.create_outcome(self.id);
+                // A rotation or a deletion can follow the lookups that chose the token's ID and scope.
+                let holder = Principal::from_token(token.id, token.scope, token.creators);
+                if let Some(name) = &token.branch_name {
+                    self.find_branch(holder, name, Permission::Describe)?;
+                }
+                if self.tokens.check_token(holder, self.get_origin()).is_ok() {
+                    let branch_count =
+                        self.usage.branch_count + self.names.get_restorable().get_entry_count();
+                    self.token_list.add_token(*token, branch_count, context.now)?;
+                }
+                Ok(outcome)
             }
             Record::StoreOutcome(result) => *result,
             Record::AddPredecessors(_) | Record::AddRefusals(_) => {
@@ -183,6 +203,7 @@ impl Tenant {
                      if that is intended, send the request with that token or with the admin token"
                 );
                 self.tokens.revoke_token(token_id);
+                self.token_list.remove_token_with_descendants(token_id);
                 Ok(RecordOutcome::Done)
             }
         }

@@ -7,6 +7,7 @@ use pagefork_protocol::{
     history::ListHistory,
     lookup::{ListBranches, ListDeletedBranches},
     tenant::Principal,
+    token_list::ListTokens,
 };
 use pagefork_rpc::Router;
 use pagefork_scheduler::{FairSemaphore, PermitRequest, Priority, SemaphoreConfig};
@@ -53,6 +54,11 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(builder.clone(), |builder: ListBuilder, request: ListDeletedBranches| {
         builder.build_list(request.tenant_id, request.principal, move |tenant| {
             tenant.list_deleted_branches(request.principal, request.after, request.limit)
+        })
+    });
+    router.add_route(builder.clone(), |builder: ListBuilder, request: ListTokens| {
+        builder.build_list(request.tenant_id, request.principal, move |tenant| {
+            tenant.list_tokens(&request)
         })
     });
     router.add_route(builder, |builder: ListBuilder, request: ListHistory| {

@@ -134,6 +134,7 @@ impl StateMachine for PartitionMachine {
                 | Record::Fork(_)
                 | Record::ReplaceBranch(_)
                 | Record::ResetBranch { .. }
+                | Record::ResetToParent { .. }
         )
     }
 

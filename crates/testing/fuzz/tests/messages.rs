@@ -59,6 +59,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<lookup::GetBranch>();
     fuzz_request::<lookup::ListBranches>();
     fuzz_request::<lookup::ListDeletedBranches>();
+    fuzz_request::<pagefork_protocol::token_list::ListTokens>();
     fuzz_request::<lookup::GetWrittenPages>();
     fuzz_request::<ownership::FindOwner>();
     fuzz_request::<ownership::CheckOwnership>();

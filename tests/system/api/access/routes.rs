@@ -49,6 +49,7 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("POST /v1/tenants/{tenant}/undelete", Admin, ""),
     ("GET /v1/tenants/{tenant}/usage", Owner, ""),
     ("POST /v1/tenants/{tenant}/tokens", Owner, r#"{"access": "read", "branch": "target"}"#),
+    ("GET /v1/tenants/{tenant}/tokens", Owner, ""),
     ("DELETE /v1/tenants/{tenant}/tokens/{id}", Owner, ""),
     ("POST /v1/tenants/{tenant}/tokens/rotate", Admin, ""),
     ("POST /v1/tenants/{tenant}/branches", Owner, r#"{"parent": "target", "ttl_seconds": 999}"#),

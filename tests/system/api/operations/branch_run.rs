@@ -1,6 +1,9 @@
 use std::{io::Write, process::Stdio};
 
-use pagefork_sdk::{CreateBranchRequest, CreateTenantRequest, UpdateBranchRequest};
+use pagefork_sdk::{
+    CreateBranchRequest, CreateTenantRequest, PageOptions, TokenAccess, TokenSummary,
+    UpdateBranchRequest,
+};
 use pagefork_test_support::{TEST_TIMEOUT, assert_contains, capture_output, wait_until};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tokio::{
@@ -34,7 +37,7 @@ async fn give_command_only_its_fork_and_return_its_status() {
     let fixture = Fixture::start().await;
     let script = r#"set -e; env
         "$0" sql acme "$PAGEFORK_BRANCH" "DELETE FROM users; SELECT count(*) || ' rows' FROM users"
-        if "$0" sql acme main "DELETE FROM users" || "$0" branch create acme; then exit 1; fi"#;
+        if "$0" sql acme main "DELETE FROM users" || "$0" branch create acme --parent main; then exit 1; fi"#;
     for token in
         [&fixture.cluster.get_description().admin_token, &fixture.tenant_token, &fixture.fork_token]
     {
@@ -180,4 +183,64 @@ async fn keep_a_fork_whose_ttl_was_removed() {
     let fork = fixture.admin.update_branch("acme", &name, &request).await.unwrap();
     assert!(runner.wait().await.unwrap().success());
     assert_eq!(fixture.admin.get_branch("acme", &name).await.unwrap(), fork);
+}
+
+#[tokio::test]
+async fn nest_thirty_runs_with_a_fork_token() {
+    let fixture = Fixture::start().await;
+    let script = r#"set -e; export DEPTH=$((DEPTH + 1))
+        "$0" sql acme "$PAGEFORK_BRANCH" "INSERT INTO users VALUES ($DEPTH)"
+        if [ $DEPTH -lt 30 ]; then "$0" branch run acme -- sh -c "$SCRIPT" "$0"; fi
+        "$0" sql acme "$PAGEFORK_BRANCH" "SELECT 'depth $DEPTH has ' || count(*) AS result FROM users""#;
+    let mut runner = create_runner(&fixture, &fixture.fork_token, "5m", script);
+    let output = capture_output(runner.envs([("SCRIPT", script), ("DEPTH", "0")])).await.unwrap();
+    for depth in 1..=30 {
+        assert_contains(&output, &format!("depth {depth} has {}\n", depth + 1));
+    }
+    fixture.assert_no_change().await;
+}
+
+#[tokio::test]
+async fn keep_only_the_fork_of_a_failed_run() {
+    let fixture = Fixture::start().await;
+    let script = r#"set -e; "$0" branch run acme --keep-on-failure 2h -- true
+        ! "$0" branch run acme --keep-on-failure 2h -- sh -c \
+            '"$0" sql acme "$PAGEFORK_BRANCH" "DELETE FROM users"; exit 3' "$0" 2>&1"#;
+    let output =
+        capture_output(&mut create_runner(&fixture, &fixture.fork_token, "5m", script)).await;
+    let client = fixture.cluster.create_client(0, &fixture.fork_token);
+    let [fork, _main] = &client.list_all_branches("acme", false).await.unwrap()[..] else {
+        panic!("expected one kept fork: {output:?}");
+    };
+    assert_contains(&output.unwrap(), &format!("branch {} is kept for 7200 s", fork.name));
+    assert!(fork.expires_at.unwrap().duration_since(fork.created_at).as_secs() >= 7200);
+    assert_eq!(fixture.count_users(&fork.name).await, 0);
+    client.delete_branch("acme", &fork.name, false).await.unwrap();
+    fixture.assert_no_change().await;
+}
+
+#[tokio::test]
+async fn reset_to_the_parent_and_list_tokens() {
+    let fixture = Fixture::start().await;
+    let script = r#"pagefork branch run acme -- sh -ec '
+            pagefork branch create acme worker --ttl 1h
+            pagefork sql acme $PAGEFORK_BRANCH "INSERT INTO users VALUES (2), (3)"
+            pagefork branch reset acme worker' >&2
+        pagefork token list acme --json"#;
+    let tokens: Vec<TokenSummary> =
+        serde_json::from_str(&fixture.run_script(script).await.unwrap()).unwrap();
+    assert_eq!(fixture.count_users("worker").await, 3);
+    let scopes = Vec::from_iter(tokens.iter().map(|token| (token.access, token.branch.as_deref())));
+    assert_eq!(scopes, [(TokenAccess::Tenant, None), (TokenAccess::Fork, Some("main"))]);
+
+    let list_page = async |cursor| {
+        fixture.admin.list_tokens("acme", &PageOptions { limit: Some(1), cursor }).await.unwrap()
+    };
+    let first_page = list_page(None).await;
+    let second_page = list_page(first_page.next_cursor).await;
+    assert_eq!(second_page.next_cursor, None);
+    for token in [&first_page.tokens[0], &second_page.tokens[0]] {
+        fixture.admin.revoke_token("acme", &token.id).await.unwrap();
+    }
+    assert_eq!(list_page(None).await.tokens, []);
 }

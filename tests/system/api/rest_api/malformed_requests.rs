@@ -54,7 +54,7 @@ async fn reject_malformed_bodies() {
         (BRANCHES_PATH, r#"{"lsn": 1, "timestamp": "2027-01-06T08:00:00Z"}"#, "not both"),
         (BRANCHES_PATH, r#"{"ttl_seconds": 0}"#, "ttl_seconds"),
         (BRANCHES_PATH, r#"{"ttl_seconds": 18446744073709551615}"#, "ttl_seconds"),
-        (&reset_path, "", "`source`"),
+        (&reset_path, "", "needs a source"),
         (&tokens_path, "{}", "`access`"),
         (&tokens_path, r#"{"access": "admin"}"#, "access"),
         (&tokens_path, r#"{"access": "tenant", "branch": "main"}"#, "branch"),

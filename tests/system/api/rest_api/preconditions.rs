@@ -23,7 +23,8 @@ async fn spare_the_successor_of_a_branch() {
     assert_rejected(client.delete_branch(TENANT, "work", true).await, 404, "branch_not_found");
 
     let successor = fixture.fork_branch("work", "main").await;
-    let reset = |source: &str| ResetBranchRequest { source: source.into(), ..Default::default() };
+    let reset =
+        |source: &str| ResetBranchRequest { source: Some(source.into()), ..Default::default() };
     let update = UpdateBranchRequest { ttl_seconds: Some(Some(1)), protected: None };
     let source_timeline_id = Some(predecessor.timeline_id);
     let forker =
@@ -121,7 +122,7 @@ async fn check_branch_id_and_ttl() {
     let fixture = Fixture::start().await;
     let owner = &fixture.owners[0];
     let id = fixture.fork_branch("work", "main").await.id;
-    let reset = ResetBranchRequest { source: "main".into(), ..Default::default() };
+    let reset = ResetBranchRequest { source: Some("main".into()), ..Default::default() };
     owner.reset_branch(TENANT, "work", &reset).await.unwrap();
     for (method, path, body) in [
         (Method::POST, "tokens", r#"{"access": "write", "branch": "work"}"#),

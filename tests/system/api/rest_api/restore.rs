@@ -9,7 +9,7 @@ use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use crate::rest_api::fixture::*;
 
 fn create_reset(source: &str, lsn: Option<u64>) -> ResetBranchRequest {
-    ResetBranchRequest { source: source.into(), lsn, timestamp: None }
+    ResetBranchRequest { source: Some(source.into()), lsn, timestamp: None }
 }
 
 #[tokio::test]

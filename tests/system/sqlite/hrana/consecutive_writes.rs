@@ -43,7 +43,7 @@ async fn act_on_the_current_head_after_a_change_through_another_node() {
     }
 
     create_written_branch("reset").await;
-    let request = ResetBranchRequest { source: "main".into(), lsn: None, timestamp: None };
+    let request = ResetBranchRequest { source: Some("main".into()), lsn: None, timestamp: None };
     second.reset_branch(TENANT, "reset", &request).await.unwrap();
     assert_eq!(execute(first, "reset", "DELETE FROM items").await.unwrap(), 0);
 

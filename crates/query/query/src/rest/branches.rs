@@ -16,9 +16,7 @@ use pagefork_protocol::{
     tenant::{BranchInfo, Position, TtlOrigin},
 };
 use pagefork_store_client::{BranchAddress, ListPermit};
-use pagefork_types::{
-    Lsn, MAIN_BRANCH, PageNumber, Result, TimelineId, error, validate_branch_name,
-};
+use pagefork_types::{Lsn, PageNumber, Result, TimelineId, error, validate_branch_name};
 
 use super::{
     error::{RestResult, create_outcome_error},
@@ -44,7 +42,7 @@ pub(super) async fn create_branch(
 ) -> RestResult<(StatusCode, Json<Branch>)> {
     let fork = Fork {
         name: body.name.map(check_name).transpose()?,
-        parent: check_name(body.parent.unwrap_or_else(|| MAIN_BRANCH.to_owned()))?,
+        parent: body.parent.map_or_else(|| context.get_default_parent(), check_name)?,
         position: parse_position(body.lsn, body.timestamp)?,
         ttl_seconds: body.ttl_seconds,
         if_not_exists: body.if_not_exists,
@@ -142,10 +140,11 @@ pub(super) async fn reset_branch(
 ) -> RestResult<(StatusCode, Json<Branch>)> {
     let RestRequest { context, path: (tenant, name), body, .. } = request;
     context.set_audit_detail(&body);
-    let record = Record::ResetBranch {
-        name: check_name(name)?,
-        source: check_name(body.source)?,
-        position: parse_position(body.lsn, body.timestamp)?,
+    let (name, position) = (check_name(name)?, parse_position(body.lsn, body.timestamp)?);
+    let record = match body.source {
+        Some(source) => Record::ResetBranch { name, source: check_name(source)?, position },
+        None if position == Position::Head => Record::ResetToParent { name },
+        None => Record::ResetBranch { source: name.clone(), name, position },
     };
     append_branch_record(&context, &tenant, record).await
 }

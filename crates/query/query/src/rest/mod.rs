@@ -24,6 +24,7 @@ mod routing;
 mod tenants;
 mod time;
 mod token_id;
+mod token_list;
 mod tokens;
 mod transfer;
 mod usage;
@@ -101,7 +102,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(usage::get_usage))
         .routes(routes!(usage::list_top_tenants))
         .routes(routes!(tokens::describe_token))
-        .routes(routes!(tokens::create_token))
+        .routes(routes!(tokens::create_token, token_list::list_tokens))
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(tokens::rotate_tokens))
         .routes(routes!(keys::list_keys, keys::rotate_key))

@@ -162,6 +162,10 @@ impl RequestContext {
         )
     }
 
+    pub fn get_default_parent(&self) -> Result<String> {
+        self.state.authenticator.get_default_parent(self.get_token())
+    }
+
     fn get_token(&self) -> Option<&str> {
         get_bearer_token(&self.headers)
     }

@@ -1,4 +1,4 @@
-//! Tokens are signed, not stored: only a revocation is a log record.
+//! Tokens are signed, not stored. The log records their IDs and scopes, and their revocations.
 //!
 //! A token's public ID is the hexadecimal form of its `TokenId` and a 32-bit checksum that includes
 //! the tenant ID. Without it, revoking a mistyped ID would report success and leave the token valid.
@@ -13,6 +13,7 @@ use pagefork_protocol::{
         IdempotencyKey, Record, RecordOutcome, StoredOutcome, check_branch_id, check_has_ttl,
     },
     tenant::{Position, Principal, TokenCreators, TokenScope},
+    token_list::TokenInfo,
 };
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{
@@ -49,14 +50,19 @@ pub(super) async fn describe_token(
         Err(error) if error.code != ErrorCode::BranchNotFound => return Err(error.into()),
         _ => {}
     }
-    let (access, branch_id) = match grant.scope {
-        TokenScope::Tenant => (TokenAccess::Tenant, None),
-        TokenScope::Read(branch_id) => (TokenAccess::Read, branch_id),
-        TokenScope::Write(branch_id) => (TokenAccess::Write, branch_id),
-        TokenScope::Fork(branch_id) => (TokenAccess::Fork, branch_id),
-    };
-    let branch_id = branch_id.map(|id| id.0);
-    Ok(Json(TokenDescription { tenant: Some(grant.tenant_name), access: Some(access), branch_id }))
+    let (access, branch_id) =
+        (Some(describe_access(grant.scope)), grant.scope.get_branch_id().map(|id| id.0));
+    Ok(Json(TokenDescription { tenant: Some(grant.tenant_name), access, branch_id }))
+}
+
+pub(super) fn describe_access(scope: TokenScope) -> TokenAccess {
+    match scope {
+        TokenScope::Tenant => TokenAccess::Tenant,
+        TokenScope::Read(_) => TokenAccess::Read,
+        TokenScope::Write(_) => TokenAccess::Write,
+        TokenScope::Fork(_) | TokenScope::LegacyFork(_) => TokenAccess::Fork,
+        TokenScope::Run(_) => TokenAccess::Run,
+    }
 }
 
 /// Create a token
@@ -82,7 +88,9 @@ pub(super) async fn create_token(
     let creator_count = creators.list_ids().count();
     context.set_audit_detail(&json!({ "id": id, "request": body, "creator_count": creator_count }));
 
-    let grant = TenantGrant { tenant_id, tenant_name: tenant, token_id, scope, creators };
+    let default_parent = body.branch.clone().filter(|_| body.access == TokenAccess::Run);
+    let grant =
+        TenantGrant { tenant_id, tenant_name: tenant, token_id, scope, creators, default_parent };
     let (token, expires_at) =
         context.state.authenticator.get_signer().create_tenant_token(grant, expires_at);
     let token = Token {
@@ -102,15 +110,25 @@ async fn resolve_outcome_once(
     request: &CreateTokenRequest,
     key: Option<IdempotencyKey>,
 ) -> Result<(RecordOutcome, Principal)> {
-    let resolve_outcome = async {
-        let (scope, token_id) = resolve_grant(context, access, request).await?;
+    let resolve_token = async {
+        let (scope, id) = resolve_grant(context, access, request).await?;
         check_precondition(context, access, request, scope).await?;
         let now = context.state.environment.clock.get_time();
         let expires_at = request.ttl_seconds.map(|seconds| now + Duration::from_secs(seconds));
         let expires_at = expires_at.into_iter().chain(access.expires_at).min();
-        Ok(RecordOutcome::TokenCreated { tenant_id: access.tenant_id, token_id, scope, expires_at })
+        let (branch_name, creators) = (request.branch.clone(), list_creators(access.principal)?);
+        Ok(TokenInfo { id, scope, branch_name, creators, created_at: now, expires_at })
     };
-    let mut result: Result<_> = resolve_outcome.await;
+    let mut result: Result<_> = match resolve_token.await {
+        Ok(token) if get_delegating_id(access.principal).is_none() => {
+            let record = Record::RegisterToken(token.into());
+            return Ok((
+                append_record_once(&context.state, access, &record, key).await?,
+                access.principal,
+            ));
+        }
+        result => result.map(|token| token.create_outcome(access.tenant_id)),
+    };
     let is_final = result.as_ref().err().is_none_or(|error| error.code.is_final_refusal());
     let is_always_refused = matches!(
         access.principal.get_token(),
@@ -142,6 +160,11 @@ fn validate_request(request: &CreateTokenRequest) -> Result<()> {
         InvalidArgument,
         "access=tenant covers every branch, so branch must be absent"
     );
+    ensure!(
+        request.access != TokenAccess::Run || request.branch.is_some(),
+        InvalidArgument,
+        "access=run requires branch"
+    );
     Ok(())
 }
 
@@ -152,11 +175,7 @@ async fn check_precondition(
     request: &CreateTokenRequest,
     scope: TokenScope,
 ) -> Result<()> {
-    let branch_id = match scope {
-        TokenScope::Read(id) | TokenScope::Write(id) | TokenScope::Fork(id) => id,
-        TokenScope::Tenant => None,
-    };
-    let Some((name, branch_id)) = request.branch.as_deref().zip(branch_id) else {
+    let Some((name, branch_id)) = request.branch.as_deref().zip(scope.get_branch_id()) else {
         return context.restrict_precondition(&[]).map(drop);
     };
     let precondition = context.restrict_precondition(&["branch_id", "has_ttl"])?;
@@ -178,16 +197,16 @@ async fn resolve_grant(
     request: &CreateTokenRequest,
 ) -> Result<(TokenScope, TokenId)> {
     let Access { tenant_id, principal, .. } = access;
-    let create_scope = |branch_id| match request.access {
+    let create_scope = |branch_id: Option<BranchId>| match request.access {
         TokenAccess::Read => TokenScope::Read(branch_id),
         TokenAccess::Write => TokenScope::Write(branch_id),
         TokenAccess::Fork => TokenScope::Fork(branch_id),
+        TokenAccess::Run => TokenScope::Run(branch_id.expect("access=run requires branch")),
         TokenAccess::Tenant => TokenScope::Tenant,
     };
-    // A fork token can pass on its access to one of its own forks: it can read no other branch.
-    // The new token has the same ID, so that one revocation ends both.
-    if let Some((id, TokenScope::Fork(_))) = principal.get_token()
-        && let (TokenAccess::Read | TokenAccess::Write, Some(name)) =
+    // Such a token can write and fork every branch that it can read.
+    if let Some(id) = get_delegating_id(principal)
+        && let (TokenAccess::Read | TokenAccess::Write | TokenAccess::Run, Some(name)) =
             (request.access, &request.branch)
     {
         validate_branch_name(name)?;
@@ -207,10 +226,16 @@ async fn resolve_grant(
     Ok((scope, TokenId::new(info.token_generation, request_key as u64)))
 }
 
+/// Returns the ID of a `fork` or `run` token. The tokens that it creates share it, so one revocation ends all.
+fn get_delegating_id(principal: Principal) -> Option<TokenId> {
+    let (id, scope) = principal.get_token()?;
+    matches!(scope, TokenScope::Fork(_) | TokenScope::Run(_)).then_some(id)
+}
+
 /// Returns the creators of a token that `principal` creates.
 fn list_creators(principal: Principal) -> Result<TokenCreators> {
     Ok(match principal.get_token() {
-        None | Some((_, TokenScope::Fork(_))) => principal.get_creators(),
+        None | Some((_, TokenScope::Fork(_) | TokenScope::Run(_))) => principal.get_creators(),
         Some((id, _)) => principal.get_creators().append_id(id).ok_or_else(|| {
             error!(
                 PermissionDenied,
@@ -249,12 +274,13 @@ pub(super) fn create_initial_token(
     let token_id = compute_initial_token_id(tenant_id, generation);
     let tenant_name = tenant_name.to_owned();
     let (scope, creators) = (TokenScope::Tenant, TokenCreators::default());
-    let grant = TenantGrant { tenant_id, tenant_name, token_id, scope, creators };
+    let grant =
+        TenantGrant { tenant_id, tenant_name, token_id, scope, creators, default_parent: None };
     let (token, _) = context.state.authenticator.get_signer().create_tenant_token(grant, None);
     (format_token_id(tenant_id, token_id), token)
 }
 
-fn compute_initial_token_id(tenant_id: TenantId, generation: u16) -> TokenId {
+pub(super) fn compute_initial_token_id(tenant_id: TenantId, generation: u16) -> TokenId {
     TokenId::new(generation, compute_hash(&tenant_id) as u64)
 }
 

@@ -21,7 +21,7 @@ use std::time::Duration;
 use arcstr::ArcStr;
 use pagefork_protocol::{
     record::{Fork, RecordOutcome, check_has_ttl},
-    tenant::{Position, Principal, TtlOrigin},
+    tenant::{Position, Principal, TokenScope, TtlOrigin},
 };
 use pagefork_types::{
     BranchId, Lsn, MAIN_BRANCH, Result, TimelineId, Timestamp, ensure, error, validate_branch_name,
@@ -29,7 +29,7 @@ use pagefork_types::{
 
 use crate::{
     Tenant,
-    access::{Permission, has_permission, require_permission, require_tenant_scope},
+    access::{Permission, require_tenant_scope},
     branches::{
         nested_names::NameRule,
         timeline::{Branch, BranchState, ForkPoint},
@@ -111,6 +111,9 @@ impl Tenant {
         }
         let timeline_id = self.create_timeline(fork_point, context);
         let creator = principal.get_token().map(|(id, _)| id.0).into();
+        if let Some((_, TokenScope::Run(run_id))) = principal.get_token() {
+            self.run_forks.insert(BranchId(timeline_id.0), run_id);
+        }
         let branch = Branch {
             id: BranchId(timeline_id.0),
             name,
@@ -153,7 +156,7 @@ impl Tenant {
         };
         let (_, branch) = self.get_named_timeline(timeline_id);
         ensure!(
-            has_permission(principal, branch, Permission::Delete),
+            self.has_permission(principal, branch, Permission::Delete),
             AlreadyExists,
             "branch {name:?} already exists"
         );
@@ -186,7 +189,7 @@ impl Tenant {
         let (_, branch) = self.get_named_timeline(timeline_id);
         let name = &branch.name;
         ensure!(
-            fork.if_not_exists && has_permission(principal, branch, Permission::Delete),
+            fork.if_not_exists && self.has_permission(principal, branch, Permission::Delete),
             AlreadyExists,
             "branch {name:?} already exists"
         );
@@ -216,7 +219,7 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         let (timeline, branch) = self.find_branch(principal, name, Permission::Delete)?;
         if protected.is_some() {
-            require_permission(principal, branch, Permission::Manage)?;
+            self.require_permission(principal, branch, Permission::Manage)?;
         }
         let was_protected = matches!(branch.state, BranchState::Protected);
         let state = match (protected.unwrap_or(was_protected), ttl_seconds) {
@@ -248,7 +251,7 @@ impl Tenant {
         position: Position,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
-        let (timeline, branch) = self.find_branch(principal, name, Permission::Manage)?;
+        let (timeline, branch) = self.find_branch(principal, name, Permission::Reset)?;
         check_is_unprotected(branch)?;
         let (source_timeline, source_branch) =
             self.find_branch(principal, source, Permission::Fork)?;
@@ -268,7 +271,10 @@ impl Tenant {
             restorable_until = restorable_until.min(expires_at);
         }
         let timeline_id = self.create_timeline(fork_point, context);
+        // Without a retention period the replaced timeline is purged here, although its branch continues.
+        let branch_references = (self.run_forks.clone(), self.token_list.clone());
         self.retire_branch(replaced_timeline_id, true, restorable_until, context);
+        (self.run_forks, self.token_list) = branch_references;
         self.attach_branch(timeline_id, branch);
         self.record_ambiguous_range(
             timeline_id,

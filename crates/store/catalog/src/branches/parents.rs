@@ -2,14 +2,39 @@
 
 use std::collections::HashMap;
 
-use pagefork_types::{BranchId, TimelineId};
+use pagefork_protocol::tenant::Principal;
+use pagefork_types::{BranchId, Result, TimelineId, error};
 
-use crate::{RulesVersion, Tenant, branches::timeline::Branch};
+use crate::{RulesVersion, Tenant, access::Permission, branches::timeline::Branch};
 
 /// Bounds the work of a reset. A chain of parents can be as long as `max_branches`, or cyclic.
 const MAX_INSPECTED_ANCESTORS: usize = 64;
 
 impl Tenant {
+    /// Returns the current name of the live parent of the branch `name`, which `principal` may reset.
+    pub(crate) fn resolve_parent_name(&self, principal: Principal, name: &str) -> Result<String> {
+        let (timeline, branch) = self.find_branch(principal, name, Permission::Reset)?;
+        let parent_name = branch.parent_name.as_ref().ok_or_else(|| {
+            error!(
+                InvalidArgument,
+                "branch {name:?} has no parent, so its reset needs a source or a position"
+            )
+        })?;
+        // This finds a parent that was reset before the fork, and undeleted under another name after it.
+        let forked_branch = (timeline.link.parent_id)
+            .and_then(|id| self.find_timeline(id)?.branch.clone())
+            .filter(|parent| Some(parent.id.0) == branch.parent_id.get_value());
+        let mut candidates = self.find_parent(branch).into_iter().chain(forked_branch);
+        let parent = candidates.find(|parent| parent.state.is_live()).ok_or_else(|| {
+            error!(
+                BranchNotFound,
+                "the parent of branch {name:?}, which was named {parent_name:?}, is deleted or cannot be \
+                 identified; give the reset a source"
+            )
+        })?;
+        Ok(parent.name.to_string())
+    }
+
     /// Follows live and deleted parents, up to `MAX_INSPECTED_ANCESTORS`.
     pub(super) fn has_ancestor(&self, branch: &Branch, ancestor_id: BranchId) -> bool {
         std::iter::successors(Some(branch.clone()), |child| self.find_parent(child))

@@ -17,9 +17,14 @@ impl Tenant {
         rules_version: RulesVersion,
     ) -> Result<()> {
         let record = record.strip_precondition();
+        let parent_name;
         let (changed_name, source_name) = match record {
             Record::Fork(fork) | Record::ReplaceBranch(fork) => (None, Some(&fork.parent)),
             Record::ResetBranch { name, source, .. } => (Some(name), Some(source)),
+            Record::ResetToParent { name } => {
+                parent_name = self.resolve_parent_name(principal, name)?;
+                (Some(name), Some(&parent_name))
+            }
             Record::UpdateBranch { name, .. }
             | Record::DeleteBranch { name, .. }
             | Record::PurgeBranch { name, timeline_id: None } => (Some(name), None),

@@ -15,7 +15,7 @@ use pagefork_types::{BranchId, Lsn, Result, TimelineId, ensure, error};
 
 use crate::{
     Tenant,
-    access::{Permission, has_permission, require_permission},
+    access::Permission,
     branches::timeline::{Branch, BranchState, ForkPoint, Timeline},
     quotas::storage_account::ReleasedCharge,
     tenant::{ApplyContext, Deadline},
@@ -42,14 +42,14 @@ impl Tenant {
     ) -> Result<(&Timeline, &Branch)> {
         let (timeline, branch) = (self.names.get_live().get(name))
             .map(|&timeline_id| self.get_named_timeline(timeline_id))
-            .filter(|(_, branch)| has_permission(principal, branch, Permission::Describe))
+            .filter(|(_, branch)| self.has_permission(principal, branch, Permission::Describe))
             .ok_or_else(|| {
                 error!(
                     BranchNotFound,
                     "branch {name:?} does not exist, or the token has no access to it"
                 )
             })?;
-        require_permission(principal, branch, permission)?;
+        self.require_permission(principal, branch, permission)?;
         Ok((timeline, branch))
     }
 
@@ -68,7 +68,7 @@ impl Tenant {
                     "the branch was reset, deleted or expired during the transaction"
                 )
             })?;
-        require_permission(principal, branch, Permission::Write)?;
+        self.require_permission(principal, branch, Permission::Write)?;
         Ok(timeline)
     }
 
@@ -182,7 +182,11 @@ impl Tenant {
     pub(crate) fn purge_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
         self.unpack_timeline(timeline_id);
         self.record_name_release(timeline_id, context);
-        self.detach_branch(timeline_id);
+        let branch = self.detach_branch(timeline_id);
+        if !branch.state.is_replaced() {
+            self.run_forks.remove(&branch.id);
+            self.token_list.remove_tokens_of_branch(branch.id);
+        }
         self.retention.remove_history(timeline_id);
         self.remove_unread_timelines(timeline_id, context);
         self.record_retention_change(timeline_id);

@@ -14,4 +14,4 @@ mod rules_upgrade;
 mod snapshot_upgrade;
 
 /// The version of the serialized [`Catalog`].
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;

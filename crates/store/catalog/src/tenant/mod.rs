@@ -12,7 +12,9 @@ use pagefork_protocol::{
     retention::LeaseId,
     tenant::{Engine, TenantInfo, TenantSettings, TenantUsage},
 };
-use pagefork_types::{Lsn, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp, ensure};
+use pagefork_types::{
+    BranchId, Lsn, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp, ensure,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -22,6 +24,7 @@ use crate::{
     placement::segment::Segments,
     quotas::storage_account::StorageAccount,
     retention::state::Retention,
+    token_list::TokenList,
     tokens::{TenantOrigin, Tokens},
 };
 
@@ -65,6 +68,9 @@ pub struct Tenant {
     pub(crate) timelines: Timelines,
     pub(crate) names: BranchNames,
     pub(crate) tokens: Tokens,
+    pub(crate) token_list: TokenList,
+    /// For each live or restorable fork that a `TokenScope::Run` created, the branch of that scope.
+    pub(crate) run_forks: OrdMap<BranchId, BranchId>,
     pub(crate) retention: Retention,
     pub(crate) storage: StorageAccount,
     pub(crate) stages: OrdMap<StageId, Stage>,
@@ -149,6 +155,8 @@ impl Tenant {
             timelines: Timelines::default(),
             names: BranchNames::default(),
             tokens: Tokens::new(context.rules_version),
+            token_list: TokenList::default(),
+            run_forks: OrdMap::new(),
             retention: Retention::new(context.rules_version),
             stages: OrdMap::new(),
             segments: Segments::default(),

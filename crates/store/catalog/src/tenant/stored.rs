@@ -32,6 +32,7 @@ use crate::{
         time_index::TimeIndex,
     },
     tenant::{Deadline, Lifecycle},
+    token_list::TokenList,
     tokens::Tokens,
 };
 
@@ -91,6 +92,10 @@ pub(super) struct StoredTenant {
     packed_timelines: PackedTimelines,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
     last_surviving_lsn: Lsn,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
+    token_list: TokenList,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
+    run_forks: OrdMap<BranchId, BranchId>,
 }
 
 impl From<Tenant> for StoredTenant {
@@ -119,6 +124,8 @@ impl From<Tenant> for StoredTenant {
             timelines,
             names,
             tokens,
+            token_list,
+            run_forks,
             retention,
         } = tenant;
         let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
@@ -161,6 +168,8 @@ impl From<Tenant> for StoredTenant {
             restorable_index,
             packed_timelines,
             last_surviving_lsn,
+            token_list,
+            run_forks,
         }
     }
 }
@@ -188,6 +197,8 @@ impl From<StoredTenant> for Tenant {
             confirmed_lsn: stored.confirmed_lsn,
             unconfirmed_staged_commits: stored.unconfirmed_staged_commits,
             last_surviving_lsn: stored.last_surviving_lsn,
+            token_list: stored.token_list,
+            run_forks: stored.run_forks,
             timelines: Timelines::from_stored((
                 stored.timelines,
                 stored.packed_timelines,

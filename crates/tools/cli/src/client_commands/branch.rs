@@ -30,6 +30,7 @@ Examples:
   pagefork branch update acme staging --protected
   pagefork branch delete acme feature/login
   pagefork branch purge acme --prefix ci/ --deleted-before '1 hour ago' --yes
+  pagefork branch reset acme staging
   pagefork branch reset acme staging --lsn 1042
   pagefork branch reset acme staging --source main
   pagefork branch undelete acme staging --new-name staging-before-reset";
@@ -62,7 +63,7 @@ pub enum BranchCommand {
     Single(SingleBranchCommand),
     /// Fork a branch, run a command on the fork, delete the fork, and exit with the command's status.
     ///
-    /// The command gets the fork's URL in DATABASE_URL, and a token for that fork alone in
+    /// The command gets the fork's URL in DATABASE_URL, and a token for that fork and its own forks in
     /// PAGEFORK_TOKEN, and for PostgreSQL in PGPASSWORD. DATABASE_URL_WITH_TOKEN holds both.
     Run(RunCommand),
 }
@@ -75,9 +76,9 @@ pub enum SingleBranchCommand {
         tenant: String,
         /// Any Git branch name [default: a generated name].
         branch: Option<String>,
-        /// The branch to fork.
-        #[arg(long, default_value = "main")]
-        parent: String,
+        /// The branch to fork [default: the fork of the enclosing `branch run`, or main].
+        #[arg(long)]
+        parent: Option<String>,
         #[command(flatten)]
         position: PositionOptions,
         /// Delete the fork permanently after this time, such as 3600 or 1h.
@@ -128,8 +129,8 @@ pub enum SingleBranchCommand {
     Reset {
         tenant: String,
         branch: String,
-        /// The branch to take the data from [default with --lsn or --timestamp: BRANCH itself].
-        #[arg(long, required_unless_present_any = ["lsn", "timestamp"])]
+        /// The branch to take the data from [default: the parent, or BRANCH itself with --lsn or --timestamp].
+        #[arg(long)]
         source: Option<String>,
         #[command(flatten)]
         position: PositionOptions,
@@ -166,7 +167,7 @@ impl SingleBranchCommand {
             Self::Create { tenant, branch, parent, position, ttl, if_not_exists } => {
                 let request = CreateBranchRequest {
                     name: branch,
-                    parent: Some(parent),
+                    parent,
                     lsn: position.lsn,
                     timestamp: position.timestamp,
                     ttl_seconds: ttl,
@@ -208,12 +209,16 @@ impl SingleBranchCommand {
                 source,
                 position: PositionOptions { lsn, timestamp },
             } => {
-                let source = source.unwrap_or_else(|| branch.clone());
+                let source = source
+                    .or_else(|| (lsn.is_some() || timestamp.is_some()).then(|| branch.clone()));
                 let mut client = client.clone();
                 if output.is_interactive() {
                     let target = client.get_branch(&tenant, &branch).await?;
-                    let source_timeline_id =
-                        Some(client.get_branch(&tenant, &source).await?.timeline_id);
+                    let source_timeline_id = match &source {
+                        Some(source) => Some(client.get_branch(&tenant, source).await?.timeline_id),
+                        None => None,
+                    };
+                    let source = source.as_deref().unwrap_or("its parent");
                     let precondition =
                         create_removal_precondition(&client, &tenant, &target, false).await;
                     let action = format!(

@@ -9,7 +9,9 @@ use std::{
     env, ffi::OsString, io, os::unix::process::ExitStatusExt, process::ExitCode, time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use clap::builder::NonEmptyStringValueParser;
+use pagefork_postgres_transfer::select_database;
 use pagefork_sdk::{
     ApiClient, ApiError, Branch, CreateBranchRequest, CreateTokenRequest, TokenAccess,
     UpdateBranchRequest, is_postgres_url,
@@ -29,6 +31,7 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWALS_PER_TTL: u32 = 3;
+const DATABASE_VARIABLE: &str = "PAGEFORK_DATABASE";
 /// As a shell reports them.
 const NOT_EXECUTABLE_EXIT_CODE: u8 = 126;
 const NOT_FOUND_EXIT_CODE: u8 = 127;
@@ -37,14 +40,20 @@ const SIGNAL_EXIT_CODE_BASE: i32 = 128;
 #[derive(clap::Args)]
 pub struct RunCommand {
     tenant: String,
-    /// The branch to fork.
-    #[arg(long, value_name = "BRANCH", default_value = "main")]
-    parent: String,
+    /// The branch to fork [default: the fork of the enclosing `branch run`, or main].
+    #[arg(long, value_name = "BRANCH")]
+    parent: Option<String>,
     #[command(flatten)]
     position: PositionOptions,
     /// How long the fork survives if this process is killed.
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "5m")]
     ttl: u64,
+    /// If the command fails, keep the fork for this long, such as 2h.
+    #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+    keep_on_failure: Option<u64>,
+    /// The PostgreSQL database in DATABASE_URL [default: that of the enclosing `branch run`, or the tenant's].
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    database: Option<String>,
     /// The program and its arguments. No shell interprets them.
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -53,7 +62,7 @@ pub struct RunCommand {
 impl RunCommand {
     pub async fn run(self, client: &ApiClient) -> Result<ExitCode> {
         let request = CreateBranchRequest {
-            parent: Some(self.parent.clone()),
+            parent: self.parent.clone(),
             lsn: self.position.lsn,
             timestamp: self.position.timestamp,
             ttl_seconds: Some(self.ttl),
@@ -68,31 +77,65 @@ impl RunCommand {
             result = self.run_child(client, &fork) => result,
             never = self.renew_fork(client, &fork.name, fork_time) => match never {},
         };
+        match (self.keep_on_failure, &result) {
+            (Some(seconds @ 1..), Ok(code)) if *code != ExitCode::SUCCESS => {
+                self.keep_fork(client, &fork, seconds).await
+            }
+            _ => self.delete_fork(client, &fork).await,
+        }
+        result
+    }
+
+    async fn keep_fork(&self, client: &ApiClient, fork: &Branch, ttl_seconds: u64) {
+        let request = UpdateBranchRequest { ttl_seconds: Some(Some(ttl_seconds)), protected: None };
+        let update_ttl =
+            async |it: &ApiClient| it.update_branch(&self.tenant, &fork.name, &request).await;
+        match send_with_retries(client, update_ttl).await {
+            Ok(Branch { name, url, .. }) => eprintln!(
+                "note: the command failed, so branch {name} is kept for {ttl_seconds} s at {url}"
+            ),
+            Err(error) => eprintln!("warning: cannot keep branch {}: {error}", fork.name),
+        }
+    }
+
+    async fn delete_fork(&self, client: &ApiClient, fork: &Branch) {
         let delete_fork =
             async |it: &ApiClient| it.delete_branch(&self.tenant, &fork.name, false).await;
         if let Err(error) = send_with_retries(client, delete_fork).await {
             let remark = if is_transient(&error) { ", which expires by itself" } else { "" };
             eprintln!("warning: cannot delete branch {}{remark}: {error}", fork.name);
         }
-        result
+    }
+
+    /// Returns `--database`, or else that of an enclosing run on the same tenant.
+    fn select_database(&self) -> Option<String> {
+        let is_same_tenant = env::var("PAGEFORK_TENANT").is_ok_and(|name| name == self.tenant);
+        self.database.clone().or(env::var(DATABASE_VARIABLE).ok().filter(|_| is_same_tenant))
     }
 
     async fn run_child(&self, client: &ApiClient, fork: &Branch) -> Result<ExitCode> {
+        let database = self.select_database();
+        ensure!(
+            database.is_none() || is_postgres_url(&fork.url),
+            "--database applies only to a PostgreSQL tenant"
+        );
+        let url = select_database(&fork.url, database.as_deref());
         let branch = Some(fork.name.clone());
-        let request = CreateTokenRequest { access: TokenAccess::Write, branch, ttl_seconds: None };
+        let request = CreateTokenRequest { access: TokenAccess::Run, branch, ttl_seconds: None };
         let token =
             send_with_retries(client, async |it| it.create_token(&self.tenant, &request).await)
                 .await?
                 .token;
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]).envs([
-            ("DATABASE_URL", fork.url.as_str()),
-            ("DATABASE_URL_WITH_TOKEN", &add_token_to_url(&fork.url, &token)),
+            ("DATABASE_URL", url.as_str()),
+            ("DATABASE_URL_WITH_TOKEN", &add_token_to_url(&url, &token)),
             ("PAGEFORK_TOKEN", &token),
             ("PAGEFORK_URL", client.get_url()),
             ("PAGEFORK_TENANT", &self.tenant),
             ("PAGEFORK_BRANCH", &fork.name),
         ]);
+        command.env_remove(DATABASE_VARIABLE).envs(database.map(|name| (DATABASE_VARIABLE, name)));
         command.envs(client.get_absolute_ca_file().map(|path| ("PAGEFORK_CA_FILE", path)));
         if is_postgres_url(&fork.url) {
             client.set_libpq_certificates(command.env("PGPASSWORD", &token).as_std_mut());
