@@ -24,6 +24,8 @@ mod sessions;
 mod shutdown;
 mod storage;
 mod storage_quota;
+mod templates;
+mod throwaways;
 mod unlogged;
 
 use std::process::ExitCode;
@@ -181,6 +183,8 @@ fn main() -> ExitCode {
         storage_quota::read_and_drop_without_a_reserve: [15, 18],
         storage_quota::cancel_running_statement_that_writes_only_wal: [18],
         storage_quota::count_and_keep_unlogged_rows_of_a_fork: [18],
+        templates::share_neither_identifier_nor_data: [15, 18],
+        throwaways::stop_early_and_restart_without_copying: [15, 18],
         unlogged::keep_rows_after_failed_start: [15, 18],
         unlogged::keep_rows_while_clients_reconnect: [15, 18],
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],

@@ -11,7 +11,7 @@ use crate::fixture::*;
 
 pub const STOP_AT_ONCE: [&str; 1] = ["--postgres-idle-timeout-seconds=0"];
 /// About 30 MB that does not compress.
-const CREATE_LARGE_TABLE: &str = "CREATE TABLE items WITH (autovacuum_enabled = off) AS
+pub const CREATE_LARGE_TABLE: &str = "CREATE TABLE items WITH (autovacuum_enabled = off) AS
     SELECT id, 0 AS version, sha512(id::text::bytea) || sha512((-id)::text::bytea) AS data
     FROM generate_series(1, 180000) AS id;
     CREATE INDEX ON items (id)";

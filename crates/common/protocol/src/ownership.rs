@@ -46,6 +46,8 @@ pub struct OwnerInfo {
     pub owner: Option<BranchOwner>,
     /// `Expired` if there is no owner.
     pub owner_lease: NodeLeaseState,
+    /// Whether the branch has had a TTL since its creation.
+    pub is_throwaway: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,12 @@ const LOCAL_PARENTS: [&[u8]; 4] =
 /// and the server cannot work without them, so their files must be able to leave a full disk.
 pub(crate) const FORMER_LOCAL_PARENTS: [&[u8]; 2] = [b"pg_serial", b"pg_subtrans"];
 
-/// Offsets in `ControlFileData` and in `XLogPageHeaderData`.
+/// The only segment that `initdb` writes.
+pub(crate) const FIRST_WAL_SEGMENT: &[u8] = b"000000010000000000000001";
+
+/// Offsets in `ControlFileData` and in `XLogLongPageHeaderData`.
+pub(crate) const CONTROL_IDENTIFIER_OFFSET: usize = 0;
+pub(crate) const WAL_IDENTIFIER_OFFSET: u64 = 24;
 const CONTROL_STATE_OFFSET: usize = 16;
 const CONTROL_REDO_OFFSET: usize = 40;
 const WAL_PAGE_ADDRESS_OFFSET: usize = 8;
@@ -66,13 +71,18 @@ pub(crate) fn find_wal_positions(offset: u64, data: &[u8]) -> Option<Range<u64>>
 
 /// Returns `pg_control` as a running server has it, or `None` if its checksum is invalid.
 pub(crate) fn set_in_production(page: &[u8]) -> Option<Vec<u8>> {
+    set_control_field(page, CONTROL_STATE_OFFSET, &DB_IN_PRODUCTION.to_le_bytes())
+}
+
+/// Returns `None` if the checksum of `page`, which is `pg_control`, is invalid.
+pub(crate) fn set_control_field(page: &[u8], offset: usize, value: &[u8]) -> Option<Vec<u8>> {
     let compute_checksum = |bytes: &[u8]| crc_fast::crc32_iscsi(bytes).to_le_bytes();
     // The checksum follows the fields, whose size depends on the version.
     let checksum_offset = (CONTROL_REDO_OFFSET..MAX_CONTROL_BYTES)
         .step_by(4)
         .find(|&offset| page[offset..].starts_with(&compute_checksum(&page[..offset])))?;
     let mut page = page.to_vec();
-    page[CONTROL_STATE_OFFSET..][..4].copy_from_slice(&DB_IN_PRODUCTION.to_le_bytes());
+    page[offset..][..value.len()].copy_from_slice(value);
     let checksum = compute_checksum(&page[..checksum_offset]);
     page[checksum_offset..][..4].copy_from_slice(&checksum);
     Some(page)

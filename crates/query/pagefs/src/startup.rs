@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use pagefork_types::PageNumber;
 
-use crate::{ControlState, Domain, FileResult, InodeId, Transaction, postgres};
+use crate::{
+    ControlState, Domain, FileError, FileResult, InodeId, Transaction, format::PAGE_BYTES, postgres,
+};
 
 impl Transaction<'_> {
     pub(crate) fn load_domains(&mut self) -> FileResult<()> {
@@ -47,6 +49,35 @@ impl Transaction<'_> {
     pub fn find_control_page(&self) -> FileResult<Option<(PageNumber, Bytes)>> {
         let Some((id, page)) = self.read_control_file()? else { return Ok(None) };
         Ok(self.read_inode(id)?.find_page(0).map(|page_number| (page_number, page)))
+    }
+
+    /// Gives a copy of `initdb`'s output its own system identifier, which `pg_control` and each WAL
+    /// segment's header must share. Also discards the WAL before its checkpoint.
+    pub fn reset_identity(&mut self, system_identifier: u64) -> FileResult<()> {
+        let identifier = system_identifier.to_le_bytes();
+        let (control_id, control_page) = self.read_control_file()?.ok_or(FileError::NotFound)?;
+        let find_file = |parent, name| self.find_file(parent, name)?.ok_or(FileError::NotFound);
+        let directory = find_file(InodeId::ROOT, postgres::WAL_DIRECTORY)?;
+        let segment = find_file(directory.inode_id, postgres::FIRST_WAL_SEGMENT)?;
+        let redo_position = ControlState::decode(&control_page).redo_position;
+        let control_page =
+            postgres::set_control_field(&control_page, postgres::CONTROL_IDENTIFIER_OFFSET, &identifier)
+                .filter(|_| redo_position.checked_div(segment.size) == Some(1))
+                .ok_or_else(|| {
+                    FileError::Corrupt(format!(
+                        "pg_control has an invalid checksum, or its redo_position={redo_position} is outside \
+                         the first WAL segment"
+                    ))
+                })?;
+
+        let tail_offset = (redo_position - segment.size) / PAGE_BYTES * PAGE_BYTES;
+        // The checkpoint record can continue in the next page.
+        let tail = self.read_file(segment.inode_id, tail_offset, 2 * PAGE_BYTES as u32)?.concat();
+        self.set_file_size(segment.inode_id, PAGE_BYTES)?;
+        self.set_file_size(segment.inode_id, segment.size)?;
+        self.write_file(segment.inode_id, tail_offset, &tail)?;
+        self.write_file(segment.inode_id, postgres::WAL_IDENTIFIER_OFFSET, &identifier)?;
+        self.write_file(control_id, 0, &control_page)
     }
 
     /// Makes PostgreSQL's next start a crash recovery, although it was shut down cleanly. PostgreSQL

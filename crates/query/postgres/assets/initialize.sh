@@ -1,16 +1,16 @@
-# Creates a tenant's data directory in /data, then executes its arguments. Runs in a sandbox, with
-# the installation on PATH.
+# Creates the template of all tenants' data directories in /tmp/data. Runs in a sandbox, with the
+# installation on PATH.
 set -eu
 
 run_sql() {
     # Objects created in single-user mode get system OIDs, so pg_dump leaves them out.
-    postgres --single -F -O -j -D /data -c exit_on_error=on "$1" >/dev/null
+    postgres --single -F -O -j -D /tmp/data -c exit_on_error=on "$1" >/dev/null
 }
 
-initdb --pgdata /data --username pagefork_admin --auth reject --encoding UTF8 --locale C.UTF-8 \
+initdb --pgdata /tmp/data --username pagefork_admin --auth reject --encoding UTF8 --locale C.UTF-8 \
     --no-sync --no-instructions ${INITDB_OPTION:+"$INITDB_OPTION"} >/dev/null
 run_sql postgres </pagefork/create_roles.sql
 for database in template0 template1 postgres; do
     run_sql "$database" </pagefork/prepare_database.sql
 done
-exec "$@"
+echo initdb succeeded

@@ -50,11 +50,15 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     let previous_versions = match volume.read_root_file(VERSIONS_FILE_NAME).await? {
         Some(bytes) if bytes == versions.as_bytes() => return Ok(()),
         Some(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
-        // An earlier release has created the branch. A rebuild can fail although no library has changed.
+        // The branch is a copy of the template, which may predate an upgrade of ICU, or an earlier release has
+        // created it. A rebuild can fail although no library has changed.
         None if server.run_admin_sql(FIND_OUTDATED_COLLATION).await?.is_empty() => {
             // The file is persisted first, so that even a crash of the server cannot affect the next start.
             // A new fork must keep deferring, because the verification sets hint bits in its parent's pages.
             volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await?;
+            if volume.is_empty() {
+                return volume.persist_files().await.map(drop);
+            }
             volume.persist_within_stop_limit().await?;
             let deadline = Instant::now() + VERIFICATION_TIMEOUT;
             for database in server.run_admin_sql(LIST_DATABASES).await? {

@@ -104,18 +104,17 @@ async fn prepare_local_fork(service: &Service, PrepareFork(tenant_id, timeline_i
 /// wait, and one at an earlier position replays little. A new fork is left alone, because a checkpoint
 /// would copy its parent's changes.
 pub async fn run_checkpoints(server: &Arc<Server>) -> Infallible {
-    let (mut previous_bytes, mut deadline) = (0, Instant::now() + BUSY_CHECKPOINT_INTERVAL);
+    let volume = &server.volume;
     loop {
-        time::sleep(IDLE_INTERVAL).await;
-        let redo_bytes = server.volume.get_redo_bytes();
-        let is_idle = redo_bytes == std::mem::replace(&mut previous_bytes, redo_bytes);
-        if redo_bytes > WAIT_REDO_BYTES && server.volume.is_persisting() {
-            if !is_idle && Instant::now() < deadline {
-                continue;
-            }
+        volume.wait_for_redo_bytes(WAIT_REDO_BYTES).await;
+        let (mut previous_bytes, deadline) = (0, Instant::now() + BUSY_CHECKPOINT_INTERVAL);
+        while previous_bytes != volume.get_redo_bytes() && Instant::now() < deadline {
+            previous_bytes = volume.get_redo_bytes();
+            time::sleep(IDLE_INTERVAL).await;
+        }
+        if volume.get_redo_bytes() > WAIT_REDO_BYTES {
             start_checkpoint(server).await;
         }
-        deadline = Instant::now() + BUSY_CHECKPOINT_INTERVAL;
     }
 }
 

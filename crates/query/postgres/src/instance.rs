@@ -22,7 +22,7 @@ use tokio::{
 
 use crate::{
     Service,
-    collations::{VERSIONS_FILE_NAME, VERSIONS_LINE_PREFIX, add_char_signedness, update_indexes},
+    collations::{VERSIONS_LINE_PREFIX, add_char_signedness, update_indexes},
     fork_preparation::run_checkpoints,
     get_major_version,
     installation::{Installation, select_installation},
@@ -84,7 +84,13 @@ async fn try_run_instance(
 
     let extra_memory_bytes = AtomicU64::new(EXTRA_RECOVERY_BYTES);
     let serve = async {
-        let is_new = volume.is_empty();
+        if volume.is_empty() {
+            // `pg_control_system()` returns the identifier as a signed number.
+            let system_identifier = rand::random::<u64>() >> 1;
+            volume
+                .copy_template(&*runtime.get_template(installation).await?, system_identifier)
+                .await?;
+        }
         let program = create_program(service, installation, &volume, info);
         let cgroup = tenant.get_cgroup(service, runtime).await?;
         let mut log = ServerLog::new(sandbox.start_program(&program, cgroup).await?);
@@ -102,10 +108,6 @@ async fn try_run_instance(
         };
         drop(start_permit);
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
-        if is_new {
-            volume.write_root_file(VERSIONS_FILE_NAME, collation_versions.as_bytes()).await?;
-            volume.persist_files().await?;
-        }
         let server =
             Server::new(volume.clone(), info.snapshot.undelete_lsn, socket_file, major_version);
         let run_server = async {
@@ -118,7 +120,7 @@ async fn try_run_instance(
             instance.set_server(server.clone());
             let instance_count = service.metrics.count_instance(started_at.elapsed());
             tokio::select! {
-                () = instance.wait_until_stopping(service.idle_timeout) => Ok(Some(instance_count)),
+                () = instance.wait_until_stopping(service.get_idle_timeout(info)) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
             }
         };
@@ -172,7 +174,7 @@ fn create_program(
     let shared_buffer_bytes = service.options.get_shared_buffer_bytes(info.snapshot.is_protected);
     Program {
         volume_name: volume.get_directory().file_name().expect("a volume has a name").into(),
-        command: installation.create_command(volume.is_empty(), shared_buffer_bytes),
+        command: installation.create_command(false, shared_buffer_bytes),
         environment: installation.create_environment(),
         nice_increment: if info.snapshot.is_protected { 0 } else { UNPROTECTED_NICE_INCREMENT },
     }

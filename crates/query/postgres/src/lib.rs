@@ -16,7 +16,6 @@ mod fork_preparation;
 mod forwarding;
 mod forwarding_protocol;
 mod handshake;
-mod initdb_check;
 mod installation;
 mod instance;
 mod metrics;
@@ -31,6 +30,7 @@ mod server;
 mod session;
 mod session_request;
 mod start_queue;
+mod templates;
 mod tenant;
 mod token_lease;
 mod user_name;
@@ -42,6 +42,7 @@ use pagefork_auth::Authenticator;
 use pagefork_membership::Cluster;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
+    ownership::OwnerInfo,
     record::{Fork, Record},
     tenant::{Engine, Position, Principal},
 };
@@ -68,6 +69,8 @@ pub use crate::{
 /// TLS record starts with it, so the protocols can share a port.
 pub const FIRST_BYTE: u8 = 0;
 pub const ALPN_PROTOCOL: &str = "postgresql";
+/// Most throwaways never get another client, and their instances would take most of a node's memory.
+const THROWAWAY_IDLE_TIMEOUT_DIVISOR: u32 = 12;
 const MAX_KNOWN_SQLITE_TENANTS: usize = 200_000;
 
 pub struct PostgresConfig {
@@ -114,6 +117,13 @@ struct Service {
 }
 
 impl Service {
+    fn get_idle_timeout(&self, info: &OwnerInfo) -> Duration {
+        match info.is_throwaway {
+            true => self.idle_timeout / THROWAWAY_IDLE_TIMEOUT_DIVISOR,
+            false => self.idle_timeout,
+        }
+    }
+
     async fn get_runtime(&self) -> Result<&Runtime> {
         self.runtime.get_or_try_init(|| Box::pin(Runtime::start(self))).await
     }
@@ -213,7 +223,7 @@ impl PostgresService {
                 path.display()
             ));
         }
-        runtime.initdb_check.check_installation(installation, runtime.take_sandbox()).await?;
+        runtime.get_template(installation).await?;
         Ok(Engine::Postgres { major_version: installation.major_version })
     }
 

@@ -5,19 +5,19 @@ use std::{fs, io, sync::Arc};
 
 use pagefork_sandbox::{Cgroup, Sandbox, SandboxPool, SpawnerConfig};
 use pagefork_types::{Error, Result, error};
-use pagefork_volume::{Mount, MountConfig};
+use pagefork_volume::{Mount, MountConfig, Template};
 use tokio::{sync::Mutex, task};
 
 use crate::{
     Service,
-    initdb_check::InitdbCheck,
     installation::{Installation, find_installations, list_sandbox_paths},
+    templates::Templates,
 };
 
 pub struct Runtime {
     pub installations: Vec<Installation>,
     pub mount: Mount,
-    pub initdb_check: InitdbCheck,
+    templates: Templates,
     /// Absent if the node is not permitted to create cgroups.
     pub cgroup: Option<Cgroup>,
     spawner_config: SpawnerConfig,
@@ -58,7 +58,7 @@ impl Runtime {
             cgroup_directories: cgroup.iter().flat_map(Cgroup::list_directories).collect(),
         };
         Ok(Self {
-            initdb_check: InitdbCheck::default(),
+            templates: Templates::default(),
             installations,
             mount,
             cgroup,
@@ -75,6 +75,10 @@ impl Runtime {
         }
         let pool = SandboxPool::start(&self.spawner_config).await.map_err(create_sandbox_error)?;
         Ok(sandboxes.insert(pool).clone())
+    }
+
+    pub async fn get_template(&self, installation: &Installation) -> Result<Arc<Template>> {
+        self.templates.get_template(installation, self.take_sandbox()).await
     }
 
     pub async fn take_sandbox(&self) -> Result<Sandbox> {

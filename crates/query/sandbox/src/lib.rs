@@ -222,10 +222,15 @@ impl Sandbox {
         tokio::fs::write(&cgroup.memory_limit_path, self.memory_limit_bytes.to_string()).await
     }
 
+    /// Returns its `/tmp`, which stays readable after its processes have exited.
+    pub fn take_temporary_directory(&mut self) -> OwnedFd {
+        self.temporary_directory.take().expect("the directory is taken once")
+    }
+
     /// Pins the socket `name` in its `/tmp`, so that the program cannot later redirect the node's
     /// connections with a symbolic link. Connect through `/proc/self/fd`.
     pub fn open_socket_file(&mut self, name: &str) -> io::Result<OwnedFd> {
-        let directory = self.temporary_directory.take().expect("a sandbox has one socket");
+        let directory = self.take_temporary_directory();
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let file = rustix::fs::openat(directory, name, flags, Mode::empty())?;
         match FileType::from_raw_mode(rustix::fs::fstat(&file)?.st_mode) {

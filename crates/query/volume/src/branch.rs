@@ -1,6 +1,7 @@
 //! An attached branch: its file system, and the committed pages under it.
 
 use std::{
+    ops::Range,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -23,15 +24,11 @@ use crate::{
     commit_queues::Commits,
     cpu_meter::CpuMeter,
     policy::PersistPolicy,
+    prefetch::ScanDetector,
 };
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// A read of this size comes from the kernel's readahead, and so from a scan.
-const SCAN_READ_BYTES: u32 = 64 << 10;
-const PREFETCH_WINDOW_BYTES: u64 = 1 << 20;
-/// How many windows a prefetch is ahead of the scan, at most.
-const MAX_PREFETCH_DISTANCE: u64 = 8;
 
 pub(crate) struct Branch {
     pub client: Client,
@@ -47,6 +44,7 @@ pub(crate) struct Branch {
     pub check_lock: tokio::sync::Mutex<()>,
     pub fenced: CancellationToken,
     fence_cause: OnceLock<Error>,
+    scans: Mutex<ScanDetector>,
 }
 
 /// The pages that one operation has fetched, each with the LSN at which it was read. The operation holds
@@ -121,6 +119,7 @@ impl Branch {
             check_lock: tokio::sync::Mutex::new(()),
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),
+            scans: Mutex::default(),
         }
     }
 
@@ -254,18 +253,11 @@ impl Branch {
         Ok((snapshot, pages))
     }
 
-    /// Returns the pages that a scan needs soon after this read. There are some once in each window.
+    /// Returns the pages that a scan needs soon after this read.
     pub fn list_prefetch_pages(&self, id: InodeId, offset: u64, length: u32) -> Vec<PageNumber> {
-        let window_start = offset.next_multiple_of(PREFETCH_WINDOW_BYTES);
-        if length < SCAN_READ_BYTES || window_start >= offset + u64::from(length) {
+        let Some(Range { start, end }) = self.scans.lock().record_read(id, offset, length) else {
             return Vec::new();
-        }
-        // The distance grows by one window at a time, so that a short scan fetches little extra.
-        let find_prefetch_offset =
-            |index: u64| (index + index.min(MAX_PREFETCH_DISTANCE - 1) + 1) * PREFETCH_WINDOW_BYTES;
-        let window_index = window_start / PREFETCH_WINDOW_BYTES;
-        let (start, end) =
-            (find_prefetch_offset(window_index), find_prefetch_offset(window_index + 1));
+        };
         let result = self.try_operation(&FetchedPages::default(), |file_system, _, source| {
             file_system.run_transaction(source, |transaction| {
                 transaction.read_file(id, start, (end - start) as u32)

@@ -17,9 +17,12 @@ mod fuse;
 mod mount;
 mod ownership;
 mod policy;
+mod prefetch;
 mod storage_quota;
+mod template;
 mod volume;
 
 pub use backends::{ClientBackend, CommitAuthorizer};
 pub use mount::{Mount, MountConfig};
+pub use template::Template;
 pub use volume::Volume;

@@ -2,7 +2,7 @@
 //!
 //! WAL alone makes a transaction durable, so persisting only shortens the next recovery and lets old WAL
 //! go. A new fork's dirty pages are mostly its parent's WAL, replayed. It defers persisting them until it
-//! has written much of its own, so a throwaway branch never copies them.
+//! has written much of its own, and a throwaway also does so after a restart, so it never copies them.
 //!
 //! A recovery is persisted only with its closing checkpoint, unless its pages have no space. The replay of
 //! `CREATE DATABASE ... STRATEGY file_copy` reads the template, so it is wrong from a partly replayed state.
@@ -43,7 +43,17 @@ pub(crate) struct PersistPolicy {
     /// `pg_control` as of the last persist that began, and as of the last one that ended.
     pub frozen_control: ControlState,
     pub committed_control: ControlState,
+    history: BranchHistory,
     is_recovering: bool,
+}
+
+/// What happened to a timeline before it was attached.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BranchHistory {
+    /// It has no commit.
+    NewFork,
+    RestartedThrowaway,
+    Restarted,
 }
 
 fn get_written_wal_bytes(file_system: &FileSystem) -> u64 {
@@ -52,15 +62,29 @@ fn get_written_wal_bytes(file_system: &FileSystem) -> u64 {
 }
 
 impl PersistPolicy {
-    /// `is_new_fork`: the timeline had no commit before it was attached.
-    pub fn new(file_system: &FileSystem, is_new_fork: bool) -> Self {
-        let phase = match (file_system.is_new(), is_new_fork) {
-            (true, _) => Phase::Initializing,
-            (false, true) => Phase::Deferring,
-            (false, false) => Phase::Persisting,
+    pub fn new(file_system: &FileSystem, history: BranchHistory) -> Self {
+        let phase = match history {
+            _ if file_system.is_new() => Phase::Initializing,
+            BranchHistory::NewFork | BranchHistory::RestartedThrowaway => Phase::Deferring,
+            BranchHistory::Restarted => Phase::Persisting,
         };
         let control = file_system.get_control_state();
-        Self { phase, frozen_control: control, committed_control: control, is_recovering: false }
+        Self {
+            phase,
+            frozen_control: control,
+            committed_control: control,
+            history,
+            is_recovering: false,
+        }
+    }
+
+    /// Returns the WAL that counts toward the end of the deferral. After a restart it includes the replayed
+    /// WAL, or else many short runs would lengthen recovery without a limit.
+    fn get_deferred_wal_bytes(&self, file_system: &FileSystem) -> u64 {
+        match self.history {
+            BranchHistory::RestartedThrowaway => self.get_redo_bytes(file_system),
+            _ => get_written_wal_bytes(file_system),
+        }
     }
 
     /// Call this after each write.
@@ -75,7 +99,7 @@ impl PersistPolicy {
             return Urgency::Blocking;
         }
         if self.phase == Phase::Deferring
-            && (get_written_wal_bytes(file_system) >= MAX_DEFERRED_WAL_BYTES
+            && (self.get_deferred_wal_bytes(file_system) >= MAX_DEFERRED_WAL_BYTES
                 || file_system.get_added_bytes() >= MAX_DEFERRED_ADDED_BYTES)
         {
             self.phase = Phase::Persisting;
@@ -128,7 +152,7 @@ mod tests {
         let source = &|_| Some(vec![0; PAGE_SIZE].into());
         let budget = MemoryBudget::new(1 << 30, std::env::temp_dir());
         let mut file_system = FileSystem::open(budget.into(), source).unwrap();
-        let mut policy = PersistPolicy::new(&file_system, false);
+        let mut policy = PersistPolicy::new(&file_system, BranchHistory::Restarted);
         policy.phase = Phase::Persisting;
         let [control_id, table_id] = ["pg_control", "16384"].map(|name| {
             let file = file_system.run_transaction(source, |files| {

@@ -11,7 +11,7 @@ use pagefork_types::{Error, Lsn, Result};
 use tokio::sync::OnceCell;
 
 use crate::{
-    ClientBackend, CommitAuthorizer, Mount,
+    ClientBackend, CommitAuthorizer, Mount, Template,
     branch::{Branch, convert_file_error},
     policy::Phase,
 };
@@ -52,6 +52,11 @@ impl Volume {
     /// Returns whether the branch has never been persisted. Until it is, a crash leaves it empty.
     pub fn is_empty(&self) -> bool {
         self.0.branch.state.lock().policy.phase == Phase::Initializing
+    }
+
+    /// Fills an empty volume before any process has accessed it. Nothing is committed.
+    pub async fn copy_template(&self, template: &Template, system_identifier: u64) -> Result<()> {
+        self.0.branch.copy_template(template, system_identifier).await
     }
 
     /// Returns up to one page of a file in the data directory.
@@ -111,6 +116,14 @@ impl Volume {
     pub fn get_redo_bytes(&self) -> u64 {
         let state = self.0.branch.state.lock();
         state.policy.get_redo_bytes(&state.file_system)
+    }
+
+    /// Waits until checkpoints are committed, and a fork of the head would replay more than `size_bytes`.
+    pub async fn wait_for_redo_bytes(&self, size_bytes: u64) {
+        let mut commits = self.0.branch.commits.wal.committed_count.subscribe();
+        while self.get_redo_bytes() <= size_bytes || !self.is_persisting() {
+            commits.changed().await.expect("the branch holds the sender");
+        }
     }
 
     /// Succeeds only if this node owned the branch at some time after `since`. That needs no request if

@@ -13,7 +13,7 @@ use crate::{
     Volume,
     branch::{Branch, open_file_system},
     branch_state::{BranchState, Head},
-    policy::PersistPolicy,
+    policy::{BranchHistory, PersistPolicy},
 };
 
 impl Mount {
@@ -40,8 +40,12 @@ impl Mount {
                 return Err(error);
             }
         };
-        let is_new_fork = info.snapshot.lsn == timeline.fork_lsn;
-        let policy = PersistPolicy::new(&file_system, is_new_fork);
+        let history = match (info.snapshot.lsn == timeline.fork_lsn, info.is_throwaway) {
+            (true, _) => BranchHistory::NewFork,
+            (false, true) => BranchHistory::RestartedThrowaway,
+            (false, false) => BranchHistory::Restarted,
+        };
+        let policy = PersistPolicy::new(&file_system, history);
         let schema_change_count = head.get_tag().schema_change_count;
         let state = BranchState {
             file_system,

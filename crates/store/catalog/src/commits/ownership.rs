@@ -77,8 +77,10 @@ impl Catalog {
         let request =
             OpenSnapshot { tenant_id, principal, branch, position, lock: None, known_lsn };
         let snapshot = tenant.open_snapshot(&request, self.get_time())?;
-        let owner = tenant.timelines.get_unpacked()[&snapshot.timeline.id].get_owner().cloned();
-        Ok(OwnerInfo { snapshot, owner, owner_lease: NodeLeaseState::Expired })
+        let timeline = &tenant.timelines.get_unpacked()[&snapshot.timeline.id];
+        let owner = timeline.get_owner().cloned();
+        let is_throwaway = timeline.branch.as_ref().is_some_and(|it| it.state.is_throwaway());
+        Ok(OwnerInfo { snapshot, owner, owner_lease: NodeLeaseState::Expired, is_throwaway })
     }
 
     /// Returns the address of the timeline's owner, if that has the epoch of `claim`.

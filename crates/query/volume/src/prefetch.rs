@@ -1,0 +1,90 @@
+//! Detects sequential reads of a file, and selects the ranges to fetch ahead of them.
+
+use std::ops::Range;
+
+use pagefork_pagefs::InodeId;
+
+/// A scan is prefetched once it has read this much.
+const MIN_SCAN_BYTES: u64 = 256 << 10;
+/// A prefetch is as far ahead as the scan has read, up to this distance. A scan that ends early thus
+/// fetches at most as much again.
+const MAX_DISTANCE_BYTES: u64 = 16 << 20;
+/// A prefetch covers at least this much or half of its distance, because a request costs more than a page.
+const MIN_PREFETCH_BYTES: u64 = 1 << 20;
+/// A read continues a scan that ends within this distance. The kernel's readahead reorders reads, and
+/// cached pages leave gaps.
+const MAX_GAP_BYTES: u64 = 256 << 10;
+/// The workers of a parallel query scan different parts of one file.
+const MAX_SCAN_COUNT: usize = 16;
+
+/// The recent scans of one branch, the most recently continued last.
+#[derive(Default)]
+pub(crate) struct ScanDetector(Vec<Scan>);
+
+struct Scan {
+    id: InodeId,
+    read_bytes: u64,
+    end_offset: u64,
+    prefetched_offset: u64,
+}
+
+impl ScanDetector {
+    /// Returns the range of the file to prefetch.
+    pub fn record_read(&mut self, id: InodeId, offset: u64, length: u32) -> Option<Range<u64>> {
+        let is_continued =
+            |it: &Scan| it.id == id && it.end_offset.abs_diff(offset) <= MAX_GAP_BYTES;
+        let scan = match self.0.iter().rposition(is_continued) {
+            Some(index) => self.0.remove(index),
+            None => Scan { id, read_bytes: 0, end_offset: offset, prefetched_offset: offset },
+        };
+        if self.0.len() == MAX_SCAN_COUNT {
+            self.0.remove(0);
+        }
+        let scan = self.0.push_mut(scan);
+        scan.read_bytes += u64::from(length);
+        scan.end_offset = scan.end_offset.max(offset.saturating_add(length.into()));
+        let distance = scan.read_bytes.min(MAX_DISTANCE_BYTES);
+        let start = scan.prefetched_offset.max(scan.end_offset);
+        let end = scan.end_offset.saturating_add(distance);
+        let is_due =
+            distance >= MIN_SCAN_BYTES && end - start >= MIN_PREFETCH_BYTES.min(distance / 2);
+        is_due.then(|| {
+            scan.prefetched_offset = end;
+            start..end
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE_BYTES: u32 = 8192;
+
+    #[test]
+    fn prefetch_each_page_of_interleaved_scans_once() {
+        const SCAN_BYTES: u64 = 64 << 20;
+        let mut detector = ScanDetector::default();
+        let mut scans = [0, (1 << 29) + u64::from(PAGE_BYTES)].map(|start| (start, Vec::new()));
+        for position in (0..SCAN_BYTES).step_by(PAGE_BYTES as usize) {
+            for (start, ranges) in &mut scans {
+                ranges.extend(detector.record_read(InodeId::ROOT, *start + position, PAGE_BYTES));
+            }
+        }
+        for (start, ranges) in scans {
+            assert_eq!(ranges[0].start, start + MIN_SCAN_BYTES);
+            assert!(ranges.windows(2).all(|pair| pair[0].end == pair[1].start), "{ranges:?}");
+            let extra_bytes = ranges.last().unwrap().end - start - SCAN_BYTES;
+            assert!(extra_bytes <= MAX_DISTANCE_BYTES, "extra_bytes={extra_bytes}");
+        }
+    }
+
+    #[test]
+    fn prefetch_nothing_for_scattered_reads() {
+        let mut detector = ScanDetector::default();
+        for index in 0..10_000u64 {
+            let offset = index * 7919 % 131_071 * u64::from(PAGE_BYTES);
+            assert_eq!(detector.record_read(InodeId::ROOT, offset, PAGE_BYTES), None);
+        }
+    }
+}
