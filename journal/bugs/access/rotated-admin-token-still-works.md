@@ -28,5 +28,6 @@ from the controller every 5 s, and accepts the admin token for 60 s from the sta
 
 **Review.** With all controllers down for over 60 s, `cluster status` and both metrics endpoints worked with the admin token, also after a restart of the query node.
 
-**Open, for signing keys.** The proof above needs a complete partition. If a node reaches both sides, it could pass the keys on, and none does: `expect_failure_keys_do_not_cross_a_partial_partition`
-in `crates/testing/simulator/tests/faults/token_keys.rs`. A fix needs nodes of every role to exchange keys.
+**Partial partitions.** The proof above needs a complete partition. A log node without a controller already read the cluster map, which has the keys, from its peers. It now also asks all other
+log, storage and query nodes, eight in each round, so the keys cross through any node that reaches both sides. `pass_keys_across_a_partial_partition` in
+`crates/testing/simulator/tests/faults/token_keys.rs` failed before that. It costs nothing while a controller responds.

@@ -3,7 +3,10 @@
 use std::{
     convert::Infallible,
     path::{Path, PathBuf},
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use pagefork_platform::{Environment, MetadataFormat};
@@ -49,6 +52,7 @@ pub async fn join_cluster(
         map_sender,
         map_path,
         stored_map_version: 0,
+        peer_round_count: AtomicUsize::new(0),
     };
 
     while !cluster.get_map().nodes.iter().any(|node| node.descriptor == heartbeat.descriptor) {
@@ -108,6 +112,7 @@ struct Heartbeat {
     map_path: PathBuf,
     /// Starts at zero, because the previous process may not have synced the cached map.
     stored_map_version: u64,
+    peer_round_count: AtomicUsize,
 }
 
 impl Heartbeat {
@@ -138,8 +143,12 @@ impl Heartbeat {
             &known_map,
             &self.descriptor.address,
         );
-        let newer_map =
-            wait_for_newer_map(self.cluster.get_rpc_client(), &known_map, &self.descriptor.address);
+        let newer_map = wait_for_newer_map(
+            self.cluster.get_rpc_client(),
+            &known_map,
+            &self.descriptor.address,
+            &self.peer_round_count,
+        );
         let update = tokio::select! {
             biased;
             update = self.cluster.wait_on_controller(&request) => update?,
@@ -169,7 +178,8 @@ impl Heartbeat {
                 return std::future::pending().await;
             }
             let (rpc, address) = (self.cluster.get_rpc_client(), &self.descriptor.address);
-            self.map_sender.send_replace(wait_for_newer_map(rpc, &known_map, address).await.into());
+            let map = wait_for_newer_map(rpc, &known_map, address, &self.peer_round_count).await;
+            self.map_sender.send_replace(map.into());
         }
     }
 

@@ -95,10 +95,9 @@ fn read_the_keys_through_any_one_log_node() {
     }
 }
 
-/// A known issue: a log node takes no keys from the query nodes that reach both it and a controller.
+/// Only a second query node reaches both the log nodes and a controller.
 #[test]
-#[should_panic(expected = "the isolated query node confirms outdated keys")]
-fn expect_failure_keys_do_not_cross_a_partial_partition() {
+fn pass_keys_across_a_partial_partition() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let connected_node =
@@ -112,10 +111,7 @@ fn expect_failure_keys_do_not_cross_a_partial_partition() {
         let change = ChangeTokenKeys::Rotate { request_key: 1, kind, salt: 1, overlap };
         let version = connected_node.submit_to_controller(&change).await.unwrap().keys.version;
         let confirmation = connected_node.wait_for_stored_keys(version);
-        let _ = time::timeout(RECOVERY_TIMEOUT / 6, confirmation).await;
-        assert!(
-            read_keys_version(&cluster).await.is_none_or(|read_version| read_version == version),
-            "the isolated query node confirms outdated keys"
-        );
+        time::timeout(RECOVERY_TIMEOUT / 6, confirmation).await.unwrap();
+        assert_eq!(read_keys_version(&cluster).await, Some(version));
     });
 }
