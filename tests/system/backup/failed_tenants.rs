@@ -1,6 +1,6 @@
 //! A tenant that cannot be copied does not prevent the backup of the others, and keeps its last copy.
 
-use std::mem::MaybeUninit;
+use std::{fs::File, mem::MaybeUninit, time::SystemTime};
 
 use pagefork_protocol::backup::{ReadBlocks, SubmitRecord};
 use pagefork_sdk::Method;
@@ -201,12 +201,22 @@ pub async fn delete_the_oldest_root_first() {
     assert_eq!(events.next().unwrap().file_name().unwrap().to_str().unwrap(), oldest_id);
 }
 
-/// A restore only reads the location, so `delete` learns of it only from a later `create`.
-pub async fn expect_failure_to_keep_the_source_of_an_unrecorded_restore() {
+/// No `create` runs after the restore has begun, so only its marker shows it.
+pub async fn keep_the_source_of_an_unrecorded_restore_for_a_day() {
     let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    let source_rows = read_rows(&cluster.client, "broken", "main").await;
     let source_id = back_up_twice_and_purge(&cluster, &location, "create").await;
-    begin_restore(&cluster, &location, &format!("broken {source_id}")).await;
+    let arguments = format!("broken {source_id} --as copy");
+    begin_restore(&cluster, &location, &arguments).await;
     location.run_command(&cluster, "delete --keep 1 --yes").await;
-    let arguments = format!("restore {source_id} --tenant broken");
-    assert_contains(&location.capture_error(&cluster, &arguments).await, "does not exist");
+    location.run_command(&cluster, &format!("restore --tenant {arguments}")).await;
+    assert_eq!(read_rows(&cluster.client, "copy", "main").await, source_rows);
+    assert!(location.list_files("restore-").is_empty());
+
+    begin_restore(&cluster, &location, &format!("broken {source_id} --as abandoned")).await;
+    let [marker_path] = &location.list_files("restore-")[..] else { panic!("expected one marker") };
+    File::open(marker_path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
+    assert_eq!(report["deleted_ids"][0], source_id);
+    assert!(!marker_path.exists());
 }

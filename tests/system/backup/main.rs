@@ -45,7 +45,7 @@ fn main() -> ExitCode {
         create_trial!(failed_tenants::keep_a_restore_source_of_another_selection),
         create_trial!(failed_tenants::keep_a_restore_source_until_the_tenant_is_copied),
         create_trial!(failed_tenants::delete_the_oldest_root_first),
-        create_trial!(failed_tenants::expect_failure_to_keep_the_source_of_an_unrecorded_restore),
+        create_trial!(failed_tenants::keep_the_source_of_an_unrecorded_restore_for_a_day),
         create_trial!(failures::refuse_bad_input),
         create_trial!(failures::report_damaged_objects),
         create_trial!(failures::replace_damaged_objects),

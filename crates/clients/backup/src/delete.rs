@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use crate::{
     Repository,
+    expiry::list_marked_ids,
     format::{ObjectId, TENANT_DIRECTORY, parse_object_id},
     lock::LockKind,
     staged_files::remove_staged_files,
@@ -25,7 +26,12 @@ pub struct DeleteReport {
     pub freed_bytes: u64,
 }
 
-pub async fn delete_backups(repository: &Repository, ids: Vec<String>) -> Result<DeleteReport> {
+/// With `is_expiry`, the user has not named `ids`, and the deletion fails if a restore has begun to read one.
+pub async fn delete_backups(
+    repository: &Repository,
+    ids: Vec<String>,
+    is_expiry: bool,
+) -> Result<DeleteReport> {
     let deletion = repository.run_with_lock(LockKind::Delete, async |lock| {
         let all_ids = repository.list_backup_ids().await?;
         for id in &ids {
@@ -39,9 +45,22 @@ pub async fn delete_backups(repository: &Repository, ids: Vec<String>) -> Result
                 format!("nothing was deleted, because backup {id} cannot be read")
             })?;
         }
+        if is_expiry {
+            for id in list_marked_ids(repository).await? {
+                ensure!(
+                    !ids.contains(&id),
+                    "nothing was deleted, because a restore of backup {id} has begun"
+                );
+            }
+        }
         // Oldest first, so that an interruption leaves no backup without the newer ones that date its grace period.
         for id in deleted_ids.iter().rev() {
             repository.store.delete(&Repository::format_root_path(id)).await?;
+        }
+        for (id, marker) in repository.list_restore_markers().await? {
+            if ids.contains(&id) {
+                repository.remove_lock(&marker.location).await;
+            }
         }
 
         let objects = repository.store.list(Some(&TENANT_DIRECTORY.into()));

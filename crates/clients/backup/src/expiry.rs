@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
 use pagefork_protocol::storage::MIN_RECOVERED_LSN;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -24,8 +25,8 @@ const MIN_RECOVERED_MAP_VERSION: u64 = MIN_RECOVERED_LSN.0;
 /// Two forced recoveries are more than this many microseconds apart.
 const MIN_RECOVERY_VERSION_STEP: u64 = 100_000;
 /// How long the last backup of a deleted tenant outlives the first backup without it. A restore in
-/// place begins with such a deletion.
-const DELETED_TENANT_GRACE_HOURS: i64 = 24;
+/// place begins with such a deletion. The source of an interrupted restore stays as long.
+const GRACE_HOURS: i64 = 24;
 
 /// The backups that the kept number of newer ones with the same selection of tenants follow.
 #[derive(Default)]
@@ -39,6 +40,8 @@ pub struct ExpiredBackups {
     pub failed_names: BTreeMap<String, String>,
     /// They stay until the grace period of a deleted tenant ends.
     pub deferred_ids: Vec<String>,
+    /// They stay because a restore reads them, or was interrupted within the grace period.
+    pub restore_source_ids: Vec<String>,
 }
 
 /// The backups of one selection that are newer than the one under consideration.
@@ -160,19 +163,34 @@ pub async fn list_expired_backups(
     }
     expired.deferred_ids =
         expired.superseded_ids.extract_if(.., |id| grace_ids.contains(id)).collect();
+    let marked_ids = list_marked_ids(repository).await?;
+    expired.restore_source_ids =
+        expired.superseded_ids.extract_if(.., |id| marked_ids.contains(id)).collect();
     Ok(expired)
 }
 
 /// Returns the backups that were published within the grace period before the latest, by the store's clock.
 async fn list_recent_ids(repository: &Repository) -> Result<FxHashSet<String>> {
     let roots = repository.list_directory(ROOT_DIRECTORY).await?;
+    let is_recent = create_grace_period_filter(&roots);
+    Ok((roots.iter())
+        .filter(|root| is_recent(root))
+        .filter_map(|root| root.location.filename().map(str::to_owned))
+        .collect())
+}
+
+/// Returns the backups that a restore has marked since the start of that grace period.
+pub(crate) async fn list_marked_ids(repository: &Repository) -> Result<FxHashSet<String>> {
+    let is_recent = create_grace_period_filter(&repository.list_directory(ROOT_DIRECTORY).await?);
+    let markers = repository.list_restore_markers().await?;
+    Ok(markers.into_iter().filter(|(_, marker)| is_recent(marker)).map(|(id, _)| id).collect())
+}
+
+fn create_grace_period_filter(roots: &[ObjectMeta]) -> impl Fn(&ObjectMeta) -> bool + use<> {
     let latest_time = roots.iter().map(|root| root.last_modified).max().unwrap_or_default();
     // A root with a future modification time must not end the grace period.
     let latest_time = latest_time.min(SystemTime::now().into());
-    Ok((roots.iter())
-        .filter(|root| (latest_time - root.last_modified).num_hours() < DELETED_TENANT_GRACE_HOURS)
-        .filter_map(|root| root.location.filename().map(str::to_owned))
-        .collect())
+    move |object| (latest_time - object.last_modified).num_hours() < GRACE_HOURS
 }
 
 /// Returns whether the two map versions exclude a forced recovery of the controller between them.

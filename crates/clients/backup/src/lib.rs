@@ -25,6 +25,7 @@ mod pin;
 mod previous;
 mod repository;
 mod restore;
+mod restore_markers;
 mod segment_backup;
 mod segment_plan;
 mod segment_verification;

@@ -13,7 +13,7 @@ use object_store::{ObjectStoreExt, path::Path};
 
 use crate::Repository;
 
-const LOCK_DIRECTORY: &str = "locks";
+pub(crate) const LOCK_DIRECTORY: &str = "locks";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 const VALID_SECONDS: u64 = 180;
 const EXPIRY_SECONDS: i64 = 600;
@@ -109,11 +109,11 @@ impl Repository {
     }
 
     /// A lock that remains expires, so a failure does not fail the command.
-    async fn remove_lock(&self, path: &Path) {
+    pub(crate) async fn remove_lock(&self, path: &Path) {
         match self.store.delete(path).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => self.warnings.add_message(format!(
-                "cannot remove the lock {path}, which expires {EXPIRY_SECONDS} s after its last renewal: {error}"
+                "cannot remove the lock {path}, which expires by itself: {error}"
             )),
         }
     }

@@ -68,6 +68,13 @@ pub struct Repository {
     pub warnings: MessageList,
 }
 
+pub(crate) struct RestoreSource {
+    pub id: String,
+    pub root: Root,
+    /// `id`, and the backups that supply the tenants for which it failed.
+    pub source_ids: Vec<String>,
+}
+
 #[derive(Debug, Serialize)]
 pub struct BackupSummary {
     pub id: String,
@@ -324,8 +331,9 @@ impl Repository {
         &self,
         backup_id: Option<&str>,
         names: &[String],
-    ) -> Result<(String, Root)> {
+    ) -> Result<RestoreSource> {
         let (id, mut root) = self.find_backup(backup_id, names).await?;
+        let mut source_ids = vec![id.clone()];
         let other_ids = self.list_backup_ids().await?.into_iter();
         for other_id in other_ids.skip_while(|other_id| backup_id.is_some() && *other_id != id) {
             if root.failed_tenants.is_empty() {
@@ -340,6 +348,7 @@ impl Repository {
             };
             let mut entries: FxHashMap<_, _> =
                 other_root.tenants.into_iter().map(|entry| (entry.name.clone(), entry)).collect();
+            let failed_count = root.failed_tenants.len();
             root.failed_tenants.retain(|tenant| {
                 let entry = entries.remove(&tenant.name).filter(|entry| {
                     entry.key == tenant.key || Some(entry.manifest_id) == tenant.restore_source
@@ -352,8 +361,11 @@ impl Repository {
                 root.tenants.push(entry);
                 false
             });
+            if root.failed_tenants.len() < failed_count {
+                source_ids.push(other_id);
+            }
         }
-        Ok((id, root))
+        Ok(RestoreSource { id, root, source_ids })
     }
 
     /// Newest first.

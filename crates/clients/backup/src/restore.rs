@@ -11,8 +11,9 @@ use tokio::sync::Semaphore;
 use crate::{
     Counter, Repository,
     cluster::{concerns_all_tenants, has_error_code},
-    format::TenantEntry,
+    format::{Root, TenantEntry},
     job::{MAX_CONCURRENT_BLOCKS, RestoreJob},
+    repository::RestoreSource,
     spawn_task,
     tenant_restore::restore_tenant,
 };
@@ -52,7 +53,21 @@ pub async fn restore_backup(
     let RestoreOptions { backup_id, tenants, new_name } = options;
     ensure!(new_name.is_none() || tenants.len() == 1, "a new name needs exactly one tenant");
     let start_bytes = repository.downloaded_bytes.get_value();
-    let (id, root) = repository.select_restore_source(backup_id.as_deref(), &tenants).await?;
+    let RestoreSource { id, root, source_ids } =
+        repository.select_restore_source(backup_id.as_deref(), &tenants).await?;
+    let restored_names = new_name.clone().map_or(tenants, |name| vec![name]);
+    let restore = restore_tenants(client, repository, id, root, new_name, start_bytes);
+    repository.run_with_restore_markers(&source_ids, &restored_names, restore).await
+}
+
+async fn restore_tenants(
+    client: &ApiClient,
+    repository: &Arc<Repository>,
+    id: String,
+    root: Root,
+    new_name: Option<String>,
+    start_bytes: u64,
+) -> Result<RestoreReport> {
     let job = Arc::new(RestoreJob {
         client: client.clone(),
         repository: repository.clone(),

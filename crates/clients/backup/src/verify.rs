@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::{
     Repository,
     format::{BlockLocation, Manifest, ObjectId, Root, TenantEntry},
-    repository::ignore_damage,
+    repository::{RestoreSource, ignore_damage},
     segment_verification::{MAX_CONCURRENT_BLOCKS, verify_segment},
     spawn_task,
     tree::Tree,
@@ -32,7 +32,8 @@ pub async fn verify_backup(
     backup_id: Option<&str>,
     tenants: &[String],
 ) -> Result<VerifyReport> {
-    let (id, root) = repository.select_restore_source(backup_id, tenants).await?;
+    let RestoreSource { id, root, .. } =
+        repository.select_restore_source(backup_id, tenants).await?;
     let page_counts: Vec<u64> = stream::iter(root.tenants)
         .map(async |entry| {
             let result = spawn_task(verify_tenant(repository.clone(), entry.clone())).await;

@@ -192,12 +192,20 @@ impl BackupCommand {
                     for id in expired.deferred_ids {
                         eprintln!("backup {id} is kept for a day after the deletion of a tenant");
                     }
+                    for id in expired.restore_source_ids {
+                        eprintln!(
+                            "backup {id} is kept for a day, because its restore has not finished"
+                        );
+                    }
                     backups = expired.superseded_ids;
                 }
                 let action = format!("Delete {} backups", backups.len());
                 output.confirm_action(&action, Consequence::Permanent)?;
-                let report =
-                    show_progress(&repository, delete_backups(&repository, backups)).await?;
+                let report = show_progress(
+                    &repository,
+                    delete_backups(&repository, backups, keep.is_some()),
+                )
+                .await?;
                 let (count, size) = (report.deleted_ids.len(), ByteSize(report.freed_bytes));
                 output.print_message(
                     &report,

@@ -1,0 +1,70 @@
+//! Tells `delete --keep` which backups a running or interrupted restore reads.
+//!
+//! Format: an empty object `locks/restore-BACKUP_ID.HASH`, with a hash of the tenants' names. A restore rewrites its
+//! markers while it runs, and removes them when it ends. The marker of a killed restore is removed by its repetition,
+//! or with its backup.
+
+use std::{convert::Infallible, time::Duration};
+
+use anyhow::Result;
+use object_store::{ObjectMeta, path::Path};
+
+use crate::{Repository, format::compute_checksum, lock::LOCK_DIRECTORY};
+
+const NAME_PREFIX: &str = "restore-";
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+
+impl Repository {
+    /// Runs `restore` also if the location is read-only.
+    pub(crate) async fn run_with_restore_markers<T>(
+        &self,
+        backup_ids: &[String],
+        tenant_names: &[String],
+        restore: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let suffix = compute_checksum(&LOCK_DIRECTORY.into(), tenant_names.join("/").as_bytes());
+        let format_path = |id| format!("{LOCK_DIRECTORY}/{NAME_PREFIX}{id}.{suffix:x}").into();
+        let paths: Vec<Path> = backup_ids.iter().map(format_path).collect();
+        if let Err(error) = self.write_markers(&paths).await {
+            self.warnings.add_message(format!(
+                "`backup delete --keep` cannot see this restore, and may delete its backup: {error}"
+            ));
+            return restore.await;
+        }
+        let result = tokio::select! {
+            result = restore => result,
+            never = self.renew_markers(&paths) => match never {},
+        };
+        for path in &paths {
+            self.remove_lock(path).await;
+        }
+        result
+    }
+
+    /// Returns each marker with the ID of its backup.
+    pub(crate) async fn list_restore_markers(&self) -> Result<Vec<(String, ObjectMeta)>> {
+        let parse_marker = |object: ObjectMeta| {
+            let name = object.location.filename()?.strip_prefix(NAME_PREFIX)?;
+            Some((name.rsplit_once('.')?.0.to_owned(), object))
+        };
+        let objects = self.list_directory(LOCK_DIRECTORY).await?;
+        Ok(objects.into_iter().filter_map(parse_marker).collect())
+    }
+
+    async fn write_markers(&self, paths: &[Path]) -> Result<()> {
+        for path in paths {
+            self.write_bytes(path, Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// A marker is valid for a day, so a failed renewal does not end the restore.
+    async fn renew_markers(&self, paths: &[Path]) -> Infallible {
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            if let Err(error) = self.write_markers(paths).await {
+                self.warnings.add_message(error.to_string());
+            }
+        }
+    }
+}
