@@ -10,7 +10,7 @@ use std::{
 use pagefork_sandbox::{DATA_DIRECTORY, FILES_DIRECTORY};
 use pagefork_types::{Result, ensure, error};
 
-/// The major version, name and content of each compiled C file of `assets`, by ascending version.
+/// The major version, name and content of each build of `pagefork-postgres-library`, by ascending version.
 const LIBRARIES: &[(u8, &str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
 const TEXT_FILES: [(&str, &str); 5] = [
     ("postgresql.conf", include_str!("../assets/postgresql.conf")),
@@ -140,10 +140,7 @@ impl Installation {
         let settings = [
             format!("--config_file={FILES_DIRECTORY}/postgresql.conf"),
             format!("--data_directory={DATA_DIRECTORY}"),
-            format!(
-                "--shared_preload_libraries={FILES_DIRECTORY}/collation_probe_{major_version}.so,\
-                 {FILES_DIRECTORY}/session_hooks_{major_version}.so"
-            ),
+            format!("--shared_preload_libraries={FILES_DIRECTORY}/pagefork_{major_version}.so"),
             format!("--shared_buffers={}kB", shared_buffer_bytes / 1024),
         ];
         command.extend(settings.map(OsString::from));

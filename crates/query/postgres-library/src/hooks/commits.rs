@@ -1,0 +1,73 @@
+//! A commit begins only after the node has confirmed the session's token. It waits for its WAL flush,
+//! also with `synchronous_commit=off`, and for that of the sequence values that it has taken.
+
+use super::{read_only, schema_changes};
+use crate::{
+    bindings::*,
+    global::Global,
+    node_calls::{CALL_SUCCEEDED, call_node},
+    server::{INSUFFICIENT_PRIVILEGE, raise_error},
+};
+
+pub static HAS_CALLED_NEXTVAL: Global<bool> = Global::new(false);
+/// A statement may have changed a permanent table's rows, a large object or a sequence.
+pub static HAS_CHANGED_DATA: Global<bool> = Global::new(false);
+static IS_COMMIT_AUTHORIZED: Global<bool> = Global::new(false);
+
+/// Precedes the WAL record of `COMMIT` and of `PREPARE TRANSACTION`.
+pub unsafe fn prepare_commit() {
+    // Every change to a table or catalog needs a transaction ID.
+    if GetTopTransactionIdIfAny() != 0 {
+        if read_only::is_read_only() {
+            read_only::refuse_write(c"a write");
+        }
+        if synchronous_commit == SYNCHRONOUS_COMMIT_OFF as i32 || HAS_CALLED_NEXTVAL.get() {
+            ForceSyncCommit();
+        }
+        schema_changes::report_pending_change();
+        // An exiting backend only drops its temporary tables.
+        if !proc_exit_inprogress {
+            authorize_commit();
+        }
+    } else if HAS_CALLED_NEXTVAL.get() {
+        // One WAL record covers 32 values, and the transaction that wrote it may never commit.
+        flush_inserted_wal();
+    }
+    reset_changes();
+}
+
+pub unsafe fn end_transaction(is_committed: bool) {
+    if IS_COMMIT_AUTHORIZED.take() {
+        call_node("end_commit");
+    }
+    if !is_committed {
+        schema_changes::IS_DEFINITION_UNCOMMITTED.set(false);
+        reset_changes();
+    }
+}
+
+fn reset_changes() {
+    schema_changes::reset_state();
+    HAS_CALLED_NEXTVAL.set(false);
+    HAS_CHANGED_DATA.set(false);
+}
+
+unsafe fn authorize_commit() {
+    // Row locks, ANALYZE and temporary tables also take a transaction ID, and leave nothing to undo.
+    let has_changes = HAS_CHANGED_DATA.get() || schema_changes::has_changed_schema();
+    let method = if has_changes { "begin_commit" } else { "begin_empty_commit" };
+    if call_node(method) != CALL_SUCCEEDED {
+        let message = "cannot execute COMMIT: the session or its token has ended";
+        raise_error(INSUFFICIENT_PRIVILEGE, message);
+    }
+    IS_COMMIT_AUTHORIZED.set(true);
+}
+
+unsafe fn flush_inserted_wal() {
+    let position = GetXLogInsertRecPtr();
+    let page_offset = position % u64::from(XLOG_BLCKSZ);
+    // After a record that fills its page, the position includes the next header, which is not WAL yet.
+    let follows_header = page_offset == size_of::<XLogPageHeaderData>() as u64
+        || position % wal_segment_size as u64 == size_of::<XLogLongPageHeaderData>() as u64;
+    XLogFlush(if follows_header { position - page_offset } else { position });
+}

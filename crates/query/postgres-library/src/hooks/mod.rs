@@ -1,0 +1,162 @@
+//! Enforces rules that no ordinary setting can, because a session can change its settings. This file
+//! has the server's hooks, and each submodule has one rule.
+//!
+//! Invariant: each hook is assigned once, so a library that is loaded later can wrap it.
+
+mod commits;
+mod copied_pages;
+mod import_commands;
+mod message_boundaries;
+mod read_only;
+mod relation_access;
+mod schema_changes;
+mod storage_quota;
+
+use std::{
+    ffi::{c_char, c_int, c_void},
+    ptr,
+};
+
+use crate::{
+    bindings::*,
+    libc,
+    server::{get_command_name, is_temporary_relation},
+};
+
+/// This library is loaded first, so there is no earlier hook to call.
+pub unsafe fn install_hooks() {
+    libc::pthread_atfork(None, None, Some(raise_recovery_memory_limit));
+    RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
+    post_parse_analyze_hook = Some(read_only::check_query);
+    ExecutorCheckPerms_hook = Some(relation_access::check_relations);
+    ExecutorStart_hook = Some(start_executor);
+    ExecutorRun_hook = Some(run_executor);
+    ExecutorFinish_hook = Some(finish_executor);
+    ProcessUtility_hook = Some(process_utility);
+    object_access_hook = Some(handle_object_access);
+    shmem_request_hook = Some(import_commands::request_spare_shared_memory);
+    message_boundaries::install_message_hook();
+    read_only::define_setting();
+}
+
+/// Runs in each new process. Recovery needs twice the memory for a WAL record that its writer did.
+unsafe extern "C" fn raise_recovery_memory_limit() {
+    let mut limit = libc::ResourceLimit::default();
+    if RecoveryInProgress() && libc::getrlimit(libc::RLIMIT_DATA, &mut limit) == 0 {
+        limit.soft_limit = limit.hard_limit;
+        libc::setrlimit(libc::RLIMIT_DATA, &limit);
+    }
+}
+
+unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) {
+    match event {
+        XACT_EVENT_PRE_COMMIT | XACT_EVENT_PRE_PREPARE => commits::prepare_commit(),
+        XACT_EVENT_COMMIT | XACT_EVENT_ABORT => {
+            let is_committed = event == XACT_EVENT_COMMIT;
+            commits::end_transaction(is_committed);
+            copied_pages::end_database_copy(is_committed);
+            import_commands::reset_enum_changes();
+        }
+        _ => {}
+    }
+}
+
+unsafe extern "C" fn start_executor(query: *mut QueryDesc, flags: c_int) {
+    read_only::enforce_access_mode();
+    standard_ExecutorStart(query, flags);
+}
+
+unsafe extern "C" fn run_executor(
+    query: *mut QueryDesc,
+    direction: ScanDirection,
+    row_count: u64,
+    #[cfg(any(feature = "postgres15", feature = "postgres16", feature = "postgres17"))]
+    runs_once: bool,
+) {
+    storage_quota::run_query(|| {
+        standard_ExecutorRun(
+            query,
+            direction,
+            row_count,
+            #[cfg(any(feature = "postgres15", feature = "postgres16", feature = "postgres17"))]
+            runs_once,
+        )
+    });
+}
+
+/// Runs AFTER triggers and the rest of each data-modifying WITH query.
+unsafe extern "C" fn finish_executor(query: *mut QueryDesc) {
+    storage_quota::run_query(|| standard_ExecutorFinish(query));
+}
+
+unsafe extern "C" fn process_utility(
+    statement: *mut PlannedStmt,
+    text: *const c_char,
+    is_tree_read_only: bool,
+    context: ProcessUtilityContext,
+    parameters: ParamListInfo,
+    environment: *mut QueryEnvironment,
+    receiver: *mut DestReceiver,
+    completion: *mut QueryCompletion,
+) {
+    let execute = || {
+        standard_ProcessUtility(
+            statement,
+            text,
+            is_tree_read_only,
+            context,
+            parameters,
+            environment,
+            receiver,
+            completion,
+        )
+    };
+    let command = get_command_name(statement);
+    if read_only::is_read_only() {
+        return read_only::run_command(command, execute);
+    }
+    if import_commands::handle_command(command, text, context) {
+        return;
+    }
+    if context != PROCESS_UTILITY_SUBCOMMAND {
+        storage_quota::check_command(statement);
+    }
+    schema_changes::run_command(statement, context, || {
+        copied_pages::run_command(command, || storage_quota::run_command(command, context, execute))
+    });
+}
+
+unsafe extern "C" fn handle_object_access(
+    access: ObjectAccessType,
+    class_id: Oid,
+    object_id: Oid,
+    column_number: c_int,
+    _: *mut c_void,
+) {
+    match (access, class_id) {
+        (OAT_FUNCTION_EXECUTE, _) if read_only::is_read_only() => {
+            read_only::check_function(object_id)
+        }
+        _ if read_only::is_read_only() => {}
+        (OAT_FUNCTION_EXECUTE, _) => {
+            commits::HAS_CALLED_NEXTVAL.set_if(object_id == F_NEXTVAL);
+            import_commands::record_function_call(object_id);
+            commits::HAS_CHANGED_DATA.set_if(storage_quota::check_function(object_id));
+        }
+        (OAT_TRUNCATE, _) => commits::HAS_CHANGED_DATA.set_if(!is_temporary_relation(object_id)),
+        // The database becomes unusable before the commit.
+        (OAT_DROP, DatabaseRelationId) => schema_changes::report_change(),
+        (OAT_POST_CREATE, DatabaseRelationId) => copied_pages::CREATED_DATABASE_ID.set(object_id),
+        (
+            OAT_POST_CREATE | OAT_DROP | OAT_POST_ALTER,
+            RelationRelationId | ProcedureRelationId | TypeRelationId,
+        ) => {
+            let object = ObjectAddress { classId: class_id, objectId: object_id, objectSubId: 0 };
+            schema_changes::record_object(object, access == OAT_POST_CREATE && column_number == 0);
+            if class_id == TypeRelationId {
+                import_commands::record_type_change(access, object_id);
+            }
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,52 @@
+//! Examines the relations of each query before it runs. Only a superuser changes or locks the rows of
+//! a system catalog.
+
+use std::ffi::CStr;
+
+use super::{commits::HAS_CHANGED_DATA, storage_quota};
+use crate::{
+    bindings::*,
+    server::{
+        DisplayName, INSUFFICIENT_PRIVILEGE, is_temporary_relation, iterate_list, raise_error,
+    },
+};
+
+#[cfg(feature = "postgres15")]
+type RTEPermissionInfo = RangeTblEntry;
+
+pub unsafe extern "C" fn check_relations(
+    range_table: *mut List,
+    #[cfg(not(feature = "postgres15"))] permissions: *mut List,
+    must_raise: bool,
+) -> bool {
+    #[cfg(feature = "postgres15")]
+    let permissions = range_table;
+    for entry in iterate_list::<RTEPermissionInfo>(permissions) {
+        let requires_any = |privileges: u32| entry.requiredPerms & privileges as AclMode != 0;
+        if requires_any(ACL_INSERT | ACL_UPDATE | ACL_DELETE) && !is_temporary_relation(entry.relid)
+        {
+            // A row lock requires ACL_UPDATE too, but names no column.
+            let adds_rows = requires_any(ACL_INSERT) || !entry.updatedCols.is_null();
+            storage_quota::check_write(adds_rows);
+            HAS_CHANGED_DATA.set_if(adds_rows || requires_any(ACL_DELETE));
+        }
+    }
+    check_catalog_access(range_table, must_raise)
+}
+
+/// `pg_write_all_data` covers the system views, and an updatable view writes to its catalog with the
+/// privileges of its owner, a superuser. `range_table` includes the relations under each view. The
+/// script of a trusted extension runs as the superuser.
+unsafe fn check_catalog_access(range_table: *mut List, must_raise: bool) -> bool {
+    let refused_entry = iterate_list::<RangeTblEntry>(range_table).find(|entry| {
+        entry.rtekind == RTE_RELATION
+            && entry.rellockmode > AccessShareLock as i32
+            && IsCatalogRelationOid(entry.relid)
+            && !superuser()
+    });
+    if let Some(entry) = refused_entry.filter(|_| must_raise) {
+        let name = DisplayName(CStr::from_ptr(get_rel_name(entry.relid)));
+        raise_error(INSUFFICIENT_PRIVILEGE, format_args!("permission denied for table {name}"));
+    }
+    refused_entry.is_none()
+}

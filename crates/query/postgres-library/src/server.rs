@@ -1,0 +1,113 @@
+//! The server's macros and idioms that the bindings lack: errors, lists and memory contexts.
+
+use std::{
+    ffi::{CStr, c_int, c_void},
+    fmt,
+    io::Write,
+    panic::Location,
+    ptr,
+};
+
+use crate::{bindings::*, libc};
+
+pub const FEATURE_NOT_SUPPORTED: c_int = encode_sqlstate(b"0A000");
+pub const READ_ONLY_SQL_TRANSACTION: c_int = encode_sqlstate(b"25006");
+pub const NO_ACTIVE_SQL_TRANSACTION: c_int = encode_sqlstate(b"25P01");
+pub const INSUFFICIENT_PRIVILEGE: c_int = encode_sqlstate(b"42501");
+pub const DISK_FULL: c_int = encode_sqlstate(b"53100");
+pub const OBJECT_IN_USE: c_int = encode_sqlstate(b"55006");
+pub const IO_ERROR: c_int = encode_sqlstate(b"58030");
+const MAX_MESSAGE_BYTES: usize = 1023;
+
+/// `MAKE_SQLSTATE`
+pub const fn encode_sqlstate(characters: &[u8]) -> c_int {
+    match characters {
+        [] => 0,
+        [first, rest @ ..] => (*first - b'0') as c_int | encode_sqlstate(rest) << 6,
+    }
+}
+
+/// `ereport(ERROR, ...)`
+#[track_caller]
+pub unsafe fn raise_error(sqlstate: c_int, message: impl fmt::Display + Copy) -> ! {
+    let mut buffer = [0u8; MAX_MESSAGE_BYTES + 1];
+    // A longer message is truncated.
+    let _ = write!(&mut buffer[..MAX_MESSAGE_BYTES], "{message}");
+    let location = Location::caller();
+    errstart(ERROR as c_int, ptr::null());
+    errcode(sqlstate);
+    errmsg_internal(c"%s".as_ptr(), buffer.as_ptr());
+    errfinish(location.file_as_c_str().as_ptr(), location.line() as c_int, c"pagefork".as_ptr());
+    unreachable!("errfinish returned at level ERROR")
+}
+
+/// `PG_TRY` with a `PG_CATCH` block that runs `handle_error` and raises the error again.
+pub unsafe fn run_with_error_handler<F: Fn() + Copy>(body: F, handle_error: impl Fn() + Copy) {
+    type Callback = unsafe extern "C" fn(*const c_void);
+    unsafe extern "C" {
+        fn pagefork_try_call(function: Callback, argument: *const c_void) -> bool;
+    }
+    unsafe extern "C" fn call_closure<F: Fn()>(closure: *const c_void) {
+        (*closure.cast::<F>())();
+    }
+    if !pagefork_try_call(call_closure::<F>, (&raw const body).cast()) {
+        handle_error();
+        pg_re_throw();
+    }
+}
+
+/// What `body` allocates lasts until the top-level transaction ends.
+pub unsafe fn run_in_transaction_context(body: impl Fn() + Copy) {
+    let outer_context = CurrentMemoryContext;
+    CurrentMemoryContext = TopTransactionContext;
+    body();
+    CurrentMemoryContext = outer_context;
+}
+
+/// `list` is null or contains pointers to `T`.
+pub unsafe fn iterate_list<'a, T: 'a>(list: *const List) -> impl Iterator<Item = &'a T> {
+    let length = list.as_ref().map_or(0, |list| list.length as usize);
+    (0..length).map(move |index| &*(*(*list).elements.add(index)).ptr_value.cast())
+}
+
+/// Displays a name of the server without allocating.
+#[derive(Clone, Copy)]
+pub struct DisplayName<'a>(pub &'a CStr);
+
+impl fmt::Display for DisplayName<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.to_bytes().utf8_chunks().try_for_each(|chunk| formatter.write_str(chunk.valid()))
+    }
+}
+
+pub unsafe fn matches_any_pattern(name: &CStr, patterns: &[&CStr]) -> bool {
+    patterns.iter().any(|pattern| libc::fnmatch(pattern.as_ptr(), name.as_ptr(), 0) == 0)
+}
+
+/// Returns the command tag, such as `CREATE TABLE`, of a parse tree, a `Query` or a `PlannedStmt`.
+pub unsafe fn get_command_name<T>(statement: *mut T) -> &'static CStr {
+    CStr::from_ptr(GetCommandTagName(CreateCommandTag(statement.cast())))
+}
+
+pub unsafe fn is_definition<T>(statement: *mut T) -> bool {
+    GetCommandLogLevel(statement.cast()) == LOGSTMT_DDL
+}
+
+pub unsafe fn is_temporary_relation(relation_id: Oid) -> bool {
+    isAnyTempNamespace(get_rel_namespace(relation_id))
+}
+
+pub fn is_built_in_function(function_id: Oid) -> bool {
+    function_id < FirstGenbkiObjectId
+}
+
+pub unsafe fn is_volatile_function(function_id: Oid) -> bool {
+    func_volatile(function_id) as u8 == PROVOLATILE_VOLATILE
+}
+
+pub unsafe fn inspect_function_name<T>(function_id: Oid, inspect: impl Fn(&CStr) -> T + Copy) -> T {
+    let name = get_func_name(function_id);
+    let result = inspect(CStr::from_ptr(name));
+    pfree(name.cast());
+    result
+}
