@@ -15,7 +15,7 @@ use pagefork_types::{Result, error};
 
 use crate::server::{Role, Server, encode_hex};
 
-/// `assets/collation_probe.c` prints it, followed by the versions.
+/// The preloaded library prints it, followed by the versions.
 pub const VERSIONS_LINE_PREFIX: &str = "collation libraries: ";
 pub const VERSIONS_FILE_NAME: &str = "pagefork.collations";
 /// It is followed by the versions with which the last session ran.

@@ -147,7 +147,7 @@ fn run_sandbox(
     // The volume covers the directory of all volumes, and the program cannot unmount it.
     mount_bind(Path::new(DATA_DIRECTORY).join(&program.volume_name), DATA_DIRECTORY)
         .context("cannot mount the volume")?;
-    // `session_hooks.c` raises the soft limit of the processes that start during recovery.
+    // The preloaded library raises the soft limit of the processes that start during recovery.
     let recovery_bytes = config.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
     for (resource, soft_limit, hard_limit) in
         [(Resource::Core, 0, 0), (Resource::Data, config.memory_limit_bytes, recovery_bytes)]

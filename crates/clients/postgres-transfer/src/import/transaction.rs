@@ -4,7 +4,7 @@
 //! - No statement ends the transaction. The server accepts one statement per request, so the first tokens
 //!   of a request decide whether it is transaction control.
 //! - Only the server ends the state of a script's transaction: its local settings, deferred triggers,
-//!   cursors and `ON COMMIT` actions. See `import_commands.h` in the crate `pagefork-postgres`.
+//!   cursors and `ON COMMIT` actions. See `import_commands.rs` of `pagefork-postgres-library`.
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join;
