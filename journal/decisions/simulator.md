@@ -196,7 +196,7 @@ got `position_not_retained`. That is the documented result of a pause beyond the
 
 It now also accepts that error if the client was disconnected for a whole grace period within the lookup, and the position's grace period ended before the client could request a lease. A model reviewer confirmed the cause, and added the grace period to the second condition.
 
-## A planted bug that no seed detects
+## A planted bug that no seed detected
 
-At 9120ddc9, the simulator detected 17 of the 18 planted bugs. No seed of the first 240 failed with `former-membership-elects-leader`. On 94ad23a, the 34 seeds of its script among those 240 also passed with
-that patch, so the gap is older. Its cause is unknown. A later guard may stop the same history, in which case the script needs a case that only the fence stops.
+At 9120ddc9, no seed of the first 240 failed with `former-membership-elects-leader`. The patch removed only the check of tombstones, and a later guard, the wait for the nodes
+of the member list, stops the same history. The patch now removes both. Seeds 2, 9, 16 and 23 of the first 24 fail with it, and all 24 pass without it.
