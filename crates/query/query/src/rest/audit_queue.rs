@@ -1,11 +1,13 @@
 //! Delivers audit events to the controller. See journal/bugs/access/audit-log-misses-deletion.md.
 //!
 //! Invariants, unless the disk fails or the queue overflows:
-//! - An event has a file from before its request runs until the controller has stored it. A restarted node
-//!   delivers the remaining files, so a crash can repeat an event, but does not lose it.
+//! - An event has a slot or a file from before its request runs until the controller has stored it. A restarted
+//!   node delivers the remaining ones, so a crash can repeat an event, but does not lose it.
 //! - Before the response, the controller has stored the event, or its file is synced.
 //!
 //! Format: each line of a file is a version of its event, in JSON. The last complete one counts.
+
+mod slot_file;
 
 use std::{
     io,
@@ -15,13 +17,15 @@ use std::{
 };
 
 use pagefork_membership::Cluster;
-use pagefork_platform::{Environment, FileSystem, IoMode};
+use pagefork_platform::{Environment, FileSystem};
 use pagefork_protocol::audit::{AppendAuditEvents, AuditEvent};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use tokio::{
     sync::{mpsc, oneshot},
     time,
 };
+
+use self::slot_file::{SlotFile, open_or_create_file};
 
 const MAX_QUEUED_EVENTS: usize = 16_384;
 const MAX_BATCH_EVENTS: usize = 512;
@@ -33,7 +37,9 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct AuditQueue {
     environment: Environment,
+    /// Has a file for each event that the controller has not stored within [`DELIVERY_TIMEOUT`].
     directory: PathBuf,
+    slots: SlotFile,
     /// Each event has a channel that closes once the controller has stored it.
     sender: mpsc::Sender<(AuditEvent, oneshot::Sender<()>)>,
     dropped_events: Counter,
@@ -70,10 +76,19 @@ impl AuditQueue {
         let help = "Audit events that only this node's log holds, because the queue was full";
         registry.register("pagefork_audit_events_dropped", help, dropped_events.clone());
         let directory = data_directory.join("audit");
-        let queue = Arc::new(Self { environment, directory, sender, dropped_events });
+        let (slots, interrupted_events) =
+            SlotFile::open(environment.clone(), data_directory.join("audit-slots")).await;
+        let queue = Arc::new(Self { environment, directory, slots, sender, dropped_events });
         for (file_name, event) in queue.access_directory(read_events).await.unwrap_or_default() {
             let (queue, delivery) = (queue.clone(), event.map(|event| queue.enqueue_event(event)));
             tokio::spawn(async move { queue.remove_delivered_file(file_name, delivery).await });
+        }
+        for (slot_index, event) in interrupted_events {
+            let (queue, delivery) = (queue.clone(), queue.enqueue_event(event));
+            tokio::spawn(async move {
+                let _ = delivery.await;
+                queue.slots.free_slot(slot_index);
+            });
         }
         queue
     }
@@ -83,20 +98,20 @@ impl AuditQueue {
         let (start_sender, start_receiver) = oneshot::channel();
         // A task, so that a disconnect cancels no step.
         tokio::spawn(async move {
-            let file_name =
-                format!("{:020}-{:016x}", event.time.0, self.environment.random.generate_u64());
-            self.append_version(&file_name, &event, false).await;
+            let slot_index = self.slots.insert_event(&event).await;
             let (completion, final_version): (EventCompletion, _) = oneshot::channel();
             drop(start_sender.send(completion));
             let mut pending_delivery = None;
             if let Ok((event, _durability_sender)) = final_version.await {
                 let mut delivery = self.enqueue_event(event.clone());
                 if time::timeout(DELIVERY_TIMEOUT, &mut delivery).await.is_err() {
-                    self.append_version(&file_name, &event, true).await;
-                    pending_delivery = Some(delivery);
+                    pending_delivery = Some((self.write_event_file(&event).await, delivery));
                 }
             }
-            self.remove_delivered_file(file_name, pending_delivery).await;
+            self.slots.free_slot(slot_index);
+            if let Some((file_name, delivery)) = pending_delivery {
+                self.remove_delivered_file(file_name, Some(delivery)).await;
+            }
         });
         start_receiver.await.expect("the task sends the completion")
     }
@@ -110,20 +125,20 @@ impl AuditQueue {
         delivery
     }
 
-    async fn append_version(&self, file_name: &str, event: &AuditEvent, needs_sync: bool) {
-        let line = format!("\n{}", serde_json::to_string(event).expect("an event has no map"));
-        let path = self.directory.join(file_name);
+    /// Returns the name of the synced file.
+    async fn write_event_file(&self, event: &AuditEvent) -> String {
+        let file_name =
+            format!("{:020}-{:016x}", event.time.0, self.environment.random.generate_u64());
+        let line = serde_json::to_vec(event).expect("an event has no map");
+        let path = self.directory.join(&file_name);
         self.access_directory(move |file_system, directory| {
-            let file = (file_system.open_file(&path, IoMode::Buffered))
-                .or_else(|_| file_system.create_file(&path, IoMode::Buffered))?;
-            file.write_all_at(line.as_bytes(), file.get_length()?)?;
-            if needs_sync {
-                file.sync_data()?;
-                file_system.sync_directory(directory)?;
-            }
-            Ok(())
+            let file = open_or_create_file(file_system, &path)?;
+            file.write_all_at(&line, 0)?;
+            file.sync_data()?;
+            file_system.sync_directory(directory)
         })
         .await;
+        file_name
     }
 
     async fn remove_delivered_file(
