@@ -65,7 +65,7 @@ impl QueryRoutes {
     }
 }
 
-fn hash_node(seed: u64, node_id: NodeId) -> u64 {
+pub(crate) fn hash_node(seed: u64, node_id: NodeId) -> u64 {
     mix_bits(seed ^ u64::from(node_id.0))
 }
 

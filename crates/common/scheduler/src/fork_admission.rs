@@ -38,6 +38,10 @@ const TENANT_TARGET_FACTOR: f64 = 1.5;
 const FORK_COUNT_DECAY_SECONDS: f64 = 2.0;
 /// The weight of one fork in [`ForkAdmission::typical_fork_count`].
 const TYPICAL_COUNT_WEIGHT: f64 = 0.02;
+/// The time constant of [`ForkAdmission::load_level`].
+const LOAD_LEVEL_SECONDS: f64 = 0.5;
+/// Bounds each sample of that level, so that it recovers soon after a stall.
+const MAX_LOAD_LEVEL: f64 = 3.0;
 
 /// The start delays of one tenant since the last update.
 struct DelaySamples {
@@ -61,6 +65,8 @@ pub struct ForkAdmission {
     fork_counts: FxHashMap<TenantId, f64>,
     /// The mean, over recently admitted forks, of their tenant's entry in `fork_counts`.
     typical_fork_count: f64,
+    /// The moving average of the median tenant's queueing delay, divided by its target.
+    load_level: f64,
 }
 
 impl ForkAdmission {
@@ -75,6 +81,7 @@ impl ForkAdmission {
             tenant_rates: FxHashMap::default(),
             fork_counts: FxHashMap::default(),
             typical_fork_count: 1.0,
+            load_level: 0.0,
         }
     }
 
@@ -91,6 +98,12 @@ impl ForkAdmission {
         samples.count += 1.0;
         samples.sum_seconds += seconds;
         samples.min_seconds = samples.min_seconds.min(seconds);
+    }
+
+    /// Returns the queueing delay divided by its target, and whether a fork may be refused now or soon.
+    pub fn measure_load(&mut self, now: Instant) -> (f64, bool) {
+        self.update_rates(now);
+        (self.load_level, self.node_rate.has_pressure() || !self.tenant_rates.is_empty())
     }
 
     /// Returns whether the fork may proceed, and counts it if so.
@@ -160,6 +173,10 @@ impl ForkAdmission {
                 tenant_pressures.insert(tenant_id, pressure);
             }
         }
+        // A few slow reads on an idle node are no load.
+        let level = compute_lower_median(&mut delay_ratios).min(node_queue_length);
+        self.load_level +=
+            (level.min(MAX_LOAD_LEVEL) - self.load_level) * (seconds / LOAD_LEVEL_SECONDS).min(1.0);
         // A single tenant's delay may come from a queue of its own, so only that tenant's limit reacts to it.
         if delay_ratios.len() == 1 {
             delay_ratios.clear();
@@ -267,7 +284,10 @@ mod tests {
                 "factor={factor} max_delay={:?}",
                 outcome.max_delay
             );
+            let (level, may_refuse_forks) = node.admission.measure_load(node.now);
+            assert!(level > 0.5 && may_refuse_forks, "level={level}");
             node.run_load(&[100; 5], 5);
+            assert!(node.admission.measure_load(node.now).0 < 0.1);
             assert_eq!(node.run_load(&[190; 5], 10).refusal_count, 0);
         }
     }

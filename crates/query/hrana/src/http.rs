@@ -22,8 +22,8 @@ use tokio::time::{self, Duration};
 use crate::{
     Service,
     client_kind::ClientKind,
+    forwarding::route_request,
     http_message::{HttpRequest, Reply},
-    http_stream::serve_request,
     limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
     path::{
         DatabasePath, create_ambiguity_error, may_lack_last_segment, parse_database_path,
@@ -106,7 +106,7 @@ async fn serve_endpoint(
         false => None,
     };
     let request = HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
-    let mut reply = serve_request(service, request).await?;
+    let mut reply = route_request(service, request).await?;
     if parts.version == Version::HTTP_10
         && let Some(chunks) = reply.remainder.take()
     {

@@ -97,7 +97,7 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
 
 /// Of a body that is too long to parse outside its tenant's share of the CPU, reads only the first field,
 /// which is the baton in the requests of the stock clients.
-fn may_continue_transaction(service: &Service, request: &HttpRequest) -> bool {
+pub fn may_continue_transaction(service: &Service, request: &HttpRequest) -> bool {
     const MAX_PARSED_BYTES: usize = 128 * 1024;
 
     #[derive(Deserialize)]

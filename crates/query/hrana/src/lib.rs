@@ -32,13 +32,14 @@ use std::sync::Arc;
 
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
 use pagefork_auth::{Authenticator, TokenLease};
-use pagefork_membership::Cluster;
+use pagefork_membership::{Cluster, Homes};
 use pagefork_protocol::tenant::Position;
 use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::SqliteEngine;
 use pagefork_store_client::{BranchAddress, TenantQuota};
 use pagefork_types::RequestScope;
 pub use path::format_branch_path;
+use prometheus_client::metrics::counter::Counter;
 pub use session_url::PublicOrigin;
 use tokio::time::{self, Duration};
 use tokio_util::task::TaskTracker;
@@ -54,6 +55,9 @@ pub struct HranaConfig {
     pub engine: SqliteEngine,
     pub authenticator: Authenticator,
     pub cluster: Cluster,
+    pub homes: Arc<Homes>,
+    /// Counts the requests that this node forwards to their branch's home.
+    pub home_requests: Counter,
     /// The address at which other nodes reach this one.
     pub address: String,
     pub public_origin: PublicOrigin,
@@ -68,6 +72,8 @@ struct Service {
     engine: SqliteEngine,
     authenticator: Authenticator,
     cluster: Cluster,
+    homes: Arc<Homes>,
+    home_requests: Counter,
     address: String,
     public_origin: PublicOrigin,
     baton_cipher: BatonCipher,
@@ -118,6 +124,8 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         engine,
         authenticator,
         cluster,
+        homes,
+        home_requests,
         address,
         public_origin,
         join_secret,
@@ -128,6 +136,8 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         engine,
         authenticator,
         cluster,
+        homes,
+        home_requests,
         address,
         public_origin,
         baton_cipher: BatonCipher::new(&join_secret),

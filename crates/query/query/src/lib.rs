@@ -4,6 +4,7 @@
 
 mod console;
 mod limited_input;
+mod node_load;
 mod readiness;
 mod rest;
 mod server;
@@ -16,17 +17,18 @@ use std::sync::Arc;
 use axum::http::Uri;
 use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_hrana::{HranaConfig, PublicOrigin, create_hrana_service};
-use pagefork_membership::NodeContext;
+use pagefork_membership::{Homes, NodeContext};
 use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::{EngineConfig, SqliteEngine};
 use pagefork_store_client::Client;
 use pagefork_types::{Result, ensure};
-use prometheus_client::registry::Registry;
+use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use tokio::net::TcpListener;
 
 pub use crate::shutdown::QueryNode;
 use crate::{
+    node_load::NodeLoadSource,
     readiness::Readiness,
     rest::{AuditQueue, RestState},
     server::{HttpMetrics, HttpServer},
@@ -119,7 +121,21 @@ pub async fn start_query_node(
     let postgres = PostgresService::new(postgres_config, router, &mut registry);
     let shutdown = ShutdownState::default();
     let engine = SqliteEngine::new(client.clone(), engine_config)?;
+    let readiness =
+        Arc::new(Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone()));
+    let load_source = NodeLoadSource {
+        readiness: readiness.clone(),
+        client: client.clone(),
+        engine: engine.clone(),
+    };
+    let homes =
+        Homes::new(environment.clone(), cluster.clone(), address.clone(), load_source, router);
+    let home_requests = Counter::default();
+    let help = "SQLite requests that this node forwarded to their branch's home";
+    registry.register("pagefork_requests_forwarded_to_home", help, home_requests.clone());
     let hrana_config = HranaConfig {
+        homes: homes.clone(),
+        home_requests,
         engine: engine.clone(),
         authenticator: authenticator.clone(),
         cluster: cluster.clone(),
@@ -133,7 +149,6 @@ pub async fn start_query_node(
         memory_budget_bytes: get_share_bytes(REQUEST_SHARE),
     };
     client.start_storage_monitor(address.clone());
-    let readiness = Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone());
     let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
     let hrana = create_hrana_service(hrana_config, router);
     let server = HttpServer::new(
@@ -155,7 +170,7 @@ pub async fn start_query_node(
         postgres: postgres.clone(),
         public_url,
         url_prefix,
-        routes: Default::default(),
+        homes,
         registry,
         readiness,
     };

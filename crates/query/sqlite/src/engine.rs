@@ -91,6 +91,11 @@ impl SqliteEngine {
         self.0.fork_admission.lock().try_admit_fork(Instant::now(), tenant_id)
     }
 
+    /// See [`ForkAdmission::measure_load`].
+    pub fn measure_load(&self) -> (f64, bool) {
+        self.0.fork_admission.lock().measure_load(Instant::now())
+    }
+
     pub fn get_tenant_quota(&self, tenant_id: TenantId) -> TenantQuota {
         self.0.client.get_tenant_quota(tenant_id)
     }

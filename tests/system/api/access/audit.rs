@@ -83,6 +83,33 @@ async fn deliver_the_event_of_a_killed_query_node() {
 }
 
 #[tokio::test]
+async fn deliver_the_event_of_an_interrupted_request() {
+    let cluster = start_cluster().await;
+    let owner =
+        cluster.create_client(1, &create_tenant(&cluster.client, "acme", "marker").await.token);
+    let (log_ids, query_id) =
+        (cluster.list_node_ids(NodeRole::Log), cluster.list_node_ids(NodeRole::Query)[1]);
+    owner.get_branch("acme", "target").await.unwrap();
+    log_ids.iter().for_each(|&node_id| cluster.pause_node(node_id).unwrap());
+    let kill_query_node = async {
+        let path = cluster.get_node(query_id).data_dir.join("audit-slots");
+        let has_event =
+            async || std::fs::read_to_string(&path).is_ok_and(|it| it.contains("/target"));
+        wait_until(has_event, TEST_TIMEOUT).await;
+        cluster.kill_node(query_id).await;
+    };
+    tokio::join!(owner.delete_branch("acme", "target", false), kill_query_node).0.unwrap_err();
+    log_ids.iter().for_each(|&node_id| cluster.resume_node(node_id).unwrap());
+    cluster.start_node(query_id).await.unwrap();
+    let expected_action = "DELETE /v1/tenants/acme/branches/target outcome_unknown".to_owned();
+    wait_until(
+        async || list_actions(&cluster.client).await.contains(&expected_action),
+        TEST_TIMEOUT,
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn normalize_the_path_and_query_of_an_event() {
     let cluster = start_cluster().await;
     let admin = &cluster.client;

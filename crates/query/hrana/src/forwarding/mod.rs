@@ -1,8 +1,9 @@
-//! Forwards an HTTP request to the query node that holds its stream.
+//! Forwards an HTTP request to the query node that holds its stream, or to its branch's home.
 //!
 //! The forwarding node polls for the parts of the reply, and cancels it when its client leaves. The other
 //! node also abandons a reply that is no longer polled, so a query stops when the forwarding node fails.
 
+mod home;
 mod routes;
 
 use bytes::Bytes;
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{self, Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
-pub use self::routes::add_routes;
+pub use self::{home::route_request, routes::add_routes};
 use crate::{
     Service,
     client_kind::ClientKind,
@@ -153,9 +154,18 @@ pub async fn forward_request(
     node_address: String,
     request: &HttpRequest,
 ) -> Result<Reply> {
+    let partition_id = request.target.branch.tenant_id.get_partition_id();
+    let node_address = service.cluster.find_node_route(node_address, partition_id).await;
+    send_request(service, node_address, request).await
+}
+
+/// Like [`forward_request`], without the search for a route.
+async fn send_request(
+    service: &Service,
+    node_address: String,
+    request: &HttpRequest,
+) -> Result<Reply> {
     let BranchAddress { tenant_id, principal, name } = request.target.branch.clone();
-    let node_address =
-        service.cluster.find_node_route(node_address, tenant_id.get_partition_id()).await;
     let mut remote_reply = RemoteReply {
         cluster: service.cluster.clone(),
         node_address,
@@ -231,7 +241,7 @@ impl RemoteReply {
 fn convert_lost_reply_error(cause: Error) -> Error {
     error!(
         OutcomeUnknown,
-        "the request was forwarded to the query node that holds the stream, and may or may not \
+        "the request was forwarded to another query node, and may or may not \
          have been applied: {cause}"
     )
 }

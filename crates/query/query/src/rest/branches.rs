@@ -38,7 +38,7 @@ type BranchPath = (String, String);
         (status = 201, description = "The new branch", body = Branch),
         (status = 200, description = "The existing branch, for `if_not_exists`", body = Branch)))]
 pub(super) async fn create_branch(
-    RestRequest { context, path: tenant, body, .. }: RestRequest<String, CreateBranchRequest>,
+    RestRequest { mut context, path: tenant, body, .. }: RestRequest<String, CreateBranchRequest>,
 ) -> RestResult<(StatusCode, Json<Branch>)> {
     let fork = Fork {
         name: body.name.map(check_name).transpose()?,
@@ -47,7 +47,7 @@ pub(super) async fn create_branch(
         ttl_seconds: body.ttl_seconds,
         if_not_exists: body.if_not_exists,
     };
-    context.admit_fork(&tenant).await?;
+    context.admit_fork(&tenant, &fork).await?;
     let record = if body.replace { Record::ReplaceBranch(fork) } else { Record::Fork(fork) };
     append_branch_record(&context, &tenant, record).await
 }

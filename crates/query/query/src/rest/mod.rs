@@ -41,7 +41,7 @@ use axum::{
 };
 use pagefork_api::ErrorBody;
 use pagefork_auth::Authenticator;
-use pagefork_membership::Cluster;
+use pagefork_membership::{Cluster, Homes};
 use pagefork_platform::Environment;
 use pagefork_postgres::PostgresService;
 use pagefork_sqlite::SqliteEngine;
@@ -80,9 +80,9 @@ pub(crate) struct RestState {
     pub url_prefix: &'static str,
     /// The URL that the node published at its start. After a removal, the cluster map lacks it.
     pub initial_url: Option<String>,
-    pub routes: routing::RouteCache,
+    pub homes: Arc<Homes>,
     pub registry: Registry,
-    pub readiness: Readiness,
+    pub readiness: Arc<Readiness>,
 }
 
 #[derive(OpenApi)]

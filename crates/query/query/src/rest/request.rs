@@ -11,10 +11,11 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use pagefork_api::{OVERLOADED_CODE, PRECONDITION_HEADER, Precondition};
 use pagefork_auth::{Access, TokenLease, parse_bearer_token};
 use pagefork_hrana::format_branch_path;
+use pagefork_membership::ForkHome;
 use pagefork_protocol::{
     directory::{StoreTenantRefusal, check_tenant_id},
     lookup::{GetBranch, GetTenant, SegmentInfo},
-    record::{BranchCondition, BranchPrecondition, IdempotencyKey, Record, RecordOutcome},
+    record::{BranchCondition, BranchPrecondition, Fork, IdempotencyKey, Record, RecordOutcome},
     tenant::{BranchInfo, Engine, Principal, TenantInfo},
 };
 use pagefork_types::{
@@ -142,12 +143,14 @@ pub(super) struct RequestContext {
     pub state: Arc<RestState>,
     pub headers: HeaderMap,
     audit_note: Option<Arc<AuditNote>>,
+    /// Set by [`Self::admit_fork`].
+    fork_home: Option<ForkHome>,
 }
 
 impl RequestContext {
     pub fn new(state: Arc<RestState>, parts: &mut Parts) -> Self {
         let headers = std::mem::take(&mut parts.headers);
-        Self { state, headers, audit_note: parts.extensions.remove() }
+        Self { state, headers, audit_note: parts.extensions.remove(), fork_home: None }
     }
 
     pub async fn wait_for_keys(&self) -> Result<()> {
@@ -198,7 +201,7 @@ impl RequestContext {
 
     pub fn list_query_urls(&self, tenant_id: TenantId) -> Vec<String> {
         let base_url = self.get_base_url();
-        let mut urls = self.state.list_preferred_urls(tenant_id, &base_url);
+        let mut urls = self.state.list_preferred_urls(tenant_id, None, &base_url);
         // Nodes behind one proxy share a URL.
         urls.dedup();
         if urls.is_empty() { vec![base_url] } else { urls }
@@ -213,7 +216,8 @@ impl RequestContext {
         has_nested_name: bool,
     ) -> String {
         let base_url = self.get_base_url();
-        let preferred_url = self.state.choose_branch_base_url(tenant_id, branch, &base_url);
+        let preferred_url =
+            self.state.choose_branch_base_url(tenant_id, branch, self.fork_home, &base_url);
         if engine == Engine::Sqlite {
             return preferred_url.unwrap_or(base_url)
                 + &format_branch_path(tenant, branch, has_nested_name);
@@ -346,27 +350,35 @@ impl RequestContext {
         Err(error!(Unavailable, "tenant {tenant:?} was not found, but {cause}; repeat the request"))
     }
 
-    /// Fails with 429 while this node is overloaded, unless the `Idempotency-Key` has an outcome to replay.
-    pub async fn admit_fork(&self, tenant: &str) -> Result<(), RestError> {
+    /// Chooses the fork's home. Fails with 429 if no node admits it, unless the `Idempotency-Key` has an outcome.
+    pub async fn admit_fork(&mut self, tenant: &str, fork: &Fork) -> Result<(), RestError> {
         let (state, key) = (&self.state, idempotency::create_record_key(&self.headers, &())?);
-        let is_admitted = |access: Access| async move {
-            Ok(match key {
-                _ if state.engine.try_admit_fork(access.tenant_id) => true,
+        let reaches_peers = state.is_published_url(&self.get_base_url());
+        let permanent_name = fork.name.as_deref().filter(|_| fork.ttl_seconds.is_none());
+        let find_home = |access @ Access { tenant_id, .. }| async move {
+            let home = match reaches_peers {
+                true => state.homes.place_fork(tenant_id, &fork.parent, permanent_name).await,
+                false => state.engine.try_admit_fork(tenant_id).then_some(ForkHome::Local),
+            };
+            Ok(match key.filter(|_| home.is_none()) {
                 Some(key) => Box::pin(idempotency::find_outcome(state, access, key.key_hash))
                     .await?
-                    .is_some(),
-                None => false,
+                    .map(|_| ForkHome::Local),
+                None => home,
             })
         };
-        match state.authenticator.run_with_access(self.get_token(), tenant, is_admitted).await {
-            Ok(false) => {
-                let message = "this query node is overloaded, and refuses new forks so that the work \
+        match state.authenticator.run_with_access(self.get_token(), tenant, find_home).await {
+            Ok(None) => {
+                let message = "the query nodes are overloaded, and refuse new forks so that the work \
                                on existing branches can finish; repeat the request";
                 Err(RestError::new(StatusCode::TOO_MANY_REQUESTS, OVERLOADED_CODE, message.into()))
             }
             // The fork itself reports a missing tenant, because that must become the key's outcome.
             Err(error) if error.code != ErrorCode::TenantNotFound => Err(error.into()),
-            _ => Ok(()),
+            result => {
+                self.fork_home = result.unwrap_or_default();
+                Ok(())
+            }
         }
     }
 

@@ -1,0 +1,31 @@
+//! The load by which forks are placed on this node.
+
+use std::sync::Arc;
+
+use pagefork_membership::{LocalNode, QueryLoad};
+use pagefork_sqlite::SqliteEngine;
+use pagefork_store_client::Client;
+use pagefork_types::TenantId;
+
+use crate::readiness::Readiness;
+
+pub(crate) struct NodeLoadSource {
+    pub readiness: Arc<Readiness>,
+    pub client: Client,
+    pub engine: SqliteEngine,
+}
+
+impl LocalNode for NodeLoadSource {
+    fn measure_load(&self) -> Option<QueryLoad> {
+        self.readiness
+            .check_is_in_service()
+            .ok()
+            .filter(|()| self.client.is_storage_reachable())?;
+        let (level, may_refuse_forks) = self.engine.measure_load();
+        Some(QueryLoad { level: level as f32, may_refuse_forks })
+    }
+
+    fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
+        self.engine.try_admit_fork(tenant_id)
+    }
+}
