@@ -1,11 +1,15 @@
 //! Decides which replica a read tries first, and when it also tries the next.
 
+mod read_balancer;
+
 use std::time::Duration;
 
 use pagefork_protocol::storage::ReadPages;
 use pagefork_types::{NodeId, SegmentKey};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
+
+use self::read_balancer::ReadBalancer;
 
 /// The bounds of the delay after which an unanswered read is also sent to the next replica.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
@@ -33,6 +37,7 @@ const NODE_DEMOTION_COUNT: usize = 3;
 pub(crate) struct HedgePolicy {
     hedge_delay: Duration,
     hedge_credits: u32,
+    balancer: ReadBalancer,
     nodes: FxHashMap<NodeId, NodeState>,
 }
 
@@ -46,18 +51,25 @@ struct NodeState {
 impl Default for HedgePolicy {
     fn default() -> Self {
         let nodes = FxHashMap::default();
-        Self { hedge_delay: MIN_HEDGE_DELAY, hedge_credits: MAX_HEDGE_CREDITS, nodes }
+        Self {
+            hedge_delay: MIN_HEDGE_DELAY,
+            hedge_credits: MAX_HEDGE_CREDITS,
+            balancer: ReadBalancer::default(),
+            nodes,
+        }
     }
 }
 
 impl HedgePolicy {
-    /// Moves the demoted `replicas` to the end, and returns the read's hedge delay.
+    /// Orders `replicas`, the demoted ones last. Returns the read's hedge delay, and the replica that should cache it.
     pub fn begin_read(
         &mut self,
         request: &ReadPages,
         replicas: &mut [NodeId],
         now: Instant,
-    ) -> Duration {
+    ) -> (Duration, NodeId) {
+        self.balancer.choose_replica(request, replicas, now);
+        let caching_id = replicas[0];
         self.hedge_credits = MAX_HEDGE_CREDITS.min(self.hedge_credits + 1);
         replicas.sort_by_key(|node_id| {
             self.nodes.get(node_id).is_some_and(|node| {
@@ -66,7 +78,7 @@ impl HedgePolicy {
                     || demotions.any(|(segment, _)| *segment == request.segment)
             })
         });
-        self.get_hedge_delay(request)
+        (self.get_hedge_delay(request), caching_id)
     }
 
     fn get_hedge_delay(&self, request: &ReadPages) -> Duration {
@@ -80,6 +92,8 @@ impl HedgePolicy {
             true => MAX_HEDGE_DELAY.min(self.hedge_delay + step * LATE_RESPONSE_WEIGHT),
             false => MIN_HEDGE_DELAY.max(self.hedge_delay - step),
         };
+        // One stall must not move reads to a cold replica.
+        self.balancer.record_latency(node_id, (now - send_time).min(self.hedge_delay), now);
         if request.is_bulk() {
             self.nodes.entry(node_id).or_default().bulk_response_time = Some(now);
         }
@@ -137,7 +151,7 @@ mod tests {
             let (mut refused_count, mut hedge_delay) = (0, Duration::ZERO);
             for index in 0..5000 {
                 let latency = Duration::from_micros(round_trip_ms * (1000 + index * 37 % 500));
-                hedge_delay = policy.begin_read(&request, &mut REPLICAS.clone(), Instant::now());
+                hedge_delay = policy.begin_read(&request, &mut REPLICAS.clone(), Instant::now()).0;
                 refused_count += u32::from(latency > hedge_delay && !policy.pay_for_hedge());
                 policy.record_response(&request, REPLICAS[0], Instant::now() - latency);
             }
@@ -145,6 +159,31 @@ mod tests {
             let max_delay = Duration::from_millis((2 * round_trip_ms).max(6));
             assert!(hedge_delay < max_delay, "hedge_delay={hedge_delay:?}");
         }
+    }
+
+    /// Returns the reads of each replica, whose latency in microseconds is `latencies`.
+    async fn count_reads(read_interval: Duration, latencies: [u64; 3]) -> [u32; 3] {
+        let (mut policy, mut read_counts) = (HedgePolicy::default(), [0; 3]);
+        for index in 0..3000 {
+            let request = ReadPages { page_numbers: vec![index * 20], ..create_request() };
+            let (_, node_id) = policy.begin_read(&request, &mut REPLICAS.clone(), Instant::now());
+            let latency = Duration::from_micros(latencies[node_id.0 as usize - 1]);
+            policy.record_response(&request, node_id, Instant::now() - latency);
+            read_counts[node_id.0 as usize - 1] += 1;
+            tokio::time::advance(read_interval).await;
+        }
+        read_counts
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn share_only_a_hot_segment_of_a_slow_replica() {
+        let [hot_interval, quiet_interval] = [1, 100].map(Duration::from_millis);
+        assert_eq!(count_reads(quiet_interval, [4000, 300, 300]).await, [3000, 0, 0]);
+        assert_eq!(count_reads(hot_interval, [400, 200, 200]).await, [3000, 0, 0]);
+        let read_counts = count_reads(hot_interval, [4000, 300, 300]).await;
+        assert!(read_counts.iter().all(|&count| count > 800), "{read_counts:?}");
+        let read_counts = count_reads(hot_interval, [4000, 4000, 300]).await;
+        assert!(read_counts[1] < 10 && read_counts[2] > 1600, "{read_counts:?}");
     }
 
     #[tokio::test(start_paused = true)]

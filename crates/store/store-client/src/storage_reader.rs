@@ -121,10 +121,10 @@ impl ReadChannel {
         replicas: &mut [NodeId],
     ) -> Result<Vec<Bytes>> {
         let start_time = Instant::now();
-        let preferred_id = replicas[0];
-        let hedge_delay = self.policy.lock().begin_read(request, replicas, start_time);
+        let (hedge_delay, caching_id) =
+            self.policy.lock().begin_read(request, replicas, start_time);
         let (mut attempt, (sender, hedge_signal)) = (
-            self.send_attempt(replicas[0], request, replicas[0] != preferred_id),
+            self.send_attempt(replicas[0], request, replicas[0] != caching_id),
             oneshot::channel(),
         );
         let _ = self.hedge_deadlines.send((start_time + hedge_delay, sender));
