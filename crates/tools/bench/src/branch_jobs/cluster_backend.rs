@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -24,6 +24,7 @@ use pagefork_sdk::{
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
+use tokio::time::Instant;
 use tokio_postgres::error::SqlState;
 
 use super::{
@@ -45,6 +46,8 @@ use crate::{
 pub const INSTANCE_ROLE: &str = "postgres";
 /// A paused query node must not delay the next window for long.
 const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
+/// Only a `Host` header. No connection is opened to it.
+const BALANCER_HOST: &str = "balancer.invalid";
 const MAX_CONCURRENT_DELETION_COUNT: usize = 16;
 
 pub struct ClusterBackend {
@@ -58,6 +61,12 @@ pub struct ClusterBackend {
     engine: Engine,
     postgres_version: Option<u8>,
     follows_urls: bool,
+    /// Counts the requests, with `--round-robin`.
+    round_robin_counter: Option<AtomicUsize>,
+    /// The query node that clients know only from the `url` of a fork.
+    unlisted_node_index: RwLock<Option<usize>>,
+    /// When a fork's `url` last named that node.
+    last_placement_time: Mutex<Option<Instant>>,
     page_reads: Mutex<PageReadTotals>,
     /// `None` for a cluster that the benchmark did not start.
     cluster: Option<Arc<TemporaryCluster>>,
@@ -97,6 +106,9 @@ impl ClusterBackend {
             engine: Engine::Sqlite,
             postgres_version: None,
             follows_urls: false,
+            round_robin_counter: None,
+            unlisted_node_index: RwLock::default(),
+            last_placement_time: Mutex::default(),
             page_reads: Mutex::default(),
             cluster,
             operation_counters: Vec::new(),
@@ -109,6 +121,31 @@ impl ClusterBackend {
 
     pub fn with_url_routing(self, follows_urls: bool) -> Self {
         Self { follows_urls, ..self }
+    }
+
+    pub fn with_round_robin(mut self, is_enabled: bool) -> Self {
+        if is_enabled {
+            self.round_robin_counter = Some(AtomicUsize::new(0));
+            self.http_clients.iter_mut().for_each(|client| client.host = BALANCER_HOST.into());
+        }
+        self
+    }
+
+    /// From now on, the tenant's first query node receives only the requests of the forks whose `url` names it.
+    /// Returns its index.
+    pub fn unlist_first_node(&self, tenant: &str) -> usize {
+        *self.unlisted_node_index.write().insert(self.get_access(tenant).node_indexes.lock()[0])
+    }
+
+    pub fn take_last_placement_time(&self) -> Option<Instant> {
+        self.last_placement_time.lock().take()
+    }
+
+    /// Returns `node_index`, or the next one if its node is unlisted.
+    fn skip_unlisted_node(&self, node_index: usize) -> usize {
+        let is_unlisted =
+            *self.unlisted_node_index.read() == Some(node_index % self.http_clients.len());
+        node_index + usize::from(is_unlisted)
     }
 
     /// Adds [`crate::usage::RoleUsage::operations`] to the samples of a temporary cluster.
@@ -179,9 +216,13 @@ impl ClusterBackend {
             Some(_) => client.get_metrics().await,
             None => client.with_timeout(METRICS_TIMEOUT).get_metrics().await,
         };
-        let responses = join_all(self.admin_clients.iter().map(get_metrics)).await;
+        let node_indexes = 0..self.admin_clients.len();
+        let node_indexes =
+            Vec::from_iter(node_indexes.filter(|&it| self.skip_unlisted_node(it) == it));
+        let clients = Vec::from_iter(node_indexes.iter().map(|&index| &self.admin_clients[index]));
+        let responses = join_all(clients.into_iter().map(get_metrics)).await;
         let mut totals = self.page_reads.lock();
-        for (node_index, response) in responses.into_iter().enumerate() {
+        for (node_index, response) in node_indexes.into_iter().zip(responses) {
             match response {
                 Ok(metrics) => {
                     totals.record_node(node_index, PageReadHistogram::parse_metrics(&metrics)?)
@@ -216,13 +257,24 @@ impl ClusterBackend {
         method: &'static str,
         path: &[&str],
         json: Option<&(impl Serialize + Sync)>,
-        decode_response: impl FnOnce(HttpResponse) -> Result<T, ApiError>,
+        mut decode_response: impl FnMut(HttpResponse) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
         let access = self.get_access(branch.tenant);
-        let request = HttpRequest { method, path, token: &access.token, json };
-        self.http_clients[branch.node_index % self.http_clients.len()]
-            .send_request(request, decode_response)
-            .await
+        let mut node_index = (self.round_robin_counter.as_ref())
+            .map_or(branch.node_index, |counter| counter.fetch_add(1, Ordering::Relaxed));
+        loop {
+            let request = HttpRequest { method, path, token: &access.token, json };
+            let client = &self.http_clients[node_index % self.http_clients.len()];
+            match client.send_request(request, &mut decode_response).await {
+                // The manual tells the client of a failed home to use the same path on another node.
+                Err(ApiError::Connect { .. })
+                    if self.skip_unlisted_node(node_index) != node_index =>
+                {
+                    node_index += 1
+                }
+                result => return result,
+            }
+        }
     }
 }
 
@@ -260,10 +312,14 @@ impl Backend for ClusterBackend {
         let mut indexes = self.get_access(tenant).node_indexes.lock().clone();
         // In a small cluster, `query_urls` names only the node that answered.
         if indexes.len() < 2 {
-            return choose_any_node(random_index, excluded_index);
+            return self.skip_unlisted_node(choose_any_node(random_index, excluded_index));
         }
         indexes.retain(|&index| Some(index) != excluded_index);
-        indexes[random_index % indexes.len()]
+        let node_index = self.skip_unlisted_node(indexes[random_index % indexes.len()]);
+        match Some(node_index % self.http_clients.len()) == excluded_index {
+            true => self.skip_unlisted_node(node_index + 1),
+            false => node_index,
+        }
     }
 
     async fn fork_branch(
@@ -285,6 +341,9 @@ impl Backend for ClusterBackend {
             true => self.find_node_index(branch, &fork.url)?,
             false => branch.node_index,
         };
+        if self.skip_unlisted_node(node_index) != node_index {
+            *self.last_placement_time.lock() = Some(Instant::now());
+        }
         self.refresh_query_urls(branch.tenant, node_index);
         Ok(ForkAnswer { position: fork.fork_lsn.into(), node_index })
     }
@@ -312,7 +371,7 @@ impl Backend for ClusterBackend {
         let path = ["/db/", branch.tenant, "/", branch.name, "/v3/pipeline"];
         let decode_response = |it: HttpResponse| {
             let mut encoded: EncodedPipelineResponse = parse_json_body(it.status, it.body)?;
-            if let Some(session) = session {
+            if let Some(session) = &mut session {
                 session.baton = encoded.baton.take();
             }
             encoded.decode_results(requests, it.lsn)
@@ -334,6 +393,7 @@ impl Backend for ClusterBackend {
         branch: BranchRef<'_>,
         page_number: u32,
     ) -> Option<Result<Bytes, JobError>> {
+        let branch = BranchRef { node_index: self.skip_unlisted_node(branch.node_index), ..branch };
         let page =
             self.get_client(branch).read_page(branch.tenant, branch.name, page_number, None).await;
         Some(page.map_err(JobError::from))

@@ -36,6 +36,9 @@ use crate::{
 
 const WINDOW_DURATION: Duration = Duration::from_secs(1);
 const MAX_COMMIT_GAP_MS: f64 = 1000.0;
+const MAX_PLACEMENT_MS: f64 = 1000.0;
+/// A killed home ends its requests and open transactions. They belong to at most the arrivals of this time.
+const MAX_INTERRUPTED_JOB_SECONDS: f64 = 0.2;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The jobs that arrive while a partition has no leader wait, and are not refused.
 const MAX_ACTIVE_JOB_SECONDS: f64 = 4.0;
@@ -82,6 +85,9 @@ struct FaultFigures {
     /// Jobs and probes that failed or were refused, of those that arrived in the measured time.
     errors: u64,
     max_commit_gap_ms: f64,
+    /// From the failure of a home to the last fork whose `url` named it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_placement_ms: Option<f64>,
     /// For each second, the upper bound of the histogram bucket. `None` if no read reached storage.
     page_read_p99_ms: Vec<Option<f64>>,
     /// For each second, of the jobs that arrived in it.
@@ -99,6 +105,8 @@ struct FaultRun {
 struct Failover {
     cluster: TemporaryCluster,
     client: ApiClient,
+    backend: Arc<ClusterBackend>,
+    home_index: usize,
     probes: CommitProbes,
     generator: LoadGenerator,
     rate: f64,
@@ -116,6 +124,10 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     if faults.contains(&Fault::LoseStorage) {
         cluster_options.storage_nodes = cluster_options.storage_nodes.max(4);
     }
+    let has_home_fault = faults.iter().any(|fault| fault.get_role() == Some(NodeRole::Query));
+    if has_home_fault {
+        cluster_options.query_nodes = cluster_options.query_nodes.max(4);
+    }
     // No temporary fault lasts long enough for a replacement.
     let replacement_option = format!("--replacement-timeout-seconds={}", options.fault_seconds);
     cluster_options.controller_options.push(replacement_option);
@@ -124,22 +136,26 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
 
     let description = cluster.nodes.get_description();
     let (urls, token) = (&description.query_urls, &description.admin_token);
-    let client = ApiClient::new(&description.url, token)?;
-    let probes = CommitProbes::create(client.clone()).await?;
     // Without the cluster, the backend samples no process, so a node may be down.
     let backend = ClusterBackend::new(urls, token, STANDARD_RETENTION_SECONDS, None)?;
-    let backend = Arc::new(backend.with_engine(options.data_set.engine, None)).select_protocol();
+    let backend = Arc::new(
+        backend.with_engine(options.data_set.engine, None).with_url_routing(has_home_fault),
+    );
+    let job_backend = backend.clone().select_protocol();
     let seed = options.generator.seed;
     let tenants = create_tenants(&options.data_set, options.depth.into(), seed);
     eprintln!("Loading {} tenants", tenants.len());
-    let data_bytes = load_tenants(&*backend, &tenants).await?;
+    let data_bytes = load_tenants(&*job_backend, &tenants).await?;
+    let home_index = if has_home_fault { backend.unlist_first_node(&tenants[0].name) } else { 0 };
+    let client = ApiClient::new(&urls[(home_index + 1) % urls.len()], token)?;
+    let probes = CommitProbes::create(client.clone()).await?;
 
     let early_end = CancellationToken::new();
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();
     let max_active_jobs = MIN_ACTIVE_JOBS.max((options.rate * MAX_ACTIVE_JOB_SECONDS) as usize);
     let context = JobContext {
         data_set: options.data_set.clone(),
-        backend,
+        backend: job_backend,
         request_timeout: REQUEST_TIMEOUT,
         tenants,
         lifetime_scale: options.lifetime_scale,
@@ -149,7 +165,8 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     };
     let generator = LoadGenerator::new(Arc::new(context), &options.generator)?;
     let FailoverOptions { rate, fault_seconds, .. } = options;
-    let mut failover = Failover { cluster, client, probes, generator, rate, fault_seconds };
+    let mut failover =
+        Failover { cluster, client, backend, home_index, probes, generator, rate, fault_seconds };
     eprintln!("Warming up");
     failover
         .generator
@@ -166,7 +183,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
         bail!("{} wrong answers, such as {first}", totals.wrong_answer_count);
     }
     let faults: Vec<_> = runs.into_iter().map(FaultRun::add_job_errors).collect();
-    let targets = faults.iter().flat_map(FaultFigures::list_targets).collect();
+    let targets = faults.iter().flat_map(|figures| figures.list_targets(rate)).collect();
     let figures = FailoverFigures {
         rate,
         data_bytes,
@@ -190,10 +207,11 @@ impl Failover {
         eprintln!("Fault: {}", fault.get_name());
         let duration = WINDOW_DURATION * self.fault_seconds;
         let is_over = CancellationToken::new();
+        let mut last_placement_ms = None;
         let inject_fault = async {
             time::sleep(duration).await;
             let mut restoration = None;
-            match fault.choose_node(nodes).await? {
+            match fault.choose_node(nodes, self.home_index).await? {
                 None => time::sleep(duration).await,
                 Some(node_id) if fault == Fault::LoseStorage => {
                     let address = nodes.get_node(node_id).address;
@@ -208,6 +226,15 @@ impl Failover {
                     restoration = Some(
                         measure_restoration(client, node_id, store.segment_count, bytes).await?,
                     );
+                }
+                Some(node_id) if fault.get_role() == Some(NodeRole::Query) => {
+                    let start = Instant::now();
+                    let get_placement_time = async {
+                        time::sleep(duration).await;
+                        Ok(self.backend.take_last_placement_time())
+                    };
+                    let (time, ()) = tokio::try_join!(biased; get_placement_time, fault.inject(nodes, node_id, duration))?;
+                    last_placement_ms = time.map(|time| (time - start).as_secs_f64() * 1000.0);
                 }
                 Some(node_id) => fault.inject(nodes, node_id, duration).await?,
             }
@@ -245,6 +272,7 @@ impl Failover {
             max_commit_gap_ms: max_gap.as_secs_f64() * 1000.0,
             page_read_p99_ms: windows.iter().map(get_page_read_p99).collect(),
             commit_p99_ms: windows.iter().map(get_commit_p99).collect(),
+            last_placement_ms,
             restoration,
         };
         Ok(FaultRun { figures, windows })
@@ -260,7 +288,7 @@ impl FaultRun {
 }
 
 impl FaultFigures {
-    fn list_targets(&self) -> Vec<Target> {
+    fn list_targets(&self, rate: f64) -> Vec<Target> {
         let create_target = |name, value, bound| {
             Target::require_at_most(format!("{} {name}", self.fault.get_name()), value, bound)
         };
@@ -278,6 +306,14 @@ impl FaultFigures {
             create_target("worst_second_commit_p99_ms", commit_p99, STANDARD_LATENCY_LIMIT_MS);
         match self.fault.get_role() {
             Some(NodeRole::Storage) => vec![errors, page_reads],
+            Some(NodeRole::Query) => vec![
+                create_target("errors", self.errors as f64, rate * MAX_INTERRUPTED_JOB_SECONDS),
+                create_target(
+                    "last_placement_ms",
+                    self.last_placement_ms.unwrap_or(f64::NAN),
+                    MAX_PLACEMENT_MS,
+                ),
+            ],
             Some(NodeRole::Log) => {
                 vec![
                     errors,

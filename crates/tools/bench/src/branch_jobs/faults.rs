@@ -19,6 +19,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1800);
 pub enum Fault {
     /// The figures to compare the others with.
     None,
+    /// The first query node of the busiest tenant.
+    KillHome,
+    PauseHome,
     KillStorage,
     PauseStorage,
     KillLogLeader,
@@ -40,14 +43,16 @@ impl Fault {
     pub fn get_role(self) -> Option<NodeRole> {
         match self {
             Self::None => None,
+            Self::KillHome | Self::PauseHome => Some(NodeRole::Query),
             Self::KillStorage | Self::PauseStorage | Self::LoseStorage => Some(NodeRole::Storage),
             Self::KillLogLeader | Self::PauseLogLeader => Some(NodeRole::Log),
             Self::KillController | Self::PauseController => Some(NodeRole::Controller),
         }
     }
 
-    /// Returns the current leader of the controller or of the first partition, or the first storage node.
-    pub async fn choose_node(self, nodes: &LocalCluster) -> Result<Option<u32>> {
+    /// Returns the current leader of the controller or of the first partition, the first storage node, or the
+    /// query node at `home_index`.
+    pub async fn choose_node(self, nodes: &LocalCluster, home_index: usize) -> Result<Option<u32>> {
         Ok(Some(match self.get_role() {
             None => return Ok(None),
             Some(role @ NodeRole::Controller) => {
@@ -57,6 +62,7 @@ impl Fault {
             Some(role @ NodeRole::Log) => {
                 find_leader(nodes, role, &CountSegments { partition_id: PartitionId(1) }).await?
             }
+            Some(role @ NodeRole::Query) => nodes.list_node_ids(role)[home_index],
             Some(role) => nodes.list_node_ids(role)[0],
         }))
     }
@@ -70,12 +76,12 @@ impl Fault {
     ) -> Result<()> {
         match self {
             Self::None => Ok(()),
-            Self::KillStorage | Self::KillLogLeader | Self::KillController => {
+            Self::KillHome | Self::KillStorage | Self::KillLogLeader | Self::KillController => {
                 nodes.kill_node(node_id).await;
                 time::sleep(duration).await;
                 nodes.start_node(node_id).await
             }
-            Self::PauseStorage | Self::PauseLogLeader | Self::PauseController => {
+            Self::PauseHome | Self::PauseStorage | Self::PauseLogLeader | Self::PauseController => {
                 nodes.pause_node(node_id)?;
                 time::sleep(duration).await;
                 nodes.resume_node(node_id)

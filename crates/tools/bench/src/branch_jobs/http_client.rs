@@ -68,6 +68,8 @@ struct ResponseHead {
 pub struct HttpClient {
     id: usize,
     uri: Uri,
+    /// The `Host` header.
+    pub host: String,
     tls_connector: Option<TlsConnector>,
 }
 
@@ -79,7 +81,8 @@ impl HttpClient {
         let is_secure = uri.scheme_str() == Some("https");
         let tls_config = is_secure.then(|| create_tls_config(None)).transpose()?;
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        Ok(Self { id, uri, tls_connector: tls_config.map(TlsConnector::from) })
+        let host = uri.authority().map(ToString::to_string).unwrap_or_default();
+        Ok(Self { id, uri, host, tls_connector: tls_config.map(TlsConnector::from) })
     }
 
     /// Passes a 2xx response to `decode_response`, and converts any other to an error.
@@ -150,9 +153,9 @@ impl HttpClient {
             serde_json::to_writer(&mut *buffer, json).expect("request types have only string keys");
         }
         let body_length = buffer.len();
-        let host = self.uri.authority().map_or("", |authority| authority.as_str());
         let start = [request.method, " ", self.uri.path().trim_end_matches('/')];
-        let headers = [" HTTP/1.1\r\nhost: ", host, "\r\nauthorization: Bearer ", request.token];
+        let headers =
+            [" HTTP/1.1\r\nhost: ", &self.host, "\r\nauthorization: Bearer ", request.token];
         for part in start.iter().chain(request.path).chain(&headers) {
             buffer.extend_from_slice(part.as_bytes());
         }

@@ -73,7 +73,10 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
         let backend =
             backend.with_engine(options.data_set.engine, options.postgres.postgres_version);
         anyhow::Ok(Arc::new(
-            backend.with_url_routing(options.follow_urls).with_operation_counters(),
+            backend
+                .with_url_routing(options.follow_urls)
+                .with_round_robin(options.round_robin)
+                .with_operation_counters(),
         ))
     };
     let warn_of_remaining_tenants = |deletion: Result<()>| {

@@ -70,6 +70,9 @@ pub struct BranchJobsOptions {
     // are more query nodes than a tenant's share. See journal/measurements/load-generator.md.
     #[arg(long, conflicts_with = "backend")]
     pub follow_urls: bool,
+    /// Send each HTTP request to the next query node under one host name, as a load balancer does.
+    #[arg(long, conflicts_with_all = ["backend", "follow_urls"])]
+    pub round_robin: bool,
     /// The admin token for --url.
     #[arg(skip = std::env::var("PAGEFORK_TOKEN").ok())]
     pub token: Option<String>,
@@ -160,6 +163,7 @@ impl BranchJobsOptions {
     pub fn check_engine(&self) -> Result<()> {
         let (backend, engine) = (self.backend, self.data_set.engine);
         match (backend, engine) {
+            (_, Engine::Postgres) if self.round_robin => bail!("--round-robin runs only SQLite"),
             (BackendKind::Copy, Engine::Postgres) => bail!("--backend copy runs only SQLite"),
             (BackendKind::Template | BackendKind::Neon, Engine::Sqlite) => {
                 bail!("--backend template and neon require --engine postgres")
