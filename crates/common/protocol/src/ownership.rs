@@ -88,6 +88,8 @@ pub struct RenewNodeLease {
     pub condition: NodeCondition,
     pub replicas: ReplicaReport,
     pub watched_addresses: Vec<String>,
+    /// From the previous response.
+    pub cursor: Option<OwnershipCursor>,
 }
 define_request!(272, RenewNodeLease => NodeLeaseResponse);
 
@@ -107,7 +109,35 @@ pub struct NodeLeaseResponse {
     pub expired_addresses: Vec<String>,
     /// The storage nodes that a query node has recently reported as silent.
     pub suspected_replica_ids: Vec<NodeId>,
+    /// What has ended since the request's `cursor`. With `None` the leader does not know, and any ownership
+    /// may have ended.
+    pub ended_ownerships: Option<Vec<EndedOwnership>>,
+    pub cursor: OwnershipCursor,
 }
+
+/// A deletion, expiry, reset or takeover of an owned timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedOwnership {
+    pub tenant_id: TenantId,
+    /// `None` stands for all of the tenant's timelines.
+    pub timeline_id: Option<TimelineId>,
+}
+
+/// A position in the sequence of ownerships that have ended during one leader's term.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OwnershipCursor {
+    pub term_nonce: u64,
+    pub ended_count: u64,
+}
+
+/// The query node at `address` has refused a connection. Its lease expires at once if it has also missed a
+/// renewal, and refuses the leader's connection too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportClosedPort {
+    pub partition_id: PartitionId,
+    pub address: String,
+}
+define_request!(279, ReportClosedPort => ());
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeCondition {

@@ -11,12 +11,13 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{lookup::GetBranch, tenant::Principal};
 use pagefork_types::{Error, ErrorCode, MAIN_BRANCH, Result, TenantId};
 use tokio::{
-    sync::watch,
+    sync::{Mutex, Notify, watch},
     time::{self, Instant},
 };
 
 /// A token in use is checked again once its confirmation has this age.
 pub(crate) const RENEWAL_AGE: Duration = Duration::from_secs(2);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct RevocationStatus {
@@ -24,6 +25,9 @@ pub(crate) struct RevocationStatus {
     tenant_id: TenantId,
     principal: Principal,
     state: watch::Sender<LookupState>,
+    /// Held by the one session that renews the confirmation for all sessions of the token.
+    renewal_lock: Mutex<()>,
+    refusal: Notify,
 }
 
 #[derive(Default)]
@@ -34,7 +38,8 @@ struct LookupState {
 
 impl RevocationStatus {
     pub fn new(cluster: Cluster, tenant_id: TenantId, principal: Principal) -> Self {
-        Self { cluster, tenant_id, principal, state: watch::Sender::default() }
+        let (state, renewal_lock, refusal) = Default::default();
+        Self { cluster, tenant_id, principal, state, renewal_lock, refusal }
     }
 
     pub fn is_confirmed(&self, max_age: Duration) -> bool {
@@ -63,6 +68,23 @@ impl RevocationStatus {
             }
             self.start_lookup();
             states.changed().await.expect("`self` has the sender");
+        }
+    }
+
+    /// Keeps the confirmation current until the token is refused. Only one of the callers has a timer.
+    pub async fn wait_for_refusal(self: &Arc<Self>) -> Error {
+        let mut renewal_guard = None;
+        loop {
+            let refusal = self.refusal.notified();
+            if let Err(error) = self.wait_for_answer(RENEWAL_AGE).await {
+                return error;
+            }
+            tokio::select! {
+                biased;
+                () = refusal => {}
+                () = time::sleep(POLL_INTERVAL), if renewal_guard.is_some() => {}
+                guard = self.renewal_lock.lock(), if renewal_guard.is_none() => renewal_guard = Some(guard),
+            }
         }
     }
 
@@ -100,5 +122,8 @@ impl RevocationStatus {
             state.is_running = false;
             state.answer = answer.map(|answer| (start_time, answer)).or(state.answer.take());
         });
+        if self.get_refusal().is_some() {
+            self.refusal.notify_waiters();
+        }
     }
 }

@@ -11,12 +11,11 @@ use tokio::time;
 
 use crate::{
     Authenticator,
-    revocations::{RENEWAL_AGE, RevocationStatus},
+    revocations::{POLL_INTERVAL, RevocationStatus},
 };
 
 /// A revoked token must stop working within 5 s.
 const LEASE_DURATION: Duration = Duration::from_millis(4500);
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct TokenLease {
@@ -94,19 +93,11 @@ impl TokenLease {
     /// is deleted. The caller has just checked the token, so the first second costs only a timer.
     pub async fn renew_until_invalid(&self) -> Error {
         time::sleep(POLL_INTERVAL).await;
-        let wait_for_refusal = async {
-            loop {
-                match self.status.wait_for_answer(RENEWAL_AGE).await {
-                    Ok(()) => time::sleep(POLL_INTERVAL).await,
-                    Err(error) => return error,
-                }
-            }
-        };
         Box::pin(async {
             tokio::select! {
                 biased;
                 error = self.authenticator.wait_until_invalid(&self.token) => error,
-                error = wait_for_refusal => error,
+                error = self.status.wait_for_refusal() => error,
             }
         })
         .await

@@ -30,7 +30,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     Service,
     forwarding_protocol::{
-        OpenSession, ReceiveResponseBytes, RenewSession, RouteNumber, SendRequestBytes, SessionId,
+        OpenSession, ReceiveResponseBytes, RenewSessions, RouteNumber, SendRequestBytes, SessionId,
         StreamOffset, WatchSession,
     },
     relay::{PROBE_INTERVAL, RelayBuffer},
@@ -194,8 +194,10 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     router.add_inline_route(service.clone(), |service, request| async move {
         service.forwarded_sessions.watch_session(request).await
     });
-    router.add_route(service.clone(), |service, RenewSession(id)| async move {
-        service.forwarded_sessions.get_session(id).map(|session| session.renewal.notify_one())
+    router.add_route(service.clone(), |service, RenewSessions(mut ids)| async move {
+        let sessions = service.forwarded_sessions.0.lock();
+        ids.retain(|id| sessions.get(id).inspect(|it| it.renewal.notify_one()).is_none());
+        Ok(ids)
     });
 }
 
@@ -283,7 +285,7 @@ mod tests {
         fuzz_request::<OpenSession>();
         fuzz_request::<SendRequestBytes>();
         fuzz_request::<ReceiveResponseBytes>();
-        fuzz_request::<RenewSession>();
+        fuzz_request::<RenewSessions>();
         fuzz_request::<PrepareFork>();
         fuzz_request::<CancelStatements>();
         fuzz_request::<WatchSession>();

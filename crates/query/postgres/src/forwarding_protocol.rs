@@ -28,9 +28,10 @@ define_request!(421, SendRequestBytes => ());
 pub struct ReceiveResponseBytes(pub SessionId, pub StreamOffset);
 define_request!(422, ReceiveResponseBytes => Bytes);
 
+/// Returns those of the sessions that have expired.
 #[derive(Serialize, Deserialize)]
-pub struct RenewSession(pub SessionId);
-define_request!(423, RenewSession => ());
+pub struct RenewSessions(pub Vec<SessionId>);
+define_request!(423, RenewSessions => Vec<SessionId>);
 
 /// Is answered when the session has ended, so that the owner notices the end of the RPC connection.
 #[derive(Serialize, Deserialize)]

@@ -20,6 +20,7 @@ mod installation;
 mod instance;
 mod metrics;
 mod options;
+mod owner_link;
 mod pacing;
 mod protocol_state;
 mod registry;
@@ -57,8 +58,8 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     cancellation::CancelKeys, fork_preparation::SilentOwners, forwarding::ForwardedSessions,
-    metrics::Metrics, registry::Registry, runtime::Runtime, session_request::SessionRequest,
-    start_queue::StartQueue,
+    metrics::Metrics, owner_link::OwnerLinks, registry::Registry, runtime::Runtime,
+    session_request::SessionRequest, start_queue::StartQueue,
 };
 pub use crate::{
     installation::{Installation, find_installations, select_installation},
@@ -110,6 +111,7 @@ struct Service {
     registry: Registry,
     cancel_keys: CancelKeys,
     forwarded_sessions: ForwardedSessions,
+    owner_links: OwnerLinks,
     silent_owners: SilentOwners,
     /// Their forks need no preparation. A tenant's engine never changes.
     sqlite_tenants: Cache<TenantId, ()>,
@@ -154,6 +156,7 @@ impl PostgresService {
             registry: Registry::default(),
             cancel_keys: CancelKeys::new(),
             forwarded_sessions: ForwardedSessions::default(),
+            owner_links: OwnerLinks::default(),
             silent_owners: SilentOwners::default(),
             sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
             metrics: Metrics::register(registry),

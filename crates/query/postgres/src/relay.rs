@@ -36,7 +36,7 @@ const MAX_BUFFER_BYTES: usize = 128 * 1024;
 
 struct Relay<'a> {
     instance: &'a InstanceLease,
-    token: &'a TokenLease<'a>,
+    token: &'a TokenLease,
     protocol: &'a ProtocolState,
     /// The ownership must be confirmed after this time before the next response.
     required_time: Mutex<Option<Instant>>,
@@ -49,7 +49,7 @@ pub async fn relay_session(
     client: &mut impl Stream,
     backend: &mut UnixStream,
     instance: &InstanceLease,
-    token: &TokenLease<'_>,
+    token: &TokenLease,
     protocol: &ProtocolState,
 ) -> Result<()> {
     let (required_time, new_request, probe_request) = Default::default();

@@ -33,6 +33,8 @@ const MAX_FORWARD_COUNT: u8 = 3;
 /// Bounds the attempts to reach an owner whose lease does not expire. After an outage, an expiry takes 10 s.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(30);
 const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// After its instance has ended, a client has this long to read the remaining responses.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Its buffer has one byte, which suffices to notice the end of the connection.
 type ClientStream = BufReader<Box<dyn Stream>>;
@@ -70,7 +72,7 @@ async fn run_session(
     service: &Arc<Service>,
     client: &mut ClientStream,
     request: &SessionRequest,
-    token: &TokenLease<'_>,
+    token: &TokenLease,
     protocol: &ProtocolState,
 ) -> Result<()> {
     let route = run_until_disconnect(client, Box::pin(route_session(service, request))).await?;
@@ -96,7 +98,16 @@ async fn run_session(
         service.cancel_keys.add_key(cancel_key, backend.process.clone(), request.client_ip);
     let _session_count = service.metrics.count_session();
     protocol.send_response(client, &response).await?;
-    relay_session(client, backend.get_stream(), &lease, token, protocol).await
+    let wait_for_drain_timeout = async {
+        let error = server.volume.wait_until_fenced().await;
+        time::sleep(DRAIN_TIMEOUT).await;
+        error
+    };
+    tokio::select! {
+        biased;
+        result = relay_session(client, backend.get_stream(), &lease, token, protocol) => result,
+        error = wait_for_drain_timeout => Err(error),
+    }
 }
 
 /// Cancels `operation` if the client closes its connection before it has sent a request.
@@ -148,6 +159,10 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
                 );
                 failure_count += 1;
                 time::sleep(FORWARDING_RETRY_DELAY).await;
+                service
+                    .client
+                    .report_failed_peer(tenant_id.get_partition_id(), &owner.address)
+                    .await;
                 continue;
             }
             Some(owner) => tracing::info!(

@@ -22,8 +22,4 @@ impl BranchTable {
     pub fn get_branch(&self, volume_id: u64) -> Option<Arc<Branch>> {
         self.0.read().get(&volume_id).cloned()
     }
-
-    pub fn list_branches(&self) -> Vec<Arc<Branch>> {
-        self.0.read().values().cloned().collect()
-    }
 }

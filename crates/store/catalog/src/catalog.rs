@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
+    ownership::EndedOwnership,
     record::{Record, RecordOutcome, SessionGeneration},
     tenant::Principal,
 };
@@ -224,7 +225,11 @@ impl Catalog {
             (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
         let needed_measurement = tenant.needs_storage_measurement();
         let (now, rules_version, settings) = (self.time, self.rules_version, &self.settings);
+        let was_serving = tenant.is_serving();
         let output = modify(tenant, &mut ApplyContext { now, rules_version, settings, effects });
+        if was_serving && !tenant.is_serving() {
+            effects.ended_ownerships.push(EndedOwnership { tenant_id, timeline_id: None });
+        }
         let (mut new_deadline, mut new_backlog_bytes) =
             (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
         self.max_segment_count = self.max_segment_count.max(tenant.segments.by_index.len());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pagefork_protocol::{
     cluster::{Assignment, NodeState},
     lookup::TimelineEvent,
+    ownership::EndedOwnership,
     quota::UsageCounters,
     record::{IdempotencyKey, Record, RequestId},
     storage::SegmentRecord,
@@ -162,4 +163,5 @@ pub struct Effects {
     /// Records that entered a backlog, each with the segment's replicas.
     pub segment_records: Vec<(Arc<SegmentRecord>, SmallVec<[NodeId; 4]>)>,
     pub purged_tenants: Vec<TenantId>,
+    pub ended_ownerships: Vec<EndedOwnership>,
 }

@@ -36,6 +36,7 @@ pub(crate) async fn run_leader_terms(
         let confirmations = Arc::<Confirmations>::default();
         partition.machine.0.write().leader = Some(LeaderState {
             change_feed: ChangeFeed::default(),
+            ended_ownerships: Default::default(),
             delivery: delivery.clone(),
             confirmations: confirmations.clone(),
             term_nonce: context.environment.random.generate_u64(),

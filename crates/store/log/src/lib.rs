@@ -11,6 +11,7 @@ mod change_feed;
 mod config;
 mod confirmations;
 mod delivery;
+mod ended_ownerships;
 mod handlers;
 mod leader;
 mod lists;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefork_protocol::{
     ownership::{
         CheckOwnership, FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
-        OwnershipClaim, RenewNodeLease, TakeOwnership,
+        OwnershipClaim, OwnershipCursor, RenewNodeLease, ReportClosedPort, TakeOwnership,
     },
     record::{AppendResponse, Record},
 };
@@ -21,6 +21,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), find_owner);
     router.add_route(node.clone(), check_ownership);
     router.add_route(node.clone(), renew_node_lease);
+    router.add_route(node.clone(), report_closed_port);
     router.add_route(node.clone(), take_ownership);
 }
 
@@ -46,8 +47,14 @@ async fn renew_node_lease(
     node: Arc<LogNode>,
     request: RenewNodeLease,
 ) -> Result<NodeLeaseResponse> {
-    let RenewNodeLease { partition_id, address, condition, replicas, mut watched_addresses } =
-        request;
+    let RenewNodeLease {
+        partition_id,
+        address,
+        condition,
+        replicas,
+        mut watched_addresses,
+        cursor,
+    } = request;
     let partition = node.find_partition(partition_id)?;
     partition.group.check_leadership()?;
     let leases = &partition.locks.node_leases;
@@ -57,7 +64,28 @@ async fn renew_node_lease(
         leases.renew_lease(&address, condition);
     }
     watched_addresses.retain(|address| leases.get_lease_state(address) == NodeLeaseState::Expired);
-    Ok(NodeLeaseResponse { expired_addresses: watched_addresses, suspected_replica_ids })
+    let state = partition.machine.0.read();
+    let leader = state.leader.as_ref();
+    let leader = leader
+        .ok_or_else(|| error!(Unavailable, "partition {partition_id} has no serving leader"))?;
+    let (term_nonce, ended_count) = (leader.term_nonce, leader.ended_ownerships.get_total_count());
+    Ok(NodeLeaseResponse {
+        expired_addresses: watched_addresses,
+        suspected_replica_ids,
+        ended_ownerships: (cursor.filter(|cursor| cursor.term_nonce == term_nonce))
+            .and_then(|cursor| leader.ended_ownerships.list_entries(cursor.ended_count)),
+        cursor: OwnershipCursor { term_nonce, ended_count },
+    })
+}
+
+/// A firewall between two query nodes can refuse connections too, so the report alone expires nothing.
+async fn report_closed_port(node: Arc<LogNode>, request: ReportClosedPort) -> Result<()> {
+    let partition = node.find_partition(request.partition_id)?;
+    partition.group.check_leadership()?;
+    if node.context.cluster.get_rpc_client().is_port_closed(&request.address).await {
+        partition.locks.node_leases.expire_if_overdue(&request.address);
+    }
+    Ok(())
 }
 
 /// A refusal can follow an earlier attempt that is still applied. The caller's next lookup then names it as the owner.

@@ -19,6 +19,7 @@ use crate::{
     change_feed::{ChangeFeed, EventFilter},
     confirmations::Confirmations,
     delivery::Delivery,
+    ended_ownerships::EndedOwnerships,
     locks::LockTable,
     quotas::Accounts,
 };
@@ -63,6 +64,7 @@ pub(crate) struct PartitionState {
 
 pub(crate) struct LeaderState {
     pub change_feed: ChangeFeed,
+    pub ended_ownerships: EndedOwnerships,
     pub delivery: Arc<Delivery>,
     pub confirmations: Arc<Confirmations>,
     /// See `PinHistory`.
@@ -160,7 +162,11 @@ impl StateMachine for PartitionMachine {
             catalog.check_retention_updates(&previous_catalog);
         }
         *needs_erasure.get_mut() |= !effects.purged_tenants.is_empty();
-        if let Some(LeaderState { change_feed, delivery, confirmations, .. }) = leader {
+        if let Some(LeaderState {
+            change_feed, delivery, confirmations, ended_ownerships, ..
+        }) = leader
+        {
+            ended_ownerships.add_entries(effects.ended_ownerships);
             for (tenant_id, lsn, event) in effects.events {
                 change_feed.add_event(tenant_id, lsn, event);
                 confirmations.add_lsn(tenant_id, lsn);

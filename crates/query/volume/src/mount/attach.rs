@@ -27,6 +27,7 @@ impl Mount {
         gid: u32,
     ) -> Result<Volume> {
         let MountState { client, node_address, budget, table, last_volume_id, .. } = &*self.0;
+        let node_lease = client.hold_node_lease(tenant_id.get_partition_id(), node_address);
         let confirmed_time = Instant::now();
         let head =
             Head::new(client.acquire_ownership(tenant_id, info, node_address.clone()).await?);
@@ -60,6 +61,7 @@ impl Mount {
         let volume_id = last_volume_id.fetch_add(1, Ordering::Relaxed) + 1;
         table.insert_branch(volume_id, branch.clone());
         let volume = Volume::new(self.clone(), volume_id, branch.clone());
+        branch.clone().watch_ownership(node_lease);
         branch.discard_inherited_shutdown().await?;
         branch.start_commit_tasks();
         Ok(volume)

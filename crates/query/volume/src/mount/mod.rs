@@ -18,9 +18,7 @@ use pagefork_store_client::Client;
 use pagefork_types::{Result, error};
 use tokio::runtime::Handle;
 
-use crate::{
-    branch::Branch, branch_table::BranchTable, fuse::FuseAdapter, ownership::poll_ownership,
-};
+use crate::{branch::Branch, branch_table::BranchTable, fuse::FuseAdapter};
 
 /// A wake-up costs more than a request, and a few busy threads need fewer than many idle ones.
 const CORES_PER_THREAD: usize = 8;
@@ -120,7 +118,6 @@ impl Mount {
                 tracing::error!(%error, "the FUSE session failed");
             }
         })?;
-        tokio::spawn(poll_ownership(client.clone(), Arc::downgrade(&table)));
         Ok(Self(Arc::new(MountState {
             client,
             directory,
@@ -151,7 +148,9 @@ impl Mount {
         self.0.runtime.spawn_blocking(move || {
             notifier.inval_entry(INodeNo::ROOT, volume_id.to_string().as_ref())
         });
-        self.release_ownership(branch.claim).await;
+        if !branch.is_deposed() {
+            self.release_ownership(branch.claim).await;
+        }
     }
 
     async fn release_ownership(&self, claim: OwnershipClaim) {

@@ -352,6 +352,7 @@ impl Tenant {
         context: &mut ApplyContext,
     ) {
         if until > context.now {
+            self.report_ended_ownership(timeline_id, context);
             self.record_name_release(timeline_id, context);
             self.set_branch_state(
                 timeline_id,

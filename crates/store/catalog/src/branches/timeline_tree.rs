@@ -180,6 +180,7 @@ impl Tenant {
 
     /// Removes a branch for good, and every timeline that nothing else reads.
     pub(crate) fn purge_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
+        self.report_ended_ownership(timeline_id, context);
         self.unpack_timeline(timeline_id);
         self.record_name_release(timeline_id, context);
         let branch = self.detach_branch(timeline_id);

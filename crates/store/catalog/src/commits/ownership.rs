@@ -4,7 +4,9 @@
 
 use pagefork_protocol::{
     lookup::OpenSnapshot,
-    ownership::{BranchOwner, FindOwner, NodeLeaseState, OwnerInfo, OwnershipClaim},
+    ownership::{
+        BranchOwner, EndedOwnership, FindOwner, NodeLeaseState, OwnerInfo, OwnershipClaim,
+    },
     record::{Commit, RecordOutcome},
     tenant::{Position, Principal},
 };
@@ -46,10 +48,33 @@ impl Tenant {
             may_use_storage_reserve: false,
         };
         self.apply_commit(principal, commit, context)?;
+        self.report_ended_ownership(timeline_id, context);
         let epoch = self.last_lsn;
         self.timelines.get_timeline_mut(timeline_id).get_commits_mut().owner =
             Some(BranchOwner { address, epoch }.into());
         Ok(RecordOutcome::OwnershipAcquired { epoch, attributes })
+    }
+
+    /// Returns whether a claim on one of its timelines can be valid.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.check_admission(Principal::Admin).is_ok()
+    }
+
+    /// Lets the timeline's owner, if it has one, learn that it must stop.
+    pub(crate) fn report_ended_ownership(
+        &self,
+        timeline_id: TimelineId,
+        context: &mut ApplyContext,
+    ) {
+        if self
+            .timelines
+            .get_unpacked()
+            .get(&timeline_id)
+            .is_some_and(|it| it.get_owner().is_some())
+        {
+            let ended = EndedOwnership { tenant_id: self.id, timeline_id: Some(timeline_id) };
+            context.effects.ended_ownerships.push(ended);
+        }
     }
 
     pub(crate) fn release_ownership(

@@ -4,7 +4,8 @@ use std::{slice, thread, time::Duration};
 
 use pagefork_protocol::{
     cluster::NodeRole,
-    ownership::{NODE_LEASE_DURATION, NodeLeaseState},
+    ownership::{NODE_LEASE_DURATION, NodeLeaseState, OwnershipClaim},
+    record::Record,
 };
 use pagefork_simulated_platform::{Host, SeededRandom, Simulation, run_simulation};
 use pagefork_store_client::{BranchAddress, Client, CommitBuilder, NodeLease, Snapshot};
@@ -155,6 +156,86 @@ fn replace_and_fence_an_owner_that_is_paused_or_cut_off() {
                 time::sleep(SETTLING_TIME).await;
                 nodes.reverse();
             }
+        });
+    });
+}
+
+#[test]
+fn expire_a_lease_early_only_if_the_process_has_ended() {
+    run_seeds(|seed| {
+        run_simulation(seed, async |simulation| {
+            let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+            let _ownership = owner.take_ownership(&branch).await.unwrap();
+            let takeover = other_node.take_ownership(&branch);
+            let (client, address) = (other_node.client.clone(), owner.address.clone());
+            let partition_id = branch.tenant_id.get_partition_id();
+            let _reports: JoinHandle<()> = other_node.host.spawn_task(async move {
+                loop {
+                    client.report_failed_peer(partition_id, &address).await;
+                    time::sleep(POLL_INTERVAL).await;
+                }
+            });
+            let peers = [list_hosts(&cluster.log_nodes), vec![other_node.host.clone()]].concat();
+            for outage in [Outage::Pause, Outage::Partition, Outage::Crash] {
+                time::sleep(SETTLING_TIME).await;
+                assert!(!takeover.is_finished(), "seed={seed}: before {outage:?}");
+                match outage {
+                    Outage::Pause => owner.host.pause_process(),
+                    Outage::Partition => {
+                        simulation.partition_network(slice::from_ref(&owner.host), &peers)
+                    }
+                    Outage::Crash => owner.host.crash_process(),
+                }
+                time::sleep(NODE_LEASE_DURATION / 3).await;
+                match outage {
+                    Outage::Pause => owner.host.resume_process(),
+                    Outage::Partition => simulation.heal_network(),
+                    Outage::Crash => assert!(takeover.is_finished(), "seed={seed}"),
+                }
+            }
+        });
+    });
+}
+
+#[test]
+fn report_a_deletion_to_the_owner_even_across_a_leader_change() {
+    run_seeds(|seed| {
+        run_simulation(seed, async |simulation| {
+            let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+            let (head, lease) = owner.take_ownership(&branch).await.unwrap();
+            let (tenant_id, info) = (branch.tenant_id, *head.get_info());
+            let claim =
+                OwnershipClaim { tenant_id, timeline_id: info.timeline.id, epoch: info.lsn };
+            let client = owner.client.clone();
+            let watch = owner
+                .host
+                .spawn_task(async move { client.wait_for_ownership_end(&lease, claim).await });
+            time::sleep(SETTLING_TIME).await;
+            assert!(!watch.is_finished(), "seed={seed}");
+
+            owner.host.pause_process();
+            let client = other_node.client.clone();
+            let delete_branch = async move {
+                let name = branch.name;
+                for record in [
+                    Record::UpdateBranch {
+                        name: name.clone(),
+                        ttl_seconds: None,
+                        protected: Some(false),
+                    },
+                    Record::DeleteBranch { name, purge: seed >= 2 },
+                ] {
+                    client.append_record(tenant_id, branch.principal, record, None).await.unwrap();
+                }
+            };
+            other_node.host.spawn_task(delete_branch).await.unwrap();
+            if seed % 2 == 1 {
+                list_hosts(&cluster.log_nodes).iter().for_each(Host::crash_process);
+                cluster.log_nodes.iter().for_each(|node| drop(node.start_process()));
+                time::sleep(SETTLING_TIME).await;
+            }
+            owner.host.resume_process();
+            time::timeout(NODE_LEASE_DURATION, watch).await.unwrap().unwrap();
         });
     });
 }

@@ -1,6 +1,8 @@
 //! Renews this query node's lease with the leader of each partition in which it runs or forwards to a branch.
 //! One request covers all of the partition's branches and sessions. Other partitions get none.
 
+mod ownership_watches;
+
 use std::{
     collections::BTreeMap,
     sync::{Arc, Weak},
@@ -8,7 +10,8 @@ use std::{
 };
 
 use pagefork_protocol::ownership::{
-    MAX_RENEWAL_GAP, NODE_LEASE_RENEWAL_INTERVAL, NodeCondition, RenewNodeLease, ReplicaReport,
+    MAX_RENEWAL_GAP, NODE_LEASE_RENEWAL_INTERVAL, NodeCondition, OwnershipClaim, OwnershipCursor,
+    RenewNodeLease, ReplicaReport, ReportClosedPort,
 };
 use pagefork_types::{NodeId, PartitionId};
 use parking_lot::Mutex;
@@ -18,6 +21,7 @@ use tokio::{
     time::{self, Instant},
 };
 
+use self::ownership_watches::OwnershipWatches;
 use crate::Client;
 
 /// Renewals continue this long after the last use. They expire a failed owner's lease even if every
@@ -47,6 +51,8 @@ struct LeaseState {
     suspected_replica_ids: Mutex<Vec<NodeId>>,
     /// The result of the last round of pings, which each renewal carries.
     replica_report: Mutex<ReplicaReport>,
+    ownership_cursor: Mutex<Option<OwnershipCursor>>,
+    ownership_watches: OwnershipWatches,
 }
 
 impl Client {
@@ -63,11 +69,36 @@ impl Client {
                 failed_read: Mutex::default(),
                 suspected_replica_ids: Mutex::default(),
                 replica_report: Mutex::default(),
+                ownership_cursor: Mutex::default(),
+                ownership_watches: OwnershipWatches::default(),
             });
             *entry = Arc::downgrade(&state);
             self.0.runtime.spawn(maintain_lease(self.clone(), state.clone()));
             state
         }))
+    }
+
+    /// Returns once `claim` is invalid. It asks the log at the start, and then only if a renewal of `lease`
+    /// reports that the ownership may have ended.
+    pub async fn wait_for_ownership_end(&self, lease: &NodeLease, claim: OwnershipClaim) {
+        let mut watch = lease.0.ownership_watches.add_watch(claim);
+        loop {
+            match Box::pin(self.check_ownership(vec![claim])).await.as_deref() {
+                Ok([true]) => watch.wait_for_report().await,
+                Ok(_) => return,
+                Err(_) => time::sleep(NODE_LEASE_RENEWAL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Expires the lease of the query node at `address` early, if its process has ended.
+    pub async fn report_failed_peer(&self, partition_id: PartitionId, address: &str) {
+        let (cluster, address) = (&self.0.cluster, address.to_owned());
+        if cluster.get_rpc_client().is_port_closed(&address).await {
+            let request = ReportClosedPort { partition_id, address };
+            // Without the report, the lease expires a few seconds later.
+            let _ = cluster.query_partition(partition_id, &request).await;
+        }
     }
 }
 
@@ -176,10 +207,13 @@ impl LeaseState {
             condition,
             replicas: self.replica_report.lock().clone(),
             watched_addresses,
+            cursor: *self.ownership_cursor.lock(),
         };
         let response = (client.0.cluster.query_partition(partition_id, &request).await)
             .inspect_err(|error| tracing::debug!(%error, "cannot renew the node lease"))
             .ok()?;
+        *self.ownership_cursor.lock() = Some(response.cursor);
+        self.ownership_watches.wake_watches(response.ended_ownerships);
         let expiry_times = self.expiry_times.lock();
         for sender in
             response.expired_addresses.iter().filter_map(|address| expiry_times.get(address))
