@@ -1,0 +1,51 @@
+# What a PostgreSQL tenant costs before and between its statements
+
+All figures are from optimized builds without LTO on a busy 32-core virtual machine, with PostgreSQL 15.
+
+## Creating a tenant
+
+`initdb` ran on the page file system for each tenant. A node already ran it once for each version on tmpfs, to detect a broken installation,
+and discarded the result. It now keeps those files in memory and writes them into each new volume without FUSE.
+
+| `tenant create`, data on tmpfs | First on a node | The next three |
+|---|---|---|
+| `initdb` for each tenant | 4.9 s | 3.42, 3.29 and 3.19 s |
+| Copy of the template | 2.3 s | 0.34, 0.34 and 0.28 s |
+
+The copy gets a random system identifier, because tools identify a cluster by it. The WAL before the template's checkpoint is dropped.
+`mock_authentication_nonce` stays shared: only SCRAM uses it, and the proxy authenticates every login. ICU can be upgraded while a node keeps
+its template, so the first start checks the recorded collation version.
+
+Restoring a backup of an empty tenant was the alternative. It would have needed a stored tenant for each version and set of libraries.
+
+## Polling
+
+| Before | After |
+|---|---|
+| Every attached branch was listed to the log each 250 ms | The response to the node's lease renewal lists the ownerships that have ended. After a leader change, the node checks all its branches once |
+| Every session looked its branch up each 3 s | Removed. A token's scope cannot lose a live branch, so the end of the ownership and the token's own check cover it |
+| Every forwarded session was renewed each 2 s | One request for each owner and partition lists their IDs |
+| Every session had a timer of 1 s for its token | One session of each token has it |
+| Every instance had a timer of 500 ms for checkpoints | It starts with a commit of WAL |
+
+The list of ended ownerships is only a hint, which the node confirms. A missed entry would keep an instance running until its next statement.
+The CPU that these changes save was not measured.
+
+## Stopping a throwaway
+
+A throwaway's instance stops after 5 s without a client, instead of 60 s. That saves memory, and costs a second start if a client returns.
+The stop is always clean. A kill would be cheaper, but sequences would then skip values whenever a test pauses for 5 s.
+After a restart a throwaway keeps deferring its persist. Its replayed WAL then counts toward the 16 MiB limit, so that recovery stays bounded.
+
+## Replacing a killed owner
+
+[Node leases](node-leases.md) rejected a closed port as evidence, because a firewall between two query nodes looks the same. The lease now
+expires early if three things hold: the port refuses another query node, it refuses the log's leader, and the owner has not renewed for 375 ms.
+A paused or cut-off node refuses nothing, and a firewalled one keeps renewing. In the simulator the takeover follows a crash within 1 s.
+
+## What was not built
+
+| Option | Why not |
+|---|---|
+| `FUSE_WRITEBACK_CACHE` for loads | In a profile of `pgbench -i`, FUSE threads took 84% of the query node's time, and about half of that was wake-ups and context switches. So only fewer requests help. With this cache a page is known to be whole only at `fsync`, and a write has no process ID and cannot fail, which the storage quota requires. Batching belongs in the library inside PostgreSQL |
+| A parallel restore of archives | An [import](postgres-import.md) is atomic because it is one transaction, and one transaction has one connection |
