@@ -222,11 +222,12 @@ async fn keep_exactly_needed_versions_after_churn() {
 async fn run_failover_benchmark() {
     let report = run_benchmark(
         "bench failover --tenants 3 --data-megabytes 4 --depth 3 --rate 10 --fault-seconds 1 \
-         --lifetime-scale 0.2 --faults pause-storage,kill-log-leader,kill-controller,lose-storage",
+         --lifetime-scale 0.2 --faults kill-home,pause-storage,kill-log-leader,kill-controller,lose-storage",
     )
     .await;
     assert!(report["verified_jobs"].as_u64() > Some(0), "{report}");
-    assert!(report["faults"][3]["seconds_to_restore_replicas"].is_f64(), "{report}");
+    assert!(report["faults"][0]["last_placement_ms"].is_f64(), "{report}");
+    assert!(report["faults"][4]["seconds_to_restore_replicas"].is_f64(), "{report}");
 }
 
 #[tokio::test]

@@ -30,3 +30,4 @@ which is normal for query nodes. Syncing the first version adds two syncs to eac
 
 An audited request waits for a commit of the controller, or 0.5 s during its outage. Each also creates and removes a file, as does the deletion of a
 branch with a TTL. A node sends up to 200 batches a second instead of 10. A crash can repeat an event. The highest rate of deletions [fell to a tenth](../../measurements/cost-of-correctness-fixes.md#the-other-benchmarks).
+[Slots in one file](../../decisions/home-nodes.md#deletions) have since replaced those files.
