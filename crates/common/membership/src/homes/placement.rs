@@ -56,7 +56,8 @@ impl Homes {
                 return own_load.map(|load| (node_id, Some(load)));
             }
             let load = self.poll_report(node_id).map(|report| report.load);
-            let has_failed = self.peers.lock().get(&node_id).is_some_and(Peer::has_recently_failed);
+            let has_failed = load.is_none()
+                && self.peers.lock().get(&node_id).is_some_and(Peer::has_recently_failed);
             (!has_failed).then_some((node_id, load))
         };
         let mut candidates: Vec<_> = node_ids.into_iter().filter_map(create_candidate).collect();
