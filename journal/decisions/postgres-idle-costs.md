@@ -1,6 +1,6 @@
 # What a PostgreSQL tenant costs before and between its statements
 
-All figures are from optimized builds without LTO on a busy 32-core virtual machine, with PostgreSQL 15.
+Figures are from optimized builds without LTO, with PostgreSQL 15, on a 32-core virtual machine that was busy unless noted.
 
 ## Creating a tenant
 
@@ -42,6 +42,22 @@ After a restart a throwaway keeps deferring its persist. Its replayed WAL then c
 [Node leases](node-leases.md) rejected a closed port as evidence, because a firewall between two query nodes looks the same. The lease now
 expires early if three things hold: the port refuses another query node, it refuses the log's leader, and the owner has not renewed for 375 ms.
 A paused or cut-off node refuses nothing, and a firewalled one keeps renewing. In the simulator the takeover follows a crash within 1 s.
+
+## Scans and pgbench
+
+A prefetch required a read of 64 KiB across a 1 MiB boundary. It now follows the sequential bytes read from each part of a file.
+These are medians of three alternating runs on a quiet machine, of `bench sql --engine postgres --scale 10 --run-seconds 1 --rounds 1`.
+The second build is d6ff1675, in which backends also reused the storage quota's state for 10 ms. Neither has shared confirmations.
+
+| | 614505fa | Second build | Local server |
+|---|---|---|---|
+| First scan of a fork, MB/s | 483 (314 to 485) | 625 (608 to 638) | 911 |
+| Load, MB/s | 30 | 32 | 132 |
+| tpcb-like per second, 1 and 16 clients | 196 and 1,184 | 193 and 1,069 | 780 and 5,907 |
+| Selects per second, 1 and 16 clients | 1,921 and 12,238 | 2,017 and 11,991 | 6,311 and 90,379 |
+
+Reusing the quota's state removes up to four of a transaction's six node calls. It gained nothing, so it was dropped.
+With 16 clients tpcb-like was 10% slower, while the local server beside it was 4% slower. The cause of the rest is unknown.
 
 ## What was not built
 
