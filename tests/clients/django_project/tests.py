@@ -25,5 +25,5 @@ class RollbackTest(TransactionTestCase):
 
 class WorkerDatabaseTest(TestCase):
     def test_use_copied_database(self) -> None:
-        self.assertRegex(connection.settings_dict["NAME"], r"^test_postgres_\d$")
+        self.assertRegex(connection.settings_dict["NAME"], r"^test_postgres_\d$|-worker-\d/")
         self.assertEqual(User.objects.count(), 0)

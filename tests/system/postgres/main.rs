@@ -27,6 +27,7 @@ mod storage_quota;
 mod templates;
 mod throwaways;
 mod unlogged;
+mod workflow;
 
 use std::process::ExitCode;
 
@@ -196,6 +197,7 @@ fn main() -> ExitCode {
         unlogged::leave_the_disk_reserve_free: [15],
         unlogged::persist_init_fork_of_a_sequence: [15, 18],
         unlogged::empty_fork_after_failed_start: [15, 18],
+        workflow::run_migration_tools: [18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
 }

@@ -3,4 +3,5 @@
 mod drivers;
 mod fixture;
 mod indexes;
+mod migration_tools;
 mod raw_pages;
