@@ -36,6 +36,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [What `close` may discard](decisions/hrana-closing-pipelines.md)
 - [Keeping the sessions of the Rust and Python clients](decisions/hrana-session-urls.md)
 - [Idempotency keys](decisions/idempotency.md)
+- [Detached branches](decisions/detached-branches.md)
 - [Nested runs and the list of tokens](decisions/nested-runs.md)
 - [A SQLite import decides by the schema](decisions/import-checks-by-schema.md)
 - [Import and export of SQLite files](decisions/import-export.md)

@@ -197,6 +197,7 @@ fn main() -> ExitCode {
         unlogged::leave_the_disk_reserve_free: [15],
         unlogged::persist_init_fork_of_a_sequence: [15, 18],
         unlogged::empty_fork_after_failed_start: [15, 18],
+        workflow::copy_without_original_values: [15, 18],
         workflow::run_migration_tools: [18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()

@@ -35,6 +35,7 @@ const LIST_INVALID_CONSTRAINT_INDEXES: &str = "SELECT convert_to(
 pub struct ExportSource<'a> {
     pub url: &'a str,
     pub is_temporary_fork: bool,
+    pub is_schema_only: bool,
 }
 
 /// Returns a branch's `url` for another of its databases.
@@ -116,6 +117,7 @@ pub async fn export_dump(
     drop(connection);
     let mut command = create_tool_command("pg_dump", major_version.try_into().ok());
     command.args(["--no-password", if is_script { "--format=plain" } else { "--format=custom" }]);
+    command.args(source.is_schema_only.then_some("--schema-only"));
     // pg_dump appends to its standard output, and so could not write an archive's offsets.
     if !is_script {
         command.args(["--file=/dev/stdout", "--no-sync"]);

@@ -1,11 +1,13 @@
 //! The client side of import and export for PostgreSQL.
 
+mod branch_copy;
 mod export;
 mod import;
 mod properties;
 mod session;
 mod splitter;
 
+pub use branch_copy::copy_postgres_branch;
 pub use export::{ExportSource, export_dump, select_database};
 pub use import::{PostgresImportOptions, import_dump};
 pub use session::{convert_error, take_statement};

@@ -4,6 +4,7 @@
 //! - An import writes to none of the user's files, and creates none beside them.
 //! - An exported file has its final name only once it is complete and synced.
 
+mod branch_copy;
 mod deleted_values;
 mod dump;
 mod error_kinds;
@@ -18,6 +19,7 @@ mod source;
 pub mod sql_splitter;
 mod summary;
 
+pub use branch_copy::{BranchCopy, copy_sqlite_branch};
 pub use export::{ExportFormat, export_to_file, export_to_writer, write_output_file};
 pub use import::{Import, ImportSource};
 pub use progress::create_progress_bar;

@@ -29,6 +29,12 @@ pub struct CreateBranchRequest {
     /// succeeds. Excludes `if_not_exists`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub replace: bool,
+    /// The fork does not record `parent`. It still shares all its pages, deleted values included.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub orphan: bool,
+    /// Creates an orphan with the empty database of a new tenant. The token must be able to fork `parent`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub empty: bool,
 }
 
 impl CreateBranchRequest {

@@ -233,6 +233,9 @@ pub enum Record {
     ResetToParent { name: String },
     /// Adds a token to the tenant's list. Outcome: `TokenCreated`.
     RegisterToken(Box<TokenInfo>),
+    /// A `Fork` whose branch has no parent. With `is_empty` its timeline is a new root, and `fork.parent` only
+    /// authorizes it. Outcome: `Branch`.
+    CreateOrphan { fork: Fork, is_empty: bool },
 }
 
 /// Selects restorable timelines.
@@ -301,6 +304,7 @@ impl Record {
             self,
             Self::Fork(_)
                 | Self::ReplaceBranch(_)
+                | Self::CreateOrphan { .. }
                 | Self::UpdateBranch { .. }
                 | Self::ResetBranch { .. }
                 | Self::ResetToParent { .. }

@@ -11,7 +11,7 @@ use pagefork_types::{MAIN_BRANCH, Result, Timestamp, ensure, error};
 use crate::{
     RecordCommand, Tenant,
     access::{Permission, require_admin, require_tenant_scope},
-    branches::{nested_names::NameRule, timeline::BranchState},
+    branches::{ForkKind, nested_names::NameRule, timeline::BranchState},
     idempotency::store::{IDEMPOTENCY_WINDOW, compute_key},
     tenant::{ApplyContext, Deadline, Lifecycle, validate_settings},
 };
@@ -86,7 +86,11 @@ impl Tenant {
                 Ok(self.restore_tenant(directory_version))
             }
             Record::Fork(fork) | Record::LegacyFork(fork) => {
-                self.fork_branch(principal, fork, name_rule, false, context)
+                self.fork_branch(principal, fork, name_rule, ForkKind::Child, context)
+            }
+            Record::CreateOrphan { fork, is_empty } => {
+                let kind = if is_empty { ForkKind::EmptyOrphan } else { ForkKind::Orphan };
+                self.fork_branch(principal, fork, name_rule, kind, context)
             }
             Record::ReplaceBranch(fork) => self.replace_branch(principal, fork, name_rule, context),
             Record::UpdateBranch { name, ttl_seconds, protected } => {

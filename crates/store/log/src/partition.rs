@@ -135,6 +135,7 @@ impl StateMachine for PartitionMachine {
                 | Record::AddStageChunk { .. }
                 | Record::Fork(_)
                 | Record::ReplaceBranch(_)
+                | Record::CreateOrphan { .. }
                 | Record::ResetBranch { .. }
                 | Record::ResetToParent { .. }
         )

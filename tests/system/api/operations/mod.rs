@@ -5,6 +5,7 @@ mod alerts;
 mod branch_identity;
 mod branch_run;
 mod commands;
+mod detached_copies;
 mod examples;
 mod fixture;
 mod proxies;

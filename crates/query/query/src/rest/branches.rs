@@ -48,7 +48,18 @@ pub(super) async fn create_branch(
         if_not_exists: body.if_not_exists,
     };
     context.admit_fork(&tenant, &fork).await?;
-    let record = if body.replace { Record::ReplaceBranch(fork) } else { Record::Fork(fork) };
+    let record = match body.orphan || body.empty {
+        false if body.replace => Record::ReplaceBranch(fork),
+        false => Record::Fork(fork),
+        true if body.replace || body.if_not_exists => {
+            return Err(error!(
+                InvalidArgument,
+                "orphan and empty exclude replace and if_not_exists"
+            )
+            .into());
+        }
+        true => Record::CreateOrphan { fork, is_empty: body.empty },
+    };
     append_branch_record(&context, &tenant, record).await
 }
 

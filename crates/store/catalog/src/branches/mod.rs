@@ -38,6 +38,16 @@ use crate::{
     tenant::ApplyContext,
 };
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ForkKind {
+    Child,
+    /// A child that deletes the live branch of its name.
+    Replacement,
+    /// Has its source's pages, but does not record it as the parent.
+    Orphan,
+    EmptyOrphan,
+}
+
 fn check_is_unprotected(branch: &Branch) -> Result<()> {
     ensure!(
         !matches!(branch.state, BranchState::Protected),
@@ -68,7 +78,7 @@ impl Tenant {
         principal: Principal,
         fork: Fork,
         name_rule: NameRule,
-        is_replacement: bool,
+        kind: ForkKind,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
         fork.name.as_deref().map_or(Ok(()), validate_branch_name)?;
@@ -93,7 +103,9 @@ impl Tenant {
             .name
             .as_deref()
             .map_or_else(|| self.generate_branch_name(name_rule).into(), ArcStr::from);
-        if !is_replacement && let Some(&timeline_id) = self.names.get_live().get(&name) {
+        if kind != ForkKind::Replacement
+            && let Some(&timeline_id) = self.names.get_live().get(&name)
+        {
             return self.renew_existing_fork(principal, timeline_id, &fork, context);
         }
 
@@ -104,9 +116,14 @@ impl Tenant {
             context.now,
             context.rules_version,
         )?;
-        let parent_name = Some(parent.name.clone());
-        let parent_id = (context.rules_version.records_parent_ids()).then_some(parent.id.0).into();
-        if is_replacement {
+        let fork_point =
+            if kind == ForkKind::EmptyOrphan { ForkPoint::default() } else { fork_point };
+        let has_parent = matches!(kind, ForkKind::Child | ForkKind::Replacement);
+        let parent_name = has_parent.then(|| parent.name.clone());
+        let parent_id = (has_parent && context.rules_version.records_parent_ids())
+            .then_some(parent.id.0)
+            .into();
+        if kind == ForkKind::Replacement {
             self.delete_branch(principal, &name, false, context)?;
         }
         let timeline_id = self.create_timeline(fork_point, context);
@@ -152,7 +169,7 @@ impl Tenant {
             })?;
         self.find_branch(principal, &fork.parent, Permission::Fork)?;
         let Some(&timeline_id) = self.names.get_live().get(name) else {
-            return self.fork_branch(principal, fork, name_rule, false, context);
+            return self.fork_branch(principal, fork, name_rule, ForkKind::Child, context);
         };
         let (_, branch) = self.get_named_timeline(timeline_id);
         ensure!(
@@ -162,7 +179,7 @@ impl Tenant {
         );
         check_has_ttl(name, branch.state.get_purge_time())?;
         // The set of names stays the same, so no nesting arises.
-        self.fork_branch(principal, fork, NameRule::AllowNesting, true, context)
+        self.fork_branch(principal, fork, NameRule::AllowNesting, ForkKind::Replacement, context)
     }
 
     fn generate_branch_name(&self, name_rule: NameRule) -> String {

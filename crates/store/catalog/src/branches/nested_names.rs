@@ -23,7 +23,10 @@ impl NameRule {
     /// The legacy records precede the rule, and their replay must have the original outcome.
     pub fn select(policy: TenantPolicy, record: &Record) -> Self {
         match record {
-            Record::Fork(_) | Record::ReplaceBranch(_) | Record::RestoreBranch { .. }
+            Record::Fork(_)
+            | Record::ReplaceBranch(_)
+            | Record::CreateOrphan { .. }
+            | Record::RestoreBranch { .. }
                 if !policy.allows_nested_names =>
             {
                 Self::RefuseNesting

@@ -19,7 +19,9 @@ impl Tenant {
         let record = record.strip_precondition();
         let parent_name;
         let (changed_name, source_name) = match record {
-            Record::Fork(fork) | Record::ReplaceBranch(fork) => (None, Some(&fork.parent)),
+            Record::Fork(fork)
+            | Record::ReplaceBranch(fork)
+            | Record::CreateOrphan { fork, .. } => (None, Some(&fork.parent)),
             Record::ResetBranch { name, source, .. } => (Some(name), Some(source)),
             Record::ResetToParent { name } => {
                 parent_name = self.resolve_parent_name(principal, name)?;

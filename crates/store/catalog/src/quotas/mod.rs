@@ -179,7 +179,11 @@ impl Tenant {
 
     /// Such a fork leaves no restorable timeline, unless its TTL is removed.
     fn is_throwaway_fork(&self, record: &Record) -> bool {
-        let (Record::Fork(fork) | Record::ReplaceBranch(fork)) = record else { return false };
+        let (Record::Fork(fork) | Record::ReplaceBranch(fork) | Record::CreateOrphan { fork, .. }) =
+            record
+        else {
+            return false;
+        };
         fork.ttl_seconds.or(self.settings.default_ttl_seconds).is_some()
     }
 
@@ -191,7 +195,10 @@ impl Tenant {
         rules_version: RulesVersion,
     ) -> Result<()> {
         let (adds_branch, adds_timeline) = match record {
-            Record::Fork(fork) | Record::LegacyFork(fork) | Record::ReplaceBranch(fork) => {
+            Record::Fork(fork)
+            | Record::LegacyFork(fork)
+            | Record::ReplaceBranch(fork)
+            | Record::CreateOrphan { fork, .. } => {
                 if rules_version.authorizes_forks_before_quotas()
                     && self.find_branch(principal, &fork.parent, Permission::Fork).is_err()
                 {

@@ -67,6 +67,10 @@ pub fn generate_record(fixture: &Fixture, seed: u64) -> (Record, &'static str) {
             max_deleted_at: Timestamp(u64::MAX),
             start: (String::new(), TimelineId(0)),
         }),
+        (26, _) => Record::CreateOrphan {
+            fork: Fork { ttl_seconds, ..create_fork(name, other_name) },
+            is_empty: generate_number(6, 3) > 0,
+        },
         _ => Record::DeleteBranch { name: name.into(), purge: false },
     };
     (record, name)

@@ -120,7 +120,8 @@ impl TenantModel {
         use ErrorCode::*;
         let require_branch = |name| (BranchNotFound, !self.has_branch(name, interval));
         match record {
-            Record::Fork(Fork { name: Some(name), parent, .. }) => {
+            Record::Fork(Fork { name: Some(name), parent, .. })
+            | Record::CreateOrphan { fork: Fork { name: Some(name), parent, .. }, .. } => {
                 vec![require_branch(parent), (AlreadyExists, self.has_branch(name, interval))]
             }
             Record::UpdateBranch { name, .. } => vec![require_branch(name)],
@@ -237,9 +238,13 @@ impl TenantModel {
             let link = self.timelines[&parent_id].link;
             let result = Ok(ResolvedPosition { link, lsn: branch.fork_lsn, tag: None });
             self.lookups.push(Lookup { name: source.to_owned(), position, interval, result });
+        } else if let Record::CreateOrphan { .. } = record {
+            assert_eq!(branch.logical_bytes, 0, "{record:?}");
+            self.add_timeline(branch, None, interval);
         }
         match record {
-            Record::Fork(Fork { name: Some(name), ttl_seconds, .. }) => {
+            Record::Fork(Fork { name: Some(name), ttl_seconds, .. })
+            | Record::CreateOrphan { fork: Fork { name: Some(name), ttl_seconds, .. }, .. } => {
                 self.check_expiry(branch, *ttl_seconds, interval);
                 self.add_binding(name, branch, interval).is_throwaway = ttl_seconds.is_some();
             }
@@ -375,7 +380,9 @@ impl TenantModel {
 /// Returns the branch and position from which `record` creates a timeline.
 fn get_source(record: &Record) -> Option<(&str, Position)> {
     match record {
-        Record::Fork(fork) => Some((&fork.parent, fork.position)),
+        Record::Fork(fork) | Record::CreateOrphan { fork, is_empty: false } => {
+            Some((&fork.parent, fork.position))
+        }
         Record::ResetBranch { source, position, .. } => Some((source, *position)),
         _ => None,
     }

@@ -19,7 +19,11 @@ impl Worker {
         let position = self.choose_position(tenant, &parent);
         let (name, ttl_seconds) = (Some(self.generate_branch_name()), self.generate_ttl());
         let fork = Fork { name, parent, position, ttl_seconds, if_not_exists: false };
-        self.change_branch(tenant, Record::Fork(fork)).await;
+        let record = match self.random.random_bool(0.1) {
+            true => Record::CreateOrphan { fork, is_empty: self.random.random_bool(0.7) },
+            false => Record::Fork(fork),
+        };
+        self.change_branch(tenant, record).await;
     }
 
     /// Forks each branch from the last, commits on some levels, and deletes most of the parents.
@@ -113,6 +117,7 @@ impl Worker {
         if result.is_ok() {
             self.workload.count_event(match record {
                 Record::Fork(_) => "forks",
+                Record::CreateOrphan { .. } => "orphans",
                 Record::ResetBranch { .. } => "resets",
                 Record::DeleteBranch { .. } => "branch_deletions",
                 Record::RestoreBranch { .. } => "branch_restorations",

@@ -11,6 +11,7 @@ use super::{
     branch_run::RunCommand,
     branch_tree::print_tree,
     confirmation::{Consequence, create_removal_precondition, restrict_to_tenant},
+    detached_copy::create_detached_branch,
     duration::{create_update, parse_seconds},
     output::Output,
     paging::collect_pages,
@@ -21,6 +22,7 @@ pub const EXAMPLES: &str = "\
 Examples:
   pagefork branch create acme feature/login --ttl 2h
   pagefork branch create acme before-outage --timestamp 2027-01-06T08:00:00Z
+  pagefork branch create acme masked --parent masking --detach
   pagefork branch run acme -- npm test
   pagefork branch run acme --parent staging -- sh -c 'echo $DATABASE_URL'
   pagefork branch list acme --deleted
@@ -87,6 +89,13 @@ pub enum SingleBranchCommand {
         /// If the branch exists with this parent, renew its TTL instead of failing.
         #[arg(long)]
         if_not_exists: bool,
+        /// Copy the parent's rows into a branch without a parent, which has none of the values that the
+        /// parent has overwritten or deleted. The time and space follow the size of the data.
+        #[arg(long, conflicts_with = "if_not_exists")]
+        detach: bool,
+        /// Like --detach, but copy no rows.
+        #[arg(long, conflicts_with = "if_not_exists")]
+        schema_only: bool,
     },
     /// List a tenant's branches.
     List {
@@ -164,7 +173,16 @@ pub enum SingleBranchCommand {
 impl SingleBranchCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
         let branch = match self {
-            Self::Create { tenant, branch, parent, position, ttl, if_not_exists } => {
+            Self::Create {
+                tenant,
+                branch,
+                parent,
+                position,
+                ttl,
+                if_not_exists,
+                detach,
+                schema_only,
+            } => {
                 let request = CreateBranchRequest {
                     name: branch,
                     parent,
@@ -172,9 +190,12 @@ impl SingleBranchCommand {
                     timestamp: position.timestamp,
                     ttl_seconds: ttl,
                     if_not_exists,
-                    replace: false,
+                    ..CreateBranchRequest::default()
                 };
-                client.create_branch(&tenant, &request).await?
+                match detach || schema_only {
+                    true => create_detached_branch(client, &tenant, request, schema_only).await?,
+                    false => client.create_branch(&tenant, &request).await?,
+                }
             }
             Self::List { tenant, deleted } => {
                 let fields = if deleted { DELETED_LIST_FIELDS } else { LIST_FIELDS };

@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::{
     confirmation::{Consequence, restrict_to_tenant},
+    detached_copy::create_tenant_from_template,
     duration::{create_update, parse_seconds},
     output::Output,
 };
@@ -18,6 +19,7 @@ Every command but `usage` requires the admin token.
 Examples:
   pagefork tenant create acme --retention 7d
   pagefork tenant create shop --engine postgres
+  pagefork tenant create shop-eu --template shop
   pagefork tenant list
   pagefork tenant show acme
   pagefork tenant update acme --default-ttl 1h
@@ -76,9 +78,12 @@ pub enum TenantCommand {
     Create {
         /// ASCII letters, digits, '-', '_' and '.'.
         tenant: String,
-        /// The database engine: sqlite or postgres.
-        #[arg(long, default_value = "sqlite")]
-        engine: pagefork_sdk::Engine,
+        /// The database engine: sqlite or postgres [default: that of --template, or sqlite].
+        #[arg(long)]
+        engine: Option<pagefork_sdk::Engine>,
+        /// Start `main` as a detached copy of this tenant's `main`.
+        #[arg(long, value_name = "TENANT")]
+        template: Option<String>,
         /// PostgreSQL's major version [default: that of the query node's first installation].
         #[arg(long, value_name = "N")]
         postgres_version: Option<u8>,
@@ -165,17 +170,31 @@ fn create_quota_update(values: Vec<(String, u64)>) -> Result<QuotaUpdate> {
 impl TenantCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
         match self {
-            Self::Create { tenant, engine, postgres_version, retention, default_ttl, quota } => {
+            Self::Create {
+                tenant,
+                engine,
+                template,
+                postgres_version,
+                retention,
+                default_ttl,
+                quota,
+            } => {
                 let request = CreateTenantRequest {
                     name: tenant,
-                    engine: Some(engine),
+                    engine,
                     postgres_version,
                     retention_seconds: retention,
                     default_ttl_seconds: default_ttl,
                     quota: Some(create_quota_update(quota)?),
                 };
                 let fields = [TENANT_FIELDS, &["token_id", "token"]].concat();
-                output.print_object(&client.create_tenant(&request).await?, &fields)?;
+                let tenant = match template {
+                    Some(template) => {
+                        create_tenant_from_template(client, request, &template).await?
+                    }
+                    None => client.create_tenant(&request).await?,
+                };
+                output.print_object(&tenant, &fields)?;
             }
             Self::List { deleted } => {
                 let time_field = if deleted { "restorable_until" } else { "created_at" };

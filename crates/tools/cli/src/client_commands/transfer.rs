@@ -21,7 +21,7 @@ use super::{
     directory_import::import_directory,
     output::{Output, escape_text},
     position::PositionOptions,
-    postgres_export::run_at_position,
+    temporary_branch::run_at_position,
 };
 
 pub const IMPORT_EXAMPLES: &str = "\
@@ -146,7 +146,10 @@ impl ExportCommand {
             ensure!(!raw, "--raw applies only to a SQLite tenant");
             let path = (!is_standard_stream(&file)).then_some(file.as_path());
             let print_warning = |message: &str| eprintln!("warning: {}", escape_text(message));
-            let export = async |source: ExportSource<'_>| {
+            let export = async |source: &Branch| {
+                let is_temporary_fork = source.id != description.id;
+                let source =
+                    ExportSource { url: &source.url, is_temporary_fork, is_schema_only: false };
                 run_until_signal(export_dump(
                     client,
                     source,
@@ -157,7 +160,7 @@ impl ExportCommand {
                 ))
                 .await
             };
-            (run_at_position(client, &tenant, description, position, export).await)
+            (run_at_position(client, &tenant, &description, position, export).await)
                 .with_context(|| format!("cannot export to {file:?}"))?;
             let Some(path) = path else { return Ok(()) };
             let size_bytes = path.metadata()?.len();

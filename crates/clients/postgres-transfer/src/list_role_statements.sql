@@ -1,0 +1,28 @@
+-- Returns the statements that create the tenant's own roles, their memberships and their settings. It omits passwords.
+WITH tenant_roles AS (SELECT * FROM pg_roles WHERE oid >= 16384)
+SELECT statement FROM (
+    SELECT 1 AS phase, format('CREATE ROLE %I %s CONNECTION LIMIT %s', rolname, concat_ws(' ',
+        CASE WHEN rolcanlogin THEN 'LOGIN' END,
+        CASE WHEN rolcreatedb THEN 'CREATEDB' END,
+        CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
+        CASE WHEN rolbypassrls THEN 'BYPASSRLS' END,
+        CASE WHEN NOT rolinherit THEN 'NOINHERIT' END,
+        'VALID UNTIL ' || quote_literal(rolvaliduntil)), rolconnlimit) AS statement
+    FROM tenant_roles
+    UNION ALL
+    -- Before version 16 a membership has only admin_option. Since then, a role's creator has it without a GRANT.
+    SELECT 2, format('GRANT %s TO %s%s', roleid::regrole, member::regrole, ' WITH ' || nullif(concat_ws(', ',
+        CASE WHEN admin_option AND member <> 'postgres'::regrole THEN 'ADMIN OPTION' END,
+        'INHERIT ' || (to_jsonb(membership) ->> 'inherit_option'),
+        'SET ' || (to_jsonb(membership) ->> 'set_option')), ''))
+    FROM pg_auth_members AS membership
+    WHERE (roleid IN (SELECT oid FROM tenant_roles) OR member IN (SELECT oid FROM tenant_roles))
+        AND NOT (member = 'postgres'::regrole AND grantor = 10)
+    UNION ALL
+    -- FROM CURRENT stores a list such as search_path without quoting it again.
+    SELECT 3, format('SELECT pg_catalog.set_config(%L, %L, true); ALTER ROLE %I SET %1$I FROM CURRENT',
+        split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1), rolname)
+    FROM pg_roles, unnest(rolconfig) AS setting
+    WHERE oid IN (SELECT oid FROM tenant_roles) OR rolname = 'postgres'
+) AS statements
+ORDER BY phase

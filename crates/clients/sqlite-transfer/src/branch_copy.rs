@@ -1,0 +1,84 @@
+//! Copies a branch's live rows, or only its schema, into an empty branch.
+//!
+//! Invariant: no value that the source has overwritten or deleted is sent to the target.
+
+use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::Path};
+
+use anyhow::{Context, Result};
+use pagefork_sdk::{ApiClient, Branch, ExportOptions};
+use pagefork_sqlite::{parse_option, provide_math_functions, quote_identifier};
+use rusqlite::Connection;
+use tokio::task::spawn_blocking;
+
+use crate::{
+    export::{ExportFormat, export_to_file},
+    full_text::{list_virtual_tables, read_table_sql},
+    import::{Import, ImportSource},
+    progress::create_progress_bar,
+};
+
+/// A virtual table creates its own shadow tables. An index or a trigger needs its table or view.
+const LIST_SCHEMA_STATEMENTS: &str = "SELECT sql FROM (
+        SELECT sql, type IN ('index', 'trigger') AS phase, rowid AS position FROM sqlite_schema
+        WHERE sql NOTNULL AND substr(name, 1, 7) <> 'sqlite_' AND NOT (type = 'table'
+            AND name IN (SELECT name FROM pragma_table_list WHERE type = 'shadow'))
+        UNION ALL SELECT 'PRAGMA user_version = ' || user_version, 2, 0 FROM pragma_user_version
+        UNION ALL SELECT 'PRAGMA application_id = ' || application_id, 2, 1 FROM pragma_application_id
+    ) ORDER BY phase, position";
+
+pub struct BranchCopy<'a> {
+    pub client: &'a ApiClient,
+    pub source_tenant: &'a str,
+    pub source: &'a Branch,
+    pub target_tenant: &'a str,
+    pub target: &'a Branch,
+    pub is_schema_only: bool,
+}
+
+pub async fn copy_sqlite_branch(copy: &BranchCopy<'_>) -> Result<()> {
+    let BranchCopy { client, source_tenant, source, target_tenant, target, is_schema_only } = *copy;
+    if source.logical_bytes == 0 {
+        return Ok(());
+    }
+    provide_math_functions();
+    let directory = tempfile::Builder::new()
+        .prefix("pagefork-copy-")
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir()?;
+    let (path, progress) = (directory.path().join("copy"), create_progress_bar());
+    if is_schema_only {
+        let rows =
+            client.execute_sql(source_tenant, &source.name, LIST_SCHEMA_STATEMENTS).await?.rows;
+        // A statement can end with a line comment.
+        let statements =
+            rows.iter().flat_map(|row| [row[0].as_text().unwrap_or_default(), "\n;\n"]);
+        tokio::fs::write(&path, String::from_iter(statements)).await?;
+    } else {
+        let export =
+            client.export_database(source_tenant, &source.name, &ExportOptions::default()).await?;
+        export_to_file(export, ExportFormat::Vacuumed, &path, false, &progress).await?;
+        let path = path.clone();
+        spawn_blocking(move || rebuild_external_content_indexes(&path)).await??;
+    }
+    // SQLite has just written the file, so an integrity check would only repeat its work.
+    let import = Import::prepare_source(ImportSource::Path(path), false, progress).await?;
+    import.upload_and_verify(client, target_tenant, &target.name).await.map(drop)
+}
+
+/// Without triggers, such an index keeps the terms of the rows that its content table has overwritten.
+fn rebuild_external_content_indexes(path: &Path) -> Result<()> {
+    let connection = Connection::open(path)?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = off; PRAGMA synchronous = off; PRAGMA secure_delete = on",
+    )?;
+    for table in list_virtual_tables(&connection, &["fts4", "fts5"])? {
+        if parse_option(&read_table_sql(&connection, &table)?, "content")
+            .is_some_and(|name| !name.is_empty())
+        {
+            let name = quote_identifier(&table);
+            (connection.execute_batch(&format!("INSERT INTO {name} ({name}) VALUES ('rebuild')")))
+                .with_context(|| format!("cannot rebuild full-text table {table:?}"))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! `branch create --detach`, `--schema-only` and `tenant create --template`. See journal/decisions/detached-branches.md.
+
+use anyhow::{Context, Result, ensure};
+use pagefork_postgres_transfer::copy_postgres_branch;
+use pagefork_sdk::{
+    ApiClient, Branch, CreateBranchRequest, CreateTenantRequest, CreatedTenant, is_postgres_url,
+};
+use pagefork_sqlite_transfer::{BranchCopy, copy_sqlite_branch, run_until_signal};
+use pagefork_types::{MAIN_BRANCH, validate_branch_name};
+
+use super::{
+    confirmation::restrict_to_tenant, output::escape_text,
+    temporary_branch::run_on_temporary_branch,
+};
+
+/// The branch appears only once it is complete, and its history begins there.
+pub async fn create_detached_branch(
+    client: &ApiClient,
+    tenant: &str,
+    request: CreateBranchRequest,
+    is_schema_only: bool,
+) -> Result<Branch> {
+    let CreateBranchRequest { name, parent, lsn, timestamp, ttl_seconds, .. } = request;
+    // The server refuses these too, but only after the copy.
+    if let Some(name) = &name {
+        validate_branch_name(name)?;
+        ensure!(client.get_branch(tenant, name).await.is_err(), "branch {name:?} already exists");
+    }
+    // The fork gives all databases one position, and lets a `fork` token read its parent.
+    let source_request = CreateBranchRequest { parent, lsn, timestamp, ..Default::default() };
+    let copy_source = async |source: &Branch| {
+        let fill_target = async |target: &Branch| {
+            copy_branch(BranchCopy {
+                client,
+                source_tenant: tenant,
+                source,
+                target_tenant: tenant,
+                target,
+                is_schema_only,
+            })
+            .await?;
+            let parent = Some(target.name.clone());
+            let request = CreateBranchRequest {
+                name,
+                parent,
+                ttl_seconds,
+                orphan: true,
+                ..Default::default()
+            };
+            Ok(restrict_to_tenant(client, target.tenant_id).create_branch(tenant, &request).await?)
+        };
+        let request = CreateBranchRequest {
+            parent: Some(source.name.clone()),
+            empty: true,
+            ..Default::default()
+        };
+        run_on_temporary_branch(client, tenant, request, fill_target).await
+    };
+    run_on_temporary_branch(client, tenant, source_request, copy_source).await
+}
+
+/// Purges the new tenant if the copy fails. Nobody has its token yet.
+pub async fn create_tenant_from_template(
+    client: &ApiClient,
+    mut request: CreateTenantRequest,
+    template_name: &str,
+) -> Result<CreatedTenant> {
+    let template = client.get_tenant(template_name).await?;
+    ensure!(
+        *request.engine.get_or_insert(template.engine) == template.engine,
+        "--engine differs from the engine of template {template_name:?}"
+    );
+    request.postgres_version = request.postgres_version.or(template.postgres_version);
+    let copy_source = async |source: &Branch| {
+        let created = client.create_tenant(&request).await?;
+        let copy = async {
+            let (source_tenant, target_tenant) = (template_name, &request.name);
+            let target = &client.get_branch(target_tenant, MAIN_BRANCH).await?;
+            copy_branch(BranchCopy {
+                client,
+                source_tenant,
+                source,
+                target_tenant,
+                target,
+                is_schema_only: false,
+            })
+            .await
+        };
+        if let Err(error) = copy.await {
+            (restrict_to_tenant(client, created.tenant.id)
+                .delete_tenant(&request.name, true)
+                .await)
+                .with_context(|| {
+                    format!(
+                        "cannot delete the incomplete tenant {:?} after: {error:#}",
+                        request.name
+                    )
+                })?;
+            return Err(error);
+        }
+        Ok(created)
+    };
+    run_on_temporary_branch(client, template_name, CreateBranchRequest::default(), copy_source)
+        .await
+}
+
+async fn copy_branch(copy: BranchCopy<'_>) -> Result<()> {
+    let print_progress = |message: &str| eprintln!("{}", escape_text(message));
+    match is_postgres_url(&copy.source.url) {
+        true => run_until_signal(Box::pin(copy_postgres_branch(&copy, print_progress))).await,
+        false => run_until_signal(Box::pin(copy_sqlite_branch(&copy))).await,
+    }
+}
