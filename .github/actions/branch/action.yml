@@ -22,7 +22,9 @@ inputs:
     default: "604800"
   operation:
     description: >-
-      `create` reuses an existing branch, `recreate` replaces it with a new fork, and `delete` deletes it.
+      `create` reuses an existing branch, `recreate` replaces it with a new fork, `reset` gives it the parent's data
+      and keeps its tokens, and `delete` deletes it. `diff` writes its changes into the job's summary, and needs
+      `pagefork` on the PATH.
     default: ${{ github.event.action == 'closed' && 'delete' || 'create' }}
 
 outputs:

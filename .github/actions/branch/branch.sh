@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The action's only step; action.yml describes the variables. Needs curl and jq.
+# The action's only step; action.yml describes the variables. Needs curl and jq, and for a diff pagefork.
 #
 # It touches only a branch that was created with a TTL. The author of a pull request chooses its Git
 # branch name, and must not gain access to a permanent branch by naming it.
@@ -76,7 +76,7 @@ delete_branch() {
   send_request DELETE "branches/$(encode_segment "$PAGEFORK_BRANCH")" "" "$precondition" || return 0
 }
 
-# Takes the field that applies to an existing branch: if_not_exists or replace.
+# Takes the field that applies to an existing branch: if_not_exists or replace. A further argument resets the branch.
 create_branch() {
   local body url token
   [[ $PAGEFORK_TTL_SECONDS =~ ^[1-9][0-9]*$ ]] ||
@@ -88,6 +88,10 @@ create_branch() {
   find_branch || true
   send_request POST branches "$body" || exit_with_error "$(read_field message)"
   require_ttl
+  if [[ -n ${2:-} ]]; then
+    send_request POST "branches/$(encode_segment "$PAGEFORK_BRANCH")/reset" "" "$precondition" ||
+      exit_with_error "$(read_field message)"
+  fi
   url=$(read_field url)
 
   body=$(jq --null-input --arg branch "$PAGEFORK_BRANCH" '{access: "write", branch: $branch}')
@@ -99,11 +103,22 @@ create_branch() {
   printf 'The branch is at %s\n' "$url"
 }
 
+write_diff() {
+  find_branch || exit_with_error "$(read_field message)"
+  pagefork branch diff -- "$PAGEFORK_TENANT" "$PAGEFORK_BRANCH" >"$response_file"
+  # No text can end an indented code block. GitHub refuses a summary of over 1 MiB.
+  printf '### Database changes\n\n' >>"$GITHUB_STEP_SUMMARY"
+  LC_ALL=C awk '(bytes += length + 5) > 1000000 { print "    (truncated)"; exit } { print "    " $0 }' \
+    "$response_file" >>"$GITHUB_STEP_SUMMARY"
+}
+
 require_utf8 branch "$PAGEFORK_BRANCH"
 require_utf8 parent "${PAGEFORK_PARENT:-}"
 case $PAGEFORK_OPERATION in
 create) create_branch if_not_exists ;;
 delete) delete_branch ;;
+diff) write_diff ;;
 recreate) create_branch replace ;;
-*) exit_with_error "the input operation must be create, recreate or delete" ;;
+reset) create_branch if_not_exists reset ;;
+*) exit_with_error "the input operation must be create, recreate, reset, diff or delete" ;;
 esac

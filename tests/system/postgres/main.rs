@@ -198,6 +198,7 @@ fn main() -> ExitCode {
         unlogged::persist_init_fork_of_a_sequence: [15, 18],
         unlogged::empty_fork_after_failed_start: [15, 18],
         workflow::copy_without_original_values: [15, 18],
+        workflow::diff_branches_and_run_the_example_pipeline: [15, 18],
         workflow::run_migration_tools: [18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()

@@ -88,3 +88,33 @@ pub async fn copy_without_original_values(major_version: u8) -> TestResult {
     assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 3);
     Ok(())
 }
+
+pub async fn diff_branches_and_run_the_example_pipeline(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let script = r#"pagefork sql acme main "CREATE TABLE users (id integer PRIMARY KEY, name text); CREATE TABLE events (kind text);
+            INSERT INTO users SELECT generate_series(1, 100), 'user'; INSERT INTO events VALUES ('a'), ('a'), (NULL)"
+        pagefork branch create acme masked >&2
+        export PAGEFORK_TOKEN=$(pagefork token create acme --access fork --branch masked | awk '/^token/ { print $2 }')
+        pagefork branch create acme a --parent masked >&2; pagefork branch diff acme a --exit-code
+        pagefork sql acme a "UPDATE users SET name = name; UPDATE users SET name = NULL WHERE id <= 3;
+            DELETE FROM users WHERE id > 98; INSERT INTO users VALUES (0, 'new'); ALTER TABLE users ADD age integer DEFAULT 1;
+            TRUNCATE events; INSERT INTO events VALUES ('a'), (''); CREATE INDEX ages ON users (age)" >&2
+        pagefork branch diff acme a
+        PAGEFORK_TENANT=acme ../../examples/pipeline/run.sh"#;
+    let output = run_script(&fixture, &fixture.token, script).await;
+    let expected = "No differences.
+Added index ages
++ CREATE INDEX ages ON public.users USING btree (age)
+Changed table users
+  id integer NOT NULL
+  name text
++ age integer DEFAULT 1
+Rows of events: 1 inserted, 0 updated, 2 deleted
+Rows of users: 1 inserted, 3 updated, 2 deleted
+";
+    assert_contains(&output, expected);
+    assert_eq!(output.matches(" passed\n").count(), 8);
+    assert_contains(&output, "Rows of teams: 1 inserted, 0 updated, 0 deleted");
+    assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 3);
+    Ok(())
+}

@@ -44,6 +44,16 @@ impl ApiClient {
         self.get_json(&add_query(&format_branch_path(tenant, branch, "/history"), options)).await
     }
 
+    pub async fn list_changed_pages(
+        &self,
+        tenant: &str,
+        branch: &str,
+        options: &ChangedPagesOptions,
+    ) -> Result<ChangedPages> {
+        self.get_json(&add_query(&format_branch_path(tenant, branch, "/changed-pages"), options))
+            .await
+    }
+
     /// Purges one batch of the deleted branches that `request` selects.
     pub async fn purge_deleted_branches(
         &self,

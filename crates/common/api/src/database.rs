@@ -53,3 +53,21 @@ impl DatabaseChecksum {
         format!("{:016x}", self.0.finalize())
     }
 }
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChangedPagesOptions {
+    /// The branch with whose head to compare. The default is the fork point.
+    pub base: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ChangedPages {
+    /// The branch's head.
+    pub lsn: u64,
+    /// The head of `base`, or the branch's `fork_lsn`.
+    pub base_lsn: u64,
+    /// Ascending. Every other page is equal at the two positions. `null` if any page may differ.
+    pub page_numbers: Option<Vec<u32>>,
+}

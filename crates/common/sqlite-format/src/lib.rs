@@ -5,3 +5,4 @@ pub mod file_protocol;
 pub mod free_space;
 pub mod header;
 pub mod tokenizer;
+pub mod varint;

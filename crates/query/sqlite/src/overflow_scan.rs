@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use pagefork_sqlite_format::{
     free_space::{FreeSpace, has_content},
     header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader},
+    varint::split_varint,
 };
 use roaring::RoaringBitmap;
 
@@ -51,13 +52,6 @@ fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
 
 fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
     Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
-}
-
-/// Returns a varint's value, which is exact below 2^56, and the bytes after it.
-fn split_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
-    let length = bytes.iter().take(8).take_while(|&&byte| byte >= 0x80).count() + 1;
-    let (digits, remainder) = bytes.split_at_checked(length)?;
-    Some((digits.iter().fold(0, |value, byte| value << 7 | u64::from(byte & 0x7f)), remainder))
 }
 
 impl OverflowScan {

@@ -50,10 +50,13 @@ async fn run_action_with_inputs(
 
     let (directory, output_file) =
         (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let summary_file = tempfile::NamedTempFile::new().unwrap();
     let mut command = fixture.create_command("bash", "", &["-e", "-c", script]);
     command
         .envs(variables)
+        .env("PATH", create_search_path())
         .env("GITHUB_ACTION_PATH", &action_path)
+        .env("GITHUB_STEP_SUMMARY", summary_file.path())
         .env("GITHUB_OUTPUT", output_file.path());
     let result = capture_output(command.current_dir(&directory)).await;
     assert_eq!(
@@ -62,10 +65,12 @@ async fn run_action_with_inputs(
         "one of {overrides:?} ran as a command"
     );
     let log = result?;
+    let summary = fs::read_to_string(&summary_file).unwrap();
     let outputs = fs::read_to_string(&output_file).unwrap();
     let outputs: HashMap<String, String> =
         (outputs.lines().map(|line| line.split_once('=').unwrap()))
             .map(|(name, value)| (name.into(), value.into()))
+            .chain(Some(("summary".into(), summary)).filter(|(_, text)| !text.is_empty()))
             .collect();
     if let Some(token) = outputs.get("token") {
         assert!(log.starts_with(&format!("::add-mask::{token}\n")), "{log}");
@@ -230,4 +235,24 @@ async fn repeat_a_fork_until_the_overload_ends() {
     // curl itself makes six attempts.
     let (url, _server) = start_proxy(fixture, ProxyFault::RefuseForks(7), listener);
     run_action_with_inputs(fixture, &[("url", &url)]).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs curl, jq"]
+async fn summarize_the_diff_and_reset_the_branch() {
+    let fixture = Fixture::start().await;
+    let run_operation = async |operation| {
+        run_action(&fixture, &fixture.fork_token, operation, "feature/a").await.unwrap()
+    };
+    let preview = fixture.cluster.create_client(0, &run_operation("create").await["token"]);
+    preview.execute_sql("acme", "feature/a", "DELETE FROM users").await.unwrap();
+    assert_contains(
+        &run_operation("diff").await["summary"],
+        "\n    Rows of users: 0 inserted, 0 updated, 1 deleted\n",
+    );
+    run_operation("reset").await;
+    assert_eq!(
+        preview.execute_sql("acme", "feature/a", "SELECT * FROM users").await.unwrap().rows.len(),
+        1
+    );
 }

@@ -68,6 +68,11 @@ impl Fixture {
     }
 }
 
+/// Returns a `PATH` that begins with the binary's directory.
+pub fn create_search_path() -> String {
+    format!("{}:{}", BINARY_PATH.rsplit_once('/').unwrap().0, std::env::var("PATH").unwrap())
+}
+
 /// Returns a pseudoterminal and its master side.
 pub fn open_terminal() -> (File, File) {
     let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;

@@ -2,6 +2,7 @@
 
 mod action;
 mod alerts;
+mod branch_diff;
 mod branch_identity;
 mod branch_run;
 mod commands;

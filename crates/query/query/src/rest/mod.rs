@@ -7,6 +7,7 @@ mod audit_queue;
 mod backup;
 mod branches;
 mod bulk_purge;
+mod changed_pages;
 mod cluster_metrics;
 mod error;
 mod history;
@@ -117,6 +118,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::read_page))
         .routes(routes!(transfer::import_database, transfer::export_database))
         .routes(routes!(history::list_history))
+        .routes(routes!(changed_pages::list_changed_pages))
         .routes(routes!(nodes::get_cluster_status))
         .routes(routes!(nodes::drain_node, nodes::cancel_drain))
         .routes(routes!(nodes::remove_node))

@@ -7,6 +7,7 @@ use pagefork_sdk::{
 use serde_json::json;
 
 use super::{
+    branch_diff::DiffCommand,
     branch_purge::PurgeCommand,
     branch_run::RunCommand,
     branch_tree::print_tree,
@@ -29,6 +30,7 @@ Examples:
   pagefork branch tree acme
   pagefork branch show acme feature/login --json
   pagefork branch history acme main
+  pagefork branch diff acme feature/login
   pagefork branch update acme staging --protected
   pagefork branch delete acme feature/login
   pagefork branch purge acme --prefix ci/ --deleted-before '1 hour ago' --yes
@@ -68,6 +70,8 @@ pub enum BranchCommand {
     /// The command gets the fork's URL in DATABASE_URL, and a token for that fork and its own forks in
     /// PAGEFORK_TOKEN, and for PostgreSQL in PGPASSWORD. DATABASE_URL_WITH_TOKEN holds both.
     Run(RunCommand),
+    /// Show how a branch's schema and rows differ from its fork point, or from another branch.
+    Diff(DiffCommand),
 }
 
 /// The commands that print one result.

@@ -3,6 +3,7 @@
 mod audit;
 mod backup;
 mod branch;
+mod branch_diff;
 mod branch_purge;
 mod branch_run;
 mod branch_tree;
@@ -207,6 +208,16 @@ impl ClientCommand {
             }
             Self::Branch { command: BranchCommand::Run(command), options } => {
                 command.run(&options.create_client()?).await.map_err(add_advice)
+            }
+            Self::Branch { command: BranchCommand::Diff(command), options } => {
+                let mut reports_difference = false;
+                let code = options
+                    .run_command(async |client, output| {
+                        reports_difference = command.run(client, output).await?;
+                        Ok(())
+                    })
+                    .await?;
+                Ok(if reports_difference { ExitCode::FAILURE } else { code })
             }
             Self::Key { command: KeyCommand::Recover(command), options } => {
                 options.run_with_output(async |output| command.run(output).await).await

@@ -1,0 +1,153 @@
+//! The parts of a diff that both engines share. Every pair is `[base, branch]`.
+
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+
+use anyhow::Result;
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct BranchDiff {
+    pub schema: Vec<SchemaChange>,
+    /// Only the tables with changed rows.
+    pub tables: Vec<TableChange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ChangeKind {
+    Added,
+    Removed,
+    Changed,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct SchemaChange {
+    #[serde(rename = "type")]
+    pub object_type: String,
+    pub name: String,
+    pub change: ChangeKind,
+    pub base_definition: Option<String>,
+    pub definition: Option<String>,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub struct TableChange {
+    pub name: String,
+    pub inserted_rows: u64,
+    pub updated_rows: u64,
+    pub deleted_rows: u64,
+}
+
+/// Each engine's `list_objects.sql` returns one as JSON in each row.
+#[derive(Deserialize)]
+pub(crate) struct SchemaObject {
+    pub object_type: String,
+    pub name: String,
+    pub definition: String,
+    /// Present if the object stores rows.
+    pub table: Option<Table>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Table {
+    pub quoted_name: String,
+    pub columns: Vec<Column>,
+    /// SQLite's page number of the B-tree of a table that has rowids.
+    pub root_page: Option<u32>,
+}
+
+#[derive(PartialEq, Deserialize)]
+pub(crate) struct Column {
+    pub quoted_name: String,
+    pub is_key: bool,
+    /// SQLite's type and default, which affect the value that it reads from a stored row.
+    pub attributes: Option<String>,
+}
+
+pub(crate) type TablePair<'a> = [Option<&'a Table>; 2];
+
+/// Returns the changed objects, and the tables of either schema by name.
+pub(crate) fn compare_schemas(
+    schemas: [&[SchemaObject]; 2],
+) -> (Vec<SchemaChange>, BTreeMap<&str, TablePair<'_>>) {
+    let mut definitions = BTreeMap::<_, [Option<&String>; 2]>::new();
+    let mut tables = BTreeMap::<_, TablePair>::new();
+    for (side_index, schema) in schemas.into_iter().enumerate() {
+        for SchemaObject { object_type, name, definition, table } in schema {
+            definitions.entry((name, object_type)).or_default()[side_index] = Some(definition);
+            if let Some(table) = table {
+                tables.entry(name.as_str()).or_default()[side_index] = Some(table);
+            }
+        }
+    }
+    definitions.retain(|_, [base, branch]| base != branch);
+    let changes =
+        definitions.into_iter().map(|((name, object_type), [base, branch])| SchemaChange {
+            object_type: object_type.clone(),
+            name: name.clone(),
+            change: match (base, branch) {
+                (None, _) => ChangeKind::Added,
+                (_, None) => ChangeKind::Removed,
+                _ => ChangeKind::Changed,
+            },
+            base_definition: base.cloned(),
+            definition: branch.cloned(),
+        });
+    (changes.collect(), tables)
+}
+
+/// Returns the primary key, which is empty unless both tables have the same one, and the columns that both have.
+pub(crate) fn list_compared_columns(tables: TablePair<'_>) -> (Vec<&str>, Vec<&str>) {
+    let list_names = |is_key_only: bool| {
+        tables.map(|table| {
+            let columns = table.into_iter().flat_map(|table| &table.columns);
+            let mut names = Vec::from_iter(
+                columns.filter(|it| it.is_key || !is_key_only).map(|it| &*it.quoted_name),
+            );
+            names.sort_unstable();
+            names
+        })
+    };
+    let ([base_key, key], [base_names, mut names]) = (list_names(true), list_names(false));
+    names.retain(|name| base_names.contains(name));
+    (if base_key == key { key } else { Vec::new() }, names)
+}
+
+#[derive(PartialEq, Eq, Hash)]
+pub(crate) struct RowHash {
+    pub key: u64,
+    pub values: u64,
+}
+
+/// Reads the streams alternately, and keeps only the rows that the other has not matched yet. Their order affects
+/// only the memory. Returns `None` if they have the same rows.
+pub(crate) async fn compare_rows(
+    name: &str,
+    streams: [impl Stream<Item = Result<RowHash>>; 2],
+) -> Result<Option<TableChange>> {
+    let mut streams = streams.map(|stream| Box::pin(stream).fuse());
+    let mut count_differences = HashMap::<RowHash, i64>::new();
+    while !streams.iter().all(|stream| stream.is_done()) {
+        for (stream, increment) in streams.iter_mut().zip([-1, 1]) {
+            let Some(row) = stream.try_next().await? else { continue };
+            match count_differences.entry(row) {
+                Entry::Occupied(entry) if *entry.get() == -increment => _ = entry.remove(),
+                entry => *entry.or_default() += increment,
+            }
+        }
+    }
+    let mut counts_by_key = HashMap::<u64, [u64; 2]>::new();
+    for (row, difference) in count_differences {
+        counts_by_key.entry(row.key).or_default()[usize::from(difference > 0)] +=
+            difference.unsigned_abs();
+    }
+    let mut change = TableChange { name: name.to_owned(), ..TableChange::default() };
+    for &[base_count, branch_count] in counts_by_key.values() {
+        let updated_count = base_count.min(branch_count);
+        change.inserted_rows += branch_count - updated_count;
+        change.updated_rows += updated_count;
+        change.deleted_rows += base_count - updated_count;
+    }
+    Ok((!counts_by_key.is_empty()).then_some(change))
+}

@@ -1,0 +1,103 @@
+//! The pages in which two positions may differ, from the catalog's lists of written pages.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use pagefork_api::{ChangedPages, ChangedPagesOptions};
+use pagefork_auth::Access;
+use pagefork_protocol::{lookup::GetWrittenPages, tenant::Position};
+use pagefork_store_client::BranchAddress;
+use pagefork_types::{Lsn, PageNumber, Result, TimelineId, validate_branch_name};
+
+use super::{
+    RestState,
+    error::RestResult,
+    request::{NoFields, RestRequest},
+};
+
+/// The lists of one request can be as large as a list of this many branches.
+const LIST_COST: u32 = 5000;
+
+/// A timeline that a position reads.
+struct Ancestor {
+    timeline_id: TimelineId,
+    /// The last LSN that the position sees of it.
+    visible_lsn: Lsn,
+    page_numbers: Option<Vec<PageNumber>>,
+}
+
+struct Ancestry {
+    head_lsn: Lsn,
+    fork_lsn: Lsn,
+    /// Begins with the branch's own timeline, and can end before the root.
+    ancestors: Vec<Ancestor>,
+}
+
+/// List the pages that may differ from the fork point, or from another branch
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/changed-pages",
+    params(("tenant" = String, Path), ("branch" = String, Path), ChangedPagesOptions),
+    responses((status = 200, description = "The positions and pages", body = ChangedPages)))]
+pub(super) async fn list_changed_pages(
+    request: RestRequest<(String, String), NoFields, ChangedPagesOptions>,
+) -> RestResult<Json<ChangedPages>> {
+    let RestRequest { context, path: (tenant, name), query, .. } = request;
+    let compare = |access| compare_branches(&context.state, access, &name, query.base.as_deref());
+    Ok(Json(context.run_with_access(&tenant, compare).await?))
+}
+
+async fn compare_branches(
+    state: &RestState,
+    access: Access,
+    name: &str,
+    base: Option<&str>,
+) -> Result<ChangedPages> {
+    let _permit =
+        state.client.get_tenant_quota(access.tenant_id).acquire_list_permit(LIST_COST).await?;
+    let branch = fetch_ancestry(state, access, name).await?;
+    let (base_lsn, page_numbers) = match base {
+        Some(base) => {
+            let base = fetch_ancestry(state, access, base).await?;
+            (base.head_lsn, merge_page_lists(&branch.ancestors, &base.ancestors))
+        }
+        None => {
+            (branch.fork_lsn, branch.ancestors.into_iter().next().and_then(|own| own.page_numbers))
+        }
+    };
+    Ok(ChangedPages { lsn: branch.head_lsn.0, base_lsn: base_lsn.0, page_numbers })
+}
+
+async fn fetch_ancestry(
+    state: &RestState,
+    Access { tenant_id, principal, .. }: Access,
+    name: &str,
+) -> Result<Ancestry> {
+    validate_branch_name(name)?;
+    let address = BranchAddress { tenant_id, principal, name: name.into() };
+    let snapshot = state.client.open_snapshot(&address, Position::Head).await?;
+    let (head_lsn, link) = (snapshot.get_info().lsn, snapshot.get_info().timeline);
+    let request = GetWrittenPages { tenant_id, timeline_id: link.id };
+    let lists = state.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+    let mut lsn = head_lsn;
+    // A deposed leader can return lists from before the snapshot.
+    let ancestors =
+        lists.into_iter().take_while(|list| list.last_lsn >= head_lsn).map(|list| Ancestor {
+            timeline_id: list.link.id,
+            visible_lsn: std::mem::replace(&mut lsn, list.link.fork_lsn).min(list.head_lsn),
+            page_numbers: list.page_numbers,
+        });
+    Ok(Ancestry { head_lsn, fork_lsn: link.fork_lsn, ancestors: ancestors.collect() })
+}
+
+/// Returns the pages of every timeline of which the two sides see different commits.
+fn merge_page_lists(left: &[Ancestor], right: &[Ancestor]) -> Option<Vec<PageNumber>> {
+    let (left_index, right_index) = left.iter().enumerate().find_map(|(index, ancestor)| {
+        Some((index, right.iter().position(|other| other.timeline_id == ancestor.timeline_id)?))
+    })?;
+    let common =
+        Some(&left[left_index]).filter(|it| it.visible_lsn != right[right_index].visible_lsn);
+    let mut page_numbers = BTreeSet::<PageNumber>::new();
+    for ancestor in left[..left_index].iter().chain(&right[..right_index]).chain(common) {
+        page_numbers.extend(ancestor.page_numbers.as_ref()?);
+    }
+    Some(page_numbers.into_iter().collect())
+}

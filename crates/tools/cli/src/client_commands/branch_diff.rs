@@ -1,0 +1,85 @@
+//! `pagefork branch diff`.
+
+use anyhow::{Result, ensure};
+use pagefork_diff::{
+    BranchDiff, SchemaChange, TableChange, diff_postgres_databases, diff_sqlite_branch,
+};
+use pagefork_postgres_transfer::select_database;
+use pagefork_sdk::{ApiClient, Branch, is_postgres_url};
+use pagefork_sqlite_transfer::run_until_signal;
+
+use super::{
+    output::{Output, escape_text},
+    position::PositionOptions,
+    temporary_branch::run_at_position,
+};
+
+#[derive(clap::Args)]
+pub struct DiffCommand {
+    tenant: String,
+    branch: String,
+    /// Compare with the head of this branch [default: the fork point].
+    #[arg(long, value_name = "BRANCH")]
+    base: Option<String>,
+    /// Compare no rows.
+    #[arg(long)]
+    schema_only: bool,
+    /// Exit with 1 if there is a difference.
+    #[arg(long)]
+    exit_code: bool,
+    /// PostgreSQL: the database to compare [default: postgres].
+    #[arg(long, value_name = "NAME")]
+    database: Option<String>,
+}
+
+impl DiffCommand {
+    /// Returns whether the exit status must report a difference.
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<bool> {
+        let diff = self.compute_diff(client).await?;
+        let mut lines = Vec::from_iter(diff.schema.iter().flat_map(format_schema_change));
+        lines.extend(diff.tables.iter().map(|TableChange { name, inserted_rows, updated_rows, deleted_rows }| {
+            format!("Rows of {name}: {inserted_rows} inserted, {updated_rows} updated, {deleted_rows} deleted")
+        }));
+        let text = Vec::from_iter(lines.iter().map(|line| escape_text(line))).join("\n");
+        output.print_message(&diff, if lines.is_empty() { "No differences." } else { &text })?;
+        Ok(self.exit_code && !lines.is_empty())
+    }
+
+    async fn compute_diff(&self, client: &ApiClient) -> Result<BranchDiff> {
+        let (tenant, database) = (&self.tenant, self.database.as_deref());
+        let branch = client.get_branch(tenant, &self.branch).await?;
+        if !is_postgres_url(&branch.url) {
+            ensure!(database.is_none(), "--database applies only to a PostgreSQL tenant");
+            return diff_sqlite_branch(
+                client,
+                tenant,
+                &branch.name,
+                self.base.as_deref(),
+                self.schema_only,
+            )
+            .await;
+        }
+        let compare_with = async |base: &Branch| {
+            let [base_url, url] = [base, &branch].map(|it| select_database(&it.url, database));
+            run_until_signal(diff_postgres_databases(client, &base_url, &url, self.schema_only))
+                .await
+        };
+        let fork_point = PositionOptions { lsn: Some(branch.fork_lsn), timestamp: None };
+        match &self.base {
+            Some(base) => compare_with(&client.get_branch(tenant, base).await?).await,
+            None => run_at_position(client, tenant, &branch, fork_point, compare_with).await,
+        }
+    }
+}
+
+fn format_schema_change(change: &SchemaChange) -> Vec<String> {
+    let [base_lines, lines] = [&change.base_definition, &change.definition]
+        .map(|definition| Vec::from_iter(definition.iter().flat_map(|text| text.lines())));
+    let line_changes = similar::capture_diff_slices(similar::Algorithm::Myers, &base_lines, &lines);
+    let line_changes = line_changes.iter().flat_map(|it| it.iter_changes(&base_lines, &lines));
+    let heading = format!("{:?} {} {}", change.change, change.object_type, change.name);
+    [heading]
+        .into_iter()
+        .chain(line_changes.map(|line| format!("{} {}", line.tag(), line.value())))
+        .collect()
+}

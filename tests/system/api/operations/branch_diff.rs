@@ -1,0 +1,127 @@
+//! `branch diff` on SQLite, and the example pipeline.
+
+use std::collections::BTreeMap;
+
+use pagefork_diff::{TableChange, diff_sqlite_branch};
+use pagefork_sdk::{ChangedPagesOptions, CreateBranchRequest, Value};
+use pagefork_test_support::assert_contains;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::operations::fixture::*;
+
+/// Each table with the expression that identifies its rows.
+const TABLES: [(&str, &str); 4] =
+    [("clustered", "id"), ("keyless", "rowid"), ("named", "id"), ("numbered", "id")];
+const SCHEMA: &str = "CREATE TABLE clustered (id PRIMARY KEY, body) WITHOUT ROWID; CREATE TABLE keyless (id, body);
+    CREATE TABLE named (id TEXT PRIMARY KEY, body); CREATE TABLE numbered (id INTEGER PRIMARY KEY, body);";
+
+fn format_insert(table: &str, first_id: i64, row_count: i64, body_bytes: u32) -> String {
+    format!(
+        "WITH RECURSIVE ids (id) AS (VALUES ({first_id}) UNION ALL SELECT id + 1 FROM ids LIMIT {row_count})
+        REPLACE INTO {table} SELECT id, format('%.{body_bytes}c', 'x') || 'a' FROM ids;"
+    )
+}
+
+fn generate_change(random: &mut StdRng) -> String {
+    let (table, _) = TABLES[random.random_range(0..TABLES.len())];
+    let (id, row_count) = (random.random_range(-600..600), random.random_range(1..80));
+    let filter = format!("WHERE id + 0 BETWEEN {id} AND {}", id + row_count);
+    match random.random_range(0..30) {
+        0 => format!("DELETE FROM {table};"),
+        1 => "VACUUM;".into(),
+        // The length stays the same, so SQLite overwrites only the page with the last character.
+        2..9 => {
+            format!("UPDATE {table} SET body = substr(body, 1, length(body) - 1) || 'b' {filter};")
+        }
+        9..14 => format!("UPDATE {table} SET body = body || id {filter};"),
+        14..22 => format!("DELETE FROM {table} {filter};"),
+        22..25 => format_insert(table, id, 3, 9000),
+        _ => format_insert(table, id, row_count, 100),
+    }
+}
+
+async fn compare_in_full(fixture: &Fixture, base: &str, branch: &str) -> Vec<TableChange> {
+    let mut changes = Vec::new();
+    for (table, key) in TABLES {
+        let read_rows = async |branch| -> BTreeMap<String, Vec<Value>> {
+            let result = fixture
+                .admin
+                .execute_sql("acme", branch, format!("SELECT {key}, * FROM {table}"))
+                .await;
+            result.unwrap().rows.into_iter().map(|row| (format!("{:?}", row[0]), row)).collect()
+        };
+        let (base_rows, rows) = tokio::join!(read_rows(base), read_rows(branch));
+        let common_count = rows.keys().filter(|key| base_rows.contains_key(*key)).count();
+        let updates =
+            rows.iter().filter(|&(key, row)| base_rows.get(key).is_some_and(|it| it != row));
+        changes.extend((base_rows != rows).then(|| TableChange {
+            name: table.into(),
+            inserted_rows: (rows.len() - common_count) as u64,
+            updated_rows: updates.count() as u64,
+            deleted_rows: (base_rows.len() - common_count) as u64,
+        }));
+    }
+    changes
+}
+
+#[tokio::test]
+async fn match_a_full_comparison_on_random_changes() {
+    let (fixture, mut random) = (Fixture::start().await, StdRng::seed_from_u64(1));
+    let admin = &fixture.admin;
+    let inserts = TABLES.map(|(table, _)| {
+        format_insert(table, -500, 1000, 100) + &format_insert(table, 0, 20, 5000)
+    });
+    admin.execute_script("acme", "main", &(SCHEMA.to_owned() + &inserts.concat())).await.unwrap();
+    let mut names = vec!["main".to_owned()];
+    for index in 0..24 {
+        let [parent, base] = [(); 2].map(|()| names[random.random_range(0..names.len())].clone());
+        let name = format!("fork-{index}");
+        admin.create_branch("acme", &CreateBranchRequest::new(&name, &parent)).await.unwrap();
+        let script = match index {
+            0 => "UPDATE numbered SET body = replace(body, 'a', 'b') WHERE id = 5".to_owned(),
+            _ => String::from_iter((0..4).map(|_| generate_change(&mut random))),
+        };
+        admin.execute_script("acme", &name, &script).await.unwrap();
+        let pages = admin.list_changed_pages("acme", &name, &ChangedPagesOptions::default()).await;
+        assert!(pages.unwrap().page_numbers.is_some());
+        for base in [None, Some(base.as_str())] {
+            let diff = diff_sqlite_branch(admin, "acme", &name, base, false).await.unwrap();
+            let expected = compare_in_full(&fixture, base.unwrap_or(&parent), &name).await;
+            assert_eq!(diff.tables, expected, "branch={name}, base={base:?}: {script}");
+        }
+        names.push(name);
+    }
+}
+
+#[tokio::test]
+async fn report_schema_changes_and_the_exit_code() {
+    let fixture = Fixture::start().await;
+    let script = r#"pagefork branch create acme a >&2; pagefork branch diff acme a --exit-code
+        pagefork sql acme a "CREATE TABLE rebuilt (name NOT NULL, age); INSERT INTO rebuilt SELECT name, 1 FROM users;
+            DROP TABLE users; ALTER TABLE rebuilt RENAME TO users; CREATE INDEX ages ON users (age)"
+        pagefork branch diff acme a --exit-code || echo "status $?"; pagefork branch diff acme main | tail -1"#;
+    let expected = r#"No differences.
+Added index ages
++ CREATE INDEX ages ON users (age)
+Changed table users
+- CREATE TABLE users(name)
++ CREATE TABLE "users" (name NOT NULL, age)
+status 1
+Rows of users: 1 inserted, 0 updated, 0 deleted
+"#;
+    assert_eq!(fixture.run_script(script).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn run_the_example_pipeline() {
+    let fixture = Fixture::start().await;
+    let script = format!(
+        "pagefork branch create acme masked --detach
+        export PAGEFORK_TOKEN=$(pagefork token create acme --access fork --branch masked | awk '/^token/ {{ print $2 }}')
+        PAGEFORK_TENANT=acme {REPOSITORY_PATH}/examples/pipeline/run.sh"
+    );
+    let output = fixture.run_script(&script).await.unwrap();
+    assert_eq!(output.matches(" passed\n").count(), 8);
+    assert_contains(&output, "Rows of teams: 1 inserted, 0 updated, 0 deleted");
+    assert_eq!(fixture.list_branch_names(false).await, ["main", "masked"]);
+}
