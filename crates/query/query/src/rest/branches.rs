@@ -58,6 +58,9 @@ pub(super) async fn create_branch(
             )
             .into());
         }
+        true if body.empty && fork.position != Position::Head => {
+            return Err(error!(InvalidArgument, "empty excludes lsn and timestamp").into());
+        }
         true => Record::CreateOrphan { fork, is_empty: body.empty },
     };
     append_branch_record(&context, &tenant, record).await

@@ -110,14 +110,15 @@ impl Tenant {
         }
 
         self.check_nesting(principal, &name, name_rule)?;
-        let fork_point = self.resolve_position(
-            parent_timeline,
-            fork.position,
-            context.now,
-            context.rules_version,
-        )?;
-        let fork_point =
-            if kind == ForkKind::EmptyOrphan { ForkPoint::default() } else { fork_point };
+        let fork_point = match kind {
+            ForkKind::EmptyOrphan => ForkPoint::default(),
+            _ => self.resolve_position(
+                parent_timeline,
+                fork.position,
+                context.now,
+                context.rules_version,
+            )?,
+        };
         let has_parent = matches!(kind, ForkKind::Child | ForkKind::Replacement);
         let parent_name = has_parent.then(|| parent.name.clone());
         let parent_id = (has_parent && context.rules_version.records_parent_ids())
