@@ -6,7 +6,6 @@ PAGEFORK_EXTENSION to the path of libpagefork.so, and in the settings:
     DATABASES = {"default": {"ENGINE": "pagefork_sqlite", "NAME": f"file:{url}?vfs=pagefork"}}
 """
 
-import json
 import os
 import sqlite3
 import subprocess

@@ -43,7 +43,7 @@ async fn has_original_value(fixture: &Fixture, tenant: &str, branch: &str) -> bo
         assert!((start + 1..start + 20_000).contains(&end), "next_page={end}");
         page_numbers.extend(start..end);
     }
-    let pages = stream::iter(page_numbers).map(|number| read_page(number)).buffered(8);
+    let pages = stream::iter(page_numbers).map(read_page).buffered(8);
     pages.any(async |page| String::from_utf8_lossy(&page).contains("qqoriginal")).await
 }
 

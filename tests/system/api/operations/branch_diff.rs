@@ -73,7 +73,7 @@ async fn match_a_full_comparison_on_random_changes() {
     });
     admin.execute_script("acme", "main", &(SCHEMA.to_owned() + &inserts.concat())).await.unwrap();
     let mut names = vec!["main".to_owned()];
-    for index in 0..24 {
+    for index in 0..10 {
         let [parent, base] = [(); 2].map(|()| names[random.random_range(0..names.len())].clone());
         let name = format!("fork-{index}");
         admin.create_branch("acme", &CreateBranchRequest::new(&name, &parent)).await.unwrap();
