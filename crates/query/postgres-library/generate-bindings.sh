@@ -14,7 +14,7 @@ headers=(
   miscadmin parser/analyze postmaster/bgwriter storage/bufmgr storage/ipc storage/large_object
   storage/md storage/procsignal tcop/pquery tcop/utility utils/fmgroids utils/fmgrprotos utils/guc
   utils/lsyscache utils/memutils utils/plancache utils/relfilenodemap utils/relfilenumbermap
-  utils/timestamp
+  utils/timestamp catalog/catversion catalog/pg_control postmaster/postmaster storage/pg_shmem
 )
 # The library only passes pointers to these, and their fields would add most of the server's types.
 opaque_types=(

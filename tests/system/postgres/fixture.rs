@@ -112,8 +112,17 @@ impl Fixture {
         retry_until_success(list_sandboxes, TEST_TIMEOUT).await
     }
 
-    /// Returns process 1 of each sandbox of the first query node. The spawner has two processes.
+    /// Returns process 1 of each sandbox of the first query node.
     pub fn list_sandboxes(&self) -> Vec<Pid> {
+        self.list_spawned_processes().into_iter().filter(|&pid| !is_zygote(pid)).collect()
+    }
+
+    pub fn list_zygotes(&self) -> Vec<Pid> {
+        self.list_spawned_processes().into_iter().filter(|&pid| is_zygote(pid)).collect()
+    }
+
+    /// The spawner itself has two processes.
+    fn list_spawned_processes(&self) -> Vec<Pid> {
         let node_pid = Pid::from_raw(self.cluster.get_node(self.get_node_id(0)).pid as i32);
         let spawner_pids = node_pid.into_iter().flat_map(list_children).flat_map(list_children);
         spawner_pids.flat_map(list_children).collect()
@@ -134,6 +143,10 @@ impl Fixture {
         command.env("PAGEFORK_URL", self.admin.get_url()).args(arguments);
         command
     }
+}
+
+fn is_zygote(pid: Pid) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|name| name == "postgres-zygote\n")
 }
 
 pub fn list_children(pid: Pid) -> Vec<Pid> {

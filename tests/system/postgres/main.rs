@@ -28,6 +28,7 @@ mod templates;
 mod throwaways;
 mod unlogged;
 mod workflow;
+mod zygotes;
 
 use std::process::ExitCode;
 
@@ -200,6 +201,8 @@ fn main() -> ExitCode {
         workflow::copy_without_original_values: [15, 18],
         workflow::diff_branches_and_run_the_example_pipeline: [15, 18],
         workflow::run_migration_tools: [18],
+        zygotes::share_no_state_between_clones: [15, 18],
+        zygotes::replace_zygote_after_an_upgrade: [15],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
 }

@@ -50,14 +50,21 @@ pub async fn keep_rows_after_failed_start(major_version: u8) -> TestResult {
     Ok(())
 }
 
-/// The fork's volume is attached and released, because its sandbox cannot execute PostgreSQL.
+/// The fork's volume is attached and released, because PostgreSQL cannot create its shared memory.
 pub async fn empty_fork_after_failed_start(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     run_query(&fixture.connect(0, "main").await, CREATE_TABLE).await;
     wait_until_stopped(&fixture).await;
-    fixture.fork_branch("main", "fork", None).await;
+    for name in ["fork", "sibling"] {
+        fixture.fork_branch("main", name, None).await;
+    }
+    assert_eq!(count_rows(&fixture, 0, "sibling").await, "0");
+    wait_until_stopped(&fixture).await;
+    let limit = Rlimit { current: Some(0), maximum: Some(0) };
+    for pid in fixture.list_zygotes() {
+        prlimit(Some(pid), Resource::Fsize, limit).unwrap();
+    }
     for pid in fixture.wait_for_prepared_sandboxes().await {
-        let limit = Rlimit { current: Some(0), maximum: Some(0) };
         prlimit(Some(pid), Resource::Nofile, limit).unwrap();
     }
     let result = connect_url(&fixture.format_url(0, "fork"), &fixture.token).await;

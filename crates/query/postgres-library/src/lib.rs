@@ -19,6 +19,7 @@ mod hooks;
 mod libc;
 mod node_calls;
 mod server;
+mod zygote;
 
 use std::mem;
 

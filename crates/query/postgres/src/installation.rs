@@ -3,6 +3,7 @@
 use std::{
     env,
     ffi::OsString,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -35,6 +36,9 @@ const SYSTEM_PATHS: [&str; 10] = [
     "/dev/urandom",
     "/dev/zero",
 ];
+
+/// The change times of files that an upgrade of the server or of its libraries replaces.
+pub type FileVersions = [Option<(i64, i64)>; 3];
 
 #[derive(Clone, Debug)]
 pub struct Installation {
@@ -129,18 +133,14 @@ impl Installation {
         })
     }
 
-    /// Returns the command that runs the server in a sandbox, after `initdb` if `is_new`.
-    pub(crate) fn create_command(&self, is_new: bool, shared_buffer_bytes: u64) -> Vec<OsString> {
+    /// Returns the command that runs the server in a sandbox.
+    pub(crate) fn create_command(&self, shared_buffer_bytes: u64) -> Vec<OsString> {
         let major_version = self.major_version;
-        let mut command = Vec::new();
-        if is_new {
-            command.extend(["/bin/sh".into(), format!("{FILES_DIRECTORY}/initialize.sh").into()]);
-        }
-        command.push(self.bin_directory.join("postgres").into());
+        let mut command = vec![self.bin_directory.join("postgres").into()];
         let settings = [
             format!("--config_file={FILES_DIRECTORY}/postgresql.conf"),
             format!("--data_directory={DATA_DIRECTORY}"),
-            format!("--shared_preload_libraries={FILES_DIRECTORY}/pagefork_{major_version}.so"),
+            format!("--shared_preload_libraries={}", self.format_library_path()),
             format!("--shared_buffers={}kB", shared_buffer_bytes / 1024),
         ];
         command.extend(settings.map(OsString::from));
@@ -153,6 +153,25 @@ impl Installation {
             command.push("--io_method=sync".into());
         }
         command
+    }
+
+    fn format_library_path(&self) -> String {
+        format!("{FILES_DIRECTORY}/pagefork_{}.so", self.major_version)
+    }
+
+    /// A package manager renames each new file into its directory, and then rewrites the loader's cache.
+    pub(crate) fn read_file_versions(&self) -> FileVersions {
+        let server_path = self.bin_directory.join("postgres");
+        [&server_path, &self.library_directory, Path::new("/etc/ld.so.cache")]
+            .map(|path| path.metadata().ok().map(|it| (it.ctime(), it.ctime_nsec())))
+    }
+
+    pub(crate) fn create_zygote_environment(&self) -> Vec<(String, OsString)> {
+        let mut environment = self.create_environment();
+        environment.push(("LD_PRELOAD".into(), self.format_library_path().into()));
+        // Each process of each clone would otherwise resolve the same symbols again.
+        environment.push(("LD_BIND_NOW".into(), "1".into()));
+        environment
     }
 
     pub(crate) fn create_environment(&self) -> Vec<(String, OsString)> {

@@ -4,6 +4,7 @@
 
 use std::{
     collections::VecDeque,
+    ffi::OsString,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -30,6 +31,7 @@ use crate::{
     registry::Instance,
     server::Server,
     tenant::Tenant,
+    zygotes::CloneRequest,
 };
 
 const READY_LINE: &str = "LOG:  database system is ready to accept connections";
@@ -74,7 +76,15 @@ async fn try_run_instance(
         permit = service.start_queue.acquire_permit(tenant.id, priority) => permit?,
         () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(()),
     };
-    let mut sandbox = runtime.take_sandbox().await?;
+    let cgroup = tenant.get_cgroup(service, runtime).await?;
+    let command = create_command(service, installation, info);
+    let request =
+        CloneRequest { tenant_id: tenant.id, cgroup: cgroup.clone(), installation, command };
+    let pool = runtime.get_sandbox_pool().await?;
+    let mut sandbox = match Box::pin(runtime.zygotes.create_clone(pool, request)).await {
+        Some(sandbox) => sandbox,
+        None => runtime.take_sandbox().await?,
+    };
     let paced_processes =
         runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
     let (user_id, group_id) = sandbox.get_owner_ids();
@@ -92,7 +102,6 @@ async fn try_run_instance(
                 .await?;
         }
         let program = create_program(service, installation, &volume, info);
-        let cgroup = tenant.get_cgroup(service, runtime).await?;
         let mut log = ServerLog::new(sandbox.start_program(&program, cgroup).await?);
         let read_start = async {
             let collation_versions =
@@ -165,16 +174,23 @@ async fn wait_until_stalled(get_operation_count: impl Fn() -> u64) {
     }
 }
 
+fn create_command(
+    service: &Service,
+    installation: &Installation,
+    info: &OwnerInfo,
+) -> Vec<OsString> {
+    installation.create_command(service.options.get_shared_buffer_bytes(info.snapshot.is_protected))
+}
+
 fn create_program(
     service: &Service,
     installation: &Installation,
     volume: &Volume,
     info: &OwnerInfo,
 ) -> Program {
-    let shared_buffer_bytes = service.options.get_shared_buffer_bytes(info.snapshot.is_protected);
     Program {
         volume_name: volume.get_directory().file_name().expect("a volume has a name").into(),
-        command: installation.create_command(false, shared_buffer_bytes),
+        command: create_command(service, installation, info),
         environment: installation.create_environment(),
         nice_increment: if info.snapshot.is_protected { 0 } else { UNPROTECTED_NICE_INCREMENT },
     }

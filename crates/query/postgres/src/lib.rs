@@ -36,6 +36,7 @@ mod tenant;
 mod token_lease;
 mod user_name;
 mod wire;
+mod zygotes;
 
 use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 

@@ -12,12 +12,14 @@ use crate::{
     Service,
     installation::{Installation, find_installations, list_sandbox_paths},
     templates::Templates,
+    zygotes::Zygotes,
 };
 
 pub struct Runtime {
     pub installations: Vec<Installation>,
     pub mount: Mount,
     templates: Templates,
+    pub zygotes: Zygotes,
     /// Absent if the node is not permitted to create cgroups.
     pub cgroup: Option<Cgroup>,
     spawner_config: SpawnerConfig,
@@ -59,6 +61,7 @@ impl Runtime {
         };
         Ok(Self {
             templates: Templates::default(),
+            zygotes: Zygotes::new(service.max_instance_count),
             installations,
             mount,
             cgroup,

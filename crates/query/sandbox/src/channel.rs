@@ -40,6 +40,13 @@ pub struct SpawnerConfig {
 #[derive(Serialize, Deserialize)]
 pub struct CreateSandbox {
     pub user_id: u32,
+    pub is_zygote: bool,
+}
+
+impl CreateSandbox {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(self)
+    }
 }
 
 /// Tells a sandbox what to execute. It carries the files through which the sandbox joins its cgroups.
@@ -74,12 +81,15 @@ pub fn send_message(
     message: &impl Serialize,
     descriptors: &[BorrowedFd],
 ) -> io::Result<()> {
+    send_bytes(socket, &codec::encode(message), descriptors)
+}
+
+fn send_bytes(socket: impl AsFd, bytes: &[u8], descriptors: &[BorrowedFd]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); CONTROL_BUFFER_BYTES];
     let mut control = SendAncillaryBuffer::new(&mut space);
     let has_space = control.push(SendAncillaryMessage::ScmRights(descriptors));
     assert!(has_space, "{} descriptors exceed {MAX_DESCRIPTORS}", descriptors.len());
-    let bytes = codec::encode(message);
-    net::sendmsg(socket, &[IoSlice::new(&bytes)], &mut control, SendFlags::NOSIGNAL)?;
+    net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::NOSIGNAL)?;
     Ok(())
 }
 
@@ -114,12 +124,8 @@ pub fn convert_to_array<const N: usize>(descriptors: Vec<OwnedFd>) -> io::Result
 pub struct AsyncChannel(AsyncFd<OwnedFd>);
 
 impl AsyncChannel {
-    pub async fn send_message(
-        &self,
-        message: &impl Serialize,
-        descriptors: &[BorrowedFd<'_>],
-    ) -> io::Result<()> {
-        let send = |socket: &OwnedFd| send_message(socket, message, descriptors);
+    pub async fn send_bytes(&self, bytes: &[u8], descriptors: &[BorrowedFd<'_>]) -> io::Result<()> {
+        let send = |socket: &OwnedFd| send_bytes(socket, bytes, descriptors);
         self.0.async_io(Interest::WRITABLE, send).await
     }
 

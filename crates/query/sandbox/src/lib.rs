@@ -1,5 +1,6 @@
 //! Sandboxes, as the node sees them. Each has its own user and its own PID, mount, network, IPC and
-//! UTS namespaces. A few are prepared ahead, so that an instance starts with one `execve`.
+//! UTS namespaces. A few are prepared ahead, so that an instance starts with one `execve`. The clones
+//! of one [`Zygote`] need none, and share its empty network namespace and its UTS namespace.
 //!
 //! Invariant: two live sandboxes of a privileged node never share a user ID. An unprivileged node has
 //! only its own, and separates its sandboxes by their namespaces alone.
@@ -9,6 +10,7 @@ mod channel;
 mod process_tree;
 mod root;
 mod spawner;
+mod zygote;
 
 use std::{
     io,
@@ -18,6 +20,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
+use pagefork_types::codec;
 use parking_lot::Mutex;
 use rustix::{
     fs::{FileType, Mode, OFlags},
@@ -39,6 +42,7 @@ pub use self::{
     process_tree::ProcessTree,
     root::{DATA_DIRECTORY, FILES_DIRECTORY},
     spawner::run_sandbox_spawner,
+    zygote::Zygote,
 };
 
 /// The subcommand with which the node's executable must call [`run_sandbox_spawner`].
@@ -91,6 +95,11 @@ impl Slot {
         }
         FIRST_USER_ID + std::process::id() % USER_ID_RANGE_COUNT * USER_IDS_PER_NODE + self.index
     }
+
+    fn get_owner_ids(&self) -> (u32, u32) {
+        let user_id = self.get_user_id();
+        (user_id, if process::geteuid().is_root() { user_id } else { process::getegid().as_raw() })
+    }
 }
 
 impl Drop for Slot {
@@ -111,7 +120,7 @@ impl SandboxPool {
             .stdin(spawner_socket)
             .stdout(Stdio::null())
             .spawn()?;
-        channel.send_message(config, &[]).await?;
+        channel.send_bytes(&codec::encode(config), &[]).await?;
         channel.receive_status().await?;
         let pool = Arc::new(Self {
             spawner: spawner.into(),
@@ -155,12 +164,20 @@ impl SandboxPool {
 
     async fn create_sandbox(&self) -> io::Result<Sandbox> {
         let slot = Slot::allocate(self.slots.clone());
+        let request = CreateSandbox { user_id: slot.get_user_id(), is_zygote: false };
+        self.request_sandbox(&self.channel, &request.encode(), slot).await
+    }
+
+    /// `parent` is the channel of the spawner or of a zygote.
+    async fn request_sandbox(
+        &self,
+        parent: &AsyncChannel,
+        request: &[u8],
+        slot: Slot,
+    ) -> io::Result<Sandbox> {
         let (channel, sandbox_socket) = create_channel()?;
         let (output, output_writer) = io::pipe()?;
-        let request = CreateSandbox { user_id: slot.get_user_id() };
-        self.channel
-            .send_message(&request, &[sandbox_socket.as_fd(), output_writer.as_fd()])
-            .await?;
+        parent.send_bytes(request, &[sandbox_socket.as_fd(), output_writer.as_fd()]).await?;
         drop((sandbox_socket, output_writer));
         let [pidfd, temporary_directory] = convert_to_array(channel.receive_status().await?)?;
         Ok(Sandbox {
@@ -169,6 +186,7 @@ impl SandboxPool {
             temporary_directory: Some(temporary_directory),
             memory_limit_bytes: self.memory_limit_bytes,
             cgroup: None,
+            is_clone: false,
             slot,
         })
     }
@@ -184,14 +202,14 @@ pub struct Sandbox {
     temporary_directory: Option<OwnedFd>,
     memory_limit_bytes: u64,
     cgroup: Option<InstanceCgroup>,
+    is_clone: bool,
     slot: Slot,
 }
 
 impl Sandbox {
     /// Returns the user and group that must own its volume.
     pub fn get_owner_ids(&self) -> (u32, u32) {
-        let user_id = self.slot.get_user_id();
-        (user_id, if process::geteuid().is_root() { user_id } else { process::getegid().as_raw() })
+        self.slot.get_owner_ids()
     }
 
     /// Returns the program's standard output and error, which the caller must keep reading.
@@ -200,7 +218,16 @@ impl Sandbox {
         program: &Program,
         tenant_cgroup: Option<Arc<TenantCgroup>>,
     ) -> io::Result<pipe::Receiver> {
-        let (channel, output) = self.launcher.take().expect("a sandbox runs one program");
+        self.send_program(program, tenant_cgroup).await?;
+        Ok(self.launcher.take().expect("a sandbox runs one program").1)
+    }
+
+    async fn send_program(
+        &mut self,
+        program: &Program,
+        tenant_cgroup: Option<Arc<TenantCgroup>>,
+    ) -> io::Result<()> {
+        let (channel, _) = self.launcher.as_ref().expect("a sandbox runs one program");
         let mut member_files = Vec::new();
         if let Some(parent) = tenant_cgroup {
             let (slot_index, limit_bytes) =
@@ -210,10 +237,11 @@ impl Sandbox {
             (cgroup, member_files) = tokio::task::spawn_blocking(create_cgroup).await??;
             self.cgroup = Some(cgroup);
         }
-        channel
-            .send_message(program, &Vec::from_iter(member_files.iter().map(AsFd::as_fd)))
-            .await?;
-        Ok(output)
+        let message = match self.is_clone {
+            true => zygote::encode_clone_program(program),
+            false => codec::encode(program),
+        };
+        channel.send_bytes(&message, &Vec::from_iter(member_files.iter().map(AsFd::as_fd))).await
     }
 
     /// Removes [`EXTRA_RECOVERY_BYTES`] from its cgroup's limit.

@@ -14,7 +14,7 @@ use rustix::process::{
 /// A sandbox's program and its descendants. Use it only while the program runs.
 #[derive(Clone, Copy)]
 pub struct ProcessTree {
-    root_pid: i32,
+    pub(crate) root_pid: i32,
 }
 
 #[derive(Default)]

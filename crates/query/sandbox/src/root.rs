@@ -55,6 +55,11 @@ pub fn mount_temporary_directory(user_id: u32, size_bytes: u64) -> Result<()> {
     Ok(fs::write("/tmp/passwd", format!("postgres:x:{user_id}:{user_id}::/tmp:/bin/false\n"))?)
 }
 
+/// Hides the volumes from a zygote. Each clone removes this mount from its own namespace.
+pub fn mount_placeholder_volume() -> Result<()> {
+    mount_tmpfs(DATA_DIRECTORY.as_ref(), "mode=700")
+}
+
 fn strip_root(path: &Path) -> &Path {
     path.strip_prefix("/").unwrap_or(path)
 }

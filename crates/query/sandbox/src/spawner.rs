@@ -21,7 +21,7 @@ use rustix::{
     mount::mount_bind,
     process::{self, Gid, Pid, PidfdFlags, Resource, Rlimit, Uid, WaitOptions},
     stdio,
-    thread::{self, UnshareFlags},
+    thread::{self, CapabilitySet, CapabilitySets, UnshareFlags},
 };
 
 use crate::{
@@ -31,7 +31,7 @@ use crate::{
         CreateSandbox, Program, SpawnerConfig, Status, convert_to_array, receive_message,
         send_message,
     },
-    root::{DATA_DIRECTORY, enter_root, mount_temporary_directory},
+    root::{DATA_DIRECTORY, enter_root, mount_placeholder_volume, mount_temporary_directory},
 };
 
 /// Runs the spawner on the channel in standard input. The process must have one thread.
@@ -41,13 +41,14 @@ pub fn run_sandbox_spawner(files: &[(String, Vec<u8>)]) -> Result<()> {
     let (config, _) = receive_message::<SpawnerConfig>(channel)?;
     // A signal to the node's process group must not prevent the cleanup below.
     process::setsid()?;
-    let result = match enter_user_namespace().and_then(|()| fork_into_pid_namespace()) {
-        Ok(None) => exit(serve_requests(channel, &config, files).is_err().into()),
-        Ok(Some(pid)) => {
-            process::waitpid(Some(pid), WaitOptions::empty()).map(drop).map_err(Into::into)
-        }
-        Err(error) => report_status(channel, Err(error)),
-    };
+    let result =
+        match enter_user_namespace().and_then(|()| fork_into_namespaces(libc::CLONE_NEWPID)) {
+            Ok(None) => exit(serve_requests(channel, &config, files).is_err().into()),
+            Ok(Some(pid)) => {
+                process::waitpid(Some(pid), WaitOptions::empty()).map(drop).map_err(Into::into)
+            }
+            Err(error) => report_status(channel, Err(error)),
+        };
     config.cgroup_directories.iter().for_each(|directory| remove_cgroup_tree(directory));
     result
 }
@@ -70,13 +71,13 @@ fn unshare_namespaces(flags: UnshareFlags) -> io::Result<()> {
     Ok(unsafe { thread::unshare_unsafe(flags) }?)
 }
 
-/// Returns `None` in the child, which is process 1 of a new PID namespace.
-fn fork_into_pid_namespace() -> Result<Option<Pid>> {
-    let flags = libc::c_long::from(libc::CLONE_NEWPID | libc::SIGCHLD);
+/// Returns `None` in the child.
+fn fork_into_namespaces(namespace_flags: libc::c_int) -> Result<Option<Pid>> {
+    let flags = libc::c_long::from(namespace_flags | libc::SIGCHLD);
     // SAFETY: without a stack argument, clone behaves like fork. The process has one thread, so the
     // child inherits no held lock.
     match unsafe { libc::syscall(libc::SYS_clone, flags, 0usize, 0usize, 0usize, 0usize) } {
-        -1 => Err(io::Error::last_os_error()).context("cannot create a PID namespace"),
+        -1 => Err(io::Error::last_os_error()).context("cannot create a PID or user namespace"),
         pid => Ok(Pid::from_raw(pid as i32)),
     }
 }
@@ -99,12 +100,21 @@ fn serve_requests(
     // SAFETY: the handler only makes a system call. `signal` restarts an interrupted call.
     unsafe { libc::signal(libc::SIGCHLD, reap_children as *const () as libc::sighandler_t) };
     loop {
-        let (CreateSandbox { user_id }, descriptors) = receive_message(channel)?;
+        let (CreateSandbox { user_id, is_zygote }, descriptors) = receive_message(channel)?;
         let [sandbox_channel, output] = convert_to_array(descriptors)?;
-        match fork_into_pid_namespace() {
+        // A zygote has no PID namespace of its own, whose end would kill its clones. It keeps some
+        // capabilities, so it must not stay in the host's user namespace.
+        let namespace_flags = match (is_zygote, process::geteuid().is_root()) {
+            (false, _) => libc::CLONE_NEWPID,
+            (true, true) => libc::CLONE_NEWUSER,
+            (true, false) => 0,
+        };
+        let identity =
+            Identity { user_id, is_zygote, must_switch_user: process::geteuid().is_root() };
+        match fork_into_namespaces(namespace_flags) {
             Ok(Some(_)) => {}
             Ok(None) => {
-                let Err(error) = run_sandbox(&sandbox_channel, output, user_id, config);
+                let Err(error) = run_sandbox(&sandbox_channel, output, identity, config);
                 // The node reads the channel before it has sent a program, and the output afterwards.
                 let _ = writeln!(io::stderr(), "{error:#}");
                 let _ = report_status(&sandbox_channel, Err(error));
@@ -120,22 +130,32 @@ extern "C" fn reap_children(_signal: libc::c_int) {
     while let Ok(Some(_)) = process::wait(WaitOptions::NOHANG) {}
 }
 
-/// Performs the slow steps before the node names a program, then executes it as process 1.
+struct Identity {
+    user_id: u32,
+    is_zygote: bool,
+    must_switch_user: bool,
+}
+
+/// Performs the slow steps before the node names a program, then executes it.
 fn run_sandbox(
     channel: &OwnedFd,
     output: OwnedFd,
-    user_id: u32,
+    Identity { user_id, is_zygote, must_switch_user }: Identity,
     config: &SpawnerConfig,
 ) -> Result<Infallible> {
     stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
     stdio::dup2_stdout(&output)?;
     stdio::dup2_stderr(output)?;
+    close_other_descriptors_on_exec().context("cannot close inherited descriptors")?;
     unshare_namespaces(
         UnshareFlags::NEWNS | UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS,
     )
     .context("cannot create the namespaces of a sandbox")?;
     rustix::system::sethostname(b"pagefork")?;
-    mount_temporary_directory(user_id, config.memory_limit_bytes)?;
+    // A zygote can create no file before the node has mapped its user.
+    if !is_zygote {
+        mount_temporary_directory(user_id, config.memory_limit_bytes)?;
+    }
     let pidfd = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
     let directory = rustix::fs::open("/tmp", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     send_message(channel, &Status::Ok(()), &[pidfd.as_fd(), directory.as_fd()])?;
@@ -144,9 +164,11 @@ fn run_sandbox(
     for file in cgroup_files {
         rustix::io::write(file, b"0").context("cannot join a cgroup")?;
     }
-    // The volume covers the directory of all volumes, and the program cannot unmount it.
-    mount_bind(Path::new(DATA_DIRECTORY).join(&program.volume_name), DATA_DIRECTORY)
-        .context("cannot mount the volume")?;
+    if !is_zygote {
+        // The volume covers the directory of all volumes, and the program cannot unmount it.
+        mount_bind(Path::new(DATA_DIRECTORY).join(&program.volume_name), DATA_DIRECTORY)
+            .context("cannot mount the volume")?;
+    }
     // The preloaded library raises the soft limit of the processes that start during recovery.
     let recovery_bytes = config.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
     for (resource, soft_limit, hard_limit) in
@@ -157,14 +179,39 @@ fn run_sandbox(
             Rlimit { current: Some(soft_limit), maximum: Some(hard_limit) },
         )?;
     }
-    if process::geteuid().is_root() {
+    if must_switch_user {
         switch_user(user_id).with_context(|| format!("cannot switch to user_id={user_id}"))?;
+    }
+    if is_zygote {
+        mount_temporary_directory(user_id, config.memory_limit_bytes)?;
+        mount_placeholder_volume()?;
+        keep_zygote_capabilities().context("cannot keep the capabilities of a zygote")?;
+        stdio::dup2_stdin(channel)?;
     }
     thread::set_no_new_privs(true)?;
     process::nice(program.nice_increment)?;
     let (path, arguments) = program.command.split_first().context("the command is empty")?;
     let error = Command::new(path).args(arguments).env_clear().envs(program.environment).exec();
     Err(error).with_context(|| format!("cannot execute {}", path.display()))
+}
+
+/// The node may have inherited open files from the program that started it.
+fn close_other_descriptors_on_exec() -> io::Result<()> {
+    // SAFETY: the call only sets a flag of each descriptor.
+    let result =
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Makes the capabilities with which a clone enters its sandbox survive `execve`. The switch of users
+/// has not cleared them, because the user namespace has no root.
+fn keep_zygote_capabilities() -> rustix::io::Result<()> {
+    let set = CapabilitySet::SYS_ADMIN | CapabilitySet::SETUID | CapabilitySet::SETGID;
+    thread::set_capabilities(
+        None,
+        CapabilitySets { effective: set, permitted: set, inheritable: set },
+    )?;
+    set.iter().try_for_each(|it| thread::configure_capability_in_ambient_set(it, true))
 }
 
 fn switch_user(user_id: u32) -> rustix::io::Result<()> {

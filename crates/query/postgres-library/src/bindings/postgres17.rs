@@ -522,7 +522,9 @@ impl<T> ::core::fmt::Debug for __IncompleteArrayField<T> {
     }
 }
 pub const BLCKSZ: u32 = 8192;
+pub const MAXIMUM_ALIGNOF: u32 = 8;
 pub const PG_MAJORVERSION_NUM: u32 = 17;
+pub const RELSEG_SIZE: u32 = 131072;
 pub const XLOG_BLCKSZ: u32 = 8192;
 pub const NAMEDATALEN: u32 = 64;
 pub const FUNC_MAX_ARGS: u32 = 100;
@@ -534,6 +536,7 @@ pub const FirstNormalObjectId: u32 = 16384;
 pub const TypeRelationId: u32 = 1247;
 pub const AccessShareLock: u32 = 1;
 pub const RowExclusiveLock: u32 = 3;
+pub const CATALOG_VERSION_NO: u32 = 202406281;
 pub const XLR_SPECIAL_REL_UPDATE: u32 = 1;
 pub const CHECKPOINT_IS_SHUTDOWN: u32 = 1;
 pub const CHECKPOINT_END_OF_RECOVERY: u32 = 2;
@@ -557,7 +560,15 @@ pub const XLOG_DBASE_DROP: u32 = 32;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
 pub const F_PG_CLIENT_ENCODING: u32 = 810;
 pub const F_NEXTVAL: u32 = 1574;
+pub const PG_CONTROL_VERSION: u32 = 1700;
+pub const FLOATFORMAT_VALUE: f64 = 1234567.0;
 pub type Oid = ::core::ffi::c_uint;
+pub type __dev_t = ::core::ffi::c_ulong;
+pub type __ino_t = ::core::ffi::c_ulong;
+pub type __pid_t = ::core::ffi::c_int;
+pub type ino_t = __ino_t;
+pub type dev_t = __dev_t;
+pub type pid_t = __pid_t;
 pub type int16 = ::core::ffi::c_short;
 pub type int32 = ::core::ffi::c_int;
 pub type uint8 = ::core::ffi::c_uchar;
@@ -570,6 +581,8 @@ pub type Size = usize;
 pub type Index = ::core::ffi::c_uint;
 pub type TransactionId = uint32;
 pub type SubTransactionId = uint32;
+pub type MultiXactId = TransactionId;
+pub type MultiXactOffset = uint32;
 pub type CommandId = uint32;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -603,6 +616,7 @@ pub struct ErrorData {
     pub saved_errno: ::core::ffi::c_int,
     pub assoc_context: *mut MemoryContextData,
 }
+pub type emit_log_hook_type = ::core::option::Option<unsafe extern "C" fn(edata: *mut ErrorData)>;
 pub type MemoryContext = *mut MemoryContextData;
 pub type Datum = usize;
 pub type BlockNumber = uint32;
@@ -753,6 +767,11 @@ pub struct ItemPointerData {
 }
 pub type XLogRecPtr = uint64;
 pub type TimeLineID = uint32;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FullTransactionId {
+    pub value: uint64,
+}
 pub const T_Invalid: NodeTag = 0;
 pub const T_List: NodeTag = 1;
 pub const T_Alias: NodeTag = 2;
@@ -1397,6 +1416,7 @@ pub const RM_GENERIC_ID: RmgrIds = 20;
 pub const RM_LOGICALMSG_ID: RmgrIds = 21;
 pub const RM_NEXT_ID: RmgrIds = 22;
 pub type RmgrIds = ::core::ffi::c_uint;
+pub type pg_crc32c = uint32;
 pub type ProcNumber = ::core::ffi::c_int;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -1424,6 +1444,7 @@ pub const XACT_EVENT_PRE_PREPARE: XactEvent = 7;
 pub type XactEvent = ::core::ffi::c_uint;
 pub type XactCallback =
     ::core::option::Option<unsafe extern "C" fn(event: XactEvent, arg: *mut ::core::ffi::c_void)>;
+pub type pg_time_t = int64;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct XLogPageHeaderData {
@@ -1687,6 +1708,7 @@ pub struct PlannedStmt {
 pub struct Plan {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 104usize]>,
 }
+pub type dsm_handle = uint32;
 #[repr(C)]
 #[derive(Debug)]
 pub struct Tuplestorestate {
@@ -2123,6 +2145,86 @@ pub type ProcessUtility_hook_type = ::core::option::Option<
 >;
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct CheckPoint {
+    pub redo: XLogRecPtr,
+    pub ThisTimeLineID: TimeLineID,
+    pub PrevTimeLineID: TimeLineID,
+    pub fullPageWrites: bool,
+    pub wal_level: ::core::ffi::c_int,
+    pub nextXid: FullTransactionId,
+    pub nextOid: Oid,
+    pub nextMulti: MultiXactId,
+    pub nextMultiOffset: MultiXactOffset,
+    pub oldestXid: TransactionId,
+    pub oldestXidDB: Oid,
+    pub oldestMulti: MultiXactId,
+    pub oldestMultiDB: Oid,
+    pub time: pg_time_t,
+    pub oldestCommitTsXid: TransactionId,
+    pub newestCommitTsXid: TransactionId,
+    pub oldestActiveXid: TransactionId,
+}
+pub const DB_STARTUP: DBState = 0;
+pub const DB_SHUTDOWNED: DBState = 1;
+pub const DB_SHUTDOWNED_IN_RECOVERY: DBState = 2;
+pub const DB_SHUTDOWNING: DBState = 3;
+pub const DB_IN_CRASH_RECOVERY: DBState = 4;
+pub const DB_IN_ARCHIVE_RECOVERY: DBState = 5;
+pub const DB_IN_PRODUCTION: DBState = 6;
+pub type DBState = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ControlFileData {
+    pub system_identifier: uint64,
+    pub pg_control_version: uint32,
+    pub catalog_version_no: uint32,
+    pub state: DBState,
+    pub time: pg_time_t,
+    pub checkPoint: XLogRecPtr,
+    pub checkPointCopy: CheckPoint,
+    pub unloggedLSN: XLogRecPtr,
+    pub minRecoveryPoint: XLogRecPtr,
+    pub minRecoveryPointTLI: TimeLineID,
+    pub backupStartPoint: XLogRecPtr,
+    pub backupEndPoint: XLogRecPtr,
+    pub backupEndRequired: bool,
+    pub wal_level: ::core::ffi::c_int,
+    pub wal_log_hints: bool,
+    pub MaxConnections: ::core::ffi::c_int,
+    pub max_worker_processes: ::core::ffi::c_int,
+    pub max_wal_senders: ::core::ffi::c_int,
+    pub max_prepared_xacts: ::core::ffi::c_int,
+    pub max_locks_per_xact: ::core::ffi::c_int,
+    pub track_commit_timestamp: bool,
+    pub maxAlign: uint32,
+    pub floatFormat: f64,
+    pub blcksz: uint32,
+    pub relseg_size: uint32,
+    pub xlog_blcksz: uint32,
+    pub xlog_seg_size: uint32,
+    pub nameDataLen: uint32,
+    pub indexMaxKeys: uint32,
+    pub toast_max_chunk_size: uint32,
+    pub loblksize: uint32,
+    pub float8ByVal: bool,
+    pub data_checksum_version: uint32,
+    pub mock_authentication_nonce: [::core::ffi::c_char; 32usize],
+    pub crc: pg_crc32c,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PGShmemHeader {
+    pub magic: int32,
+    pub creatorPID: pid_t,
+    pub totalsize: Size,
+    pub freeoffset: Size,
+    pub dsm_control: dsm_handle,
+    pub index: *mut ::core::ffi::c_void,
+    pub device: dev_t,
+    pub inode: ino_t,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ResourceOwnerData {
     pub _address: u8,
 }
@@ -2140,6 +2242,7 @@ unsafe extern "C" {
     pub fn CopyErrorData() -> *mut ErrorData;
     pub fn FreeErrorData(edata: *mut ErrorData);
     pub fn pg_re_throw() -> !;
+    pub static mut emit_log_hook: emit_log_hook_type;
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ::core::ffi::c_void);
     pub fn lappend_oid(list: *mut List, datum: Oid) -> *mut List;
@@ -2163,12 +2266,21 @@ unsafe extern "C" {
     pub fn XLogFlush(record: XLogRecPtr);
     pub fn RecoveryInProgress() -> bool;
     pub fn GetXLogInsertRecPtr() -> XLogRecPtr;
+    pub fn XLOGShmemInit();
+    pub fn LocalProcessControlFile(reset: bool);
     pub fn GetRedoRecPtr() -> XLogRecPtr;
     pub fn XLogBeginInsert();
     pub fn XLogInsert(rmid: RmgrId, info: uint8) -> XLogRecPtr;
     pub fn XLogRegisterData(data: *mut ::core::ffi::c_char, len: uint32);
     pub fn IsCatalogRelationOid(relid: Oid) -> bool;
+    pub fn ShmemInitStruct(
+        name: *const ::core::ffi::c_char,
+        size: Size,
+        foundPtr: *mut bool,
+    ) -> *mut ::core::ffi::c_void;
     pub fn RequestAddinShmemSpace(size: Size);
+    pub static mut PgStartTime: TimestampTz;
+    pub static mut PgReloadTime: TimestampTz;
     pub fn GetCurrentTimestamp() -> TimestampTz;
     pub fn isAnyTempNamespace(namespaceId: Oid) -> bool;
     pub fn SetTempNamespaceState(tempNamespaceId: Oid, tempToastNamespaceId: Oid);
@@ -2209,6 +2321,9 @@ unsafe extern "C" {
     pub fn SetClientEncoding(encoding: ::core::ffi::c_int) -> ::core::ffi::c_int;
     pub static mut PqCommMethods: *const PQcommMethods;
     pub static mut InterruptHoldoffCount: uint32;
+    pub static mut PostmasterPid: pid_t;
+    pub static mut MyProcPid: ::core::ffi::c_int;
+    pub fn InitProcessLocalLatch();
     pub fn GetUserId() -> Oid;
     pub fn GetSessionUserId() -> Oid;
     pub fn superuser() -> bool;
@@ -2239,6 +2354,7 @@ unsafe extern "C" {
         missing_ok: bool,
         restrict_privileged: bool,
     ) -> *const ::core::ffi::c_char;
+    pub fn ProcessConfigFile(context: GucContext);
     pub fn AtStart_GUC();
     pub fn AtEOXact_GUC(isCommit: bool, nestLevel: ::core::ffi::c_int);
     pub static mut ProcessUtility_hook: ProcessUtility_hook_type;
@@ -2264,4 +2380,7 @@ unsafe extern "C" {
     pub fn get_typtype(typid: Oid) -> ::core::ffi::c_char;
     pub fn type_is_enum(typid: Oid) -> bool;
     pub fn RelidByRelfilenumber(reltablespace: Oid, relfilenumber: RelFileNumber) -> Oid;
+    pub static mut postmaster_alive_fds: [::core::ffi::c_int; 2usize];
+    pub fn InitProcessGlobals();
+    pub static mut UsedShmemSegAddr: *mut ::core::ffi::c_void;
 }

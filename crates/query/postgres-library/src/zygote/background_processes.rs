@@ -1,0 +1,57 @@
+//! Defers the background writer, the WAL writer and the autovacuum launcher, which a short-lived fork
+//! never needs. Their `fork` fails, and the postmaster retries it whenever it wakes: at each connection,
+//! and at least once a minute. The checkpointer is not deferred, because statements wait for it.
+
+use std::{
+    ffi::c_int,
+    io, ptr,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+use super::{shared_memory::mmap64, system::*};
+use crate::{bindings::*, global::Global};
+
+const DEFERRAL_MICROS: i64 = 30_000_000;
+/// The postmaster first starts the checkpointer, the background writer and the startup process.
+const REQUIRED_FORK_INDEXES: [u64; 2] = [0, 2];
+const SIGUSR1: c_int = 10;
+
+/// In shared memory. It is absent if the instance defers no process.
+static HAS_REQUESTED_PROCESS: Global<Option<&AtomicBool>> = Global::new(None);
+static FORK_COUNT: Global<u64> = Global::new(0);
+static HAS_REFUSED_FORK: Global<bool> = Global::new(false);
+/// The postmaster's next `fork` creates a backend.
+pub static HAS_ACCEPTED_CONNECTION: Global<bool> = Global::new(false);
+
+pub unsafe fn enable_deferral() -> io::Result<()> {
+    let (protection, flags) = (PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS);
+    let address = check_result("mmap", mmap64(ptr::null_mut(), 1, protection, flags, -1, 0))?;
+    HAS_REQUESTED_PROCESS.set(Some(AtomicBool::from_ptr(address as *mut bool)));
+    emit_log_hook = Some(hide_refusal);
+    Ok(())
+}
+
+/// A process asks the postmaster for a parallel worker or for autovacuum with `SIGUSR1`.
+pub unsafe fn record_signal(pid: c_int, signal: c_int) {
+    if let Some(flag) = HAS_REQUESTED_PROCESS.get()
+        && (pid, signal) == (PostmasterPid, SIGUSR1)
+    {
+        flag.store(true, SeqCst);
+    }
+}
+
+/// Precedes each `fork` of the postmaster. Returns whether it must fail.
+pub unsafe fn defer_fork() -> bool {
+    let fork_index = FORK_COUNT.replace(FORK_COUNT.get() + 1);
+    let is_deferred = !HAS_ACCEPTED_CONNECTION.take()
+        && !REQUIRED_FORK_INDEXES.contains(&fork_index)
+        && HAS_REQUESTED_PROCESS.get().is_some_and(|flag| !flag.load(SeqCst))
+        && (0..DEFERRAL_MICROS).contains(&(GetCurrentTimestamp() - PgStartTime));
+    HAS_REFUSED_FORK.set(is_deferred);
+    is_deferred
+}
+
+/// The next message reports the failed `fork`.
+unsafe extern "C" fn hide_refusal(message: *mut ErrorData) {
+    (*message).output_to_server &= !HAS_REFUSED_FORK.take();
+}

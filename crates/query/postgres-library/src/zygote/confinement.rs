@@ -1,0 +1,73 @@
+//! Moves a clone into a sandbox of its own. It inherits the zygote's root directory, resource limits,
+//! `no_new_privs`, host name and empty network namespace.
+
+use std::{
+    env,
+    ffi::{CString, c_long},
+    fs::File,
+    io,
+    os::fd::{AsRawFd, FromRawFd, RawFd},
+    process, ptr,
+};
+
+use super::system::*;
+
+pub const DATA_DIRECTORY: &str = "/data";
+
+/// Like `fork`. The child is process 1 of its namespace and a child of the spawner, so it can outlive
+/// the zygote.
+pub unsafe fn fork_into_namespaces() -> c_long {
+    let flags = CLONE_PARENT | CLONE_NEWPID | CLONE_NEWNS | CLONE_NEWIPC | SIGCHLD;
+    syscall(SYS_CLONE, flags, 0usize, 0usize, 0usize, 0usize)
+}
+
+fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    io::Read::read_exact(message, &mut bytes).map(|()| bytes)
+}
+
+/// Waits on `channel` until the node names a volume. `zygote.rs` of `pagefork-sandbox` specifies both
+/// messages. Returns the `nice_increment`.
+pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i32> {
+    let user_id = u32::from_le_bytes(take_bytes(&mut request)?);
+    let group_id = u32::from_le_bytes(take_bytes(&mut request)?);
+    replace_temporary_directory(u64::from_le_bytes(take_bytes(&mut request)?))?;
+    let pidfd = syscall(SYS_PIDFD_OPEN, process::id() as usize, 0usize);
+    let pidfd = File::from_raw_fd(check_result("pidfd_open", pidfd)? as RawFd);
+    send_success(channel, [pidfd.as_raw_fd(), File::open("/tmp")?.as_raw_fd()])?;
+
+    let Some((message, cgroup_files)) = receive_message(channel)? else { _exit(0) };
+    for mut file in cgroup_files {
+        io::Write::write_all(&mut file, b"0")?;
+    }
+    let mut message = &message[..];
+    let nice_increment = i32::from_le_bytes(take_bytes(&mut message)?);
+    nice(nice_increment);
+    mount_volume(message)?;
+    check_result("setresgid", setresgid(group_id, group_id, group_id))?;
+    check_result("setresuid", setresuid(user_id, user_id, user_id))?;
+    // Empty permitted and inheritable sets also clear the ambient set.
+    check_result("capset", capset(&[CAPABILITY_VERSION_3, 0], &[0; 6]))?;
+    // These two are the effects of `execve`.
+    prctl(PR_SET_DUMPABLE, 1usize);
+    prctl(PR_SET_NAME, c"postgres".as_ptr());
+    Ok(nice_increment)
+}
+
+unsafe fn replace_temporary_directory(size_bytes: u64) -> io::Result<()> {
+    let (path, tmpfs) = (c"/tmp".as_ptr(), c"tmpfs".as_ptr());
+    let options = CString::new(format!("size={size_bytes}"))?;
+    check_result("umount of /tmp", umount2(path, MNT_DETACH))?;
+    let result = mount(tmpfs, path, tmpfs, MS_NOSUID | MS_NODEV, options.as_ptr());
+    check_result("mount of /tmp", result).map(drop)
+}
+
+/// The placeholder covers the directory of all volumes, and afterwards the volume does.
+unsafe fn mount_volume(name: &[u8]) -> io::Result<()> {
+    let source = CString::new([DATA_DIRECTORY.as_bytes(), b"/", name].concat())?;
+    let target = CString::new(DATA_DIRECTORY)?;
+    env::set_current_dir("/")?;
+    check_result("umount of the placeholder", umount2(target.as_ptr(), MNT_DETACH))?;
+    let result = mount(source.as_ptr(), target.as_ptr(), ptr::null(), MS_BIND, ptr::null());
+    check_result("mount of the volume", result).map(drop)
+}

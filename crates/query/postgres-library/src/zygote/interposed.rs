@@ -1,0 +1,153 @@
+//! The functions of libc and OpenSSL that the library replaces if it is in `LD_PRELOAD`.
+
+use std::{
+    ffi::{CStr, c_char, c_int, c_uint, c_void},
+    fs::File,
+    mem,
+    os::fd::{AsRawFd, BorrowedFd, RawFd},
+    ptr, slice,
+};
+
+use super::{
+    LOCK_FILE_PATH, PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error,
+    serve_clone_requests,
+    shared_memory::{self, Mapping, mmap64},
+    system::*,
+};
+use crate::{global::Global, libc};
+
+/// The limit of `getentropy`.
+const MAX_ENTROPY_BYTES: usize = 256;
+
+/// Returns the definition that this library hides.
+macro_rules! find_original {
+    ($name:literal, $signature:ty) => {{
+        static ADDRESS: Global<*mut c_void> = Global::new(ptr::null_mut());
+        if ADDRESS.get().is_null() {
+            ADDRESS.set(dlsym(RTLD_NEXT, $name.as_ptr()));
+        }
+        mem::transmute::<*mut c_void, $signature>(ADDRESS.get())
+    }};
+}
+
+fn is_zygote() -> bool {
+    PROCESS_ROLE.get() == ProcessRole::Zygote
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fork() -> c_int {
+    let original = find_original!(c"fork", unsafe extern "C" fn() -> c_int);
+    if is_zygote() {
+        exit_on_error("clone the postmaster", serve_clone_requests());
+    }
+    if PROCESS_ROLE.get() == ProcessRole::ClonedPostmaster && background_processes::defer_fork() {
+        *libc::__errno_location() = EAGAIN;
+        return -1;
+    }
+    let pid = original();
+    if pid == 0 {
+        PROCESS_ROLE.set(ProcessRole::Other);
+    }
+    pid
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn accept(socket: RawFd, address: *mut c_void, size_bytes: *mut u32) -> RawFd {
+    type Signature = unsafe extern "C" fn(RawFd, *mut c_void, *mut u32) -> RawFd;
+    let connection = find_original!(c"accept", Signature)(socket, address, size_bytes);
+    background_processes::HAS_ACCEPTED_CONNECTION.set(connection >= 0);
+    connection
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn kill(pid: c_int, signal: c_int) -> c_int {
+    background_processes::record_signal(pid, signal);
+    // A signal handler can call this function, and must not call `dlsym`.
+    syscall(SYS_KILL, pid, signal) as c_int
+}
+
+/// Backs the zygote's anonymous shared memory with a file, whose holes can be found.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mmap(
+    address: *mut c_void,
+    size_bytes: usize,
+    protection: c_int,
+    flags: c_int,
+    descriptor: RawFd,
+    offset: i64,
+) -> isize {
+    if !is_zygote() || flags & MAP_SHARED == 0 || protection & PROT_WRITE == 0 {
+        return mmap64(address, size_bytes, protection, flags, descriptor, offset);
+    }
+    assert_eq!(offset, 0, "a zygote's shared mapping must cover its file");
+    let file = match flags & MAP_ANONYMOUS {
+        0 => BorrowedFd::borrow_raw(descriptor).try_clone_to_owned().map(File::from),
+        _ => shared_memory::create_memory_file(size_bytes),
+    };
+    let file = exit_on_error("open shared memory", file);
+    let result = mmap64(address, size_bytes, protection, MAP_SHARED, file.as_raw_fd(), 0);
+    if result != -1 {
+        shared_memory::record_mapping(Mapping { address: result as *mut u8, size_bytes }, file);
+    }
+    result
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn listen(socket: RawFd, backlog: c_int) -> c_int {
+    if is_zygote() {
+        descriptors::LISTENER.set(socket);
+    }
+    find_original!(c"listen", unsafe extern "C" fn(RawFd, c_int) -> c_int)(socket, backlog)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn signalfd(descriptor: RawFd, mask: &SignalSet, flags: c_int) -> RawFd {
+    type Signature = unsafe extern "C" fn(RawFd, &SignalSet, c_int) -> RawFd;
+    let result = find_original!(c"signalfd", Signature)(descriptor, mask, flags);
+    if is_zygote() {
+        descriptors::SIGNAL_FILE.set(Some((result, *mask)));
+    }
+    result
+}
+
+/// Linux passes the variadic argument `mode` like a named one.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_uint) -> RawFd {
+    type Signature = unsafe extern "C" fn(*const c_char, c_int, ...) -> RawFd;
+    let is_lock_file = CStr::from_ptr(path) == c"postmaster.pid";
+    let path = if is_lock_file { LOCK_FILE_PATH.as_ptr() } else { path };
+    find_original!(c"open", Signature)(path, flags, mode)
+}
+
+/// Omits the destructors of libraries, which only touch pages of a process that is about to end.
+/// `proc_exit` has already run the server's own callbacks.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn exit(status: c_int) -> ! {
+    if !crate::bindings::proc_exit_inprogress {
+        find_original!(c"exit", unsafe extern "C" fn(c_int) -> !)(status);
+    }
+    fflush(ptr::null_mut());
+    _exit(status)
+}
+
+/// Reads the kernel's generator. OpenSSL's detects a fork by a new process ID, and the processes of
+/// two clones have equal IDs.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn RAND_bytes(buffer: *mut u8, size_bytes: c_int) -> c_int {
+    if size_bytes <= 0 {
+        return (size_bytes == 0).into();
+    }
+    let bytes = slice::from_raw_parts_mut(buffer, size_bytes as usize);
+    bytes.chunks_mut(MAX_ENTROPY_BYTES).all(|it| getentropy(it.as_mut_ptr(), it.len()) == 0).into()
+}
+
+/// The kernel's generator is always seeded.
+#[unsafe(no_mangle)]
+extern "C" fn RAND_status() -> c_int {
+    1
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn RAND_poll() -> c_int {
+    RAND_status()
+}

@@ -1,0 +1,132 @@
+//! Gives a clone its own copy of the zygote's shared memory, at the same addresses.
+//!
+//! Invariant: the image is in private memory, so no clone can change what a later clone starts from.
+
+use std::{
+    ffi::{c_int, c_void},
+    fs::File,
+    io,
+    ops::Range,
+    os::{
+        fd::{AsRawFd, FromRawFd, RawFd},
+        unix::fs::FileExt,
+    },
+    slice,
+};
+
+use super::system::*;
+use crate::{bindings::*, global::Global};
+
+const BLOCK_BYTES: usize = 4096;
+
+/// The zygote's shared mappings: the main segment and the control segment of dynamic shared memory.
+static MAPPINGS: Global<Vec<(Mapping, File)>> = Global::new(Vec::new());
+
+unsafe extern "C" {
+    /// The same function as `mmap`, under a name that is not interposed.
+    pub fn mmap64(
+        address: *mut c_void,
+        size_bytes: usize,
+        protection: c_int,
+        flags: c_int,
+        descriptor: RawFd,
+        offset: i64,
+    ) -> isize;
+}
+
+#[derive(Clone, Copy)]
+pub struct Mapping {
+    pub address: *mut u8,
+    pub size_bytes: usize,
+}
+
+pub struct MemoryImage {
+    /// Each mapping with the offsets of its blocks that are not zero.
+    mappings: Vec<(Mapping, Vec<Range<usize>>)>,
+    /// The concatenation of those blocks.
+    content: Vec<u8>,
+}
+
+pub unsafe fn create_memory_file(size_bytes: usize) -> io::Result<File> {
+    let descriptor = check_result("memfd_create", memfd_create(c"postgres".as_ptr(), 0))?;
+    let file = File::from_raw_fd(descriptor);
+    file.set_len(size_bytes as u64).map(|()| file)
+}
+
+pub fn record_mapping(mapping: Mapping, file: File) {
+    let mut mappings = MAPPINGS.take();
+    mappings.push((mapping, file));
+    MAPPINGS.set(mappings);
+}
+
+impl Mapping {
+    unsafe fn replace_pages(self, protection: c_int, flags: c_int, file: RawFd) -> io::Result<()> {
+        let Self { address, size_bytes } = self;
+        let result = mmap64(address.cast(), size_bytes, protection, flags | MAP_FIXED, file, 0);
+        check_result("mmap", result).map(drop)
+    }
+}
+
+/// Returns the first allocated range from `offset` on. Reading a hole through a mapping would allocate it.
+unsafe fn find_data(file: &File, offset: usize) -> io::Result<Option<Range<usize>>> {
+    let start = lseek(file.as_raw_fd(), offset as i64, SEEK_DATA);
+    if start == -1 && io::Error::last_os_error().raw_os_error() == Some(ENXIO) {
+        return Ok(None);
+    }
+    let start = check_result("SEEK_DATA", start)?;
+    let end = check_result("SEEK_HOLE", lseek(file.as_raw_fd(), start, SEEK_HOLE))?;
+    Ok(Some(start as usize..end as usize))
+}
+
+impl MemoryImage {
+    /// Also frees the shared memory, and keeps its addresses reserved.
+    pub unsafe fn capture() -> io::Result<Self> {
+        let mut image = Self { mappings: Vec::new(), content: Vec::new() };
+        for (mapping, file) in MAPPINGS.take() {
+            let memory = slice::from_raw_parts(mapping.address, mapping.size_bytes);
+            let (mut ranges, mut offset) = (Vec::<Range<usize>>::new(), 0);
+            while let Some(data_range) = find_data(&file, offset)? {
+                offset = data_range.start;
+                for block in memory[data_range].chunks(BLOCK_BYTES) {
+                    if *block != [0; BLOCK_BYTES][..block.len()] {
+                        image.content.extend_from_slice(block);
+                        match ranges.last_mut() {
+                            Some(range) if range.end == offset => range.end += block.len(),
+                            _ => ranges.push(offset..offset + block.len()),
+                        }
+                    }
+                    offset += block.len();
+                }
+            }
+            mapping.replace_pages(PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1)?;
+            image.mappings.push((mapping, ranges));
+        }
+        Ok(image)
+    }
+
+    pub unsafe fn restore(self) -> io::Result<()> {
+        let mut content = &self.content[..];
+        for (mapping, ranges) in self.mappings {
+            let file = create_memory_file(mapping.size_bytes)?;
+            for range in ranges {
+                let blocks;
+                (blocks, content) = content.split_at(range.len());
+                file.write_all_at(blocks, range.start as u64)?;
+            }
+            mapping.replace_pages(PROT_READ | PROT_WRITE, MAP_SHARED, file.as_raw_fd())?;
+        }
+        replace_system_v_segment()
+    }
+}
+
+/// The segment has only a header. The server removes it by its ID, which is equal for the first segment
+/// of every IPC namespace.
+unsafe fn replace_system_v_segment() -> io::Result<()> {
+    let address = UsedShmemSegAddr.cast::<PGShmemHeader>();
+    let header = address.read();
+    let id = check_result("shmget", shmget(IPC_PRIVATE, size_of_val(&header), 0o600))?;
+    check_result("shmat", shmat(id, address.cast(), SHM_REMAP))?;
+    address.write(header);
+    // At its shutdown, the server removes the control segment by this name.
+    File::create(format!("/dev/shm/PostgreSQL.{}", header.dsm_control)).map(drop)
+}

@@ -1,0 +1,141 @@
+//! Instances that are cloned from their tenant's suspended postmaster.
+
+use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::PathBuf};
+
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+use tokio_postgres::Client;
+
+use crate::{fixture::*, sessions::read_status_field};
+
+/// Returns a session on a new fork of `main`, and that fork's postmaster.
+async fn start_fork(fixture: &Fixture, name: &str) -> (Client, Pid) {
+    let list_postmasters = || {
+        let is_postmaster = |&pid: &Pid| read_status_field(pid, "Name:").unwrap() == "postgres";
+        Vec::from_iter(fixture.list_sandboxes().into_iter().filter(is_postmaster))
+    };
+    let previous_pids = list_postmasters();
+    fixture.fork_branch("main", name, None).await;
+    let session = fixture.connect(0, name).await;
+    (session, list_postmasters().into_iter().find(|pid| !previous_pids.contains(pid)).unwrap())
+}
+
+fn read_process_file(pid: Pid, name: &str) -> String {
+    fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap()
+}
+
+fn read_namespace(pid: Pid, name: &str) -> PathBuf {
+    fs::read_link(format!("/proc/{pid}/ns/{name}")).unwrap()
+}
+
+/// The address is random in each `execve`, so it identifies the zygote.
+fn read_program_address(pid: Pid) -> String {
+    read_process_file(pid, "maps").split('-').next().unwrap().to_owned()
+}
+
+/// Returns the identities of its writable shared mappings, sockets and pipes.
+fn list_shareable_objects(pid: Pid) -> BTreeSet<String> {
+    let maps = read_process_file(pid, "maps");
+    // The inode of a System V segment is its ID within its IPC namespace.
+    let mappings = maps.lines().filter(|line| line.contains("rw-s") && !line.contains("SYSV"));
+    let inodes = mappings.map(|line| line.split_whitespace().skip(3).take(2).collect());
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+    let targets = descriptors.flat_map(|entry| fs::read_link(entry.unwrap().path()));
+    let names = targets.map(|path| path.display().to_string());
+    names.filter(|it| it.starts_with("socket:") || it.starts_with("pipe:")).chain(inodes).collect()
+}
+
+pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let parent_session = fixture.connect(0, "main").await;
+    run_query(&parent_session, "CREATE TABLE items AS SELECT 1 AS id").await;
+    let (first_session, first) = start_fork(&fixture, "first").await;
+    let (second_session, second) = start_fork(&fixture, "second").await;
+    let address = read_program_address(first);
+    assert_eq!(read_program_address(second), address);
+    let mut zygotes = fixture.list_zygotes().into_iter();
+    let zygote = zygotes.find(|&pid| read_program_address(pid) == address).unwrap();
+    assert!(!fs::exists(format!("/proc/{zygote}/root/data/pg_wal")).unwrap());
+    assert_ne!(read_namespace(zygote, "user"), fs::read_link("/proc/self/ns/user").unwrap());
+
+    for (a, b) in [(first, second), (first, zygote)] {
+        let objects = list_shareable_objects(a);
+        assert!(
+            objects.len() >= 4 && objects.is_disjoint(&list_shareable_objects(b)),
+            "{objects:?}"
+        );
+        for name in ["mnt", "pid", "ipc"] {
+            assert_ne!(read_namespace(a, name), read_namespace(b, name));
+        }
+        let user_ids = [a, b].map(|pid| fs::metadata(format!("/proc/{pid}")).unwrap().uid());
+        assert!(!geteuid().is_root() || user_ids[0] != user_ids[1]);
+    }
+    for field in ["CapInh:", "CapPrm:", "CapEff:", "CapAmb:"] {
+        assert_eq!(read_status_field(first, field).unwrap(), "0000000000000000", "{field}");
+    }
+    for function in ["random()", "gen_random_uuid()", "pg_postmaster_start_time()"] {
+        let sql = format!("SELECT {function}");
+        assert_ne!(run_query(&first_session, &sql).await, run_query(&second_session, &sql).await);
+    }
+
+    // A clone outlives its zygote, and the next fork gets a new zygote.
+    kill_process(zygote, Signal::KILL).unwrap();
+    wait_until(async || !fixture.list_zygotes().contains(&zygote), TEST_TIMEOUT).await;
+    run_query(&first_session, "INSERT INTO items VALUES (2); CHECKPOINT").await;
+    let (third_session, third) = start_fork(&fixture, "third").await;
+    assert_ne!(read_program_address(third), address);
+    assert_eq!(run_query(&third_session, "SELECT count(*) FROM items").await, "1");
+
+    // An unresponsive zygote only delays a start.
+    fixture.list_zygotes().into_iter().for_each(|pid| kill_process(pid, Signal::STOP).unwrap());
+    let (fourth_session, _) = start_fork(&fixture, "fourth").await;
+    assert_eq!(run_query(&fourth_session, "SELECT count(*) FROM items").await, "1");
+    Ok(())
+}
+
+pub async fn replace_zygote_after_an_upgrade(major_version: u8) -> TestResult {
+    let pg_config =
+        Fixture::start(major_version).await?.installation.bin_directory.join("pg_config");
+    // The same server, with an empty library directory that this test can change.
+    let directory = tempfile::TempDir::new_in("/var/tmp").unwrap();
+    let (path, pg_config) = (directory.path().to_str().unwrap(), pg_config.display());
+    let script = format!(
+        "#!/bin/sh\n{pg_config} --version --bindir; echo {path}; {pg_config} --pkglibdir --sharedir"
+    );
+    fs::write(format!("{path}/pg_config"), script).unwrap();
+    rustix::fs::chmod(format!("{path}/pg_config"), rustix::fs::Mode::RWXU).unwrap();
+    let fixture =
+        Fixture::start_with_arguments(major_version, &["--postgres-bin-dir", path]).await?;
+    let (_first_session, first) = start_fork(&fixture, "first").await;
+    let (_second_session, second) = start_fork(&fixture, "second").await;
+    fs::write(format!("{path}/libupgraded.so"), "").unwrap();
+    let (_third_session, third) = start_fork(&fixture, "third").await;
+    let [first, second, third] = [first, second, third].map(read_program_address);
+    assert!(first == second && second != third, "addresses: {first}, {second}, {third}");
+    Ok(())
+}
+
+pub async fn start_background_processes_on_demand(major_version: u8) -> TestResult {
+    const COUNT_PROCESSES: &str = "SELECT count(*) FROM pg_stat_activity
+        WHERE backend_type IN ('background writer', 'walwriter', 'autovacuum launcher')";
+    let fixture = Fixture::start(major_version).await?;
+    let (session, postmaster) = start_fork(&fixture, "fork").await;
+    run_query(&session, "CREATE TABLE items AS SELECT 1 AS id; CHECKPOINT").await;
+    assert_eq!(run_query(&session, COUNT_PROCESSES).await, "0");
+    let setting = if major_version == 15 { "force_parallel_mode" } else { "debug_parallel_query" };
+    let sql = format!("SET {setting} = on; EXPLAIN (ANALYZE, FORMAT YAML) TABLE items");
+    assert_contains(&run_query(&session, &sql).await, "Workers Launched: 1");
+    wait_until(async || run_query(&session, COUNT_PROCESSES).await == "3", TEST_TIMEOUT).await;
+
+    // Another tenant's fork has the same settings, but no instance of it comes from this zygote.
+    let request = create_tenant_request("other", major_version);
+    let token = fixture.admin.create_tenant(&request).await.unwrap().token;
+    let url = fixture.admin.create_branch("other", &Default::default()).await.unwrap().url;
+    let _other_session = connect_url(&url, &token).await.unwrap();
+    let address = read_program_address(postmaster);
+    let has_address = |pid: &Pid| {
+        fs::read_to_string(format!("/proc/{pid}/maps")).is_ok_and(|it| it.starts_with(&address))
+    };
+    assert_eq!(fixture.list_sandboxes().into_iter().filter(has_address).count(), 1);
+    Ok(())
+}
