@@ -266,6 +266,10 @@ async fn pool_no_connection_that_has_used_a_stored_virtual_table() {
         let schema = format!("CREATE TABLE t(a); CREATE VIRTUAL TABLE v USING {module}");
         run_script(&mut store.open_session("main"), &schema).await;
         query(&mut store.open_session("main"), "SELECT * FROM t, json_each(a)").await;
+        // The cached statements outnumber those that the check examines first.
+        for value in 0..10 {
+            query(&mut store.open_session("main"), &format!("SELECT {value} FROM t")).await;
+        }
         assert!(store.engine.get_pool_bytes() > 0, "{module}");
         query(&mut store.open_session("main"), "SELECT * FROM v").await;
         assert_eq!(store.engine.get_pool_bytes(), 0, "{module}");
