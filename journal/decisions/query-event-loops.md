@@ -21,6 +21,8 @@ The takeover was not tested.
 |---|---|---|---|
 | 4; 250 | 13.6 and 16.9 ms | 39 and 50 | First row p99 11.6 and 16.2 ms. Only the event loops ran under `perf`, which adds to their cost |
 | 3; 250 | 13.8 and 15.6 ms | 37 and 46 | Both were overloaded, and completed 111 and 127 jobs/s |
+| 4; 220 | 12.3 and 14.1 ms | 34 and 54 | Both were overloaded, and completed 164 and 161 jobs/s |
+| 3; 220 | 10.7 and 11.9 ms | 33 and 42 | Both were overloaded, and completed 134 and 171 jobs/s |
 | 1; 70 | 14.7 and 21.6 ms | 42 and 99 | Both were overloaded, and completed 59 and 34 jobs/s |
 
 The likely cause is that no request runs to completion: each waits for a lookup or an append, and many for pages. The responses arrive on connections
