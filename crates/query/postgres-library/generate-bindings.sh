@@ -15,12 +15,14 @@ headers=(
   storage/md storage/procsignal tcop/pquery tcop/utility utils/fmgroids utils/fmgrprotos utils/guc
   utils/lsyscache utils/memutils utils/plancache utils/relfilenodemap utils/relfilenumbermap
   utils/timestamp
+  access/genam access/sysattr catalog/pg_authid executor/spi libpq/crypt storage/lmgr utils/acl
+  utils/builtins
 )
 # The library only passes pointers to these, and their fields would add most of the server's types.
 opaque_types=(
   _DestReceiver Alias Bitmapset CachedPlan FunctionCallInfoBaseData FromExpr JumbleState
   MemoryContextData OnConflictExpr ParamListInfoData ParseState Plan QueryDesc RelationData
-  SnapshotData TableFunc TableSampleClause TupleDescData
+  SnapshotData SysScanDescData TableFunc TableSampleClause TupleDescData
 )
 
 opaque_pattern=$(tr " " "|" <<<"${opaque_types[*]}")

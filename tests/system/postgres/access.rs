@@ -252,6 +252,15 @@ pub async fn require_tls(major_version: u8) -> TestResult {
         command.args([&format!("{url}{options}"), "-XAtc", "SELECT repeat('x', 1000000)"]);
         assert_eq!(run_command(&mut command).await.len(), 1_000_001, "options={options}");
     }
+    let mut command = fixture.create_command("psql");
+    command.args([&url, "-Xc", "CREATE ROLE app LOGIN PASSWORD 'secret'"]);
+    run_command(command.env("PGSSLROOTCERT", &certificate_path)).await;
+    for options in ["require", "require&sslnegotiation=direct", "disable"] {
+        let url = format!("{}&channel_binding={options}", url.replace('@', "~~app:secret@"));
+        let mut command = fixture.create_command("psql");
+        command.env("PGSSLROOTCERT", &certificate_path).args([&url, "-XAtc", "SELECT user"]);
+        assert_eq!(run_command(&mut command).await, "app\n", "options={options}");
+    }
     let script = "import os, psycopg; psycopg.connect(os.environ['DATABASE_URL']).cancel_safe()";
     crate::clients::run_python(
         &fixture,

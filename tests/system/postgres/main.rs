@@ -18,6 +18,7 @@ mod import_properties;
 mod imports;
 mod local_server;
 mod regression;
+mod roles;
 mod sandbox;
 mod sequences;
 mod sessions;
@@ -141,6 +142,9 @@ fn main() -> ExitCode {
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
+        roles::log_in_with_a_password: [15, 18],
+        roles::match_the_password_of_every_position: [15, 18],
+        roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::create_no_tenant_if_initdb_fails: [15],

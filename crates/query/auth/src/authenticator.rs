@@ -153,6 +153,22 @@ impl Authenticator {
         }
     }
 
+    /// Like [`Self::run_with_access`] with the admin token, for a caller that authenticates its client
+    /// with the tenant's own data.
+    pub async fn run_with_tenant_id<T, F: Future<Output = Result<T>>>(
+        &self,
+        tenant_name: &str,
+        operation: impl Fn(TenantId) -> F,
+    ) -> Result<T> {
+        if let Some(cached_id) = self.0.directory.get_tenant_id(tenant_name) {
+            match operation(cached_id).await {
+                Err(error) if error.code == ErrorCode::TenantNotFound => {}
+                result => return result,
+            }
+        }
+        operation(self.resolve_tenant(tenant_name).await?).await
+    }
+
     /// Admits only the admin token. `tenant_name` is the tenant that the request concerns, if any.
     /// The caller has awaited [`Self::wait_for_keys`].
     pub fn authenticate_admin(&self, token: Option<&str>, tenant_name: Option<&str>) -> Result<()> {

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use aws_lc_rs::digest;
 use pagefork_types::{Result, ensure, error};
 use parking_lot::RwLock;
 use rustls::{
@@ -21,6 +22,10 @@ use rustls::{
     sign::CertifiedKey,
 };
 use tokio_rustls::TlsAcceptor;
+use x509_cert::{
+    Certificate,
+    der::{Decode, oid::db::rfc5912},
+};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -47,6 +52,22 @@ impl PublicCertificate {
         let weak_files = Arc::downgrade(&files);
         thread::spawn(move || reload_files(&weak_files));
         Ok(Self(files))
+    }
+
+    /// Returns the `tls-server-end-point` channel binding of RFC 5929. It is undefined if the
+    /// certificate's signature algorithm names no hash function.
+    pub fn get_channel_binding(&self) -> Option<Vec<u8>> {
+        let key = self.0.certified_key.read().clone();
+        let bytes = key.cert.first()?;
+        let algorithm = match Certificate::from_der(bytes).ok()?.signature_algorithm.oid {
+            rfc5912::SHA_1_WITH_RSA_ENCRYPTION
+            | rfc5912::SHA_256_WITH_RSA_ENCRYPTION
+            | rfc5912::ECDSA_WITH_SHA_256 => &digest::SHA256,
+            rfc5912::SHA_384_WITH_RSA_ENCRYPTION | rfc5912::ECDSA_WITH_SHA_384 => &digest::SHA384,
+            rfc5912::SHA_512_WITH_RSA_ENCRYPTION | rfc5912::ECDSA_WITH_SHA_512 => &digest::SHA512,
+            _ => return None,
+        };
+        Some(digest::digest(algorithm, bytes).as_ref().to_vec())
     }
 
     /// Returns an acceptor of TLS 1.2 and 1.3 for ALPN `protocols` such as `http/1.1`.

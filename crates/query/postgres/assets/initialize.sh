@@ -13,4 +13,6 @@ run_sql postgres </pagefork/create_roles.sql
 for database in template0 template1 postgres; do
     run_sql "$database" </pagefork/prepare_database.sql
 done
+# No role has a password yet. See src/role_login/mod.rs.
+: >/tmp/data/pg_wal/pagefork.verifiers.complete
 echo initdb succeeded

@@ -4,6 +4,9 @@ CREATE FUNCTION pg_catalog.pagefork_lsn() RETURNS bigint
 COMMENT ON FUNCTION pg_catalog.pagefork_lsn()
     IS 'a position of the branch that contains every committed transaction';
 
+-- A branch of an earlier release gets this from hide_verifier_statistics.sql.
+ALTER TABLE pg_authid ALTER rolpassword SET STATISTICS 0;
+
 -- pg_amcheck needs this extension, which only a superuser can create.
 CREATE EXTENSION amcheck SCHEMA pg_catalog;
 

@@ -31,6 +31,8 @@ use crate::{token_lease::wait_for_confirmation, wire};
 
 /// An idle backend exits as soon as its connection closes. One that is still busy is terminated.
 const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Each renewal succeeds, so any long duration suffices.
+const PASSWORD_LEASE_DURATION: Duration = Duration::from_secs(3600);
 const LEASE_RENEWAL_AGE: Duration = Duration::from_secs(1);
 
 pub struct Backend {
@@ -73,6 +75,19 @@ impl CommitAuthorizer for SessionAuthorizer {
     }
 }
 
+/// As in PostgreSQL, a password is checked only at the login.
+struct PasswordAuthorizer;
+
+impl CommitAuthorizer for PasswordAuthorizer {
+    fn confirm_token(&self) -> BoxFuture<'_, Option<time::Instant>> {
+        Box::pin(async { Some(time::Instant::now() + PASSWORD_LEASE_DURATION) })
+    }
+
+    fn authorize_commit(&self) -> BoxFuture<'_, Option<time::Instant>> {
+        self.confirm_token()
+    }
+}
+
 /// Holds a pidfd.
 #[derive(Clone)]
 pub struct BackendProcess(Arc<OwnedFd>);
@@ -100,11 +115,16 @@ impl Backend {
         Ok(Self { process, pid, stream: Some(stream), registration: None, is_terminated })
     }
 
-    /// Makes each of the backend's commits wait for a confirmation of `lease`.
-    pub fn register_client(&mut self, volume: &Volume, lease: Arc<TokenLease>) {
-        let authorizer = SessionAuthorizer { lease, is_terminated: self.is_terminated.subscribe() };
+    /// Applies the storage quota, and makes each of the backend's commits wait for a confirmation of `lease`.
+    pub fn register_client(&mut self, volume: &Volume, lease: Option<Arc<TokenLease>>) {
+        let authorizer: Box<dyn CommitAuthorizer> = match lease {
+            Some(lease) => {
+                Box::new(SessionAuthorizer { lease, is_terminated: self.is_terminated.subscribe() })
+            }
+            None => Box::new(PasswordAuthorizer),
+        };
         self.registration =
-            Some(volume.add_client_backend(self.pid.as_raw_pid() as u32, Box::new(authorizer)));
+            Some(volume.add_client_backend(self.pid.as_raw_pid() as u32, authorizer));
     }
 
     pub fn get_stream(&mut self) -> &mut UnixStream {

@@ -12,9 +12,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Service, cancellation,
+    role_login::authenticate_role,
     session::serve_session,
     session_request::SessionRequest,
-    user_name::{DEFAULT_DATABASE, parse_user_name},
+    user_name::{DEFAULT_DATABASE, parse_user_name, split_role_name},
     wire::{self, Packet, Parameters, send_bytes},
 };
 
@@ -75,14 +76,15 @@ pub async fn serve_connection(
 
 /// Returns the session that the client asks for.
 async fn authenticate_client(
-    service: &Service,
+    service: &Arc<Service>,
     stream: &mut Box<dyn Stream>,
     client_ip: IpAddr,
     minor_version: u16,
     mut parameters: Parameters,
 ) -> Result<SessionRequest> {
     let user_name = remove_parameter(&mut parameters, "user").unwrap_or_default();
-    let (tenant_name, branch_name) = parse_user_name(&user_name)?;
+    let (branch_selector, role_name) = split_role_name(&user_name)?;
+    let (tenant_name, branch_name) = parse_user_name(branch_selector)?;
     // libpq's default database name is the user name.
     let database = remove_parameter(&mut parameters, "database")
         .filter(|name| !name.is_empty() && *name != user_name)
@@ -95,25 +97,38 @@ async fn authenticate_client(
     );
 
     let options = Vec::from_iter(parameters.extract_if(.., |(name, _)| name.starts_with(b"_pq_.")));
-    let mut response = wire::encode_password_request();
     if minor_version > 0 || !options.is_empty() {
-        response = [wire::encode_version_negotiation(&options), response].concat();
+        send_bytes(stream, &wire::encode_version_negotiation(&options)).await?;
     }
-    send_bytes(stream, &response).await?;
-    let (message_type, body) = wire::read_message(stream).await?;
-    ensure!(message_type == wire::PASSWORD_MESSAGE, InvalidArgument, "expected a password message");
-    let password = body.strip_suffix(b"\0").unwrap_or(&body);
-    let token = String::from_utf8_lossy(password).trim().to_owned();
-    let access = service.authenticator.authenticate(Some(&token), tenant_name).await?;
-    let (tenant_id, principal) = (access.tenant_id, access.principal);
+    let (branch, token, role_login) = if let Some(role_name) = role_name {
+        let names = (tenant_name, branch_name.as_str(), role_name);
+        let (branch, login) =
+            Box::pin(authenticate_role(service, stream, client_ip, names)).await?;
+        (branch, None, Some(login))
+    } else {
+        let token = request_token(stream).await?;
+        let access = service.authenticator.authenticate(Some(&token), tenant_name).await?;
+        let (tenant_id, principal) = (access.tenant_id, access.principal);
+        (BranchAddress { tenant_id, principal, name: branch_name }, Some(token), None)
+    };
     Ok(SessionRequest {
-        branch: BranchAddress { tenant_id, principal, name: branch_name },
-        token: Some(token),
+        branch,
+        token,
+        role_login,
+        must_publish_verifiers: false,
         client_ip: Some(client_ip),
         database,
         settings: parameters,
         forward_count: 0,
     })
+}
+
+async fn request_token(stream: &mut Box<dyn Stream>) -> Result<String> {
+    send_bytes(stream, &wire::encode_password_request()).await?;
+    let (message_type, body) = wire::read_message(stream).await?;
+    ensure!(message_type == wire::PASSWORD_MESSAGE, InvalidArgument, "expected a password message");
+    let password = body.strip_suffix(b"\0").unwrap_or(&body);
+    Ok(String::from_utf8_lossy(password).trim().to_owned())
 }
 
 /// Removes every occurrence, and like PostgreSQL returns the last.

@@ -5,7 +5,8 @@
 //! system.
 //!
 //! Invariants:
-//! - The catalog decides a token's access, and with it the session's role. No client is a superuser.
+//! - The catalog decides a token's access, and with it the session's role. Without a token, a client
+//!   needs the password of its role. No client is a superuser.
 //! - A node that has lost a branch acknowledges no commit and returns no stale read.
 //! - The node itself never accesses the page file system's mount, because it also serves it.
 
@@ -26,6 +27,7 @@ mod protocol_state;
 mod registry;
 mod relay;
 mod remote_session;
+mod role_login;
 mod runtime;
 mod server;
 mod session;
@@ -35,11 +37,12 @@ mod templates;
 mod tenant;
 mod token_lease;
 mod user_name;
+mod verifier_publication;
 mod wire;
 
 use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use pagefork_auth::Authenticator;
+use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_membership::Cluster;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
@@ -58,12 +61,13 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     cancellation::CancelKeys, fork_preparation::SilentOwners, forwarding::ForwardedSessions,
-    metrics::Metrics, owner_link::OwnerLinks, registry::Registry, runtime::Runtime,
-    session_request::SessionRequest, start_queue::StartQueue,
+    metrics::Metrics, owner_link::OwnerLinks, registry::Registry, role_login::RoleLogins,
+    runtime::Runtime, session_request::SessionRequest, start_queue::StartQueue,
 };
 pub use crate::{
     installation::{Installation, find_installations, select_installation},
     options::PostgresOptions,
+    server::can_read_verifiers,
 };
 
 /// The first byte that a client sends without TLS: the high byte of a length. No HTTP method and no
@@ -82,6 +86,8 @@ pub struct PostgresConfig {
     pub authenticator: Authenticator,
     /// With one, clients must use TLS.
     pub tls_acceptor: Option<TlsAcceptor>,
+    /// The certificate that `tls_acceptor` presents.
+    pub certificate: Option<PublicCertificate>,
     /// The node's RPC address.
     pub address: String,
     /// Holds mount points and temporary files.
@@ -100,6 +106,8 @@ struct Service {
     cluster: Cluster,
     authenticator: Authenticator,
     tls_acceptor: Option<TlsAcceptor>,
+    certificate: Option<PublicCertificate>,
+    role_logins: RoleLogins,
     address: String,
     directory: PathBuf,
     volume_memory_bytes: u64,
@@ -149,6 +157,8 @@ impl PostgresService {
             cluster: config.cluster,
             authenticator: config.authenticator,
             tls_acceptor: config.tls_acceptor,
+            certificate: config.certificate,
+            role_logins: RoleLogins::new(),
             address: config.address,
             directory: config.directory,
             volume_memory_bytes: config.volume_memory_bytes,
@@ -233,18 +243,9 @@ impl PostgresService {
     /// Creates the data directory of a new tenant, so that its forks share it. Otherwise the first
     /// connection to each branch would.
     pub async fn initialize_tenant(&self, tenant_id: TenantId) -> Result<()> {
-        let request = SessionRequest {
-            branch: BranchAddress {
-                tenant_id,
-                principal: Principal::Admin,
-                name: MAIN_BRANCH.into(),
-            },
-            token: None,
-            client_ip: None,
-            database: user_name::DEFAULT_DATABASE.into(),
-            settings: Vec::new(),
-            forward_count: 0,
-        };
+        let branch =
+            BranchAddress { tenant_id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
+        let request = SessionRequest::create_internal(branch);
         session::route_session(&self.0, &request).await.map(drop)
     }
 

@@ -4,6 +4,7 @@ use std::{os::fd::OwnedFd, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, Shared};
+use pagefork_protocol::tenant::{Principal, TokenScope};
 use pagefork_types::{Error, Lsn, Result, ensure, error};
 use pagefork_volume::Volume;
 use parking_lot::Mutex;
@@ -11,6 +12,7 @@ use tokio::io::BufReader;
 
 use crate::{
     backend::Backend,
+    session_request::SessionRequest,
     wire::{self, CancelKey, Parameters, send_bytes},
 };
 
@@ -61,6 +63,39 @@ pub enum Role {
     ConstraintChecker,
 }
 
+impl Role {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Owner => "postgres",
+            Self::Reader => "pagefork_reader",
+            Self::Admin => "pagefork_admin",
+            Self::ConstraintChecker => "pagefork_constraint_checker",
+        }
+    }
+}
+
+/// A fork has its parent's passwords, so only a token that can write to every branch reads their verifiers.
+pub fn can_read_verifiers(principal: Principal) -> bool {
+    principal.get_token().is_none_or(|(_, scope)| scope == TokenScope::Tenant)
+}
+
+/// Returns the name of the session's role, and its settings. The last value of a setting wins, also
+/// over the client's `options`.
+fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str, Parameters) {
+    let (mut role_name, mut settings) = (token_role.get_name(), request.settings.clone());
+    if let Some(login) = &request.role_login {
+        role_name = &login.role_name;
+        settings.push(("pagefork.login_verifier".into(), login.verifier.clone()));
+    }
+    let can_read = request.role_login.is_none() && can_read_verifiers(request.branch.principal);
+    settings.push(("pagefork.can_read_verifiers".into(), can_read.to_string().into()));
+    if token_role == Role::Reader {
+        let names = ["pagefork.read_only", "default_transaction_read_only"];
+        settings.extend(names.map(|name| (name.into(), "on".into())));
+    }
+    (role_name, settings)
+}
+
 pub struct Server {
     pub volume: Volume,
     /// Identifies the branch that had the timeline when the volume was attached.
@@ -100,10 +135,11 @@ impl Server {
     pub async fn open_client_connection(
         &self,
         role: Role,
-        database: &Bytes,
-        settings: &Parameters,
+        request: &SessionRequest,
     ) -> Result<Login> {
-        let login = self.open_connection(role, database, settings).await?;
+        let (role_name, settings) = create_login_parameters(role, request);
+        let database = &request.database;
+        let login = self.open_connection(role_name, database, &settings).await?;
         if role != Role::Reader
             || login.cancel_key.is_some()
             || !String::from_utf8_lossy(&login.response).contains(MISSING_CONNECT_DETAIL)
@@ -121,30 +157,21 @@ impl Server {
                 return Err(error);
             }
         }
-        self.open_connection(role, database, settings).await
+        self.open_connection(role_name, database, &settings).await
     }
 
     /// `settings` must not contain `user`, `database` or `replication`.
     async fn open_connection(
         &self,
-        role: Role,
+        role_name: &str,
         database: &Bytes,
         settings: &Parameters,
     ) -> Result<Login> {
-        let role_name = match role {
-            Role::Owner => "postgres",
-            Role::Reader => "pagefork_reader",
-            Role::Admin => "pagefork_admin",
-            Role::ConstraintChecker => "pagefork_constraint_checker",
-        };
-        // The last value of a parameter wins, also over the client's `options`.
         let mut parameters = settings.clone();
-        parameters
-            .extend([("user".into(), role_name.into()), ("database".into(), database.clone())]);
-        if role == Role::Reader {
-            let names = ["pagefork.read_only", "default_transaction_read_only"];
-            parameters.extend(names.map(|name| (name.into(), "on".into())));
-        }
+        parameters.extend([
+            ("user".into(), role_name.to_owned().into()),
+            ("database".into(), database.clone()),
+        ]);
         let mut backend = (Backend::connect(&self.socket_file).await)
             .map_err(|cause| error!(Unavailable, "cannot connect to PostgreSQL: {cause}"))?;
         let mut stream = BufReader::new(backend.get_stream());
@@ -191,7 +218,7 @@ impl Server {
             settings.push(("transaction_timeout".into(), "0".into()));
         }
         let Login { backend, response, cancel_key } =
-            self.open_connection(role, database, &settings).await?;
+            self.open_connection(role.get_name(), database, &settings).await?;
         let cause = String::from_utf8_lossy(&response);
         ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the login: {cause:?}");
         Ok(SqlSession(backend))

@@ -24,6 +24,7 @@ use crate::{
     server::{Login, Role},
     session_request::SessionRequest,
     token_lease::TokenLease,
+    verifier_publication::publish_verifiers,
     wire::close_stream,
 };
 
@@ -81,7 +82,7 @@ async fn run_session(
         Route::Remote(session) => return session.forward_client(client, protocol).await,
     };
     let (server, start_time) = (&lease.server, Instant::now());
-    let login = server.open_client_connection(role, &request.database, &request.settings);
+    let login = server.open_client_connection(role, request);
     let login = run_until_disconnect(client, Box::pin(login)).await;
     // A backend on a fenced volume reports an I/O error, unless it is killed first.
     let Login { mut backend, response, cancel_key } =
@@ -91,9 +92,7 @@ async fn run_session(
         server.volume.confirm_ownership(start_time).await?;
         return protocol.send_response(client, &response).await;
     };
-    if let Some(lease) = &token.lease {
-        backend.register_client(&server.volume, lease.clone());
-    }
+    backend.register_client(&server.volume, token.lease.clone());
     let _registration =
         service.cancel_keys.add_key(cancel_key, backend.process.clone(), request.client_ip);
     let _session_count = service.metrics.count_session();
@@ -175,7 +174,12 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
         match acquire_instance(service, tenant_id, info).await {
-            Ok(lease) => return Ok(Route::Local { lease, role, permit }),
+            Ok(lease) => {
+                if request.must_publish_verifiers {
+                    Box::pin(publish_verifiers(&lease.server)).await?;
+                }
+                return Ok(Route::Local { lease, role, permit });
+            }
             // The instance may have begun to start before a reset that preceded this login.
             Err(Error { code: ErrorCode::HeadMoved | ErrorCode::TimelineReplaced, .. }) => {}
             Err(error) => return Err(error),

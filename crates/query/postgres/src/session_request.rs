@@ -8,20 +8,46 @@ use pagefork_store_client::BranchAddress;
 use pagefork_types::TenantId;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::Parameters;
+use crate::{user_name::DEFAULT_DATABASE, wire::Parameters};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SessionRequest {
     #[serde(with = "BranchAddressFields")]
     pub branch: BranchAddress,
-    /// Absent if a node opens the session only to start the instance.
+    /// Absent with `role_login`, and if a node opens the session only to start the instance.
     pub token: Option<String>,
+    pub role_login: Option<RoleLogin>,
+    /// Whether the owner must first rewrite the files of [`crate::role_login`].
+    pub must_publish_verifiers: bool,
     pub client_ip: Option<IpAddr>,
     pub database: Bytes,
     /// The other parameters of the startup packet.
     pub settings: Parameters,
     /// How many nodes have forwarded it.
     pub forward_count: u8,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RoleLogin {
+    pub role_name: String,
+    /// The verifier that the client's password has matched.
+    pub verifier: Bytes,
+}
+
+impl SessionRequest {
+    /// Returns a request of the node itself, which starts the instance.
+    pub fn create_internal(branch: BranchAddress) -> Self {
+        Self {
+            branch,
+            token: None,
+            role_login: None,
+            must_publish_verifiers: false,
+            client_ip: None,
+            database: DEFAULT_DATABASE.into(),
+            settings: Vec::new(),
+            forward_count: 0,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,10 +1,12 @@
 //! The user name `TENANT~BRANCH`, which selects a branch. Neither name can contain `~`, so it also
-//! stands for each `/` of the branch name, and most URLs need no percent-encoding.
+//! stands for each `/` of the branch name, and most URLs need no percent-encoding. A branch name has
+//! no empty component, so `~~ROLE` can follow it.
 
-use pagefork_types::{Result, error, validate_branch_name};
+use pagefork_types::{Result, ensure, error, validate_branch_name};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 pub const DEFAULT_DATABASE: &str = "postgres";
+const MAX_ROLE_NAME_BYTES: usize = 63;
 const RESERVED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
@@ -18,6 +20,18 @@ pub fn format_url(address: &str, has_tls: bool, tenant_name: &str, branch_name: 
     format!("postgresql://{user_name}@{address}{port}/{DEFAULT_DATABASE}{query}")
 }
 
+/// Returns the part that selects the branch, and the name of the role if there is one.
+pub fn split_role_name(user_name: &[u8]) -> Result<(&[u8], Option<&str>)> {
+    let parts = str::from_utf8(user_name).ok().and_then(|text| text.split_once("~~"));
+    let Some((prefix, role_name)) = parts else { return Ok((user_name, None)) };
+    ensure!(
+        (1..=MAX_ROLE_NAME_BYTES).contains(&role_name.len()),
+        InvalidArgument,
+        "ROLE in the user name TENANT~BRANCH~~ROLE must have 1 to {MAX_ROLE_NAME_BYTES} bytes"
+    );
+    Ok((prefix.as_bytes(), Some(role_name)))
+}
+
 /// Returns the names of the tenant and the branch.
 pub fn parse_user_name(user_name: &[u8]) -> Result<(&str, String)> {
     let names = str::from_utf8(user_name).ok().and_then(|text| text.split_once('~'));
@@ -26,7 +40,7 @@ pub fn parse_user_name(user_name: &[u8]) -> Result<(&str, String)> {
         error!(
             InvalidArgument,
             "the user name \"{user_name:.100}\" must be TENANT~BRANCH, such as acme~main, with a \
-             token as the password"
+             token as the password, or TENANT~BRANCH~~ROLE with the password of ROLE"
         )
     })?;
     let branch_name = branch_name.replace('~', "/");

@@ -114,6 +114,7 @@ pub async fn start_query_node(
         cluster: cluster.clone(),
         authenticator: authenticator.clone(),
         tls_acceptor: tls_acceptor.clone(),
+        certificate: certificate.clone(),
         address: address.clone(),
         directory: data_directory.join("postgres"),
         volume_memory_bytes: get_share_bytes(SQLITE_SHARE),

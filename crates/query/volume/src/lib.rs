@@ -11,6 +11,7 @@ mod branch_state;
 mod branch_table;
 mod commit_queues;
 mod commits;
+mod committed_files;
 mod cpu_meter;
 mod encoding;
 mod fuse;
@@ -23,6 +24,7 @@ mod template;
 mod volume;
 
 pub use backends::{ClientBackend, CommitAuthorizer};
+pub use committed_files::read_committed_files;
 pub use mount::{Mount, MountConfig};
 pub use template::Template;
 pub use volume::Volume;

@@ -534,6 +534,7 @@ pub const FirstNormalObjectId: u32 = 16384;
 pub const TypeRelationId: u32 = 1247;
 pub const AccessShareLock: u32 = 1;
 pub const RowExclusiveLock: u32 = 3;
+pub const ExclusiveLock: u32 = 7;
 pub const XLR_SPECIAL_REL_UPDATE: u32 = 1;
 pub const CHECKPOINT_IS_SHUTDOWN: u32 = 1;
 pub const CHECKPOINT_END_OF_RECOVERY: u32 = 2;
@@ -549,14 +550,20 @@ pub const RELKIND_SEQUENCE: u8 = 83u8;
 pub const ACL_INSERT: u32 = 1;
 pub const ACL_UPDATE: u32 = 4;
 pub const ACL_DELETE: u32 = 8;
+pub const ACL_SET: u32 = 4096;
 pub const DatabaseRelationId: u32 = 1262;
 pub const ProcedureRelationId: u32 = 1255;
 pub const PROVOLATILE_VOLATILE: u8 = 118u8;
 pub const DEFAULTTABLESPACE_OID: u32 = 1663;
 pub const XLOG_DBASE_DROP: u32 = 32;
+pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
+pub const SECURITY_LOCAL_USERID_CHANGE: u32 = 1;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
+pub const GUC_NO_SHOW_ALL: u32 = 4;
 pub const F_PG_CLIENT_ENCODING: u32 = 810;
 pub const F_NEXTVAL: u32 = 1574;
+pub const AuthIdRelationId: u32 = 1260;
+pub const BOOTSTRAP_SUPERUSERID: u32 = 10;
 pub type Oid = ::core::ffi::c_uint;
 pub type int16 = ::core::ffi::c_short;
 pub type int32 = ::core::ffi::c_int;
@@ -751,8 +758,19 @@ pub struct ItemPointerData {
     pub ip_blkid: BlockIdData,
     pub ip_posid: OffsetNumber,
 }
+pub type HeapTupleHeader = *mut HeapTupleHeaderData;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct HeapTupleData {
+    pub t_len: uint32,
+    pub t_self: ItemPointerData,
+    pub t_tableOid: Oid,
+    pub t_data: HeapTupleHeader,
+}
+pub type HeapTuple = *mut HeapTupleData;
 pub type XLogRecPtr = uint64;
 pub type TimeLineID = uint32;
+pub type AttrNumber = int16;
 pub const T_Invalid: NodeTag = 0;
 pub const T_List: NodeTag = 1;
 pub const T_Alias: NodeTag = 2;
@@ -1417,7 +1435,23 @@ pub struct XLogLongPageHeaderData {
     pub xlp_seg_size: uint32,
     pub xlp_xlog_blcksz: uint32,
 }
+pub type fmNodePtr = *mut Node;
 pub type FunctionCallInfo = *mut FunctionCallInfoBaseData;
+pub type PGFunction =
+    ::core::option::Option<unsafe extern "C" fn(fcinfo: FunctionCallInfo) -> Datum>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FmgrInfo {
+    pub fn_addr: PGFunction,
+    pub fn_oid: Oid,
+    pub fn_nargs: ::core::ffi::c_short,
+    pub fn_strict: bool,
+    pub fn_retset: bool,
+    pub fn_stats: ::core::ffi::c_uchar,
+    pub fn_extra: *mut ::core::ffi::c_void,
+    pub fn_mcxt: MemoryContext,
+    pub fn_expr: fmNodePtr,
+}
 #[repr(C)]
 #[repr(align(8))]
 #[derive(Copy, Clone)]
@@ -1509,6 +1543,48 @@ pub struct Query {
     pub stmt_location: ::core::ffi::c_int,
     pub stmt_len: ::core::ffi::c_int,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct TypeName {
+    pub type_: NodeTag,
+    pub names: *mut List,
+    pub typeOid: Oid,
+    pub setof: bool,
+    pub pct_type: bool,
+    pub typmods: *mut List,
+    pub typemod: int32,
+    pub arrayBounds: *mut List,
+    pub location: ::core::ffi::c_int,
+}
+pub const ROLESPEC_CSTRING: RoleSpecType = 0;
+pub const ROLESPEC_CURRENT_ROLE: RoleSpecType = 1;
+pub const ROLESPEC_CURRENT_USER: RoleSpecType = 2;
+pub const ROLESPEC_SESSION_USER: RoleSpecType = 3;
+pub const ROLESPEC_PUBLIC: RoleSpecType = 4;
+pub type RoleSpecType = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct RoleSpec {
+    pub type_: NodeTag,
+    pub roletype: RoleSpecType,
+    pub rolename: *mut ::core::ffi::c_char,
+    pub location: ::core::ffi::c_int,
+}
+pub const DEFELEM_UNSPEC: DefElemAction = 0;
+pub const DEFELEM_SET: DefElemAction = 1;
+pub const DEFELEM_ADD: DefElemAction = 2;
+pub const DEFELEM_DROP: DefElemAction = 3;
+pub type DefElemAction = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct DefElem {
+    pub type_: NodeTag,
+    pub defnamespace: *mut ::core::ffi::c_char,
+    pub defname: *mut ::core::ffi::c_char,
+    pub arg: *mut Node,
+    pub defaction: DefElemAction,
+    pub location: ::core::ffi::c_int,
+}
 pub const RTE_RELATION: RTEKind = 0;
 pub const RTE_SUBQUERY: RTEKind = 1;
 pub const RTE_JOIN: RTEKind = 2;
@@ -1574,6 +1650,119 @@ pub struct RTEPermissionInfo {
 pub struct TableSampleClause {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 24usize]>,
 }
+pub const OBJECT_ACCESS_METHOD: ObjectType = 0;
+pub const OBJECT_AGGREGATE: ObjectType = 1;
+pub const OBJECT_AMOP: ObjectType = 2;
+pub const OBJECT_AMPROC: ObjectType = 3;
+pub const OBJECT_ATTRIBUTE: ObjectType = 4;
+pub const OBJECT_CAST: ObjectType = 5;
+pub const OBJECT_COLUMN: ObjectType = 6;
+pub const OBJECT_COLLATION: ObjectType = 7;
+pub const OBJECT_CONVERSION: ObjectType = 8;
+pub const OBJECT_DATABASE: ObjectType = 9;
+pub const OBJECT_DEFAULT: ObjectType = 10;
+pub const OBJECT_DEFACL: ObjectType = 11;
+pub const OBJECT_DOMAIN: ObjectType = 12;
+pub const OBJECT_DOMCONSTRAINT: ObjectType = 13;
+pub const OBJECT_EVENT_TRIGGER: ObjectType = 14;
+pub const OBJECT_EXTENSION: ObjectType = 15;
+pub const OBJECT_FDW: ObjectType = 16;
+pub const OBJECT_FOREIGN_SERVER: ObjectType = 17;
+pub const OBJECT_FOREIGN_TABLE: ObjectType = 18;
+pub const OBJECT_FUNCTION: ObjectType = 19;
+pub const OBJECT_INDEX: ObjectType = 20;
+pub const OBJECT_LANGUAGE: ObjectType = 21;
+pub const OBJECT_LARGEOBJECT: ObjectType = 22;
+pub const OBJECT_MATVIEW: ObjectType = 23;
+pub const OBJECT_OPCLASS: ObjectType = 24;
+pub const OBJECT_OPERATOR: ObjectType = 25;
+pub const OBJECT_OPFAMILY: ObjectType = 26;
+pub const OBJECT_PARAMETER_ACL: ObjectType = 27;
+pub const OBJECT_POLICY: ObjectType = 28;
+pub const OBJECT_PROCEDURE: ObjectType = 29;
+pub const OBJECT_PUBLICATION: ObjectType = 30;
+pub const OBJECT_PUBLICATION_NAMESPACE: ObjectType = 31;
+pub const OBJECT_PUBLICATION_REL: ObjectType = 32;
+pub const OBJECT_ROLE: ObjectType = 33;
+pub const OBJECT_ROUTINE: ObjectType = 34;
+pub const OBJECT_RULE: ObjectType = 35;
+pub const OBJECT_SCHEMA: ObjectType = 36;
+pub const OBJECT_SEQUENCE: ObjectType = 37;
+pub const OBJECT_SUBSCRIPTION: ObjectType = 38;
+pub const OBJECT_STATISTIC_EXT: ObjectType = 39;
+pub const OBJECT_TABCONSTRAINT: ObjectType = 40;
+pub const OBJECT_TABLE: ObjectType = 41;
+pub const OBJECT_TABLESPACE: ObjectType = 42;
+pub const OBJECT_TRANSFORM: ObjectType = 43;
+pub const OBJECT_TRIGGER: ObjectType = 44;
+pub const OBJECT_TSCONFIGURATION: ObjectType = 45;
+pub const OBJECT_TSDICTIONARY: ObjectType = 46;
+pub const OBJECT_TSPARSER: ObjectType = 47;
+pub const OBJECT_TSTEMPLATE: ObjectType = 48;
+pub const OBJECT_TYPE: ObjectType = 49;
+pub const OBJECT_USER_MAPPING: ObjectType = 50;
+pub const OBJECT_VIEW: ObjectType = 51;
+pub type ObjectType = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ObjectWithArgs {
+    pub type_: NodeTag,
+    pub objname: *mut List,
+    pub objargs: *mut List,
+    pub objfuncargs: *mut List,
+    pub args_unspecified: bool,
+}
+pub const VAR_SET_VALUE: VariableSetKind = 0;
+pub const VAR_SET_DEFAULT: VariableSetKind = 1;
+pub const VAR_SET_CURRENT: VariableSetKind = 2;
+pub const VAR_SET_MULTI: VariableSetKind = 3;
+pub const VAR_RESET: VariableSetKind = 4;
+pub const VAR_RESET_ALL: VariableSetKind = 5;
+pub type VariableSetKind = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct VariableSetStmt {
+    pub type_: NodeTag,
+    pub kind: VariableSetKind,
+    pub name: *mut ::core::ffi::c_char,
+    pub args: *mut List,
+    pub is_local: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterRoleSetStmt {
+    pub type_: NodeTag,
+    pub role: *mut RoleSpec,
+    pub database: *mut ::core::ffi::c_char,
+    pub setstmt: *mut VariableSetStmt,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateFunctionStmt {
+    pub type_: NodeTag,
+    pub is_procedure: bool,
+    pub replace: bool,
+    pub funcname: *mut List,
+    pub parameters: *mut List,
+    pub returnType: *mut TypeName,
+    pub options: *mut List,
+    pub sql_body: *mut Node,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterFunctionStmt {
+    pub type_: NodeTag,
+    pub objtype: ObjectType,
+    pub func: *mut ObjectWithArgs,
+    pub actions: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterDatabaseSetStmt {
+    pub type_: NodeTag,
+    pub dbname: *mut ::core::ffi::c_char,
+    pub setstmt: *mut VariableSetStmt,
+}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct LockStmt {
@@ -1607,6 +1796,12 @@ pub struct FormData_pg_sequence_data {
     pub log_cnt: int64,
     pub is_called: bool,
 }
+#[repr(C)]
+#[repr(align(8))]
+#[derive(Copy, Clone)]
+pub struct SysScanDescData {
+    pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 48usize]>,
+}
 pub const BackwardScanDirection: ScanDirection = -1;
 pub const NoMovementScanDirection: ScanDirection = 0;
 pub const ForwardScanDirection: ScanDirection = 1;
@@ -1631,6 +1826,7 @@ pub type ParamListInfo = *mut ParamListInfoData;
 pub struct ParamListInfoData {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 64usize]>,
 }
+pub type StrategyNumber = uint16;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct PlannedStmt {
@@ -2075,8 +2271,18 @@ pub type GucBoolCheckHook = ::core::option::Option<
         source: GucSource,
     ) -> bool,
 >;
+pub type GucStringCheckHook = ::core::option::Option<
+    unsafe extern "C" fn(
+        newval: *mut *mut ::core::ffi::c_char,
+        extra: *mut *mut ::core::ffi::c_void,
+        source: GucSource,
+    ) -> bool,
+>;
 pub type GucBoolAssignHook =
     ::core::option::Option<unsafe extern "C" fn(newval: bool, extra: *mut ::core::ffi::c_void)>;
+pub type GucStringAssignHook = ::core::option::Option<
+    unsafe extern "C" fn(newval: *const ::core::ffi::c_char, extra: *mut ::core::ffi::c_void),
+>;
 pub type GucShowHook = ::core::option::Option<unsafe extern "C" fn() -> *const ::core::ffi::c_char>;
 pub const LOGSTMT_NONE: LogStmtLevel = 0;
 pub const LOGSTMT_DDL: LogStmtLevel = 1;
@@ -2102,6 +2308,23 @@ pub type ProcessUtility_hook_type = ::core::option::Option<
 >;
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct ScanKeyData {
+    pub sk_flags: ::core::ffi::c_int,
+    pub sk_attno: AttrNumber,
+    pub sk_strategy: StrategyNumber,
+    pub sk_subtype: Oid,
+    pub sk_collation: Oid,
+    pub sk_func: FmgrInfo,
+    pub sk_argument: Datum,
+}
+pub type ScanKey = *mut ScanKeyData;
+pub type SysScanDesc = *mut SysScanDescData;
+pub const ACLCHECK_OK: AclResult = 0;
+pub const ACLCHECK_NO_PRIV: AclResult = 1;
+pub const ACLCHECK_NOT_OWNER: AclResult = 2;
+pub type AclResult = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ResourceOwnerData {
     pub _address: u8,
 }
@@ -2121,8 +2344,10 @@ unsafe extern "C" {
     pub fn pg_re_throw() -> !;
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ::core::ffi::c_void);
+    pub fn psprintf(fmt: *const ::core::ffi::c_char, ...) -> *mut ::core::ffi::c_char;
     pub fn lappend_oid(list: *mut List, datum: Oid) -> *mut List;
     pub fn list_member_oid(list: *const List, datum: Oid) -> bool;
+    pub fn bms_is_member(x: ::core::ffi::c_int, a: *const Bitmapset) -> bool;
     pub fn GetDatabasePath(dbOid: Oid, spcOid: Oid) -> *mut ::core::ffi::c_char;
     pub fn relation_open(relationId: Oid, lockmode: LOCKMODE) -> Relation;
     pub fn relation_close(relation: Relation, lockmode: LOCKMODE);
@@ -2182,8 +2407,12 @@ unsafe extern "C" {
     pub fn SetClientEncoding(encoding: ::core::ffi::c_int) -> ::core::ffi::c_int;
     pub static mut PqCommMethods: *const PQcommMethods;
     pub static mut InterruptHoldoffCount: uint32;
+    pub static mut pkglib_path: [::core::ffi::c_char; 0usize];
+    pub fn GetUserNameFromId(roleid: Oid, noerr: bool) -> *mut ::core::ffi::c_char;
     pub fn GetUserId() -> Oid;
     pub fn GetSessionUserId() -> Oid;
+    pub fn GetUserIdAndSecContext(userid: *mut Oid, sec_context: *mut ::core::ffi::c_int);
+    pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ::core::ffi::c_int);
     pub fn superuser() -> bool;
     pub static mut shmem_request_hook: shmem_request_hook_type;
     pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
@@ -2213,6 +2442,18 @@ unsafe extern "C" {
         assign_hook: GucBoolAssignHook,
         show_hook: GucShowHook,
     );
+    pub fn DefineCustomStringVariable(
+        name: *const ::core::ffi::c_char,
+        short_desc: *const ::core::ffi::c_char,
+        long_desc: *const ::core::ffi::c_char,
+        valueAddr: *mut *mut ::core::ffi::c_char,
+        bootValue: *const ::core::ffi::c_char,
+        context: GucContext,
+        flags: ::core::ffi::c_int,
+        check_hook: GucStringCheckHook,
+        assign_hook: GucStringAssignHook,
+        show_hook: GucShowHook,
+    );
     pub fn GetConfigOption(
         name: *const ::core::ffi::c_char,
         missing_ok: bool,
@@ -2234,6 +2475,7 @@ unsafe extern "C" {
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
     pub fn GetCommandLogLevel(parsetree: *mut Node) -> LogStmtLevel;
     pub fn pg_trigger_depth(fcinfo: FunctionCallInfo) -> Datum;
+    pub fn get_attnum(relid: Oid, attname: *const ::core::ffi::c_char) -> AttrNumber;
     pub fn get_func_name(funcid: Oid) -> *mut ::core::ffi::c_char;
     pub fn get_func_namespace(funcid: Oid) -> Oid;
     pub fn func_volatile(funcid: Oid) -> ::core::ffi::c_char;
@@ -2243,4 +2485,32 @@ unsafe extern "C" {
     pub fn get_typtype(typid: Oid) -> ::core::ffi::c_char;
     pub fn type_is_enum(typid: Oid) -> bool;
     pub fn RelidByRelfilenumber(reltablespace: Oid, relfilenumber: RelFileNumber) -> Oid;
+    pub fn systable_beginscan(
+        heapRelation: Relation,
+        indexId: Oid,
+        indexOK: bool,
+        snapshot: Snapshot,
+        nkeys: ::core::ffi::c_int,
+        key: ScanKey,
+    ) -> SysScanDesc;
+    pub fn systable_getnext(sysscan: SysScanDesc) -> HeapTuple;
+    pub fn systable_endscan(sysscan: SysScanDesc);
+    pub fn SPI_connect() -> ::core::ffi::c_int;
+    pub fn SPI_finish() -> ::core::ffi::c_int;
+    pub fn SPI_execute(
+        src: *const ::core::ffi::c_char,
+        read_only: bool,
+        tcount: ::core::ffi::c_long,
+    ) -> ::core::ffi::c_int;
+    pub fn get_role_password(
+        role: *const ::core::ffi::c_char,
+        logdetail: *mut *const ::core::ffi::c_char,
+    ) -> *mut ::core::ffi::c_char;
+    pub fn LockSharedObject(classid: Oid, objid: Oid, objsubid: uint16, lockmode: LOCKMODE);
+    pub fn pg_parameter_aclcheck(
+        name: *const ::core::ffi::c_char,
+        roleid: Oid,
+        mode: AclMode,
+    ) -> AclResult;
+    pub fn quote_identifier(ident: *const ::core::ffi::c_char) -> *const ::core::ffi::c_char;
 }

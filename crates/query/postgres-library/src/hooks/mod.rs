@@ -5,8 +5,10 @@
 
 mod commits;
 mod copied_pages;
+mod custom_settings;
 mod import_commands;
 mod message_boundaries;
+mod passwords;
 mod read_only;
 mod relation_access;
 mod schema_changes;
@@ -37,6 +39,7 @@ pub unsafe fn install_hooks() {
     shmem_request_hook = Some(import_commands::request_spare_shared_memory);
     message_boundaries::install_message_hook();
     read_only::define_setting();
+    passwords::define_settings();
 }
 
 /// Runs in each new process. Recovery needs twice the memory for a WAL record that its writer did.
@@ -50,10 +53,14 @@ unsafe extern "C" fn raise_recovery_memory_limit() {
 
 unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) {
     match event {
-        XACT_EVENT_PRE_COMMIT | XACT_EVENT_PRE_PREPARE => commits::prepare_commit(),
+        XACT_EVENT_PRE_COMMIT | XACT_EVENT_PRE_PREPARE => {
+            passwords::prepare_commit();
+            commits::prepare_commit();
+        }
         XACT_EVENT_COMMIT | XACT_EVENT_ABORT => {
             let is_committed = event == XACT_EVENT_COMMIT;
             commits::end_transaction(is_committed);
+            passwords::end_transaction(is_committed);
             copied_pages::end_database_copy(is_committed);
             import_commands::reset_enum_changes();
         }
@@ -121,6 +128,7 @@ unsafe extern "C" fn process_utility(
     if context != PROCESS_UTILITY_SUBCOMMAND {
         storage_quota::check_command(statement);
     }
+    custom_settings::grant_stored_settings((*statement).utilityStmt);
     schema_changes::run_command(statement, context, || {
         copied_pages::run_command(command, || storage_quota::run_command(command, context, execute))
     });
@@ -144,6 +152,9 @@ unsafe extern "C" fn handle_object_access(
             commits::HAS_CHANGED_DATA.set_if(storage_quota::check_function(object_id));
         }
         (OAT_TRUNCATE, _) => commits::HAS_CHANGED_DATA.set_if(!is_temporary_relation(object_id)),
+        (OAT_POST_CREATE | OAT_DROP | OAT_POST_ALTER, AuthIdRelationId) => {
+            passwords::record_role_change(object_id)
+        }
         // The database becomes unusable before the commit.
         (OAT_DROP, DatabaseRelationId) => schema_changes::report_change(),
         (OAT_POST_CREATE, DatabaseRelationId) => copied_pages::CREATED_DATABASE_ID.set(object_id),

@@ -13,7 +13,7 @@ use pagefork_auth::{Access, TokenLease};
 use pagefork_protocol::{
     lookup::{ListBranches, ListDeletedBranches},
     record::{Fork, Record, RecordOutcome},
-    tenant::{BranchInfo, Position, TtlOrigin},
+    tenant::{BranchInfo, Engine, Position, TtlOrigin},
 };
 use pagefork_store_client::{BranchAddress, ListPermit};
 use pagefork_types::{Lsn, PageNumber, Result, TimelineId, error, validate_branch_name};
@@ -232,9 +232,17 @@ pub(super) async fn read_page(
     let client = &context.state.client;
     let open_snapshot = |Access { tenant_id, principal, .. }| {
         let branch = BranchAddress { tenant_id, principal, name: name.clone() };
-        async move { client.open_snapshot(&branch, position).await }
+        async move { Ok((principal, client.open_snapshot(&branch, position).await?)) }
     };
-    let snapshot = context.run_with_access(&tenant, open_snapshot).await?;
+    let (principal, snapshot) = context.run_with_access(&tenant, open_snapshot).await?;
+    if snapshot.get_info().engine != Engine::Sqlite
+        && !pagefork_postgres::can_read_verifiers(principal)
+    {
+        return Err(error!(
+            PermissionDenied,
+            "the pages of a PostgreSQL branch contain password verifiers, and require the tenant token"
+        ).into());
+    }
     let start = std::time::Instant::now();
     let page = snapshot.read_page_uncached(page_number).await?;
     let timing =

@@ -11,6 +11,7 @@ use super::{
     branch_purge::PurgeCommand,
     branch_run::RunCommand,
     branch_tree::print_tree,
+    branch_url::UrlCommand,
     confirmation::{Consequence, create_removal_precondition, restrict_to_tenant},
     detached_copy::create_detached_branch,
     duration::{create_update, parse_seconds},
@@ -29,6 +30,7 @@ Examples:
   pagefork branch list acme --deleted
   pagefork branch tree acme
   pagefork branch show acme feature/login --json
+  pagefork branch url acme feature/login
   pagefork branch history acme main
   pagefork branch diff acme feature/login
   pagefork branch update acme staging --protected
@@ -112,6 +114,8 @@ pub enum SingleBranchCommand {
     Tree { tenant: String },
     /// Show a branch and its URL.
     Show { tenant: String, branch: String },
+    /// Print a branch's URL for a stock client. It contains no password.
+    Url(UrlCommand),
     /// Show a branch's schema changes and a sample of its other commits, newest first.
     ///
     /// To undo a commit, fork or reset with --lsn at its PREVIOUS_LSN.
@@ -210,6 +214,7 @@ impl SingleBranchCommand {
                 return Ok(print_tree(&client.list_all_branches(&tenant, false).await?, output)?);
             }
             Self::Show { tenant, branch } => client.get_branch(&tenant, &branch).await?,
+            Self::Url(command) => return command.run(client, output).await,
             Self::History { tenant, branch, limit } => {
                 let entries = collect_pages(limit, async |options| {
                     let page = client.list_history(&tenant, &branch, &options).await?;

@@ -7,6 +7,7 @@ mod branch_diff;
 mod branch_purge;
 mod branch_run;
 mod branch_tree;
+mod branch_url;
 pub mod confirmation;
 mod detached_copy;
 mod directory_import;

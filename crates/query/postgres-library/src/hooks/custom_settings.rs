@@ -1,0 +1,60 @@
+//! Lets a tenant store a custom setting such as `app.jwt_secret` for a role, database or function.
+//! PostgreSQL requires the SET privilege on it, because a module could later define it as a
+//! superuser's setting. So this grants the privilege, unless an installed module has its prefix.
+
+use std::{ffi::CStr, fs};
+
+use crate::{bindings::*, server::iterate_list};
+
+/// The prefixes that are not the name of a file in the module directory.
+const RESERVED_PREFIXES: [&str; 2] = ["pagefork", "pltclu"];
+
+pub unsafe fn grant_stored_settings(statement: *mut Node) {
+    let options = match (*statement).type_ {
+        T_AlterRoleSetStmt => {
+            return grant_setting((*statement.cast::<AlterRoleSetStmt>()).setstmt);
+        }
+        T_AlterDatabaseSetStmt => {
+            return grant_setting((*statement.cast::<AlterDatabaseSetStmt>()).setstmt);
+        }
+        T_CreateFunctionStmt => (*statement.cast::<CreateFunctionStmt>()).options,
+        T_AlterFunctionStmt => (*statement.cast::<AlterFunctionStmt>()).actions,
+        _ => return,
+    };
+    for option in iterate_list::<DefElem>(options) {
+        if CStr::from_ptr(option.defname) == c"set" {
+            grant_setting(option.arg.cast());
+        }
+    }
+}
+
+unsafe fn grant_setting(statement: *const VariableSetStmt) {
+    let name = (*statement).name;
+    if name.is_null()
+        || !is_custom_setting(CStr::from_ptr(name))
+        || pg_parameter_aclcheck(name, GetUserId(), ACL_SET as _) == ACLCHECK_OK
+    {
+        return;
+    }
+    let sql = psprintf(c"GRANT SET ON PARAMETER %s TO PUBLIC".as_ptr(), quote_identifier(name));
+    let (mut user_id, mut context) = (0, 0);
+    GetUserIdAndSecContext(&mut user_id, &mut context);
+    // After an error, the abort of the transaction or savepoint restores the user.
+    SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, context | SECURITY_LOCAL_USERID_CHANGE as i32);
+    SPI_connect();
+    SPI_execute(sql, false, 0);
+    SPI_finish();
+    SetUserIdAndSecContext(user_id, context);
+}
+
+unsafe fn is_custom_setting(name: &CStr) -> bool {
+    let name = name.to_string_lossy().to_ascii_lowercase();
+    let Some((prefix, _)) = name.split_once('.') else { return false };
+    let module_directory = CStr::from_ptr((&raw const pkglib_path).cast()).to_string_lossy();
+    // A file name can have a version, as in `postgis-3.so`.
+    let has_prefix = |file: fs::DirEntry| {
+        file.file_name().to_string_lossy().split(['.', '-']).next() == Some(prefix)
+    };
+    !RESERVED_PREFIXES.contains(&prefix)
+        && fs::read_dir(&*module_directory).is_ok_and(|files| !files.flatten().any(has_prefix))
+}

@@ -1,0 +1,143 @@
+//! Authenticates a tenant's own role by its password.
+//!
+//! The server's library copies each role's verifier to a file that is committed with the WAL; see
+//! `crates/query/postgres-library/src/hooks/passwords.rs`. Any query node reads that file from the branch's
+//! head, so a failed login needs no instance.
+//!
+//! Invariant: the backend compares the verifier that the client has matched with `pg_authid`, so an
+//! outdated file or a reset during the login admits nobody.
+
+mod failure_limit;
+mod scram;
+
+use std::{net::IpAddr, sync::Arc};
+
+use bytes::Bytes;
+use pagefork_platform::Stream;
+use pagefork_protocol::tenant::{Engine, Position, Principal};
+use pagefork_store_client::BranchAddress;
+use pagefork_types::{Error, ErrorCode, Result, ensure, error};
+use pagefork_volume::read_committed_files;
+
+use self::{
+    failure_limit::FailureLimit,
+    scram::{Exchange, Verifier, format_mechanisms},
+};
+use crate::{
+    Service,
+    session::route_session,
+    session_request::{RoleLogin, SessionRequest},
+    wire::{self, encode_message, send_bytes},
+};
+
+const RESERVED_ROLE_PREFIX: &str = "pagefork_";
+const VERIFIER_DIRECTORY: &str = "pg_wal/pagefork.verifiers";
+/// Exists while the directory matches `pg_authid`.
+const MARKER_PATH: &str = "pg_wal/pagefork.verifiers.complete";
+const SASL_CODE: u32 = 10;
+const SASL_CONTINUE_CODE: u32 = 11;
+const SASL_FINAL_CODE: u32 = 12;
+
+pub struct RoleLogins {
+    failure_limit: FailureLimit,
+    mock_secret: [u8; 32],
+}
+
+impl RoleLogins {
+    pub fn new() -> Self {
+        Self { failure_limit: FailureLimit::new(), mock_secret: rand::random() }
+    }
+}
+
+/// Runs the SASL exchange, except for `AuthenticationOk`. A missing tenant, branch or role gives the
+/// same error as a wrong password.
+pub async fn authenticate_role(
+    service: &Arc<Service>,
+    stream: &mut Box<dyn Stream>,
+    client_ip: IpAddr,
+    names @ (tenant_name, branch_name, role_name): (&str, &str, &str),
+) -> Result<(BranchAddress, RoleLogin)> {
+    let certificate_hash = service.certificate.as_ref().and_then(|it| it.get_channel_binding());
+    send_challenge(stream, SASL_CODE, &format_mechanisms(certificate_hash.is_some())).await?;
+    let response = read_response(stream).await?;
+    let (mechanism, message) = parse_initial_response(&response)
+        .ok_or_else(|| error!(InvalidArgument, "the SASLInitialResponse is malformed"))?;
+
+    let lookup = service.authenticator.run_with_tenant_id(tenant_name, |tenant_id| async move {
+        let branch =
+            BranchAddress { tenant_id, principal: Principal::Admin, name: branch_name.into() };
+        Ok(find_verifier(service, &branch, role_name).await?.map(|verifier| (branch, verifier)))
+    });
+    let account = match lookup.await {
+        Err(Error { code: ErrorCode::TenantNotFound | ErrorCode::BranchNotFound, .. }) => None,
+        result => result?,
+    };
+    let RoleLogins { failure_limit, mock_secret } = &service.role_logins;
+    let verifier =
+        account.as_ref().and_then(|(_, text)| Verifier::parse(text)).unwrap_or_else(|| {
+            Verifier::create_mock(mock_secret, format!("{tenant_name}~{role_name}").as_bytes())
+        });
+    let nonce: [u8; 18] = rand::random();
+    let exchange =
+        Exchange::begin(verifier, certificate_hash.as_deref(), mechanism, message, &nonce)?;
+    send_challenge(stream, SASL_CONTINUE_CODE, &exchange.server_first_message).await?;
+
+    let response = read_response(stream).await?;
+    let check_password = || exchange.verify_proof(&String::from_utf8_lossy(&response));
+    let signature = failure_limit.run_attempt(names, client_ip, check_password).await?;
+    let (signature, (branch, verifier)) = signature.zip(account).ok_or_else(|| {
+        error!(
+            Unauthenticated,
+            "password authentication failed for user {role_name:?} on branch {branch_name:?} of \
+             tenant {tenant_name:?}"
+        )
+    })?;
+    send_challenge(stream, SASL_FINAL_CODE, &signature).await?;
+    Ok((branch, RoleLogin { role_name: role_name.into(), verifier }))
+}
+
+async fn find_verifier(
+    service: &Arc<Service>,
+    branch: &BranchAddress,
+    role_name: &str,
+) -> Result<Option<Bytes>> {
+    if role_name.starts_with(RESERVED_ROLE_PREFIX) {
+        return Ok(None);
+    }
+    let path = format!("{VERIFIER_DIRECTORY}/{}", hex::encode(role_name));
+    let snapshot = service.client.open_snapshot(branch, Position::Head).await?;
+    if snapshot.get_info().engine == Engine::Sqlite {
+        return Ok(None);
+    }
+    if let [Some(_), verifier] = read_committed_files(&snapshot, [MARKER_PATH, &path]).await? {
+        return Ok(verifier);
+    }
+    // An earlier release wrote the branch, or its head is within the commit of a change to a role.
+    let request = SessionRequest {
+        must_publish_verifiers: true,
+        ..SessionRequest::create_internal(branch.clone())
+    };
+    route_session(service, &request).await?;
+    let snapshot = service.client.open_snapshot(branch, Position::Head).await?;
+    let [verifier] = read_committed_files(&snapshot, [&path]).await?;
+    Ok(verifier)
+}
+
+async fn send_challenge(stream: &mut Box<dyn Stream>, code: u32, text: &str) -> Result<()> {
+    let body = [&code.to_be_bytes(), text.as_bytes()].concat();
+    send_bytes(stream, &encode_message(b'R', &body)).await
+}
+
+async fn read_response(stream: &mut Box<dyn Stream>) -> Result<Bytes> {
+    let (message_type, body) = wire::read_message(stream).await?;
+    ensure!(message_type == wire::PASSWORD_MESSAGE, InvalidArgument, "expected a SASL response");
+    Ok(body)
+}
+
+/// Returns the mechanism, and the message that follows its length.
+fn parse_initial_response(body: &[u8]) -> Option<(&str, &str)> {
+    let mechanism = std::ffi::CStr::from_bytes_until_nul(body).ok()?.to_str().ok()?;
+    let (length, message) = body[mechanism.len() + 1..].split_first_chunk()?;
+    let has_length = u32::from_be_bytes(*length) as usize == message.len();
+    Some((mechanism, str::from_utf8(message).ok().filter(|_| has_length)?))
+}

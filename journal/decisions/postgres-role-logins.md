@@ -1,0 +1,19 @@
+# Passwords of PostgreSQL roles
+
+Only tokens could log in, and both of their roles bypass row security. An application that changed only its URL lost its
+policies without an error. A role needs SCRAM, and a client without a credential must not be able to start instances.
+
+| Option | Result |
+|---|---|
+| Relay SCRAM to the server | Not built. Each failed login would start an instance |
+| Parse `pg_authid` from the branch's pages | Not built. The persisted heap lacks the changes that are only in the WAL |
+| Keep verifiers in the log's catalog | Not built. Forks at a position, resets and backups would each need their own rule |
+| One file with all verifiers | Not built. Creating n roles would write n² entries |
+| **One file for each role in `pg_wal`** | Chosen. It is committed with the WAL, so forks, resets and backups carry it, and any query node can read it |
+
+A file and a commit record cannot be written atomically. A marker file is therefore absent during the commit, and a login
+that finds no marker has the owner rewrite the files. Branches of earlier releases take the same path. The backend still
+compares the matched verifier with `pg_authid`, which also enforces `VALID UNTIL`.
+
+A fork inherits its passwords, so that an application runs on it unchanged. Its verifiers would permit offline guessing of
+the parent's passwords, so only the tenant token reads them. Encrypting them was rejected, because dumps and backups would then need a key.
