@@ -37,6 +37,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Keeping the sessions of the Rust and Python clients](decisions/hrana-session-urls.md)
 - [Idempotency keys](decisions/idempotency.md)
 - [Detached branches](decisions/detached-branches.md)
+- [Comparing branches](decisions/branch-diff.md)
 - [Nested runs and the list of tokens](decisions/nested-runs.md)
 - [A SQLite import decides by the schema](decisions/import-checks-by-schema.md)
 - [Import and export of SQLite files](decisions/import-export.md)
