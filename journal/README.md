@@ -51,6 +51,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Which panics end a query node](decisions/panics.md)
 - [Indexes on a machine with another libc or ICU](decisions/postgres-collations.md)
 - [Forks of a running PostgreSQL server](decisions/postgres-forks.md)
+- [What a PostgreSQL tenant costs before and between its statements](decisions/postgres-idle-costs.md)
 - [A PostgreSQL import keeps the locale and the settings](decisions/postgres-import-locale-and-settings.md)
 - [Atomic PostgreSQL imports that keep a dump's meaning](decisions/postgres-import.md)
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)

@@ -39,9 +39,10 @@ After a restart a throwaway keeps deferring its persist. Its replayed WAL then c
 
 ## Replacing a killed owner
 
-[Node leases](node-leases.md) rejected a closed port as evidence, because a firewall between two query nodes looks the same. The lease now
-expires early if three things hold: the port refuses another query node, it refuses the log's leader, and the owner has not renewed for 375 ms.
-A paused or cut-off node refuses nothing, and a firewalled one keeps renewing. In the simulator the takeover follows a crash within 1 s.
+[Node leases](node-leases.md) rejected a closed port as evidence, because a firewall between two query nodes looks the same. Commit 1c662442
+expired a lease early if the port refused another query node and the log's leader, and the owner had not renewed for 375 ms. In the simulator
+the takeover followed a crash within 1 s. It was removed in review: a firewall that briefly rejects traffic in both directions meets all three
+conditions, and the takeover would empty a live owner's unlogged tables. A killed owner is replaced after 3 s.
 
 ## Scans and pgbench
 

@@ -130,15 +130,6 @@ pub struct OwnershipCursor {
     pub ended_count: u64,
 }
 
-/// The query node at `address` has refused a connection. Its lease expires at once if it has also missed a
-/// renewal, and refuses the leader's connection too.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportClosedPort {
-    pub partition_id: PartitionId,
-    pub address: String,
-}
-define_request!(279, ReportClosedPort => ());
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeCondition {
     /// The lease is not renewed.

@@ -23,7 +23,6 @@ use crate::{
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const PORT_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A connection that is silent for this long after a request is pinged, and closed if it stays
 /// silent for as long again.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -118,12 +117,6 @@ impl RpcClient {
     /// Returns a client of the same connections whose requests end a paced wait, and leave at once.
     pub fn create_unpaced_client(&self) -> Self {
         Self { is_paced: false, ..self.clone() }
-    }
-
-    /// Returns whether a new connection to `address` is refused. That of a silent or paused node is not.
-    pub async fn is_port_closed(&self, address: &str) -> bool {
-        let result = time::timeout(PORT_PROBE_TIMEOUT, self.network.connect(address)).await;
-        matches!(result, Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused)
     }
 
     pub fn count_connections(&self) -> usize {

@@ -158,10 +158,6 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
                 );
                 failure_count += 1;
                 time::sleep(FORWARDING_RETRY_DELAY).await;
-                service
-                    .client
-                    .report_failed_peer(tenant_id.get_partition_id(), &owner.address)
-                    .await;
                 continue;
             }
             Some(owner) => tracing::info!(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefork_protocol::{
     ownership::{
         CheckOwnership, FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
-        OwnershipClaim, OwnershipCursor, RenewNodeLease, ReportClosedPort, TakeOwnership,
+        OwnershipClaim, OwnershipCursor, RenewNodeLease, TakeOwnership,
     },
     record::{AppendResponse, Record},
 };
@@ -21,7 +21,6 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), find_owner);
     router.add_route(node.clone(), check_ownership);
     router.add_route(node.clone(), renew_node_lease);
-    router.add_route(node.clone(), report_closed_port);
     router.add_route(node.clone(), take_ownership);
 }
 
@@ -76,16 +75,6 @@ async fn renew_node_lease(
             .and_then(|cursor| leader.ended_ownerships.list_entries(cursor.ended_count)),
         cursor: OwnershipCursor { term_nonce, ended_count },
     })
-}
-
-/// A firewall between two query nodes can refuse connections too, so the report alone expires nothing.
-async fn report_closed_port(node: Arc<LogNode>, request: ReportClosedPort) -> Result<()> {
-    let partition = node.find_partition(request.partition_id)?;
-    partition.group.check_leadership()?;
-    if node.context.cluster.get_rpc_client().is_port_closed(&request.address).await {
-        partition.locks.node_leases.expire_if_overdue(&request.address);
-    }
-    Ok(())
 }
 
 /// A refusal can follow an earlier attempt that is still applied. The caller's next lookup then names it as the owner.

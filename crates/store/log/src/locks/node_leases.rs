@@ -3,13 +3,11 @@
 //! Invariant: a lease expires only if a healthy node has renewed its own without a gap for
 //! `NODE_LEASE_DURATION` since that lease's last renewal. An outage of the log or of storage interrupts every
 //! node's renewals, so it expires none. A new leader needs no state from its predecessor for the same reason.
-//! The exception is a node whose port is closed to both the leader and another query node: its process has ended.
 
 use std::collections::BTreeMap;
 
 use pagefork_protocol::ownership::{
-    MAX_RENEWAL_GAP, NODE_LEASE_DURATION, NODE_LEASE_RENEWAL_INTERVAL, NodeCondition,
-    NodeLeaseState, ReplicaReport,
+    MAX_RENEWAL_GAP, NODE_LEASE_DURATION, NodeCondition, NodeLeaseState, ReplicaReport,
 };
 use pagefork_types::NodeId;
 use parking_lot::Mutex;
@@ -34,7 +32,6 @@ struct NodeLeases {
 struct RenewalPeriod {
     first_time: Instant,
     last_time: Instant,
-    has_process_ended: bool,
 }
 
 impl NodeLeaseTable {
@@ -43,25 +40,14 @@ impl NodeLeaseTable {
             return;
         }
         let (leases, now) = (&mut *self.0.lock(), Instant::now());
-        let period = (leases.by_address.entry(address.to_owned())).or_insert(RenewalPeriod {
-            first_time: now,
-            last_time: now,
-            has_process_ended: false,
-        });
+        let period = (leases.by_address.entry(address.to_owned()))
+            .or_insert(RenewalPeriod { first_time: now, last_time: now });
         if now - period.last_time > MAX_RENEWAL_GAP {
             period.first_time = now;
         }
-        (period.last_time, period.has_process_ended) = (now, false);
+        period.last_time = now;
         if condition == NodeCondition::Healthy && now - period.first_time >= NODE_LEASE_DURATION {
             leases.expiry_cutoff = Some(now - NODE_LEASE_DURATION);
-        }
-    }
-
-    /// Expires the lease of a node whose port is closed, if that node has missed a renewal.
-    pub fn expire_if_overdue(&self, address: &str) {
-        if let Some(period) = self.0.lock().by_address.get_mut(address) {
-            period.has_process_ended =
-                period.last_time.elapsed() > NODE_LEASE_RENEWAL_INTERVAL * 3 / 2;
         }
     }
 
@@ -84,9 +70,8 @@ impl NodeLeaseTable {
 
     pub fn get_lease_state(&self, address: &str) -> NodeLeaseState {
         let leases = self.0.lock();
-        let period = leases.by_address.get(address);
-        let last_time = period.map(|period| period.last_time);
-        if last_time < leases.expiry_cutoff || period.is_some_and(|it| it.has_process_ended) {
+        let last_time = leases.by_address.get(address).map(|period| period.last_time);
+        if last_time < leases.expiry_cutoff {
             NodeLeaseState::Expired
         } else if last_time.is_some_and(|time| time.elapsed() <= MAX_RENEWAL_GAP) {
             NodeLeaseState::Current

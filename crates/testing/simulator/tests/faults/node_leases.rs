@@ -161,43 +161,6 @@ fn replace_and_fence_an_owner_that_is_paused_or_cut_off() {
 }
 
 #[test]
-fn expire_a_lease_early_only_if_the_process_has_ended() {
-    run_seeds(|seed| {
-        run_simulation(seed, async |simulation| {
-            let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
-            let _ownership = owner.take_ownership(&branch).await.unwrap();
-            let takeover = other_node.take_ownership(&branch);
-            let (client, address) = (other_node.client.clone(), owner.address.clone());
-            let partition_id = branch.tenant_id.get_partition_id();
-            let _reports: JoinHandle<()> = other_node.host.spawn_task(async move {
-                loop {
-                    client.report_failed_peer(partition_id, &address).await;
-                    time::sleep(POLL_INTERVAL).await;
-                }
-            });
-            let peers = [list_hosts(&cluster.log_nodes), vec![other_node.host.clone()]].concat();
-            for outage in [Outage::Pause, Outage::Partition, Outage::Crash] {
-                time::sleep(SETTLING_TIME).await;
-                assert!(!takeover.is_finished(), "seed={seed}: before {outage:?}");
-                match outage {
-                    Outage::Pause => owner.host.pause_process(),
-                    Outage::Partition => {
-                        simulation.partition_network(slice::from_ref(&owner.host), &peers)
-                    }
-                    Outage::Crash => owner.host.crash_process(),
-                }
-                time::sleep(NODE_LEASE_DURATION / 3).await;
-                match outage {
-                    Outage::Pause => owner.host.resume_process(),
-                    Outage::Partition => simulation.heal_network(),
-                    Outage::Crash => assert!(takeover.is_finished(), "seed={seed}"),
-                }
-            }
-        });
-    });
-}
-
-#[test]
 fn report_a_deletion_to_the_owner_even_across_a_leader_change() {
     run_seeds(|seed| {
         run_simulation(seed, async |simulation| {

@@ -11,7 +11,7 @@ use std::{
 
 use pagefork_protocol::ownership::{
     MAX_RENEWAL_GAP, NODE_LEASE_RENEWAL_INTERVAL, NodeCondition, OwnershipClaim, OwnershipCursor,
-    RenewNodeLease, ReplicaReport, ReportClosedPort,
+    RenewNodeLease, ReplicaReport,
 };
 use pagefork_types::{NodeId, PartitionId};
 use parking_lot::Mutex;
@@ -88,16 +88,6 @@ impl Client {
                 Ok(_) => return,
                 Err(_) => time::sleep(NODE_LEASE_RENEWAL_INTERVAL).await,
             }
-        }
-    }
-
-    /// Expires the lease of the query node at `address` early, if its process has ended.
-    pub async fn report_failed_peer(&self, partition_id: PartitionId, address: &str) {
-        let (cluster, address) = (&self.0.cluster, address.to_owned());
-        if cluster.get_rpc_client().is_port_closed(&address).await {
-            let request = ReportClosedPort { partition_id, address };
-            // Without the report, the lease expires a few seconds later.
-            let _ = cluster.query_partition(partition_id, &request).await;
         }
     }
 }
