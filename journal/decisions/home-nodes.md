@@ -11,7 +11,7 @@ refused forks while its peers were idle. Writes to one branch ran on every node 
 
 - A tenant's forks go to its first node. Only a tenant with over a tenth of a node's forks is spread, by parent. A fork moves on when the preferred node's load exceeds the lowest by a tolerance,
   which is smaller for those busy tenants, because they are warm everywhere.
-- Load is the queueing delay that fork admission measures. A count of requests would not compare machines of different sizes.
+- Load is the queueing delay that fork admission measures, or the PostgreSQL starts that wait for each core, if that is more. A count of requests would not compare machines of different sizes.
 - A node asks the peers that it is about to use for a report, at most every 100 ms. Heartbeats take seconds to reach the cluster map. The same request detects a paused peer, and lets the home admit the fork.
 - A report lists the branches whose writes are frequent on its node. A write is forwarded only to a node that reports the branch too. Always forwarding to a hashed home would add a hop for clients that already share a node.
 - Forwarding uses the protocol of pinned Hrana streams.

@@ -132,6 +132,11 @@ impl Service {
 }
 
 impl PostgresService {
+    /// Returns the number of instances that wait for their start, for each core.
+    pub fn measure_load(&self) -> f64 {
+        self.0.start_queue.count_waiting_starts() as f64 / self.0.core_count as f64
+    }
+
     pub fn new(
         config: PostgresConfig,
         router: &mut Router,

@@ -29,6 +29,10 @@ impl StartQueue {
         }))
     }
 
+    pub fn count_waiting_starts(&self) -> usize {
+        self.0.get_waiter_count()
+    }
+
     pub async fn acquire_permit(&self, id: TenantId, priority: Priority) -> Result<StartPermit> {
         let permit = self.0.acquire_permit(PermitRequest::new(id, priority, 1)).await?;
         let (sender, receiver) = oneshot::channel();
@@ -57,6 +61,8 @@ mod tests {
         };
         let start_light_tenant = async {
             time::sleep(MAX_PERMIT_DURATION / 2).await;
+            // The queue has four shared and two reserved permits.
+            assert!(queue.count_waiting_starts() >= 14);
             let _permit = acquire_permit(2).await.unwrap();
             start_time.elapsed()
         };

@@ -124,6 +124,7 @@ pub async fn start_query_node(
     let readiness =
         Arc::new(Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone()));
     let load_source = NodeLoadSource {
+        postgres: postgres.clone(),
         readiness: readiness.clone(),
         client: client.clone(),
         engine: engine.clone(),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pagefork_membership::{LocalNode, QueryLoad};
+use pagefork_postgres::PostgresService;
 use pagefork_sqlite::SqliteEngine;
 use pagefork_store_client::Client;
 use pagefork_types::TenantId;
@@ -13,6 +14,7 @@ pub(crate) struct NodeLoadSource {
     pub readiness: Arc<Readiness>,
     pub client: Client,
     pub engine: SqliteEngine,
+    pub postgres: PostgresService,
 }
 
 impl LocalNode for NodeLoadSource {
@@ -22,7 +24,7 @@ impl LocalNode for NodeLoadSource {
             .ok()
             .filter(|()| self.client.is_storage_reachable())?;
         let (level, may_refuse_forks) = self.engine.measure_load();
-        Some(QueryLoad { level: level as f32, may_refuse_forks })
+        Some(QueryLoad { level: level.max(self.postgres.measure_load()) as f32, may_refuse_forks })
     }
 
     fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
