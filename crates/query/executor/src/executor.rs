@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::{
+    event_loop::EventLoop,
     task_owner::{Task, TaskOwner, ThreadKind},
     thread_id::ThreadId,
     thread_pool::{PoolConfig, TaskRunner, ThreadPool},
@@ -47,6 +48,7 @@ const MAX_TENANT_OVERRUN_COUNT: usize = 64;
 const MAX_OVERRUN_COUNT: usize = 2048;
 
 pub(crate) struct Executor {
+    pub event_loops: Vec<Arc<ThreadPool>>,
     foreground: Arc<ThreadPool>,
     background: Arc<ThreadPool>,
     overruns: Mutex<FxHashMap<TenantId, TenantOverruns>>,
@@ -66,9 +68,12 @@ struct TenantOverruns {
 impl Executor {
     /// Each pool has up to `thread_count` threads. Requires a Tokio runtime.
     pub fn start(isolation: Isolation, thread_count: usize) -> Result<Arc<Self>> {
+        let create_pool =
+            |index| Ok(ThreadPool::new(FOREGROUND, isolation, 1, Some(EventLoop::new(index)?)));
         let executor = Arc::new(Self {
-            foreground: ThreadPool::new(FOREGROUND, isolation, thread_count),
-            background: ThreadPool::new(BACKGROUND, isolation, thread_count),
+            event_loops: (0..thread_count).map(create_pool).collect::<Result<_>>()?,
+            foreground: ThreadPool::new(FOREGROUND, isolation, thread_count, None),
+            background: ThreadPool::new(BACKGROUND, isolation, thread_count, None),
             overruns: Mutex::default(),
             overrun_count: 0.into(),
             monitor: OnceLock::new(),
@@ -106,8 +111,11 @@ impl Executor {
     }
 
     fn schedule_task(&self, task: Task) {
-        let pool =
-            if task.metadata().is_in_background() { &self.background } else { &self.foreground };
+        let pool = match task.metadata().get_event_loop_index() {
+            _ if task.metadata().is_in_background() => &self.background,
+            Some(index) => &self.event_loops[index],
+            None => &self.foreground,
+        };
         pool.add_task(task);
         // The pool's lock orders this after the monitor's last look at the pool.
         if self.is_monitor_parked.load(Relaxed) {
@@ -120,12 +128,15 @@ impl Executor {
     }
 
     fn run_monitor(self: Arc<Self>, isolation: Isolation) {
-        let pools = [&self.foreground, &self.background];
+        let pools: Vec<_> =
+            self.event_loops.iter().chain([&self.foreground, &self.background]).collect();
         let is_idle = || pools.iter().all(|pool| pool.is_idle());
         let mut idle_check_count = 0;
         while !(self.is_closed.load(Relaxed) && is_idle()) {
             if isolation.is_enabled() {
-                self.foreground.remove_overrun_threads(&*self);
+                for pool in self.event_loops.iter().chain([&self.foreground]) {
+                    pool.remove_overrun_threads(&*self);
+                }
                 if self.overrun_count.load(Relaxed) < MAX_OVERRUN_COUNT {
                     self.background.remove_overrun_threads(&*self);
                 }

@@ -7,6 +7,7 @@
 //! Invariant: SQLite never runs on a thread that serves connections. Such a thread polls a small request once, to
 //! decode it and to send its lookup.
 
+mod event_loop;
 mod executor;
 mod task_owner;
 mod thread_id;
@@ -73,6 +74,11 @@ impl Scheduler {
         Executor::start(isolation, thread_count).map(Self)
     }
 
+    /// Returns the runtime that serves the connection with this sequence number, and runs its short statements.
+    pub fn get_event_loop(&self, connection_number: usize) -> &tokio::runtime::Handle {
+        &self.0.event_loops[connection_number % self.0.event_loops.len()].runtime
+    }
+
     pub async fn run_task<F: Future<Output: Send> + Send + 'static>(
         &self,
         tenant_id: TenantId,
@@ -120,6 +126,7 @@ async fn run_slices<F: Future>(
             return output;
         }
         slice.priority.inspect(|&priority| owner.set_priority(priority));
+        owner.has_left_event_loop.fetch_or(slice.has_yielded, std::sync::atomic::Ordering::Relaxed);
         needs_background |= slice.needs_background;
         owner.set_background(
             needs_background || slice.has_yielded && total_duration >= MAX_FOREGROUND_DURATION,

@@ -23,12 +23,25 @@ pub(crate) struct TaskOwner {
     pub tenant_id: TenantId,
     has_high_priority: AtomicBool,
     is_in_background: AtomicBool,
+    event_loop_index: Option<usize>,
+    /// Set once the task has used up a slice.
+    pub has_left_event_loop: AtomicBool,
 }
 
 impl TaskOwner {
     /// Whether the task's branch is protected is known only after its lookup.
     pub fn new(tenant_id: TenantId) -> Arc<Self> {
-        Arc::new(Self { tenant_id, has_high_priority: true.into(), is_in_background: false.into() })
+        Arc::new(Self {
+            tenant_id,
+            has_high_priority: true.into(),
+            is_in_background: false.into(),
+            event_loop_index: crate::event_loop::CURRENT_INDEX.get(),
+            has_left_event_loop: false.into(),
+        })
+    }
+
+    pub fn get_event_loop_index(&self) -> Option<usize> {
+        self.event_loop_index.filter(|_| !self.has_left_event_loop.load(Relaxed))
     }
 
     pub fn get_priority(&self) -> Priority {

@@ -14,7 +14,14 @@ use pagefork_types::TenantId;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
-use crate::{task_owner::Task, thread_id::ThreadId};
+use crate::{
+    event_loop::{CURRENT_INDEX, EventLoop},
+    task_owner::Task,
+    thread_id::ThreadId,
+};
+
+/// An event loop serves its connections after it has run tasks for this long.
+const MAX_BATCH_DURATION: Duration = Duration::from_micros(300);
 
 #[derive(Clone, Copy)]
 pub(crate) struct PoolConfig {
@@ -28,7 +35,9 @@ pub(crate) struct PoolConfig {
 pub(crate) struct ThreadPool {
     config: PoolConfig,
     /// Provides the timers and sockets of the tasks.
-    runtime: Handle,
+    pub runtime: Handle,
+    /// Driven by the pool's only worker while that has no task.
+    event_loop: Option<EventLoop>,
     state: Mutex<PoolState>,
     /// One for each worker.
     wake_signals: Box<[Condvar]>,
@@ -79,7 +88,12 @@ impl PoolState {
 
 impl ThreadPool {
     /// Requires a Tokio runtime.
-    pub fn new(config: PoolConfig, isolation: Isolation, thread_count: usize) -> Arc<Self> {
+    pub fn new(
+        config: PoolConfig,
+        isolation: Isolation,
+        thread_count: usize,
+        event_loop: Option<EventLoop>,
+    ) -> Arc<Self> {
         let state = PoolState {
             // Requests are charged to their tenant's memory, which bounds the queue.
             tasks: FairQueue::new(isolation, QueueLimits::from_item_count(usize::MAX)),
@@ -91,7 +105,10 @@ impl ThreadPool {
         let wake_signals = (0..thread_count).map(|_| Condvar::new()).collect();
         Arc::new(Self {
             config,
-            runtime: Handle::current(),
+            runtime: event_loop
+                .as_ref()
+                .map_or_else(Handle::current, |it| it.runtime.handle().clone()),
+            event_loop,
             state: Mutex::new(state),
             wake_signals,
         })
@@ -105,7 +122,14 @@ impl ThreadPool {
             && let Some(index) = state.wake_worker()
         {
             drop(state);
-            self.wake_signals[index].notify_one();
+            self.notify_worker(index);
+        }
+    }
+
+    fn notify_worker(&self, index: usize) {
+        match &self.event_loop {
+            Some(event_loop) => event_loop.waker.wake(),
+            None => _ = self.wake_signals[index].notify_one(),
         }
     }
 
@@ -143,11 +167,11 @@ impl ThreadPool {
     /// Wakes or starts one more thread if a task waits, perhaps behind a long poll.
     pub fn add_thread(self: &Arc<Self>, runner: &Arc<impl TaskRunner>) {
         let mut state = self.state.lock();
-        if state.tasks.is_empty() {
+        if state.tasks.is_empty() && (self.event_loop.is_none() || state.workers[0].is_started) {
             return;
         }
         if let Some(index) = state.wake_worker() {
-            self.wake_signals[index].notify_one();
+            self.notify_worker(index);
         } else if let Some(index) = state.workers.iter().position(|it| !it.is_started) {
             let (pool, runner) = (self.clone(), runner.clone());
             let builder = thread::Builder::new().name(self.config.thread_name.into());
@@ -166,15 +190,31 @@ impl ThreadPool {
         let mut state = self.state.lock();
         state.workers[index].thread_id = Some(thread_id);
         let mut start_time = Instant::now();
+        let mut batch_start_time = start_time;
+        CURRENT_INDEX.set(self.event_loop.as_ref().map(|it| it.index));
         while !(state.is_closed && state.tasks.is_empty()) {
+            if let Some(event_loop) = &self.event_loop
+                && start_time - batch_start_time >= MAX_BATCH_DURATION
+                && !state.tasks.is_empty()
+            {
+                MutexGuard::unlocked(&mut state, || event_loop.serve_ready_connections());
+                start_time = Instant::now();
+                batch_start_time = start_time;
+            }
             let Some(task) = state.tasks.pop_item() else {
                 state.awake_count -= 1;
                 state.idle_indexes.push(index);
                 state.workers[index].is_idle = true;
                 let is_idle =
                     |state: &mut PoolState| state.workers[index].is_idle && !state.is_closed;
-                self.wake_signals[index].wait_while(&mut state, is_idle);
+                match &self.event_loop {
+                    Some(event_loop) => MutexGuard::unlocked(&mut state, || {
+                        event_loop.serve_until(|| !is_idle(&mut self.state.lock()))
+                    }),
+                    None => self.wake_signals[index].wait_while(&mut state, is_idle),
+                }
                 start_time = Instant::now();
+                batch_start_time = start_time;
                 continue;
             };
             let tenant_id = task.metadata().tenant_id;

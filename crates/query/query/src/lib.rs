@@ -151,7 +151,7 @@ pub async fn start_query_node(
         client,
         authenticator,
         audit_queue,
-        engine,
+        engine: engine.clone(),
         postgres: postgres.clone(),
         public_url,
         url_prefix,
@@ -160,7 +160,7 @@ pub async fn start_query_node(
         readiness,
     };
     let routes = rest::create_router(Arc::new(state));
-    tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
+    tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone(), engine));
     Ok(QueryNode { cluster, shutdown, postgres })
 }
 

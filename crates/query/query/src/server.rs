@@ -123,10 +123,11 @@ impl HttpServer {
         tls_acceptor: Option<TlsAcceptor>,
         router: Router,
         shutdown: ShutdownState,
+        engine: pagefork_sqlite::SqliteEngine,
     ) {
         // Builds each handler's service once instead of once per request.
         let router = router.with_state(());
-        loop {
+        for connection_number in 0.. {
             let (stream, peer_address) = tokio::select! {
                 biased;
                 connection = Listener::accept(&mut listener) => connection,
@@ -137,10 +138,20 @@ impl HttpServer {
             let slot = self.connections.add_connection();
             let (server, tls_acceptor, router, task_slot) =
                 (self.clone(), tls_acceptor.clone(), router.clone(), slot.clone());
-            let connection = AbortOnDropHandle::new(tokio::spawn(async move {
-                serve_connection(stream, tls_acceptor, &router, &server, &task_slot, stop_handles)
+            let connection = AbortOnDropHandle::new(
+                engine.get_event_loop(connection_number).spawn(async move {
+                    let stream = TcpStream::from_std(stream.into_std()?)?;
+                    serve_connection(
+                        stream,
+                        tls_acceptor,
+                        &router,
+                        &server,
+                        &task_slot,
+                        stop_handles,
+                    )
                     .await
-            }));
+                }),
+            );
             // A task of its own waits for the cancellation tokens, because each poll of one takes a lock.
             let (metrics, closing) = (self.metrics.clone(), shutdown.closing.clone());
             tokio::spawn(async move {

@@ -91,6 +91,10 @@ impl SqliteEngine {
         self.0.fork_admission.lock().try_admit_fork(Instant::now(), tenant_id)
     }
 
+    pub fn get_event_loop(&self, connection_number: usize) -> &tokio::runtime::Handle {
+        self.0.scheduler.get_event_loop(connection_number)
+    }
+
     pub fn get_tenant_quota(&self, tenant_id: TenantId) -> TenantQuota {
         self.0.client.get_tenant_quota(tenant_id)
     }
