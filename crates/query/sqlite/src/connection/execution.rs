@@ -44,7 +44,7 @@ impl Connection {
             let message = format!("the SQL has a NUL character at offset {}", cause.nul_position());
             SqlError::from_result_code(ffi::SQLITE_ERROR, message)
         })?;
-        self.has_compiled_sql = true;
+        self.compilation_count += 1;
         let authorizer = &self.get_context().authorizer;
         authorizer.source.set(source);
         authorizer.intercepted_pragma.set(None);

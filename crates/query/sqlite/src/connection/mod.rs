@@ -56,7 +56,7 @@ pub(crate) struct Connection {
     pub engine_tag: Option<u64>,
     pub has_run_schema_change: bool,
     /// Since the last check for virtual tables, which only a compilation connects.
-    has_compiled_sql: bool,
+    compilation_count: usize,
     /// Whether SQLite's page count is above zero, if that is known.
     has_page_count: Option<bool>,
     pub settings: PragmaSettings,
@@ -103,7 +103,7 @@ impl Connection {
             engine_tag: get_shareable_tag(&transaction),
             settings: PragmaSettings::default(),
             has_run_schema_change: false,
-            has_compiled_sql: false,
+            compilation_count: 0,
             has_page_count: Some(false),
             has_called_visitor: false,
             reuse_count: 0,
@@ -309,8 +309,7 @@ impl Connection {
 
     /// Drops the snapshot, and keeps the parsed schema only if it is certainly that of a tag.
     pub fn end_transaction(&mut self) {
-        if std::mem::take(&mut self.has_run_schema_change)
-            || std::mem::take(&mut self.has_compiled_sql) && self.has_virtual_table_statements()
+        if std::mem::take(&mut self.has_run_schema_change) || self.detect_virtual_table_statements()
         {
             self.engine_tag = None;
         }
@@ -332,14 +331,24 @@ impl Connection {
     }
 
     /// A virtual table that caches anything of its branch reads it with statements of its own.
-    fn has_virtual_table_statements(&self) -> bool {
+    fn detect_virtual_table_statements(&mut self) -> bool {
+        let compilation_count = std::mem::take(&mut self.compilation_count);
+        if compilation_count == 0 {
+            return false;
+        }
         let get_next_statement = |statement: &*mut ffi::sqlite3_stmt| {
             // SAFETY: the connection is open, and `statement` is null or one of its statements.
             let next = unsafe { ffi::sqlite3_next_stmt(self.database.as_ptr(), *statement) };
             (!next.is_null()).then_some(next)
         };
-        std::iter::successors(get_next_statement(&ptr::null_mut()), get_next_statement).count()
-            > self.statements.get_count()
+        let list_statements =
+            || std::iter::successors(get_next_statement(&ptr::null_mut()), get_next_statement);
+        // SAFETY: a listed statement is live.
+        let is_cached = |statement| unsafe { self.statements.contains_handle(statement) };
+        // Each statement that is counted costs a cache miss. SQLite lists the newest first, and at most
+        // `compilation_count` cached ones are newer than the previous check.
+        !list_statements().take(compilation_count + 1).all(is_cached)
+            && list_statements().count() > self.statements.get_count()
     }
 
     /// Returns the tag under which the connection may be pooled.

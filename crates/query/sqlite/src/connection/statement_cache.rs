@@ -1,6 +1,9 @@
 //! The most recently used statements of a connection, by their SQL text.
 
+use std::ffi::CStr;
+
 use hashlink::LruCache;
+use rusqlite::ffi;
 use rustc_hash::FxBuildHasher;
 
 use crate::statement::Statement;
@@ -27,6 +30,21 @@ impl StatementCache {
     /// Excludes SQLite's own allocations.
     pub fn get_size_bytes(&self) -> usize {
         self.sql_bytes + self.statements.len() * ENTRY_OVERHEAD_BYTES
+    }
+
+    /// Also returns `false` for a statement whose key has text after its semicolon.
+    ///
+    /// # Safety
+    ///
+    /// `handle` must be live.
+    pub unsafe fn contains_handle(&self, handle: *mut ffi::sqlite3_stmt) -> bool {
+        // SAFETY: the text is null, or a C string that lives as long as `handle`.
+        let sql = unsafe {
+            let text = ffi::sqlite3_sql(handle);
+            (!text.is_null()).then(|| CStr::from_ptr(text))
+        };
+        sql.and_then(|sql| self.statements.peek(sql.to_str().ok()?))
+            .is_some_and(|statement| statement.handle.as_ptr() == handle)
     }
 
     /// Returns the key too, so that adding the statement again allocates nothing.
