@@ -44,29 +44,28 @@ fn find_class_index(layout: Layout) -> Option<usize> {
         .then(|| get_class_index(layout.size()))
 }
 
-/// A free block begins with the address of the next one.
+/// The addresses are outside the blocks, because reading a link from a block would wait for its cache miss.
+#[repr(C)]
 struct FreeList {
-    first_block: Cell<*mut u8>,
     length: Cell<usize>,
+    blocks: [Cell<*mut u8>; MAX_LIST_LENGTH],
 }
 
 impl FreeList {
     const fn new() -> Self {
-        Self { first_block: Cell::new(ptr::null_mut()), length: Cell::new(0) }
+        Self { length: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; _] }
     }
 
     fn pop_block(&self) -> Option<*mut u8> {
         self.length.set(self.length.get().checked_sub(1)?);
-        // SAFETY: the list is not empty, and `push_block` wrote the link.
-        Some(self.first_block.replace(unsafe { self.first_block.get().cast::<*mut u8>().read() }))
+        Some(self.blocks[self.length.get()].get())
     }
 
     /// Returns `false` if the list is full. `block` must be free, and of the list's class.
-    unsafe fn push_block(&self, block: *mut u8) -> bool {
+    fn push_block(&self, block: *mut u8) -> bool {
         let has_room = self.length.get() < MAX_LIST_LENGTH;
         if has_room {
-            // SAFETY: by this function's contract.
-            unsafe { block.cast::<*mut u8>().write(self.first_block.replace(block)) };
+            self.blocks[self.length.get()].set(block);
             self.length.update(|length| length + 1);
         }
         has_room
