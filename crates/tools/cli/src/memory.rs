@@ -29,6 +29,20 @@ pub fn disable_huge_pages() -> std::io::Result<()> {
     Ok(rustix::thread::disable_transparent_huge_pages(true)?)
 }
 
+/// A request runs more code than the instruction TLB covers with small pages. The pages remain those of the
+/// file, so processes share them. See journal/decisions/query-event-loops.md.
+pub fn map_code_with_huge_pages() {
+    const MADV_COLLAPSE: libc::c_int = 25;
+    unsafe extern "C" {
+        static __executable_start: u8;
+        static etext: u8;
+    }
+    let start = &raw const __executable_start;
+    let length = (&raw const etext).addr() - start.addr();
+    // SAFETY: the advice changes no content. A kernel or file system without huge pages refuses it.
+    unsafe { libc::madvise(start.cast_mut().cast(), length, MADV_COLLAPSE) };
+}
+
 /// Starts to return freed memory at once whenever the process is close to `budget_bytes`. Returns the
 /// part of the budget that is left for the node's caches and buffers.
 pub fn limit_resident_memory(budget_bytes: u64) -> u64 {
