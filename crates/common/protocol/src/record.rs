@@ -288,6 +288,13 @@ pub fn check_has_ttl(name: &str, expires_at: Option<Timestamp>) -> Result<()> {
     Ok(())
 }
 
+impl TokenInfo {
+    pub fn create_outcome(&self, tenant_id: TenantId) -> RecordOutcome {
+        let Self { id: token_id, scope, expires_at, .. } = *self;
+        RecordOutcome::TokenCreated { tenant_id, token_id, scope, expires_at }
+    }
+}
+
 impl Record {
     /// Returns the record that takes effect.
     pub fn strip_precondition(&self) -> &Self {

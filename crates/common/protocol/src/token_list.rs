@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     define_request,
-    record::RecordOutcome,
     tenant::{Principal, TokenCreators, TokenScope},
 };
 
@@ -18,13 +17,6 @@ pub struct TokenInfo {
     pub creators: TokenCreators,
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
-}
-
-impl TokenInfo {
-    pub fn create_outcome(&self, tenant_id: TenantId) -> RecordOutcome {
-        let Self { id: token_id, scope, expires_at, .. } = *self;
-        RecordOutcome::TokenCreated { tenant_id, token_id, scope, expires_at }
-    }
 }
 
 /// Lists the registered tokens that are valid at `now`, ordered by ID. Requires tenant scope.

@@ -104,3 +104,19 @@ where
 
     deserializer.deserialize_map(MapVisitor(PhantomData))
 }
+
+/// [`deserialize_map`] for a field that `FORMAT_VERSION` added. In an earlier version the map is empty.
+pub fn deserialize_map_since<'de, const FORMAT_VERSION: u32, D, M, K, V>(
+    deserializer: D,
+) -> Result<M, D::Error>
+where
+    D: Deserializer<'de>,
+    M: IntoIterator<Item = (K, V)> + FromIterator<(K, V)>,
+    K: Deserialize<'de>,
+    V: Deserialize<'de>,
+{
+    if DECODED_VERSION.get() < FORMAT_VERSION {
+        return Ok(M::from_iter([]));
+    }
+    deserialize_map(deserializer)
+}

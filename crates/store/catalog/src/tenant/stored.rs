@@ -94,7 +94,7 @@ pub(super) struct StoredTenant {
     last_surviving_lsn: Lsn,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
     token_list: TokenList,
-    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map_since::<6, _, _, _, _>")]
     run_forks: OrdMap<BranchId, BranchId>,
 }
 
