@@ -150,6 +150,7 @@ fn main() -> ExitCode {
         sandbox::create_no_tenant_if_initdb_fails: [15],
         sandbox::refuse_installation_below_tmp: [15],
         sandbox::separate_instances: [15],
+        sandbox::inherit_no_descriptor_of_the_node: [15],
         sandbox::limit_memory_and_cpu: [15],
         sequences::keep_committed_values_in_forks: [15, 18],
         sequences::keep_committed_values_of_copied_sequences: [15, 18],

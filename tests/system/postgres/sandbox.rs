@@ -2,7 +2,10 @@ use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
 use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    io::{FdFlags, fcntl_setfd},
+    process::{Pid, Signal, kill_process},
+};
 use tempfile::NamedTempFile;
 
 use crate::fixture::*;
@@ -114,6 +117,22 @@ pub async fn separate_instances(major_version: u8) -> TestResult {
     let [postmaster] = list_node_postmasters(&fixture).try_into().unwrap();
     fixture.cluster.kill_node(fixture.get_node_id(0)).await;
     wait_until(async || !postmaster.exists(), TEST_TIMEOUT).await;
+    Ok(())
+}
+
+pub async fn inherit_no_descriptor_of_the_node(major_version: u8) -> TestResult {
+    let host_file = NamedTempFile::new().unwrap();
+    fcntl_setfd(&host_file, FdFlags::empty()).unwrap();
+    let fixture = Fixture::start(major_version).await?;
+    let _session = fixture.connect(0, "main").await;
+    let has_host_file = |process: PathBuf| {
+        let mut descriptors = fs::read_dir(process.join("fd")).unwrap().flatten();
+        descriptors.any(|it| fs::read_link(it.path()).is_ok_and(|path| path == host_file.path()))
+    };
+    let node_pid = fixture.cluster.get_node(fixture.get_node_id(0)).pid;
+    assert!(has_host_file(format!("/proc/{node_pid}").into()));
+    let [postmaster] = list_node_postmasters(&fixture).try_into().unwrap();
+    assert!(!has_host_file(postmaster));
     Ok(())
 }
 

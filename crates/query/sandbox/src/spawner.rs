@@ -130,6 +130,7 @@ fn run_sandbox(
     stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
     stdio::dup2_stdout(&output)?;
     stdio::dup2_stderr(output)?;
+    close_other_descriptors_on_exec().context("cannot close inherited descriptors")?;
     unshare_namespaces(
         UnshareFlags::NEWNS | UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS,
     )
@@ -165,6 +166,14 @@ fn run_sandbox(
     let (path, arguments) = program.command.split_first().context("the command is empty")?;
     let error = Command::new(path).args(arguments).env_clear().envs(program.environment).exec();
     Err(error).with_context(|| format!("cannot execute {}", path.display()))
+}
+
+/// The node may have inherited open files from the program that started it.
+fn close_other_descriptors_on_exec() -> io::Result<()> {
+    // SAFETY: the call only sets a flag of each descriptor.
+    let result =
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 fn switch_user(user_id: u32) -> rustix::io::Result<()> {
