@@ -37,6 +37,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Keeping the sessions of the Rust and Python clients](decisions/hrana-session-urls.md)
 - [Idempotency keys](decisions/idempotency.md)
 - [Detached branches](decisions/detached-branches.md)
+- [Comparing branches](decisions/branch-diff.md)
 - [Nested runs and the list of tokens](decisions/nested-runs.md)
 - [A SQLite import decides by the schema](decisions/import-checks-by-schema.md)
 - [Import and export of SQLite files](decisions/import-export.md)
@@ -45,14 +46,17 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Erasing purged tenants from the log nodes](decisions/log-erasure.md)
 - [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
 - [Admission in an overload](decisions/overload-admission.md)
+- [Home nodes](decisions/home-nodes.md)
 - [The query node's page cache](decisions/page-cache.md)
 - [The page file system and its mount](decisions/page-file-system.md)
 - [Which panics end a query node](decisions/panics.md)
 - [Indexes on a machine with another libc or ICU](decisions/postgres-collations.md)
 - [Forks of a running PostgreSQL server](decisions/postgres-forks.md)
+- [What a PostgreSQL tenant costs before and between its statements](decisions/postgres-idle-costs.md)
 - [A PostgreSQL import keeps the locale and the settings](decisions/postgres-import-locale-and-settings.md)
 - [Atomic PostgreSQL imports that keep a dump's meaning](decisions/postgres-import.md)
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)
+- [Passwords of PostgreSQL roles](decisions/postgres-role-logins.md)
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
@@ -70,6 +74,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Where SQLite runs](decisions/sql-execution.md)
 - [Isolating tenants on a query node](decisions/sql-isolation.md)
 - [Where SQL runs on a query node](decisions/sql-threads.md)
+- [Running SQL on the thread that read the request](decisions/query-event-loops.md)
 - [Deleted rows in a branch's bytes](decisions/sqlite-deleted-rows.md)
 - [Where a session differed from a SQLite connection](decisions/sqlite-equivalence.md)
 - [The loadable SQLite extension](decisions/sqlite-extension.md)

@@ -18,6 +18,7 @@ mod import_properties;
 mod imports;
 mod local_server;
 mod regression;
+mod roles;
 mod sandbox;
 mod sequences;
 mod sessions;
@@ -142,11 +143,15 @@ fn main() -> ExitCode {
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
+        roles::log_in_with_a_password: [15, 18],
+        roles::match_the_password_of_every_position: [15, 18],
+        roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::create_no_tenant_if_initdb_fails: [15],
         sandbox::refuse_installation_below_tmp: [15],
         sandbox::separate_instances: [15],
+        sandbox::inherit_no_descriptor_of_the_node: [15],
         sandbox::limit_memory_and_cpu: [15],
         sequences::keep_committed_values_in_forks: [15, 18],
         sequences::keep_committed_values_of_copied_sequences: [15, 18],
@@ -203,6 +208,7 @@ fn main() -> ExitCode {
         workflow::run_migration_tools: [18],
         zygotes::share_no_state_between_clones: [15, 18],
         zygotes::replace_zygote_after_an_upgrade: [15],
+        zygotes::start_background_processes_on_demand: [15, 18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
 }
