@@ -87,8 +87,9 @@ impl Location {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut command = self.create_command(cluster, arguments);
         command.env("PAGEFORK_URL", format!("http://{}", listener.local_addr().unwrap()));
-        let (mut output, mut connections) =
-            (Box::pin(capture_output(&mut command)), FuturesUnordered::new());
+        let mut connections = FuturesUnordered::new();
+        // Dropped first, so that a cancellation kills the command before it can react to its closed connections.
+        let mut output = Box::pin(capture_output(&mut command));
         loop {
             tokio::select! {
                 result = &mut output => return result,
