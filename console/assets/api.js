@@ -1,7 +1,7 @@
 // The REST API's client. The types list the fields of /openapi.json that the console reads.
 //
 // Invariant: the token is stored only in this tab's sessionStorage, and is sent only in the
-// Authorization header.
+// Authorization header or as a PostgreSQL password.
 
 /**
  * @typedef {object} Identity
@@ -28,6 +28,7 @@
  * @property {string | null} expires_at
  * @property {"creation" | "update" | "unknown" | null} ttl_origin
  * @property {string} url
+ * @property {boolean} [isParentDeleted] Set by the console.
  *
  * @typedef {{retention_seconds: number, default_ttl_seconds: number | null}} Settings
  * @typedef {Record<string, number | boolean | undefined>} Precondition The fields of `Pagefork-If`.
@@ -38,6 +39,7 @@
  * @property {string} [idempotencyKey]
  * @property {Precondition} [precondition]
  * @property {AbortSignal} [signal]
+ * @property {boolean} [hasTimeout] The default is true.
  */
 
 const TOKEN_KEY = "pagefork-token";
@@ -57,8 +59,12 @@ export class ApiError extends Error {
   }
 }
 
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
 export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
+  return getToken() !== null;
 }
 
 /** @param {string} token */
@@ -89,13 +95,14 @@ export function formatBranchPath(tenant, ...segments) {
  */
 export async function sendRequest(path, options = {}) {
   const { method = "GET", body, idempotencyKey, precondition, signal } = options;
-  const headers = new Headers({ Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` });
+  const headers = new Headers({ Authorization: `Bearer ${getToken()}` });
   if (idempotencyKey) headers.set("Idempotency-Key", idempotencyKey);
   if (precondition) {
     const fields = Object.entries(precondition).filter(([, value]) => value !== undefined);
     headers.set("Pagefork-If", fields.map((field) => field.join("=")).join("&"));
   }
-  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
+  const signals = signal ? [signal] : [];
+  if (options.hasTimeout ?? true) signals.push(AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS));
   let response;
   let content;
   try {
@@ -104,7 +111,7 @@ export async function sendRequest(path, options = {}) {
       headers,
       body: body && JSON.stringify(body),
       cache: "no-store",
-      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+      signal: AbortSignal.any(signals),
     });
     content = response.status === 204 ? null : await response.json();
   } catch {

@@ -1,6 +1,7 @@
 // The pane with the selected branch's properties, URL, actions and history.
 
 import { formatBranchPath, sendRequest } from "./api.js";
+import { createDataNavigation } from "./branch-page.js";
 import {
   createBadge,
   createButton,
@@ -17,6 +18,7 @@ import { formatBytes, formatCount, formatTime } from "./format.js";
 /**
  * @typedef {import("./api.js").Branch} Branch
  * @typedef {"fork" | "reset" | "protect" | "expire" | "delete"} Action
+ * @typedef {(action: Action, lsn?: number) => unknown} RunAction
  */
 
 /** @typedef {{event: string, lsn: number, previous_lsn: number | null, time: string | null}} HistoryEntry */
@@ -59,13 +61,21 @@ function createUrlField(url) {
 }
 
 /**
+ * @param {string} tenant
  * @param {Branch} branch
  * @param {Action[]} actions Those that the token may use.
- * @param {(action: Action) => unknown} runAction
+ * @param {RunAction} runAction
  * @param {() => void} selectParent
  * @param {string[]} ancestorNames The parent first.
  */
-export function createBranchDetails(branch, actions, runAction, selectParent, ancestorNames) {
+export function createBranchDetails(
+  tenant,
+  branch,
+  actions,
+  runAction,
+  selectParent,
+  ancestorNames,
+) {
   const labels = {
     fork: "Fork",
     reset: "Reset",
@@ -80,12 +90,19 @@ export function createBranchDetails(branch, actions, runAction, selectParent, an
     if (button.disabled) button.title = "The branch is protected.";
     return button;
   });
-  const parentButton = createButton("", selectParent, "link");
-  parentButton.append(createName(branch.parent ?? ""));
+  const parentButton = createButton("", selectParent, "link parent");
+  parentButton.append(createName(branch.parent ?? ""), branch.isParentDeleted ? " (deleted)" : "");
   const badge = branch.protected && createBadge("protected", "accent");
   return [
-    createElement("header", "", createElement("h2", "", createName(branch.name)), badge),
+    createElement(
+      "header",
+      "",
+      createElement("h2", "", createName(branch.name)),
+      badge,
+      createElement("span", "spinner"),
+    ),
     buttons.length > 0 && createElement("div", "actions", ...buttons),
+    createDataNavigation(tenant, branch.name),
     createUrlField(branch.url),
     createDefinitionList(
       [
@@ -102,18 +119,35 @@ export function createBranchDetails(branch, actions, runAction, selectParent, an
   ];
 }
 
-/** @param {HistoryEntry} entry */
-function createHistoryRow({ event, lsn, previous_lsn, time }) {
+/** @param {number} lsn @param {Action[]} actions @param {RunAction} runAction */
+function createPosition(lsn, actions, runAction) {
+  /** @param {Action} action @param {string} label */
+  const createAction = (action, label) => {
+    const button = createButton(label, () => runAction(action, lsn), "link");
+    button.ariaLabel = `${label} at LSN ${lsn}`;
+    return actions.includes(action) && button;
+  };
+  const buttons = [createAction("fork", "Fork"), createAction("reset", "Reset")];
+  return createElement("span", "position", String(lsn), ...buttons);
+}
+
+/** @param {HistoryEntry} entry @param {Action[]} actions @param {RunAction} runAction */
+function createHistoryRow({ event, lsn, previous_lsn, time }, actions, runAction) {
   const timeText = time && createElement("small", "", createElement("br", ""), formatTime(time));
   const description = createElement("span", "", event.replace("_", " "), timeText);
-  return [description, String(lsn), String(previous_lsn ?? "")];
+  const positions = [lsn, previous_lsn].map(
+    (it) => it !== null && createPosition(it, actions, runAction),
+  );
+  return [description, ...positions];
 }
 
 /**
  * Returns a section that loads the newest entries of the branch's history each time it is opened.
  * @param {string} tenant @param {Branch} branch @param {AbortSignal} signal
+ * @param {Action[]} permittedActions @param {RunAction} runAction
  */
-export function createHistory(tenant, branch, signal) {
+export function createHistory(tenant, branch, signal, permittedActions, runAction) {
+  const actions = permittedActions.filter((action) => action !== "reset" || !branch.protected);
   const summary = createElement("summary", "", "History");
   const section = createElement("details", "", summary);
   /** @param {Element} content @param {HistoryEntry[]} newerEntries @param {string} cursor */
@@ -124,7 +158,11 @@ export function createHistory(tenant, branch, signal) {
       const loadNextPage = () => loadPage(content, entries, page.next_cursor);
       setChildren(
         content,
-        createTable("History", HISTORY_COLUMNS, entries.map(createHistoryRow)),
+        createTable(
+          "History",
+          HISTORY_COLUMNS,
+          entries.map((entry) => createHistoryRow(entry, actions, runAction)),
+        ),
         page.next_cursor && createButton("Load older entries", loadNextPage),
       );
     } catch (error) {

@@ -52,8 +52,8 @@ function createTtlFields(placeholder, hint) {
   };
 }
 
-/** @param {(isHead: boolean) => void} [onChange] */
-function createPositionFields(onChange) {
+/** @param {number | undefined} initialLsn @param {(isHead: boolean) => void} [onChange] */
+function createPositionFields(initialLsn, onChange) {
   const kinds = createElement(
     "select",
     "",
@@ -73,6 +73,11 @@ function createPositionFields(onChange) {
     slot.replaceChildren(fields.get(kinds.value) ?? "");
     onChange?.(kinds.value === "head");
   };
+  if (initialLsn !== undefined) {
+    kinds.value = "lsn";
+    lsn.value = String(initialLsn);
+    kinds.dispatchEvent(new Event("change"));
+  }
   return {
     elements: [createField("Position", kinds), slot],
     getPosition: () => ({
@@ -82,13 +87,13 @@ function createPositionFields(onChange) {
   };
 }
 
-/** @typedef {(tenant: string, branch: Branch, signal: AbortSignal) => Promise<any>} BranchDialog */
+/** @typedef {(tenant: string, branch: Branch, signal: AbortSignal, lsn?: number) => Promise<any>} BranchDialog */
 
 /** @type {BranchDialog} */
-export async function showForkDialog(tenant, parent, signal) {
+export async function showForkDialog(tenant, parent, signal, lsn) {
   const defaultTtl = (await findSettings(tenant, signal))?.default_ttl_seconds;
   const name = createInput({ placeholder: "Generated if empty" });
-  const { elements, getPosition } = createPositionFields();
+  const { elements, getPosition } = createPositionFields(lsn);
   let placeholder = defaultTtl === null ? "None" : "Tenant's default";
   if (defaultTtl) placeholder = `Default: ${formatDuration(defaultTtl)}`;
   const ttl = createTtlFields(placeholder, "The branch is then deleted permanently.");
@@ -131,7 +136,7 @@ function describeRemoval(branch, settings, throwawayConsequence) {
     return { text, restorable: false };
   }
   if (branch.ttl_origin === "creation") return { text: throwawayConsequence, restorable: false };
-  if (!settings) return { text: "The current data may not be restorable.", restorable: false };
+  if (!settings) return { text: "The current data may not be restorable.", restorable: undefined };
   const period = formatDuration(settings.retention_seconds);
   return {
     text: `The current data stays restorable under Deleted for ${period}.`,
@@ -140,7 +145,7 @@ function describeRemoval(branch, settings, throwawayConsequence) {
 }
 
 /** @type {BranchDialog} */
-export async function showResetDialog(tenant, branch, signal) {
+export async function showResetDialog(tenant, branch, signal, lsn) {
   const [parent, settings] = await Promise.all([
     findParent(tenant, branch, signal),
     findSettings(tenant, signal),
@@ -166,7 +171,7 @@ export async function showResetDialog(tenant, branch, signal) {
     }
     return sourceBranch;
   };
-  const { elements, getPosition } = createPositionFields((isHead) => {
+  const { elements, getPosition } = createPositionFields(lsn, (isHead) => {
     if (!isSourceEdited) source.value = isHead ? (parent?.name ?? "") : branch.name;
   });
   const { text, restorable } = describeRemoval(
@@ -180,6 +185,12 @@ export async function showResetDialog(tenant, branch, signal) {
       createParagraph(
         `The source's data replaces this branch's, and open transactions fail. ${text}`,
       ),
+      branch.isParentDeleted &&
+        createParagraph(
+          "Its parent ",
+          createName(branch.parent ?? ""),
+          " is deleted. A branch that has this name now is unrelated.",
+        ),
       ...elements,
       createField(
         "Source",
@@ -216,7 +227,7 @@ export async function showDeleteDialog(tenant, branch, signal) {
   return showDialog({
     title: ["Delete ", createName(branch.name)],
     content: [createParagraph(`${text} Its children are unaffected.`)],
-    submitLabel: restorable ? "Delete" : "Delete permanently",
+    submitLabel: restorable === false ? "Delete permanently" : "Delete",
     isDestructive: true,
     createRequest: () => ({
       path: formatBranchPath(tenant, branch.name),
@@ -297,7 +308,7 @@ export function showUndeleteDialog(tenant, branch) {
   const name = createInput({ required: true, value });
   const explanation = replaced
     ? "This restores the data from before the reset as a separate branch. To undo the reset, " +
-      "then reset the original from it."
+      "then reset the original from it, which makes it the original's parent."
     : "This restores the branch with its data and its tokens.";
   return showDialog({
     title: ["Undelete ", createName(branch.name)],

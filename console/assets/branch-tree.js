@@ -25,6 +25,8 @@ function compareNodes(/** @type {TreeNode} */ first, /** @type {TreeNode} */ sec
 export class BranchTree {
   /** @type {Map<string, TreeNode>} */
   #nodes = new Map();
+  /** @type {Map<number | null, TreeNode>} */
+  #nodesById = new Map();
   /** @type {TreeNode[]} Depth first. */
   #orderedNodes = [];
   /** @type {Set<string>} */
@@ -34,16 +36,15 @@ export class BranchTree {
   setBranches(/** @type {Iterable<Branch>} */ branches) {
     this.#nodes = new Map();
     this.#orderedNodes = [];
-    /** @type {Map<number | null, TreeNode>} */
-    const nodesById = new Map();
+    this.#nodesById = new Map();
     for (const branch of branches) {
       const node = { branch, parent: undefined, children: [], depth: -1, descendantCount: 0 };
       this.#nodes.set(branch.name, node);
-      nodesById.set(branch.id, node);
+      this.#nodesById.set(branch.id, node);
     }
     const roots = [];
     for (const node of this.#nodes.values()) {
-      const parent = nodesById.get(node.branch.parent_id);
+      const parent = this.#nodesById.get(node.branch.parent_id);
       if (parent) {
         node.parent = parent;
         parent.children.push(node);
@@ -57,6 +58,10 @@ export class BranchTree {
       if (node.parent) node.parent.descendantCount += node.descendantCount + 1;
     }
     return this.#orderedNodes.map((node) => node.branch);
+  }
+
+  hasId(/** @type {number} */ id) {
+    return this.#nodesById.has(id);
   }
 
   getNode(/** @type {string} */ name) {

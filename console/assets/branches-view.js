@@ -14,6 +14,7 @@ import {
   showResetDialog,
   showTtlDialog,
 } from "./branch-dialogs.js";
+import { createMissingBranchState } from "./branch-page.js";
 import { BranchTree } from "./branch-tree.js";
 import {
   createBadge,
@@ -37,6 +38,7 @@ import { ListPanel } from "./list-panel.js";
 const MAX_INDENTED_DEPTH = 6;
 /** A held arrow key sends no request for the rows that it passes. */
 const DETAILS_DELAY_MILLIS = 200;
+const EXPIRY_CHECK_MILLIS = 2000;
 
 /** @param {import("./api.js").Identity} identity @param {Branch} branch @returns {Action[]} */
 function listPermittedActions({ access, branch_id }, branch) {
@@ -56,7 +58,11 @@ const DIALOGS = {
 
 export class BranchesView {
   #tree = new BranchTree();
-  #details = createElement("aside", { className: "details card", ariaLabel: "Branch details" });
+  #details = createElement("aside", {
+    className: "details card",
+    ariaLabel: "Branch details",
+    tabIndex: -1,
+  });
   /** @type {string | undefined} */
   #shownBranchJson;
   /** @type {WeakSet<Branch>} Found to be deleted. Their rows stay, so the selection does too. */
@@ -65,6 +71,7 @@ export class BranchesView {
   /** @type {{name: string, controller: AbortController} | undefined} */
   #runningAction;
   #tenant;
+  #linkedName;
   #identity;
   #signal;
   /** @type {ListPanel<Branch>} */
@@ -78,6 +85,7 @@ export class BranchesView {
    */
   constructor(tenant, selectedName, identity, signal) {
     this.#tenant = tenant;
+    this.#linkedName = selectedName;
     this.#identity = identity;
     this.#signal = signal;
     this.#panel = new ListPanel(
@@ -112,6 +120,26 @@ export class BranchesView {
     this.element = createElement("div", "split", this.#panel.element, this.#details);
     this.#showDetails();
     this.#panel.loadEntries();
+    const expiryTimer = window.setInterval(() => this.#refreshExpiredBranch(), EXPIRY_CHECK_MILLIS);
+    signal.addEventListener("abort", () => window.clearInterval(expiryTimer));
+  }
+
+  #refreshExpiredBranch() {
+    const branch = this.#panel.getSelectedRow();
+    if (!branch?.expires_at || this.#missingBranches.has(branch) || this.#runningAction) return;
+    if (Date.parse(branch.expires_at) <= Date.now())
+      this.#refreshBranch(branch.name).catch(() => {});
+  }
+
+  /** The API has the parent's name as of the fork, which another branch may have now. */
+  #resolveParent(/** @type {Branch} */ branch) {
+    const parent = this.#tree.getNode(branch.name)?.parent?.branch;
+    if (parent?.id === branch.parent_id) return { ...branch, parent: parent.name };
+    const hasAllBranches =
+      this.#panel.isComplete && (this.#identity.access ?? "tenant") === "tenant";
+    const isParentDeleted =
+      hasAllBranches && branch.parent_id !== null && !this.#tree.hasId(branch.parent_id);
+    return { ...branch, isParentDeleted };
   }
 
   /** Pages are ordered by name, so the usual root and the selected branch could arrive last. */
@@ -155,7 +183,7 @@ export class BranchesView {
     );
     return [
       label,
-      branch.parent && createName(branch.parent),
+      branch.parent && createName(this.#resolveParent(branch).parent ?? ""),
       formatBytes(branch.logical_bytes),
       branch.expires_at ? createTime(branch.expires_at) : "never",
     ];
@@ -223,30 +251,38 @@ export class BranchesView {
   #showDetails() {
     const entry = this.#panel.getSelectedRow();
     if (this.#runningAction?.name !== entry?.name) this.#cancelAction();
-    const branch = entry && !this.#missingBranches.has(entry) && entry;
+    const branch = entry && !this.#missingBranches.has(entry) && this.#resolveParent(entry);
+    const { isComplete, entries, selectedKey = "main" } = this.#panel;
+    const isLinkBroken =
+      isComplete && selectedKey === this.#linkedName && !entries.has(selectedKey);
     const ancestorNames = branch ? this.#tree.listAncestorNames(branch.name) : [];
-    const branchJson = JSON.stringify([branch, ancestorNames]);
+    const branchJson = JSON.stringify([branch, ancestorNames, isLinkBroken]);
     if (branchJson === this.#shownBranchJson) return;
     this.#shownBranchJson = branchJson;
     const emptyState = entry
       ? createEmptyState("This branch no longer exists", "It was deleted or has expired.")
       : createEmptyState("No branch selected", "Select one to see its URL and actions.");
-    const hadFocus = this.#details.contains(document.activeElement);
-    const content = branch
-      ? createBranchDetails(
-          branch,
-          listPermittedActions(this.#identity, branch),
-          (action) => this.#runAction(action, branch),
-          () => this.#selectParent(branch),
-          ancestorNames,
-        )
-      : [emptyState];
+    const focusedElement = this.#details.querySelector(":focus");
+    if (!branch)
+      return setChildren(this.#details, isLinkBroken ? createMissingBranchState() : emptyState);
+    const actions = listPermittedActions(this.#identity, branch);
+    /** @type {import("./branch-details.js").RunAction} */
+    const runAction = (action, lsn) => this.#runAction(action, branch, lsn);
+    const selectParent = () => this.#selectParent(branch);
+    const historySection = createHistory(this.#tenant, branch, this.#signal, actions, runAction);
+    historySection.dataset.branchId = String(branch.id);
+    historySection.open =
+      this.#details.querySelector(`[data-branch-id="${branch.id}"][open]`) !== null;
     setChildren(
       this.#details,
-      ...content,
-      branch && createHistory(this.#tenant, branch, this.#signal),
+      ...createBranchDetails(this.#tenant, branch, actions, runAction, selectParent, ancestorNames),
+      historySection,
     );
-    if (hadFocus) this.#details.querySelector("button")?.focus();
+    // A repeated Enter on the parent's link must not reach an action.
+    const selector = focusedElement?.matches(".parent") ? ".parent" : "button";
+    /** @type {HTMLElement} */
+    const focusTarget = this.#details.querySelector(selector) ?? this.#details;
+    if (focusedElement) focusTarget.focus();
   }
 
   #selectParent(/** @type {Branch} */ { name, parent }) {
@@ -259,14 +295,17 @@ export class BranchesView {
   #cancelAction() {
     this.#runningAction?.controller.abort();
     this.#runningAction = undefined;
+    this.#details.ariaBusy = "false";
   }
 
-  /** @param {Action} action @param {Branch} shownBranch */
-  async #runAction(action, { name, id, tenant_id }) {
+  /** @param {Action} action @param {Branch} shownBranch @param {number} [lsn] */
+  async #runAction(action, shownBranch, lsn) {
+    const { name, id, tenant_id } = shownBranch;
     this.#cancelAction();
     const controller = new AbortController();
     const signal = AbortSignal.any([this.#signal, controller.signal]);
     this.#runningAction = { name, controller };
+    this.#details.ariaBusy = "true";
     try {
       const branch = await this.#refreshBranch(name);
       signal.throwIfAborted();
@@ -274,7 +313,21 @@ export class BranchesView {
       if (branch.id !== id || branch.tenant_id !== tenant_id) {
         return showNotification(createName(name), " is now another branch. Check its details.");
       }
-      const result = await DIALOGS[action].showDialog(this.#tenant, branch, signal);
+      if (action === "protect" && branch.protected !== shownBranch.protected) {
+        return showNotification(
+          createName(name),
+          ` is already ${branch.protected ? "" : "un"}protected.`,
+        );
+      }
+      if (lsn !== undefined && branch.timeline_id !== shownBranch.timeline_id) {
+        return showNotification(createName(name), " was reset. Check its history.");
+      }
+      const result = await DIALOGS[action].showDialog(
+        this.#tenant,
+        this.#resolveParent(branch),
+        signal,
+        lsn,
+      );
       if (result === undefined) return;
       const changedName = result?.name ?? name;
       this.#panel.updateEntry(changedName, result ?? undefined);
@@ -284,7 +337,7 @@ export class BranchesView {
     } catch (error) {
       if (!signal.aborted) showNotification(/** @type {Error} */ (error).message);
     } finally {
-      if (this.#runningAction?.controller === controller) this.#runningAction = undefined;
+      if (this.#runningAction?.controller === controller) this.#cancelAction();
     }
   }
 }

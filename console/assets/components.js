@@ -7,7 +7,7 @@ import { formatPercent, formatRelativeTime, formatTime } from "./format.js";
 
 /**
  * @typedef {Node | string | false | null | undefined} Child
- * @typedef {{title: string, className?: string}} Column
+ * @typedef {{title: Node | string, className?: string}} Column
  * @typedef {"neutral" | "accent" | "good" | "warning" | "danger"} Severity
  */
 
@@ -163,11 +163,15 @@ export function createPolledView(signal, loadContent) {
       errorSlot.replaceChildren();
       hasContent = true;
       // Replacing nodes would clear the user's text selection, or cancel a click in progress.
-      if (update.textContent === content.textContent || content.querySelector("a:active")) return;
-      const focusedUrl = content.querySelector(":focus")?.getAttribute("href");
+      if (
+        update.textContent === content.textContent ||
+        content.querySelector(":is(a, button):active")
+      )
+        return;
+      const focusedText = content.querySelector(":focus")?.textContent;
       content.replaceChildren(...update.childNodes);
-      const links = focusedUrl ? [...content.querySelectorAll("a")] : [];
-      links.find((link) => link.getAttribute("href") === focusedUrl)?.focus();
+      const controls = [...content.querySelectorAll("a"), ...content.querySelectorAll("button")];
+      controls.find((control) => control.textContent === focusedText)?.focus();
     } catch (error) {
       window.clearTimeout(expiryTimer);
       showError(error);

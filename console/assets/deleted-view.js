@@ -34,7 +34,7 @@ export function createDeletedView(tenant, signal) {
         { title: "Branch" },
         { title: "Cause" },
         { title: "Parent", className: "optional" },
-        { title: "Head LSN", className: "number optional" },
+        { title: "Head LSN", className: "number" },
         { title: "Size", className: "number optional" },
         { title: "Deleted", className: "number optional" },
         { title: "Expires", className: "number optional" },

@@ -20,6 +20,7 @@ import { VirtualList } from "./virtual-list.js";
  * @property {[string, string]} nouns Singular and plural.
  * @property {"tree" | "listbox"} role
  * @property {string} className
+ * @property {boolean} [keepsSearch] Whether the browser's Back button restores the search.
  * @property {import("./components.js").Column[]} columns
  * @property {import("./components.js").Child[]} emptyText
  * @property {(signal: AbortSignal) => AsyncIterable<Entry[]>} fetchPages
@@ -94,6 +95,7 @@ export class ListPanel {
     this.#list = list;
     this.#search = createElement("input", {
       type: "search",
+      value: options.keepsSearch ? (history.state?.search ?? "") : "",
       placeholder: `Search ${nouns[1]}`,
       ariaLabel: `Search ${nouns[1]}`,
       ariaKeyShortcuts: "/",
@@ -163,7 +165,7 @@ export class ListPanel {
     const entries = this.#orderedEntries;
     if (query) {
       const matches = entries.filter((entry) => entry.name.toLowerCase().includes(query));
-      const text = this.#search.value.trim();
+      const text = this.#getSearchText();
       /** @param {Entry} entry */
       const getRank = ({ name }) => (name === text ? 0 : name.length === query.length ? 1 : 2);
       this.#rows = matches.sort((first, second) => getRank(first) - getRank(second));
@@ -195,7 +197,12 @@ export class ListPanel {
   }
 
   getQuery() {
-    return this.#search.value.trim().toLowerCase();
+    return this.#getSearchText().toLowerCase();
+  }
+
+  /** A URL has `~` for the `/` of a name. */
+  #getSearchText() {
+    return this.#search.value.trim().replaceAll("~", "/");
   }
 
   #setEntries(/** @type {Map<string, Entry>} */ entries) {
@@ -235,6 +242,7 @@ export class ListPanel {
   }
 
   #handleSearch() {
+    if (this.#options.keepsSearch) history.replaceState({ search: this.#search.value }, "");
     this.#isEnterPending = false;
     if (!this.getQuery() && this.selectedKey) return this.revealEntry(this.selectedKey);
     this.updateRows();
@@ -258,7 +266,7 @@ export class ListPanel {
   #openBestMatch() {
     const [entry] = this.#rows;
     const isListFinal = this.isComplete && this.#activeLoad === undefined;
-    this.#isEnterPending = !isListFinal && entry?.name !== this.#search.value.trim();
+    this.#isEnterPending = !isListFinal && entry?.name !== this.#getSearchText();
     if (this.#isEnterPending || !entry) return;
     this.#selectFirstRow();
     this.#options.onEnter(entry);

@@ -1,10 +1,12 @@
 // The session, the navigation, and the routes in the URL's fragment:
 //
 //   #/tenants   #/top   #/cluster   #/tenants/T/branches[/B]   #/tenants/T/deleted   #/tenants/T/usage
+//   #/tenants/T/tables/B   #/tenants/T/diff/B   #/tenants/T/sql/B
 //
 // Invariant: leaving a view aborts its requests and closes its dialog.
 
 import { hasToken, removeToken, sendRequest, storeToken, tokenEvents } from "./api.js";
+import { createDataNavigation, createDataView, DATA_TABS } from "./branch-page.js";
 import { BranchesView } from "./branches-view.js";
 import { createClusterView } from "./cluster-view.js";
 import {
@@ -18,6 +20,7 @@ import {
 } from "./components.js";
 import { createDeletedView } from "./deleted-view.js";
 import { createBrand, createSignInView } from "./sign-in-view.js";
+import { drafts } from "./sql-view.js";
 import { createTenantsView } from "./tenants-view.js";
 import { createTopView, createUsageView } from "./usage-views.js";
 
@@ -30,7 +33,7 @@ const ADMIN_VIEWS = [
   {
     id: "top",
     title: "Busiest tenants",
-    subtitle: "By the largest share of a rate or connection quota, over the last 5 to 10 seconds.",
+    subtitle: "Over the last 5 to 10 seconds. Select a heading to sort by its column.",
     createView: createTopView,
   },
   { id: "cluster", title: "Cluster", createView: createClusterView },
@@ -81,6 +84,7 @@ function createNavigation(label, items, currentId, ...prefix) {
 function createTopBar({ access }, currentId) {
   const signOut = () => {
     history.replaceState(null, "", location.pathname);
+    drafts.clear();
     showSignIn();
   };
   return createElement(
@@ -98,6 +102,15 @@ function createTenantPage(identity, [tenant, tabId, ...nameSegments], signal) {
   const tabs = (identity.access ?? "tenant") === "tenant" ? TENANT_TABS : TENANT_TABS.slice(0, 1);
   const tab = tabs.find(({ id }) => id === tabId) ?? tabs[0];
   const branchName = nameSegments.join("/") || undefined;
+  const dataTab = DATA_TABS.find(({ id }) => id === tabId);
+  if (dataTab && branchName) {
+    document.title = `${dataTab.title} · ${branchName} · ${tenant} · Pagefork`;
+    return [
+      createElement("h1", "", createName(tenant), " · ", createName(branchName)),
+      createDataNavigation(tenant, branchName, tabId),
+      createDataView(tenant, branchName, dataTab, signal),
+    ];
+  }
   document.title = `${tab.title} · ${tenant} · Pagefork`;
   return [
     createElement("h1", "", createName(tenant)),

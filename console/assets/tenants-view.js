@@ -21,6 +21,7 @@ export function createTenantsView(signal) {
       nouns: ["tenant", "tenants"],
       role: "listbox",
       className: "tenants",
+      keepsSearch: true,
       columns: [
         { title: "Tenant" },
         { title: "Engine" },

@@ -2,6 +2,7 @@
 
 import { formatPath, sendRequest } from "./api.js";
 import {
+  createButton,
   createDefinitionList,
   createElement,
   createEmptyState,
@@ -26,7 +27,9 @@ import { formatBytes, formatCount, formatDecimal } from "./format.js";
  * @property {number} refusals_per_second
  */
 
-const TOP_LIMIT = 50;
+/** The API selects them by their share of a quota. */
+const TOP_LIMIT = 1000;
+const TOP_ROW_COUNT = 50;
 
 /** @param {number} millis Of CPU time per second. */
 const formatCores = (millis) => `${Math.round(millis / 10) / 100} cores`;
@@ -121,22 +124,54 @@ function createLoadRow({ name, utilization, usage, quota, ...load }) {
   ];
 }
 
+/** @type {{title: string, className?: string, getValue?: (load: TenantLoad) => number}[]} */
+const TOP_COLUMNS = [
+  { title: "Tenant" },
+  { title: "Share of quota", className: "wide", getValue: (load) => load.utilization },
+  { title: "Nearest quota", className: "optional" },
+  ...RATES.map(([title, field]) => ({
+    title,
+    className: "number",
+    getValue: (/** @type {TenantLoad} */ load) => load.usage[field],
+  })),
+  {
+    title: "Throttled",
+    className: "number optional",
+    getValue: (load) => load.throttled_millis_per_second,
+  },
+  { title: "Refused", className: "number", getValue: (load) => load.refusals_per_second },
+];
+
 /** @param {AbortSignal} signal */
 export function createTopView(signal) {
-  const columns = [
-    { title: "Tenant" },
-    { title: "Share of quota", className: "wide" },
-    { title: "Nearest quota", className: "optional" },
-    ...[...RATES.map(([label]) => label), "Throttled"].map((title) => ({
-      title,
-      className: "number optional",
-    })),
-    { title: "Refused", className: "number" },
-  ];
+  let sortTitle = "SQL CPU";
+  /** @param {TenantLoad[]} tenants @returns {HTMLElement} */
+  const createSortedTable = (tenants) => {
+    const columns = TOP_COLUMNS.map(({ title, className, getValue }) => {
+      if (!getValue) return { title, className };
+      const isSorted = title === sortTitle;
+      if (isSorted) tenants.sort((first, second) => getValue(second) - getValue(first));
+      const sortRows = () => {
+        sortTitle = title;
+        const sortedTable = createSortedTable(tenants);
+        table.replaceWith(sortedTable);
+        /** @type {HTMLElement} */ (sortedTable.querySelector(".sorted")).focus();
+      };
+      const button = createButton(isSorted ? `${title} ↓` : title, sortRows, "link");
+      button.classList.toggle("sorted", isSorted);
+      return { title: button, className };
+    });
+    const table = createTable(
+      "Tenants",
+      columns,
+      tenants.slice(0, TOP_ROW_COUNT).map(createLoadRow),
+    );
+    return table;
+  };
   return createPolledView(signal, async () => {
     /** @type {{tenants: TenantLoad[]}} */
     const { tenants } = await sendRequest(`top?limit=${TOP_LIMIT}`, { signal });
-    if (tenants.length > 0) return [createTable("Tenants", columns, tenants.map(createLoadRow))];
+    if (tenants.length > 0) return [createSortedTable(tenants)];
     const state = createEmptyState("No activity", "No tenant was active in the last 10 seconds.");
     return [createElement("div", "card", state)];
   });

@@ -14,6 +14,7 @@ declareBrowserTest("show usage against quota, and the busiest tenant", async (pa
   const load = generateLoad();
   try {
     await signIn(page, adminToken, "#/top");
+    await page.getByRole("button", { name: "Share of quota" }).click();
     const firstRow = page.getByRole("row").nth(1).filter({ hasText: "Branch operations" });
     await firstRow.getByRole("link", { name: "busy" }).click();
     const meter = page.getByRole("meter", { name: "Branches" });

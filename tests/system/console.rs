@@ -39,7 +39,7 @@ async fn run_browser_tests() -> Result<Completion, Failed> {
 }
 
 fn main() -> ExitCode {
-    let requirements = ["Chromium", "Node.js", "downloads"];
+    let requirements = ["Chromium", "Node.js", "PostgreSQL", "downloads"];
     let trial =
         create_trial_with_requirements("run_browser_tests", &requirements, run_browser_tests);
     libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit_code()

@@ -4,40 +4,13 @@ use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
 use anyhow::Result;
 use futures_util::{Stream, StreamExt, TryStreamExt};
-use serde::{Deserialize, Serialize};
+use pagefork_sdk::{ChangeKind, SchemaChange, TableChange};
+use serde::Deserialize;
 
-#[derive(Debug, PartialEq, Serialize)]
-pub struct BranchDiff {
-    pub schema: Vec<SchemaChange>,
-    /// Only the tables with changed rows.
-    pub tables: Vec<TableChange>,
-}
+use crate::MemoryLimit;
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum ChangeKind {
-    Added,
-    Removed,
-    Changed,
-}
-
-#[derive(Debug, PartialEq, Serialize)]
-pub struct SchemaChange {
-    #[serde(rename = "type")]
-    pub object_type: String,
-    pub name: String,
-    pub change: ChangeKind,
-    pub base_definition: Option<String>,
-    pub definition: Option<String>,
-}
-
-#[derive(Debug, Default, PartialEq, Serialize)]
-pub struct TableChange {
-    pub name: String,
-    pub inserted_rows: u64,
-    pub updated_rows: u64,
-    pub deleted_rows: u64,
-}
+/// An upper bound for a row in the two maps of [`compare_rows`], with their unused capacity.
+const UNMATCHED_ROW_BYTES: usize = 128;
 
 /// Each engine's `list_objects.sql` returns one as JSON in each row.
 #[derive(Deserialize)]
@@ -125,10 +98,12 @@ pub(crate) struct RowHash {
 pub(crate) async fn compare_rows(
     name: &str,
     streams: [impl Stream<Item = Result<RowHash>>; 2],
+    limit: MemoryLimit,
 ) -> Result<Option<TableChange>> {
     let mut streams = streams.map(|stream| Box::pin(stream).fuse());
     let mut count_differences = HashMap::<RowHash, i64>::new();
     while !streams.iter().all(|stream| stream.is_done()) {
+        limit.check_size(count_differences.len() * UNMATCHED_ROW_BYTES)?;
         for (stream, increment) in streams.iter_mut().zip([-1, 1]) {
             let Some(row) = stream.try_next().await? else { continue };
             match count_differences.entry(row) {

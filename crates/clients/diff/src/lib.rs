@@ -1,9 +1,10 @@
 //! Compares the schema and rows of a branch with those of a *base*. See journal/decisions/branch-diff.md.
 
 mod comparison;
+mod memory_limit;
 mod postgres;
 mod sqlite;
 
-pub use comparison::{BranchDiff, ChangeKind, SchemaChange, TableChange};
+pub use memory_limit::MemoryLimit;
 pub use postgres::diff_postgres_databases;
 pub use sqlite::diff_sqlite_branch;

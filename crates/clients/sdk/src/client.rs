@@ -15,7 +15,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     ApiError, Result,
-    connection::{ConnectionPool, RequestBody, ResponseBody},
+    connection::{ConnectionPool, LocalTransport, RequestBody, ResponseBody},
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -114,6 +114,17 @@ impl ApiClient {
     pub fn with_ca_file(&self, path: &Path) -> Result<Self> {
         let pool = Arc::new(ConnectionPool::new(self.get_url(), Some(path))?);
         Ok(Self(Arc::new(ClientState { pool, ..(*self.0).clone() })))
+    }
+
+    /// Returns a client that opens no socket.
+    pub fn with_local_transport(&self, transport: impl LocalTransport + 'static) -> Result<Self> {
+        let mut pool = ConnectionPool::new(self.get_url(), None)?;
+        pool.local_transport = Some(Box::new(transport));
+        Ok(Self(Arc::new(ClientState { pool: Arc::new(pool), ..(*self.0).clone() })))
+    }
+
+    pub(crate) fn get_local_transport(&self) -> Option<&dyn LocalTransport> {
+        self.0.pool.local_transport.as_deref()
     }
 
     pub fn with_token(&self, token: &str) -> Result<Self> {

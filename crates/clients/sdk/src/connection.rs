@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs, pki_types::ServerName};
 use tokio::{
+    io::DuplexStream,
     net::TcpStream,
     runtime::{self, Handle},
 };
@@ -38,7 +39,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) type RequestBody = http_body_util::Either<Full<Bytes>, StreamingBody>;
 pub(crate) type StreamingBody = Channel<Bytes, Infallible>;
-type Socket = TokioIo<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
+type Socket = TokioIo<Either<TcpStream, Either<Box<TlsStream<TcpStream>>, DuplexStream>>>;
+
+/// Opens connections to a query node of the same process.
+pub trait LocalTransport: Send + Sync {
+    fn connect_http(&self) -> DuplexStream;
+    fn connect_postgres(&self) -> DuplexStream;
+}
 
 /// Performs a connection's I/O. `None` once the connection has closed.
 struct Driver(Option<http1::Connection<Socket, RequestBody>>);
@@ -72,6 +79,7 @@ pub(crate) struct ConnectionPool {
     pub port: u16,
     pub tls_connector: Option<TlsConnector>,
     pub ca_file: Option<PathBuf>,
+    pub local_transport: Option<Box<dyn LocalTransport>>,
     /// By the runtime that polls their sockets. The most recently used is last. Boxed, because a
     /// connection is large and moves on each use.
     #[expect(clippy::vec_box)]
@@ -107,6 +115,7 @@ impl ConnectionPool {
             port: port.filter(|_| uri.query().is_none()).ok_or_else(create_error)?,
             tls_connector,
             ca_file: ca_file.map(Path::to_owned),
+            local_transport: None,
             idle_connections: Mutex::default(),
         })
     }
@@ -139,17 +148,23 @@ impl ConnectionPool {
         })
     }
 
-    async fn open_connection(&self) -> io::Result<Box<Connection>> {
+    async fn open_socket(&self) -> io::Result<Socket> {
+        if let Some(transport) = &self.local_transport {
+            return Ok(TokioIo::new(Either::Right(Either::Right(transport.connect_http()))));
+        }
         let stream = TcpStream::connect((self.host.as_str(), self.port)).await?;
         stream.set_nodelay(true)?;
-        let socket = match &self.tls_connector {
+        Ok(TokioIo::new(match &self.tls_connector {
             None => Either::Left(stream),
             Some(connector) => {
                 let name = ServerName::try_from(self.host.clone()).map_err(io::Error::other)?;
-                Either::Right(Box::new(connector.connect(name, stream).await?))
+                Either::Right(Either::Left(Box::new(connector.connect(name, stream).await?)))
             }
-        };
-        let handshake = http1::Builder::new().writev(false).handshake(TokioIo::new(socket));
+        }))
+    }
+
+    async fn open_connection(&self) -> io::Result<Box<Connection>> {
+        let handshake = http1::Builder::new().writev(false).handshake(self.open_socket().await?);
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;
         let driver = Driver(Some(connection));
         Ok(Box::new(Connection {

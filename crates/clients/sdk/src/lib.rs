@@ -17,7 +17,7 @@ mod transfer;
 mod value;
 
 pub use client::{ApiClient, RawResponse, parse_json_body};
-pub use connection::create_tls_config;
+pub use connection::{LocalTransport, create_tls_config};
 pub use cursor::{Cursor, CursorEntry};
 pub use error::{ApiError, Result, SqlError};
 pub use hrana::{

@@ -62,6 +62,13 @@ impl ApiClient {
         handle_notice: impl FnMut(DbError) + Send + 'static,
     ) -> Result<Client, tokio_postgres::Error> {
         let mut config = self.parse_postgres_config(url)?;
+        if let Some(transport) = self.get_local_transport() {
+            config.ssl_mode(SslMode::Disable);
+            let (client, connection) =
+                config.connect_raw(transport.connect_postgres(), NoTls).await?;
+            tokio::spawn(run_connection(connection, handle_notice));
+            return Ok(client);
+        }
         let Some(connector) = self.get_tls_connector() else {
             let (client, connection) = config.connect(NoTls).await?;
             tokio::spawn(run_connection(connection, handle_notice));

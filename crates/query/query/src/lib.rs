@@ -4,7 +4,9 @@
 
 mod console;
 mod limited_input;
+mod local_connector;
 mod node_load;
+mod postgres_tunnel;
 mod readiness;
 mod rest;
 mod server;
@@ -26,11 +28,15 @@ use pagefork_types::{Result, ensure};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use tokio::net::TcpListener;
 
-pub use crate::shutdown::QueryNode;
+pub use crate::{
+    local_connector::LocalConnector,
+    rest::{DiffFunction, DiffJob, DiffResult},
+    shutdown::QueryNode,
+};
 use crate::{
     node_load::NodeLoadSource,
     readiness::Readiness,
-    rest::{AuditQueue, RestState},
+    rest::{AuditQueue, DiffRunner, RestState},
     server::{HttpMetrics, HttpServer},
     shutdown::ShutdownState,
 };
@@ -54,6 +60,7 @@ pub struct QueryConfig {
     /// Transfers the pages of scans and large commits.
     pub bulk_runtime: tokio::runtime::Handle,
     pub postgres: PostgresOptions,
+    pub run_diff_job: DiffFunction,
 }
 
 /// Registers the node's RPC routes and starts to serve HTTP.
@@ -79,6 +86,7 @@ pub async fn start_query_node(
         sql_thread_count,
         bulk_runtime,
         postgres,
+        run_diff_job,
     } = config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
 
@@ -155,12 +163,14 @@ pub async fn start_query_node(
     let hrana = create_hrana_service(hrana_config, router);
     let server = HttpServer::new(
         authenticator.clone(),
-        hrana,
+        hrana.clone(),
         postgres.clone(),
         memory_budget_bytes,
         http_metrics,
     );
+    let diff_runner = DiffRunner::new(run_diff_job, memory_budget_bytes);
     let state = RestState {
+        diff_runner: diff_runner.clone(),
         initial_url: rest::get_published_url(&cluster.get_map(), &address).map(str::to_owned),
         environment,
         cluster: cluster.clone(),
@@ -177,6 +187,13 @@ pub async fn start_query_node(
         readiness,
     };
     let routes = rest::create_router(Arc::new(state));
+    diff_runner.connector.get_or_init(|| LocalConnector {
+        runtime: tokio::runtime::Handle::current(),
+        router: routes.clone(),
+        hrana,
+        postgres: postgres.clone(),
+    });
+    let routes = routes.merge(postgres_tunnel::create_router(postgres.clone()));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
     Ok(QueryNode { cluster, shutdown, postgres })
 }

@@ -41,6 +41,7 @@ use tower::ServiceExt;
 
 use crate::{
     limited_input::{HeaderAllowance, LimitedInput},
+    postgres_tunnel::ClientIp,
     shutdown::ShutdownState,
     timeout_body::TimeoutBody,
     tls::{Protocol, accept_stream},
@@ -218,6 +219,7 @@ async fn serve_connection(
         request.headers_mut().entry(header::HOST).or_insert_with(|| local_host.clone());
         if request.headers().contains_key(header::UPGRADE) {
             request.extensions_mut().insert(slot.clone());
+            request.extensions_mut().insert(ClientIp(client_ip));
         }
         let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIMEOUT, body)));
         async move {

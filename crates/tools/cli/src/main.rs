@@ -2,6 +2,7 @@
 
 mod client_commands;
 mod cluster_command;
+mod diff_job;
 mod help;
 mod memory;
 mod node_command;

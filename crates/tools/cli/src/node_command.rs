@@ -98,6 +98,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 sql_thread_count,
                 bulk_runtime: bulk_runtime.handle().clone(),
                 postgres: options.postgres,
+                run_diff_job: crate::diff_job::run_diff_job,
             };
             let query_node = start_node(environment, listener, config, async |context, router| {
                 start_query_node(context, query_config, router).await

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use pagefork_diff::{TableChange, diff_sqlite_branch};
-use pagefork_sdk::{ChangedPagesOptions, CreateBranchRequest, Value};
+use pagefork_diff::{MemoryLimit, diff_sqlite_branch};
+use pagefork_sdk::{
+    ApiClient, BranchDiff, ChangedPagesOptions, CreateBranchRequest, Method, TableChange, Value,
+};
 use pagefork_test_support::assert_contains;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -85,7 +87,10 @@ async fn match_a_full_comparison_on_random_changes() {
         let pages = admin.list_changed_pages("acme", &name, &ChangedPagesOptions::default()).await;
         assert!(pages.unwrap().page_numbers.is_some());
         for base in [None, Some(base.as_str())] {
-            let diff = diff_sqlite_branch(admin, "acme", &name, base, false).await.unwrap();
+            let diff =
+                diff_sqlite_branch(admin, "acme", &name, base, false, MemoryLimit::UNLIMITED)
+                    .await
+                    .unwrap();
             let expected = compare_in_full(&fixture, base.unwrap_or(&parent), &name).await;
             assert_eq!(diff.tables, expected, "branch={name}, base={base:?}: {script}");
         }
@@ -110,6 +115,40 @@ status 1
 Rows of users: 1 inserted, 0 updated, 0 deleted
 "#;
     assert_eq!(fixture.run_script(script).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn serve_a_diff_within_the_tokens_scope_and_the_memory_limit() {
+    let fixture = Fixture::start().await;
+    let script = format!(
+        r#"pagefork branch create acme a >&2; pagefork sql acme a "{SCHEMA} {}" >&2
+        pagefork token create acme --access read --branch a | awk '/^token/ {{ print $2 }}'"#,
+        format_insert("named", 0, 2000, 1)
+    );
+    let reader =
+        fixture.admin.with_token(fixture.run_script(&script).await.unwrap().trim()).unwrap();
+    let fetch_diff = async |client: &ApiClient, suffix: &str| {
+        let path = format!("/v1/tenants/acme/branches/{suffix}");
+        client
+            .send_raw(Method::GET, &path, &[], "")
+            .await?
+            .check_status()?
+            .parse_json::<BranchDiff>()
+    };
+    let compute_diff = |limit| diff_sqlite_branch(&fixture.admin, "acme", "a", None, false, limit);
+    let expected = compute_diff(MemoryLimit::UNLIMITED).await.unwrap();
+    assert_eq!(expected.tables[0].inserted_rows, 2000);
+    assert_eq!(fetch_diff(&reader, "a/diff").await.unwrap(), expected);
+    assert_eq!(fetch_diff(&fixture.admin, "a/diff?base=main").await.unwrap(), expected);
+    assert_eq!(fetch_diff(&reader, "a/diff?schema_only=true").await.unwrap().tables, []);
+    for suffix in ["main/diff", "a/diff?base=main"] {
+        assert!(matches!(
+            fetch_diff(&reader, suffix).await.unwrap_err().get_status(),
+            Some(403 | 404)
+        ));
+    }
+    let error = compute_diff(MemoryLimit { max_bytes: 200_000 }).await.unwrap_err();
+    assert_contains(&format!("{error:#}"), "needs over 200000 bytes of memory");
 }
 
 #[tokio::test]

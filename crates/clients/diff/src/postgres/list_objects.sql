@@ -57,4 +57,4 @@ WITH schemas AS (
     UNION ALL SELECT 'schema', nspname, format('CREATE SCHEMA %I', nspname), NULL FROM schemas
     UNION ALL SELECT 'extension', extname, 'VERSION ' || extversion, NULL FROM pg_extension
 )
-SELECT to_json(objects)::text FROM objects
+SELECT left(to_json(objects)::text, $1) FROM objects

@@ -1,14 +1,17 @@
 //! Compares two PostgreSQL databases. Each server scans its tables, and returns two hashes for each row.
 
 use anyhow::{Context, Result};
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pagefork_postgres_transfer::convert_error;
-use pagefork_sdk::ApiClient;
+use pagefork_sdk::{ApiClient, BranchDiff};
 use tokio::try_join;
 use tokio_postgres::Client;
 
-use crate::comparison::{
-    BranchDiff, RowHash, SchemaObject, Table, compare_rows, compare_schemas, list_compared_columns,
+use crate::{
+    MemoryLimit,
+    comparison::{
+        RowHash, SchemaObject, Table, compare_rows, compare_schemas, list_compared_columns,
+    },
 };
 
 /// Gives both sessions one snapshot each, the same text for equal values, and a similar order of rows.
@@ -22,9 +25,10 @@ pub async fn diff_postgres_databases(
     base_url: &str,
     url: &str,
     is_schema_only: bool,
+    limit: MemoryLimit,
 ) -> Result<BranchDiff> {
     let ((base, base_schema), (head, head_schema)) =
-        try_join!(read_schema(client, base_url), read_schema(client, url))?;
+        try_join!(read_schema(client, base_url, limit), read_schema(client, url, limit))?;
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
     let mut diff = BranchDiff { schema, tables: Vec::new() };
     for (name, pair) in tables.into_iter().filter(|_| !is_schema_only) {
@@ -37,7 +41,7 @@ pub async fn diff_postgres_databases(
         let streams =
             try_join!(read_rows(&base, pair[0], &hashes), read_rows(&head, pair[1], &hashes))?;
         diff.tables.extend(
-            compare_rows(name, streams.into())
+            compare_rows(name, streams.into(), limit)
                 .await
                 .with_context(|| format!("in table {name:?}"))?,
         );
@@ -46,12 +50,24 @@ pub async fn diff_postgres_databases(
 }
 
 /// Also returns the session, whose transaction stays open.
-async fn read_schema(client: &ApiClient, url: &str) -> Result<(Client, Vec<SchemaObject>)> {
+async fn read_schema(
+    client: &ApiClient,
+    url: &str,
+    limit: MemoryLimit,
+) -> Result<(Client, Vec<SchemaObject>)> {
     let session = client.connect_postgres(url).await.map_err(convert_error)?;
     session.batch_execute(BEGIN_COMPARISON).await.map_err(convert_error)?;
-    let rows = session.query(include_str!("list_objects.sql"), &[]).await.map_err(convert_error)?;
-    let objects = rows.iter().map(|row| Ok(serde_json::from_str(row.try_get(0)?)?));
-    Ok((session, objects.collect::<Result<_>>()?))
+    let max_length = i32::try_from(limit.max_bytes).unwrap_or(i32::MAX);
+    let rows = session.query_raw(include_str!("list_objects.sql"), [max_length]).await;
+    let (mut rows, mut objects, mut size_bytes) =
+        (Box::pin(rows.map_err(convert_error)?), Vec::new(), 0);
+    while let Some(row) = rows.try_next().await.map_err(convert_error)? {
+        let text: &str = row.try_get(0)?;
+        size_bytes += text.len();
+        limit.check_size(size_bytes)?;
+        objects.push(serde_json::from_str(text)?);
+    }
+    Ok((session, objects))
 }
 
 /// Without `table`, the stream is empty.

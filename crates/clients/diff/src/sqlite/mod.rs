@@ -7,16 +7,18 @@ use std::hash::{BuildHasher, RandomState};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{Stream, stream};
-use pagefork_sdk::{ApiClient, Batch, ChangedPagesOptions, CursorEntry, Value};
+use pagefork_sdk::{ApiClient, Batch, BranchDiff, ChangedPagesOptions, CursorEntry, Value};
 use tokio::try_join;
 
 use self::{
     changed_rowids::{ChangedRowids, find_changed_rowids},
     pages::Snapshot,
 };
-use crate::comparison::{
-    BranchDiff, RowHash, SchemaObject, TablePair, compare_rows, compare_schemas,
-    list_compared_columns,
+use crate::{
+    MemoryLimit,
+    comparison::{
+        RowHash, SchemaObject, TablePair, compare_rows, compare_schemas, list_compared_columns,
+    },
 };
 
 /// Without `base`, compares the head of `branch` with its fork point.
@@ -26,11 +28,13 @@ pub async fn diff_sqlite_branch(
     branch: &str,
     base: Option<&str>,
     is_schema_only: bool,
+    limit: MemoryLimit,
 ) -> Result<BranchDiff> {
     let options = ChangedPagesOptions { base: base.map(str::to_owned) };
     let changes = client.list_changed_pages(tenant, branch, &options).await?;
-    let base = Snapshot { client, tenant, branch: base.unwrap_or(branch), lsn: changes.base_lsn };
-    let head = Snapshot { client, tenant, branch, lsn: changes.lsn };
+    let base =
+        Snapshot { client, tenant, branch: base.unwrap_or(branch), lsn: changes.base_lsn, limit };
+    let head = Snapshot { client, tenant, branch, lsn: changes.lsn, limit };
     let (base_schema, head_schema) = try_join!(read_schema(base), read_schema(head))?;
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
     let mut diff = BranchDiff { schema, tables: Vec::new() };
@@ -54,7 +58,7 @@ pub async fn diff_sqlite_branch(
             read_rows(head, pair[1].and(Some(&query)), &hasher)
         )?;
         diff.tables.extend(
-            compare_rows(name, streams.into())
+            compare_rows(name, streams.into(), limit)
                 .await
                 .with_context(|| format!("in table {name:?}"))?,
         );

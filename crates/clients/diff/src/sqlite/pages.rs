@@ -7,6 +7,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_sdk::{ApiClient, SqlStream};
 use pagefork_sqlite_format::varint::split_varint;
 
+use crate::MemoryLimit;
+
 pub(crate) const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
 pub(crate) const INDEX_LEAF: u8 = 10;
@@ -14,6 +16,8 @@ pub(crate) const TABLE_LEAF: u8 = 13;
 /// In a larger file, an overflow page can begin with the byte `INDEX_INTERIOR`.
 const MAX_PAGE_COUNT: u32 = (1 << 25) - 1;
 const MAX_TREE_DEPTH: usize = 20;
+/// An upper bound for an element of a set of page numbers.
+const SET_ENTRY_BYTES: usize = 32;
 const CONCURRENT_READ_COUNT: usize = 16;
 
 #[derive(Clone, Copy)]
@@ -22,6 +26,7 @@ pub(crate) struct Snapshot<'a> {
     pub tenant: &'a str,
     pub branch: &'a str,
     pub lsn: u64,
+    pub limit: MemoryLimit,
 }
 
 impl Snapshot<'_> {
@@ -55,7 +60,13 @@ impl<'a> PageReader<'a> {
         let header = snapshot.fetch_page(1).await?;
         let (page_size, page_count) = (read_u16(&header, 16)?, read_u32(&header, 28)?);
         let has_pointer_maps = read_u32(&header, 52)? != 0;
-        if page_size != header.len() || page_count > MAX_PAGE_COUNT || has_pointer_maps {
+        let has_large_freelist =
+            read_u32(&header, 36)? as usize * SET_ENTRY_BYTES >= snapshot.limit.max_bytes;
+        if page_size != header.len()
+            || page_count > MAX_PAGE_COUNT
+            || has_pointer_maps
+            || has_large_freelist
+        {
             return Ok(None);
         }
         let (mut free_pages, mut trunk_number) = (HashSet::new(), read_u32(&header, 32)?);
@@ -64,6 +75,7 @@ impl<'a> PageReader<'a> {
                 free_pages.insert(trunk_number),
                 "the freelist repeats page_number={trunk_number}"
             );
+            snapshot.limit.check_size(free_pages.len() * SET_ENTRY_BYTES)?;
             let trunk = snapshot.fetch_page(trunk_number).await?;
             for index in 0..read_u32(&trunk, 4)? as usize {
                 free_pages.insert(read_u32(&trunk, 8 + 4 * index)?);
@@ -78,9 +90,17 @@ impl<'a> PageReader<'a> {
         page_number <= self.page_count && !self.free_pages.contains(&page_number)
     }
 
+    fn check_capacity(&self, added_count: usize) -> Result<()> {
+        self.snapshot
+            .limit
+            .check_size((self.pages.len() + added_count) * self.usable_bytes as usize)
+    }
+
     pub async fn prefetch_pages(&mut self, page_numbers: impl Iterator<Item = u32>) -> Result<()> {
         let snapshot = self.snapshot;
-        let reads = (page_numbers.filter(|&number| self.is_in_use(number)))
+        let page_numbers = Vec::from_iter(page_numbers.filter(|&number| self.is_in_use(number)));
+        self.check_capacity(page_numbers.len())?;
+        let reads = (page_numbers.into_iter())
             .map(|number| async move { anyhow::Ok((number, snapshot.fetch_page(number).await?)) });
         let pages: Vec<_> =
             stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await?;
@@ -89,6 +109,7 @@ impl<'a> PageReader<'a> {
     }
 
     pub async fn read_page(&mut self, page_number: u32) -> Result<&[u8]> {
+        self.check_capacity(0)?;
         Ok(match self.pages.entry(page_number) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(self.snapshot.fetch_page(page_number).await?),

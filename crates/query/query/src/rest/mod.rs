@@ -9,6 +9,7 @@ mod branches;
 mod bulk_purge;
 mod changed_pages;
 mod cluster_metrics;
+mod diff;
 mod error;
 mod history;
 mod idempotency;
@@ -61,8 +62,9 @@ use utoipa_axum::{
     routes,
 };
 
+pub use self::diff::{DiffFunction, DiffJob, DiffResult};
 use self::error::RestError;
-pub(crate) use self::{audit_queue::AuditQueue, routing::get_published_url};
+pub(crate) use self::{audit_queue::AuditQueue, diff::DiffRunner, routing::get_published_url};
 use crate::{console, readiness::Readiness};
 
 pub(crate) struct RestState {
@@ -73,6 +75,7 @@ pub(crate) struct RestState {
     pub client: Client,
     pub authenticator: Authenticator,
     pub audit_queue: Arc<AuditQueue>,
+    pub diff_runner: Arc<DiffRunner>,
     pub engine: SqliteEngine,
     pub postgres: PostgresService,
     /// Without a trailing slash.
@@ -118,6 +121,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::read_page))
         .routes(routes!(transfer::import_database, transfer::export_database))
         .routes(routes!(history::list_history))
+        .routes(routes!(diff::diff_branch))
         .routes(routes!(changed_pages::list_changed_pages))
         .routes(routes!(nodes::get_cluster_status))
         .routes(routes!(nodes::drain_node, nodes::cancel_drain))

@@ -1,11 +1,14 @@
 //! `pagefork branch diff`.
 
+use std::pin::pin;
+
 use anyhow::{Result, ensure};
-use pagefork_diff::{
-    BranchDiff, SchemaChange, TableChange, diff_postgres_databases, diff_sqlite_branch,
-};
+use futures_util::future::{pending, select};
+use pagefork_diff::{MemoryLimit, diff_postgres_databases, diff_sqlite_branch};
 use pagefork_postgres_transfer::select_database;
-use pagefork_sdk::{ApiClient, Branch, is_postgres_url};
+use pagefork_sdk::{
+    ApiClient, Branch, BranchDiff, DiffOptions, SchemaChange, TableChange, is_postgres_url,
+};
 use pagefork_sqlite_transfer::run_until_signal;
 
 use super::{
@@ -35,7 +38,11 @@ pub struct DiffCommand {
 impl DiffCommand {
     /// Returns whether the exit status must report a difference.
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<bool> {
-        let diff = self.compute_diff(client).await?;
+        let options =
+            DiffOptions { base: self.base, schema_only: self.schema_only, database: self.database };
+        let (names, interruption) = ((&*self.tenant, &*self.branch), run_until_signal(pending()));
+        let diff =
+            compute_diff(client, names, options, MemoryLimit::UNLIMITED, interruption).await?;
         let mut lines = Vec::from_iter(diff.schema.iter().flat_map(format_schema_change));
         lines.extend(diff.tables.iter().map(|TableChange { name, inserted_rows, updated_rows, deleted_rows }| {
             format!("Rows of {name}: {inserted_rows} inserted, {updated_rows} updated, {deleted_rows} deleted")
@@ -44,31 +51,33 @@ impl DiffCommand {
         output.print_message(&diff, if lines.is_empty() { "No differences." } else { &text })?;
         Ok(self.exit_code && !lines.is_empty())
     }
+}
 
-    async fn compute_diff(&self, client: &ApiClient) -> Result<BranchDiff> {
-        let (tenant, database) = (&self.tenant, self.database.as_deref());
-        let branch = client.get_branch(tenant, &self.branch).await?;
-        if !is_postgres_url(&branch.url) {
-            ensure!(database.is_none(), "--database applies only to a PostgreSQL tenant");
-            return diff_sqlite_branch(
-                client,
-                tenant,
-                &branch.name,
-                self.base.as_deref(),
-                self.schema_only,
-            )
-            .await;
-        }
-        let compare_with = async |base: &Branch| {
-            let [base_url, url] = [base, &branch].map(|it| select_database(&it.url, database));
-            run_until_signal(diff_postgres_databases(client, &base_url, &url, self.schema_only))
-                .await
-        };
-        let fork_point = PositionOptions { lsn: Some(branch.fork_lsn), timestamp: None };
-        match &self.base {
-            Some(base) => compare_with(&client.get_branch(tenant, base).await?).await,
-            None => run_at_position(client, tenant, &branch, fork_point, compare_with).await,
-        }
+/// Fails with the error of `interruption`, but only after it has deleted its temporary fork.
+pub async fn compute_diff(
+    client: &ApiClient,
+    (tenant, branch): (&str, &str),
+    DiffOptions { base, schema_only, database }: DiffOptions,
+    limit: MemoryLimit,
+    interruption: impl Future<Output = Result<BranchDiff>>,
+) -> Result<BranchDiff> {
+    let branch = client.get_branch(tenant, branch).await?;
+    if !is_postgres_url(&branch.url) {
+        ensure!(database.is_none(), "only a PostgreSQL tenant has a database to select");
+        let diff =
+            diff_sqlite_branch(client, tenant, &branch.name, base.as_deref(), schema_only, limit);
+        return select(Box::pin(diff), pin!(interruption)).await.factor_first().0;
+    }
+    let compare_with = async |base: &Branch| {
+        let [base_url, url] =
+            [base, &branch].map(|it| select_database(&it.url, database.as_deref()));
+        let diff = diff_postgres_databases(client, &base_url, &url, schema_only, limit);
+        select(Box::pin(diff), pin!(interruption)).await.factor_first().0
+    };
+    let fork_point = PositionOptions { lsn: Some(branch.fork_lsn), timestamp: None };
+    match &base {
+        Some(base) => compare_with(&client.get_branch(tenant, base).await?).await,
+        None => run_at_position(client, tenant, &branch, fork_point, compare_with).await,
     }
 }
 

@@ -3,7 +3,7 @@
 mod audit;
 mod backup;
 mod branch;
-mod branch_diff;
+pub mod branch_diff;
 mod branch_purge;
 mod branch_run;
 mod branch_tree;

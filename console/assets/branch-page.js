@@ -1,0 +1,62 @@
+// The page with one branch's data: its tables, its diff and a SQL editor.
+
+import { findBranch } from "./api.js";
+import { createElement, createEmptyState, formatRoute } from "./components.js";
+import { createField } from "./dialog.js";
+import { createDiffView } from "./diff-view.js";
+import { createOutput, isPostgresBranch } from "./sql-results.js";
+import { createSqlView } from "./sql-view.js";
+import { createTablesView } from "./tables-view.js";
+
+export const DATA_TABS = [
+  { id: "tables", title: "Tables", createView: createTablesView },
+  { id: "diff", title: "Diff", createView: createDiffView },
+  { id: "sql", title: "SQL", createView: createSqlView },
+];
+
+/** @type {Map<string, string>} The PostgreSQL database that was last chosen in each tenant. */
+const selectedDatabases = new Map();
+
+/** @param {string} tenant @param {string} branchName @param {string} [currentId] */
+export function createDataNavigation(tenant, branchName, currentId) {
+  const tabs = currentId ? [{ id: "branches", title: "Details" }, ...DATA_TABS] : DATA_TABS;
+  const links = tabs.map(({ id, title }) => {
+    const href = formatRoute("tenants", tenant, id, branchName);
+    return createElement("a", { href, ariaCurrent: id === currentId ? "page" : null }, title);
+  });
+  return createElement("nav", { ariaLabel: "Branch" }, ...links);
+}
+
+export function createMissingBranchState() {
+  return createEmptyState(
+    "This branch does not exist",
+    "It may have been deleted or have expired. To keep the fork of a failed run, use ",
+    createElement("code", "", "branch run --keep-on-failure"),
+  );
+}
+
+/**
+ * @param {string} tenant @param {string} branchName
+ * @param {(typeof DATA_TABS)[number]} tab @param {AbortSignal} pageSignal
+ */
+export function createDataView(tenant, branchName, tab, pageSignal) {
+  const page = createOutput(pageSignal);
+  /** @param {AbortSignal} signal */
+  const createContent = async (signal) => {
+    const branch = await findBranch(tenant, branchName, signal);
+    if (!branch) return [createMissingBranchState()];
+    const database = (isPostgresBranch(branch) && selectedDatabases.get(tenant)) || "";
+    const input = createElement("input", { value: database, placeholder: "Default" });
+    input.onchange = () => {
+      selectedDatabases.set(tenant, input.value);
+      // Removing the focused input inside its own event would repeat the event.
+      window.setTimeout(() => page.loadContent(createContent));
+    };
+    return [
+      isPostgresBranch(branch) && createElement("div", "controls", createField("Database", input)),
+      tab.createView({ tenant, branch, database }, signal),
+    ];
+  };
+  page.loadContent(createContent);
+  return page.element;
+}

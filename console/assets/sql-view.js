@@ -1,0 +1,68 @@
+// An editor that runs SQL on a branch.
+
+import { findBranch } from "./api.js";
+import { createButton, createElement, createErrorMessage } from "./components.js";
+import { createField } from "./dialog.js";
+import { formatCount } from "./format.js";
+import { createOutput, createResultTable, runSql } from "./sql-results.js";
+
+const MAX_SHOWN_ROW_COUNT = 1000;
+const HINT = "Ctrl+Enter runs it. Each run has its own session.";
+
+/** @type {Map<string, string>} The text of each tenant's editor, until the user signs out. */
+export const drafts = new Map();
+
+/** @param {import("./sql-results.js").SqlResult} result */
+function describeResult(result) {
+  const { columns, rows, rowCount, summary } = result;
+  if (columns.length === 0) return [createElement("p", "", summary)];
+  const suffix = rowCount > rows.length ? `, of which ${formatCount(rows.length)} are shown` : "";
+  const text = createElement("p", "", `Rows: ${formatCount(rowCount)}${suffix}`);
+  return [text, createResultTable("Result", result)];
+}
+
+/** @param {import("./sql-results.js").SqlTarget} target @param {string} sql @param {AbortSignal} signal */
+async function fetchResults(target, sql, signal) {
+  const branch = await findBranch(target.tenant, target.branch.name, signal);
+  if (branch?.id !== target.branch.id || branch.tenant_id !== target.branch.tenant_id) {
+    throw new Error("The branch was deleted or created again. No SQL was sent.");
+  }
+  const { results, hasOpenTransaction } = await runSql(target, sql, MAX_SHOWN_ROW_COUNT, signal);
+  return [
+    hasOpenTransaction && createErrorMessage("The transaction had no COMMIT, and was rolled back."),
+    ...results.flatMap(describeResult),
+  ];
+}
+
+/** @param {import("./sql-results.js").SqlTarget} target @param {AbortSignal} viewSignal */
+export function createSqlView(target, viewSignal) {
+  const output = createOutput(viewSignal);
+  const editor = createElement("textarea", { rows: 8, spellcheck: false, autocapitalize: "off" });
+  editor.value = drafts.get(target.tenant) ?? "";
+  editor.oninput = () => drafts.set(target.tenant, editor.value);
+  let controller = new AbortController();
+  const runScript = async () => {
+    if (!cancelButton.disabled || !editor.value.trim()) return;
+    controller = new AbortController();
+    setRunning(true);
+    await output.loadContent((signal) =>
+      fetchResults(target, editor.value, AbortSignal.any([signal, controller.signal])),
+    );
+    setRunning(false);
+  };
+  const runButton = createButton("Run", runScript, "primary");
+  const cancelButton = createButton("Cancel", () =>
+    controller.abort(new Error("The run was cancelled. Its changes may have been applied.")),
+  );
+  const setRunning = (/** @type {boolean} */ isRunning) => {
+    runButton.ariaDisabled = String(isRunning);
+    cancelButton.disabled = !isRunning;
+  };
+  setRunning(false);
+  editor.onkeydown = (event) => {
+    if (event.key === "Enter" && !event.repeat && (event.ctrlKey || event.metaKey)) runScript();
+  };
+  const buttons = createElement("div", "controls", runButton, cancelButton);
+  const field = createField("Statements", editor, HINT);
+  return createElement("div", "sections", field, buttons, output.element);
+}
