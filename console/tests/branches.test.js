@@ -247,7 +247,11 @@ declareBrowserTest("reset to the branch's own past, and never to a namesake", as
   await selectBranch(page, "dev");
   await page.locator(".properties").getByText("base ← main").waitFor();
   await page.getByText("History").click();
-  await page.getByRole("row", { name: new RegExp(`^schema change .* ${oldLsn} \\d+$`) }).waitFor();
+  await page
+    .getByRole("row", {
+      name: new RegExp(`^schema change .* ${oldLsn} Fork at LSN ${oldLsn} .* \\d+$`),
+    })
+    .waitFor();
   await openDialog(page, "Reset");
   assert.equal(await page.getByLabel("Source").inputValue(), "base");
   await page.getByLabel("Position").selectOption("time");

@@ -63,22 +63,22 @@ declareBrowserTest("identify the parent by its ID", async (page) => {
 });
 
 declareBrowserTest("report a missing, an expired and an already protected branch", async (page) => {
-  const token = await createTenant("stale");
-  await createBranch("stale", "ci/run-9");
-  await signIn(page, token, "#/tenants/stale/branches/absent");
+  const token = await createTenant("outdated");
+  await createBranch("outdated", "ci/run-9");
+  await signIn(page, token, "#/tenants/outdated/branches/absent");
   await page.getByText("--keep-on-failure").waitFor();
   await page.getByRole("searchbox").fill("ci~run-9");
   const detailsResponse = page.waitForResponse("**/branches/ci~run-9");
   await page.keyboard.press("Enter");
   await detailsResponse;
-  await callApi("PATCH", "/v1/tenants/stale/branches/ci~run-9", { protected: true });
+  await callApi("PATCH", "/v1/tenants/outdated/branches/ci~run-9", { protected: true });
   await page.getByRole("button", { name: "Protect", exact: true }).click();
   await page.getByText("is already protected").waitFor();
 
-  await createBranch("stale", "job", { ttl_seconds: 3600 });
-  await page.evaluate(() => location.assign("#/tenants/stale/branches/job"));
+  await createBranch("outdated", "job", { ttl_seconds: 3600 });
+  await page.evaluate(() => location.assign("#/tenants/outdated/branches/job"));
   await waitForSelection(page, "job");
-  await callApi("DELETE", "/v1/tenants/stale/branches/job");
+  await callApi("DELETE", "/v1/tenants/outdated/branches/job");
   await page.clock.setFixedTime(Date.now() + 7_200_000);
   await page.getByText("This branch no longer exists").waitFor();
 });

@@ -31,7 +31,7 @@ declareBrowserTest("sign in, keep the route across a reload, and sign out", asyn
 declareBrowserTest("show a tenant token its tenant, until it is revoked", async (page) => {
   await signIn(page, await createTenant("owner"), "#/cluster");
   await waitForSelection(page, "main");
-  assert.deepEqual(await page.getByRole("link").allTextContents(), [
+  assert.deepEqual(await page.locator("main > nav, header").getByRole("link").allTextContents(), [
     "Branches",
     "Deleted",
     "Usage",

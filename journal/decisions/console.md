@@ -35,6 +35,21 @@ The cost is that such a page is built on one of the query node's runtime threads
 why the maximum is not higher and the default stays 1,000. Only the two list routes have the compression layer, so forks and
 SQL do not pay for it, and no response that holds a token is compressed.
 
+## SQL and diffs
+
+| Option for SQL on PostgreSQL | Result |
+|---|---|
+| A REST route that returns rows as JSON | The query node would buffer rows of up to 1 GB, and need its own limits and cancellation. Not built |
+| **The wire protocol in a WebSocket** | Chosen. The node relays 16 KiB at a time to its ordinary login, and the browser's client has about 150 lines |
+
+| Option for the diff | Result |
+|---|---|
+| A port of the comparison to JavaScript | A second copy of the B-tree logic, and no REST route |
+| The command's code, through the node's own TCP port | Its certificate need not name loopback |
+| **The command's code, through in-process streams** | Chosen. The caller's token and quotas apply unchanged. It needed only a memory limit, and a limit of running comparisons |
+
+Undoing a reset through **Undelete** still makes the restored copy the branch's parent. The catalog does not record which branch a restored timeline came from, so the dialog says so.
+
 ## What was wrong at first
 
 - A selected branch that turned out to be deleted lost its row, and the selection moved to the next. Among expired CI branches

@@ -8,6 +8,7 @@ mod local_connector;
 mod node_load;
 mod postgres_tunnel;
 mod readiness;
+mod request_routing;
 mod rest;
 mod server;
 mod shutdown;

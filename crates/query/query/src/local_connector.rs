@@ -8,7 +8,8 @@ use hyper_util::rt::TokioIo;
 use pagefork_hrana::HranaService;
 use pagefork_postgres::PostgresService;
 use tokio::{io::DuplexStream, runtime::Handle};
-use tower::ServiceExt;
+
+use crate::request_routing::route_request;
 
 const BUFFER_BYTES: usize = 64 * 1024;
 
@@ -42,9 +43,6 @@ impl LocalConnector {
     }
 
     async fn handle_request(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
-        match HranaService::serves_path(request.uri().path()) {
-            true => Ok(self.hrana.handle_request(request.map(Body::new)).await),
-            false => self.router.clone().oneshot(request).await,
-        }
+        Ok(route_request(&self.hrana, &self.router, request.map(Body::new)).await)
     }
 }

@@ -37,11 +37,11 @@ use tokio::{
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
-use tower::ServiceExt;
 
 use crate::{
     limited_input::{HeaderAllowance, LimitedInput},
     postgres_tunnel::ClientIp,
+    request_routing::route_request,
     shutdown::ShutdownState,
     timeout_body::TimeoutBody,
     tls::{Protocol, accept_stream},
@@ -225,13 +225,7 @@ async fn serve_connection(
         async move {
             slot.set_owner(server.identify_owner(request.headers()).await);
             let is_http_10 = request.version() == Version::HTTP_10;
-            let mut response = match HranaService::serves_path(request.uri().path()) {
-                true => server.hrana.handle_request(request).await,
-                false => {
-                    let request = crate::rest::expand_slash_substitutes(request);
-                    router.clone().oneshot(request).await.unwrap_or_else(|never| match never {})
-                }
-            };
+            let mut response = route_request(&server.hrana, router, request).await;
             if is_http_10 && response.body().size_hint().exact().is_none() {
                 has_undelimited_body.store(true, Relaxed);
                 set_linger(Some(Duration::ZERO))?;

@@ -56,6 +56,7 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("GET /v1/tenants/{tenant}/branches", AnyToken, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/changed-pages", Owner, ""),
+    ("GET /v1/tenants/{tenant}/branches/{branch}/diff", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/history", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/pages/{page_number}", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/database", Owner, ""),

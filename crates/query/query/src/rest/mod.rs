@@ -36,7 +36,6 @@ use std::sync::{Arc, LazyLock};
 
 use axum::{
     Router,
-    extract::Request,
     http::{Method, StatusCode, Uri, header},
     middleware,
     response::IntoResponse,
@@ -141,19 +140,6 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
         .with_state(state)
-}
-
-/// A path can have `~` for the `/` of a branch name, because a proxy that removes a prefix decodes `%2F`.
-pub(crate) fn expand_slash_substitutes(mut request: Request) -> Request {
-    let (path, query) = (request.uri().path(), request.uri().query());
-    if path.starts_with("/v1/tenants/") && path.contains('~') {
-        let query = query.map(|query| format!("?{query}")).unwrap_or_default();
-        // A path that becomes too long keeps its `~`, which no valid name has.
-        if let Ok(uri) = (path.replace('~', "%2F") + &query).parse() {
-            *request.uri_mut() = uri;
-        }
-    }
-    request
 }
 
 /// Get this document
