@@ -69,7 +69,11 @@ pub async fn copy_without_original_values(major_version: u8) -> TestResult {
     )
     .await;
     let admin_token = fixture.cluster.get_description().admin_token;
-    run_script(&fixture, &admin_token, "pagefork tenant create copy --template acme").await;
+    // The signal arrives while the new tenant's data directory is initialized.
+    let script = "pagefork tenant create copy --template acme &
+        until pagefork tenant show copy; do :; done; kill $!; wait $! && exit 1
+        pagefork tenant create copy --template acme";
+    run_script(&fixture, &admin_token, script).await;
 
     for (tenant, branch, row_count) in
         [(TENANT, "detached", 500), (TENANT, "schema", 0), ("copy", "main", 500)]

@@ -23,5 +23,5 @@ pub use branch_copy::{BranchCopy, copy_sqlite_branch};
 pub use export::{ExportFormat, export_to_file, export_to_writer, write_output_file};
 pub use import::{Import, ImportSource};
 pub use progress::create_progress_bar;
-pub use signals::run_until_signal;
+pub use signals::{SignalListener, run_until_signal};
 pub use summary::TransferSummary;

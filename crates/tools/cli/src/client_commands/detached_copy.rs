@@ -5,7 +5,7 @@ use pagefork_postgres_transfer::copy_postgres_branch;
 use pagefork_sdk::{
     ApiClient, Branch, CreateBranchRequest, CreateTenantRequest, CreatedTenant, is_postgres_url,
 };
-use pagefork_sqlite_transfer::{BranchCopy, copy_sqlite_branch, run_until_signal};
+use pagefork_sqlite_transfer::{BranchCopy, SignalListener, copy_sqlite_branch};
 use pagefork_types::{MAIN_BRANCH, validate_branch_name};
 
 use super::{
@@ -28,16 +28,20 @@ pub async fn create_detached_branch(
     }
     // The fork gives all databases one position, and lets a `fork` token read its parent.
     let source_request = CreateBranchRequest { parent, lsn, timestamp, ..Default::default() };
+    let signals = SignalListener::new()?;
     let copy_source = async |source: &Branch| {
         let fill_target = async |target: &Branch| {
-            copy_branch(BranchCopy {
-                client,
-                source_tenant: tenant,
-                source,
-                target_tenant: tenant,
-                target,
-                is_schema_only,
-            })
+            copy_branch(
+                signals,
+                BranchCopy {
+                    client,
+                    source_tenant: tenant,
+                    source,
+                    target_tenant: tenant,
+                    target,
+                    is_schema_only,
+                },
+            )
             .await?;
             let parent = Some(target.name.clone());
             let request = CreateBranchRequest {
@@ -71,19 +75,23 @@ pub async fn create_tenant_from_template(
         "--engine differs from the engine of template {template_name:?}"
     );
     request.postgres_version = request.postgres_version.or(template.postgres_version);
+    let signals = SignalListener::new()?;
     let copy_source = async |source: &Branch| {
         let created = client.create_tenant(&request).await?;
         let copy = async {
             let (source_tenant, target_tenant) = (template_name, &request.name);
             let target = &client.get_branch(target_tenant, MAIN_BRANCH).await?;
-            copy_branch(BranchCopy {
-                client,
-                source_tenant,
-                source,
-                target_tenant,
-                target,
-                is_schema_only: false,
-            })
+            copy_branch(
+                signals,
+                BranchCopy {
+                    client,
+                    source_tenant,
+                    source,
+                    target_tenant,
+                    target,
+                    is_schema_only: false,
+                },
+            )
             .await
         };
         if let Err(error) = copy.await {
@@ -104,10 +112,12 @@ pub async fn create_tenant_from_template(
         .await
 }
 
-async fn copy_branch(copy: BranchCopy<'_>) -> Result<()> {
+async fn copy_branch(signals: SignalListener, copy: BranchCopy<'_>) -> Result<()> {
     let print_progress = |message: &str| eprintln!("{}", escape_text(message));
     match is_postgres_url(&copy.source.url) {
-        true => run_until_signal(Box::pin(copy_postgres_branch(&copy, print_progress))).await,
-        false => run_until_signal(Box::pin(copy_sqlite_branch(&copy))).await,
+        true => {
+            signals.run_until_signal(Box::pin(copy_postgres_branch(&copy, print_progress))).await
+        }
+        false => signals.run_until_signal(Box::pin(copy_sqlite_branch(&copy))).await,
     }
 }
