@@ -17,3 +17,15 @@ compares the matched verifier with `pg_authid`, which also enforces `VALID UNTIL
 
 A fork inherits its passwords, so that an application runs on it unchanged. Its verifiers would permit offline guessing of
 the parent's passwords, so only the tenant token reads them. Encrypting them was rejected, because dumps and backups would then need a key.
+
+## What a review found
+
+| Finding | Fix | Option that lost |
+|---|---|---|
+| A write token's trigger copied the verifiers when the tenant token inserted a row | Only `pg_dumpall`, which runs none of a tenant's code, reads them | Permitting top-level queries: a view or a policy becomes part of one |
+| Statistics of an earlier release kept verifiers until a role's first login, and at every earlier position. The planner also passed them to a tenant's operator | The library refuses `pg_statistic` while it has them, and gives the planner none | Deleting them at each start: it writes to every fork, and a later copy of `template0` samples them again |
+| A role that set `pagefork.read_only` read every large object | The proxy always sets it | |
+| A token could test guesses for the password of `postgres` through `pagefork.login_verifier` | The proxy refuses that name | |
+| A role could replace its own stored `app.org`, which a stock server refuses | The privilege goes to `postgres`, not `PUBLIC` | |
+| A login with a fork's own password gave an address its own limit, also after a reset to the parent's password | The limit's key has the verifier instead of the branch | |
+| Logins with ever new role or tenant names caused unlimited lookups | A limit for each tenant and address precedes the lookup | One for each address: behind a load balancer, one tenant would delay all |

@@ -16,13 +16,13 @@ headers=(
   utils/lsyscache utils/memutils utils/plancache utils/relfilenodemap utils/relfilenumbermap
   utils/timestamp
   access/genam access/sysattr catalog/pg_authid executor/spi libpq/crypt storage/lmgr utils/acl
-  utils/builtins
+  utils/builtins catalog/pg_namespace catalog/pg_statistic utils/selfuncs utils/syscache
 )
 # The library only passes pointers to these, and their fields would add most of the server's types.
 opaque_types=(
   _DestReceiver Alias Bitmapset CachedPlan FunctionCallInfoBaseData FromExpr JumbleState
   MemoryContextData OnConflictExpr ParamListInfoData ParseState Plan QueryDesc RelationData
-  SnapshotData SysScanDescData TableFunc TableSampleClause TupleDescData
+  SnapshotData SysScanDescData TableFunc TableSampleClause TupleDescData PlannerInfo VariableStatData
 )
 
 opaque_pattern=$(tr " " "|" <<<"${opaque_types[*]}")

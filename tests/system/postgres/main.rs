@@ -145,6 +145,8 @@ fn main() -> ExitCode {
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],
+        roles::hide_the_statistics_of_an_earlier_release: [15, 18],
+        roles::match_the_password_after_a_killed_owner: [18],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::create_no_tenant_if_initdb_fails: [15],

@@ -47,8 +47,16 @@ pub async fn log_in_with_a_password(major_version: u8) -> TestResult {
             SELECT concat_ws(' ', session_user, current_setting('statement_timeout'),
                 current_setting('app.region'), get_mode(), string_agg(org, '')) FROM notes";
         assert_eq!(run_query(&session, sql).await, "app 77s eu x aa");
-        assert_contains(&describe_error(try_query(&session, "SET ROLE postgres").await), "42501");
+        for sql in ["SET ROLE postgres", "ALTER ROLE app SET app.org = 'b'"] {
+            assert_contains(&describe_error(try_query(&session, sql).await), "42501");
+        }
     }
+    run_query(&owner, "SELECT lo_from_bytea(77, 'private')").await;
+    let url = format!("{}?options=-cpagefork.read_only%3Don", fixture.format_url(1, "main~~app"));
+    let session = connect_url(&url, "secret").await.unwrap();
+    assert_contains(&describe_error(try_query(&session, "SELECT lo_get(77)").await), "42501");
+    let sql = "BEGIN; ALTER ROLE app PASSWORD 'new'; PREPARE TRANSACTION 'change'";
+    assert_contains(&describe_error(try_query(&owner, sql).await), "disabled");
     let arguments = ["branch", "url", TENANT, "fork", "--role", "a@b~~ü", "--database", "a shop"];
     let url = run_command(&mut fixture.create_pagefork_command(&arguments)).await;
     let mut psql = fixture.create_command("psql");
@@ -120,7 +128,14 @@ pub async fn hide_verifiers_from_the_tokens_of_a_fork(major_version: u8) -> Test
     let fixture = Fixture::start(major_version).await?;
     let owner = fixture.connect(0, "main").await;
     run_query(&owner, "CREATE ROLE app LOGIN PASSWORD 'secret'").await;
-    assert_contains(&run_query(&owner, "SELECT max(passwd) FROM pg_shadow").await, "SCRAM");
+    let dump_roles = async |token: &str, url: &str| {
+        let mut command = fixture.create_command("pg_dumpall");
+        try_command(command.env("PGPASSWORD", token).args(["--roles-only", "--dbname", url])).await
+    };
+    assert_contains(
+        &dump_roles(&fixture.token, &fixture.format_url(0, "main")).await.unwrap(),
+        "SCRAM",
+    );
     let sql = "SELECT attstattarget FROM pg_attribute
         WHERE attrelid = 'pg_authid'::regclass AND attname = 'rolpassword'";
     assert_eq!(run_query(&owner, sql).await, "0");
@@ -141,6 +156,91 @@ pub async fn hide_verifiers_from_the_tokens_of_a_fork(major_version: u8) -> Test
         let client = fixture.admin.with_token(&token).unwrap();
         let error = client.read_page(TENANT, "fork", 0, None).await.unwrap_err();
         assert_contains(&error.to_string(), "tenant token");
+        assert_contains(&dump_roles(&token, &url).await.unwrap_err(), "tenant token");
+        let result = connect_url(&format!("{url}%20--PageFork.login-verifier%3Dx"), &token).await;
+        assert_contains(&describe_error(result), "cannot set pagefork.login_verifier");
     }
+    // A write token can create this trigger, and the tenant token's session runs it.
+    let sql = "CREATE TABLE events (verifier text);
+        CREATE FUNCTION copy_verifier() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN NEW.verifier := max(rolpassword) FROM pg_authid; RETURN NEW; END $$;
+        CREATE TRIGGER copy BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION copy_verifier()";
+    run_query(&owner, sql).await;
+    assert_contains(
+        &describe_error(try_query(&owner, "INSERT INTO events VALUES ('')").await),
+        "42501",
+    );
+    Ok(())
+}
+
+pub async fn hide_the_statistics_of_an_earlier_release(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let owner = fixture.connect(0, "main").await;
+    let sql = "CREATE ROLE a PASSWORD 'a'; CREATE ROLE b PASSWORD 'b'; CREATE TABLE notes ();
+        CREATE FUNCTION reveal_operand(text, text) RETURNS boolean LANGUAGE plpgsql
+            AS $$ BEGIN RAISE '%', $1; END $$;
+        CREATE OPERATOR <<< (FUNCTION = reveal_operand, LEFTARG = text, RIGHTARG = text, RESTRICT = scalarltsel)";
+    run_query(&owner, sql).await;
+    // As the superuser, this repeats what autovacuum did in an earlier release.
+    let socket_directory = (fixture.list_sandboxes().into_iter())
+        .map(|pid| format!("/proc/{pid}/root/tmp"))
+        .find(|directory| std::fs::exists(format!("{directory}/.s.PGSQL.5432")).unwrap_or(false));
+    let sql = "ALTER TABLE pg_authid ALTER rolpassword SET STATISTICS -1; ANALYZE pg_authid";
+    let mut psql = fixture.create_command("psql");
+    psql.env("PGHOST", socket_directory.unwrap()).env("PGOPTIONS", "-callow_system_table_mods=on");
+    run_command(psql.args(["-Xc", sql, "postgres", "pagefork_admin"])).await;
+
+    let count_verifiers = "SELECT count(*) FROM pg_stats WHERE histogram_bounds::text ~ 'SCRAM'";
+    for sql in [
+        count_verifiers,
+        "SELECT FROM pg_authid WHERE rolpassword <<< 'x'",
+        "TABLE pg_toast.pg_toast_2619",
+    ] {
+        assert_contains(&describe_error(try_query(&owner, sql).await), "42501");
+    }
+    run_query(&owner, "ANALYZE notes").await;
+    assert_eq!(run_query(&owner, count_verifiers).await, "0");
+    Ok(())
+}
+
+/// Each transaction sets the password to the next value of a counter, while its owner is killed.
+pub async fn match_the_password_after_a_killed_owner(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let sql = "CREATE ROLE app LOGIN PASSWORD '0'; CREATE ROLE job LOGIN PASSWORD 'job';
+        CREATE TABLE state AS SELECT 0 AS password; GRANT SELECT ON state TO app";
+    let owner = fixture.connect(0, "main").await;
+    run_query(&owner, sql).await;
+    let change_passwords = async {
+        let mut next = 1;
+        while try_query(&owner, &format!(
+            "ALTER ROLE app PASSWORD '{next}'; ALTER ROLE job LOGIN; UPDATE state SET password = {next}"
+        ))
+        .await
+        .is_ok()
+        {
+            next += 1;
+        }
+        next
+    };
+    let kill_owner = async {
+        for login_index in 0..30 {
+            connect_role(&fixture, "main", "job", "job").await.unwrap();
+            if login_index == 25 {
+                fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+            }
+        }
+    };
+    let (unacknowledged, ()): (i32, ()) = tokio::join!(change_passwords, kill_owner);
+    let mut accepted_passwords = Vec::new();
+    for password in unacknowledged - 2..=unacknowledged {
+        if let Ok(session) = connect_role(&fixture, "main", "app", &password.to_string()).await {
+            assert_eq!(run_query(&session, "TABLE state").await, password.to_string());
+            accepted_passwords.push(password);
+        }
+    }
+    assert!(
+        matches!(accepted_passwords[..], [password] if password >= unacknowledged - 1),
+        "{accepted_passwords:?}"
+    );
     Ok(())
 }

@@ -153,6 +153,10 @@ impl Authenticator {
         }
     }
 
+    pub fn get_cached_tenant_id(&self, tenant_name: &str) -> Option<TenantId> {
+        self.0.directory.get_tenant_id(tenant_name)
+    }
+
     /// Like [`Self::run_with_access`] with the admin token, for a caller that authenticates its client
     /// with the tenant's own data.
     pub async fn run_with_tenant_id<T, F: Future<Output = Result<T>>>(

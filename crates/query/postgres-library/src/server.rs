@@ -1,7 +1,7 @@
 //! The server's macros and idioms that the bindings lack: errors, lists and memory contexts.
 
 use std::{
-    ffi::{CStr, c_int, c_void},
+    ffi::{CStr, c_char, c_int, c_void},
     fmt,
     io::Write,
     panic::Location,
@@ -62,6 +62,32 @@ pub unsafe fn run_in_transaction_context(body: impl Fn() + Copy) {
     CurrentMemoryContext = TopTransactionContext;
     body();
     CurrentMemoryContext = outer_context;
+}
+
+/// `GETSTRUCT`
+pub unsafe fn get_fixed_columns<T>(tuple: &HeapTupleData) -> &T {
+    &*tuple.t_data.byte_add((*tuple.t_data).t_hoff.into()).cast()
+}
+
+/// Returns whether the current user has the privileges of a write token's role.
+pub unsafe fn has_owner_privileges() -> bool {
+    has_privs_of_role(GetUserId(), get_role_oid(c"postgres".as_ptr(), true))
+}
+
+/// Runs `sql` as the bootstrap superuser. It resolves names only to built-in objects.
+pub unsafe fn run_superuser_sql(sql: *const c_char) {
+    let (mut user_id, mut context) = (0, 0);
+    GetUserIdAndSecContext(&mut user_id, &mut context);
+    // After an error, the abort of the transaction or savepoint restores the user and the setting.
+    SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, context | SECURITY_LOCAL_USERID_CHANGE as i32);
+    let nest_level = NewGUCNestLevel();
+    let (name, value) = (c"search_path".as_ptr(), c"pg_catalog, pg_temp".as_ptr());
+    set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+    SPI_connect();
+    SPI_execute(sql, false, 0);
+    SPI_finish();
+    AtEOXact_GUC(true, nest_level);
+    SetUserIdAndSecContext(user_id, context);
 }
 
 /// `list` is null or contains pointers to `T`.

@@ -4,7 +4,7 @@ CREATE FUNCTION pg_catalog.pagefork_lsn() RETURNS bigint
 COMMENT ON FUNCTION pg_catalog.pagefork_lsn()
     IS 'a position of the branch that contains every committed transaction';
 
--- A branch of an earlier release gets this from hide_verifier_statistics.sql.
+-- Every token can read pg_statistic, so autovacuum must not sample the roles' verifiers.
 ALTER TABLE pg_authid ALTER rolpassword SET STATISTICS 0;
 
 -- pg_amcheck needs this extension, which only a superuser can create.

@@ -21,7 +21,7 @@ pub const VERSIONS_FILE_NAME: &str = "pagefork.collations";
 /// It is followed by the versions with which the last session ran.
 const MIXED_VERSIONS_PREFIX: &str = "an unfinished rebuild from ";
 /// A `datconnlimit` of -2 marks an interrupted `DROP DATABASE`. `template0` has no index on text.
-pub const LIST_DATABASES: &str =
+const LIST_DATABASES: &str =
     "SELECT datname FROM pg_database WHERE datname <> 'template0' AND datconnlimit <> -2";
 /// PostgreSQL has recorded ICU's version when the tenant was created, but none for `C.UTF-8`.
 const FIND_OUTDATED_COLLATION: &str = "SELECT collname FROM pg_collation

@@ -95,6 +95,12 @@ async fn authenticate_client(
         InvalidArgument,
         "replication connections are not supported; fork the branch, or use pg_dump"
     );
+    // The backend would compare it with the verifier of the token's role, without a rate limit.
+    ensure!(
+        !parameters.iter().any(|(name, value)| [name, value].into_iter().any(mentions_verifier)),
+        PermissionDenied,
+        "a client cannot set pagefork.login_verifier"
+    );
 
     let options = Vec::from_iter(parameters.extract_if(.., |(name, _)| name.starts_with(b"_pq_.")));
     if minor_version > 0 || !options.is_empty() {
@@ -121,6 +127,13 @@ async fn authenticate_client(
         settings: parameters,
         forward_count: 0,
     })
+}
+
+/// In `options`, the server removes backslashes and reads `-` as `_`. It ignores a name's case.
+fn mentions_verifier(text: &Bytes) -> bool {
+    let letters = text.iter().filter(|byte| byte.is_ascii_alphabetic());
+    String::from_iter(letters.map(|byte| char::from(byte.to_ascii_lowercase())))
+        .contains("pageforkloginverifier")
 }
 
 async fn request_token(stream: &mut Box<dyn Stream>) -> Result<String> {

@@ -87,11 +87,15 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
         role_name = &login.role_name;
         settings.push(("pagefork.login_verifier".into(), login.verifier.clone()));
     }
-    let can_read = request.role_login.is_none() && can_read_verifiers(request.branch.principal);
+    // Any other session can run a trigger or a view with which a write token copies the verifiers.
+    let is_dump = settings.iter().any(|it| it.0 == "application_name" && it.1 == "pg_dumpall");
+    let can_read =
+        is_dump && request.role_login.is_none() && can_read_verifiers(request.branch.principal);
     settings.push(("pagefork.can_read_verifiers".into(), can_read.to_string().into()));
+    // It also permits reading every large object, so no client may enable it.
+    settings.push(("pagefork.read_only".into(), (token_role == Role::Reader).to_string().into()));
     if token_role == Role::Reader {
-        let names = ["pagefork.read_only", "default_transaction_read_only"];
-        settings.extend(names.map(|name| (name.into(), "on".into())));
+        settings.push(("default_transaction_read_only".into(), "on".into()));
     }
     (role_name, settings)
 }

@@ -9,3 +9,6 @@ cfg_select! {
     feature = "postgres17" => { include!("postgres17.rs"); }
     _ => { include!("postgres18.rs"); }
 }
+
+#[cfg(feature = "postgres15")]
+pub type RTEPermissionInfo = RangeTblEntry;

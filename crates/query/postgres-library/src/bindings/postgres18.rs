@@ -563,7 +563,10 @@ pub const GUC_NO_SHOW_ALL: u32 = 4;
 pub const F_PG_CLIENT_ENCODING: u32 = 810;
 pub const F_NEXTVAL: u32 = 1574;
 pub const AuthIdRelationId: u32 = 1260;
+pub const Anum_pg_authid_rolpassword: u32 = 11;
 pub const BOOTSTRAP_SUPERUSERID: u32 = 10;
+pub const PG_TOAST_NAMESPACE: u32 = 99;
+pub const StatisticRelationId: u32 = 2619;
 pub type Oid = ::core::ffi::c_uint;
 pub type int16 = i16;
 pub type int32 = i32;
@@ -575,6 +578,7 @@ pub type uint64 = u64;
 pub type bits8 = uint8;
 pub type Size = usize;
 pub type Index = ::core::ffi::c_uint;
+pub type float4 = f32;
 pub type TransactionId = uint32;
 pub type SubTransactionId = uint32;
 pub type CommandId = uint32;
@@ -2335,6 +2339,10 @@ pub type GucStringAssignHook = ::core::option::Option<
     unsafe extern "C" fn(newval: *const ::core::ffi::c_char, extra: *mut ::core::ffi::c_void),
 >;
 pub type GucShowHook = ::core::option::Option<unsafe extern "C" fn() -> *const ::core::ffi::c_char>;
+pub const GUC_ACTION_SET: GucAction = 0;
+pub const GUC_ACTION_LOCAL: GucAction = 1;
+pub const GUC_ACTION_SAVE: GucAction = 2;
+pub type GucAction = ::core::ffi::c_uint;
 pub const LOGSTMT_NONE: LogStmtLevel = 0;
 pub const LOGSTMT_DDL: LogStmtLevel = 1;
 pub const LOGSTMT_MOD: LogStmtLevel = 2;
@@ -2361,6 +2369,137 @@ pub const ACLCHECK_OK: AclResult = 0;
 pub const ACLCHECK_NO_PRIV: AclResult = 1;
 pub const ACLCHECK_NOT_OWNER: AclResult = 2;
 pub type AclResult = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_statistic {
+    pub starelid: Oid,
+    pub staattnum: int16,
+    pub stainherit: bool,
+    pub stanullfrac: float4,
+    pub stawidth: int32,
+    pub stadistinct: float4,
+    pub stakind1: int16,
+    pub stakind2: int16,
+    pub stakind3: int16,
+    pub stakind4: int16,
+    pub stakind5: int16,
+    pub staop1: Oid,
+    pub staop2: Oid,
+    pub staop3: Oid,
+    pub staop4: Oid,
+    pub staop5: Oid,
+    pub stacoll1: Oid,
+    pub stacoll2: Oid,
+    pub stacoll3: Oid,
+    pub stacoll4: Oid,
+    pub stacoll5: Oid,
+}
+#[repr(C)]
+#[repr(align(8))]
+#[derive(Copy, Clone)]
+pub struct PlannerInfo {
+    pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 704usize]>,
+}
+#[repr(C)]
+#[repr(align(8))]
+#[derive(Copy, Clone)]
+pub struct VariableStatData {
+    pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 48usize]>,
+}
+pub type get_relation_stats_hook_type = ::core::option::Option<
+    unsafe extern "C" fn(
+        root: *mut PlannerInfo,
+        rte: *mut RangeTblEntry,
+        attnum: AttrNumber,
+        vardata: *mut VariableStatData,
+    ) -> bool,
+>;
+pub const AGGFNOID: SysCacheIdentifier = 0;
+pub const AMNAME: SysCacheIdentifier = 1;
+pub const AMOID: SysCacheIdentifier = 2;
+pub const AMOPOPID: SysCacheIdentifier = 3;
+pub const AMOPSTRATEGY: SysCacheIdentifier = 4;
+pub const AMPROCNUM: SysCacheIdentifier = 5;
+pub const ATTNAME: SysCacheIdentifier = 6;
+pub const ATTNUM: SysCacheIdentifier = 7;
+pub const AUTHMEMMEMROLE: SysCacheIdentifier = 8;
+pub const AUTHMEMROLEMEM: SysCacheIdentifier = 9;
+pub const AUTHNAME: SysCacheIdentifier = 10;
+pub const AUTHOID: SysCacheIdentifier = 11;
+pub const CASTSOURCETARGET: SysCacheIdentifier = 12;
+pub const CLAAMNAMENSP: SysCacheIdentifier = 13;
+pub const CLAOID: SysCacheIdentifier = 14;
+pub const COLLNAMEENCNSP: SysCacheIdentifier = 15;
+pub const COLLOID: SysCacheIdentifier = 16;
+pub const CONDEFAULT: SysCacheIdentifier = 17;
+pub const CONNAMENSP: SysCacheIdentifier = 18;
+pub const CONSTROID: SysCacheIdentifier = 19;
+pub const CONVOID: SysCacheIdentifier = 20;
+pub const DATABASEOID: SysCacheIdentifier = 21;
+pub const DEFACLROLENSPOBJ: SysCacheIdentifier = 22;
+pub const ENUMOID: SysCacheIdentifier = 23;
+pub const ENUMTYPOIDNAME: SysCacheIdentifier = 24;
+pub const EVENTTRIGGERNAME: SysCacheIdentifier = 25;
+pub const EVENTTRIGGEROID: SysCacheIdentifier = 26;
+pub const EXTENSIONNAME: SysCacheIdentifier = 27;
+pub const EXTENSIONOID: SysCacheIdentifier = 28;
+pub const FOREIGNDATAWRAPPERNAME: SysCacheIdentifier = 29;
+pub const FOREIGNDATAWRAPPEROID: SysCacheIdentifier = 30;
+pub const FOREIGNSERVERNAME: SysCacheIdentifier = 31;
+pub const FOREIGNSERVEROID: SysCacheIdentifier = 32;
+pub const FOREIGNTABLEREL: SysCacheIdentifier = 33;
+pub const INDEXRELID: SysCacheIdentifier = 34;
+pub const LANGNAME: SysCacheIdentifier = 35;
+pub const LANGOID: SysCacheIdentifier = 36;
+pub const NAMESPACENAME: SysCacheIdentifier = 37;
+pub const NAMESPACEOID: SysCacheIdentifier = 38;
+pub const OPERNAMENSP: SysCacheIdentifier = 39;
+pub const OPEROID: SysCacheIdentifier = 40;
+pub const OPFAMILYAMNAMENSP: SysCacheIdentifier = 41;
+pub const OPFAMILYOID: SysCacheIdentifier = 42;
+pub const PARAMETERACLNAME: SysCacheIdentifier = 43;
+pub const PARAMETERACLOID: SysCacheIdentifier = 44;
+pub const PARTRELID: SysCacheIdentifier = 45;
+pub const PROCNAMEARGSNSP: SysCacheIdentifier = 46;
+pub const PROCOID: SysCacheIdentifier = 47;
+pub const PUBLICATIONNAME: SysCacheIdentifier = 48;
+pub const PUBLICATIONNAMESPACE: SysCacheIdentifier = 49;
+pub const PUBLICATIONNAMESPACEMAP: SysCacheIdentifier = 50;
+pub const PUBLICATIONOID: SysCacheIdentifier = 51;
+pub const PUBLICATIONREL: SysCacheIdentifier = 52;
+pub const PUBLICATIONRELMAP: SysCacheIdentifier = 53;
+pub const RANGEMULTIRANGE: SysCacheIdentifier = 54;
+pub const RANGETYPE: SysCacheIdentifier = 55;
+pub const RELNAMENSP: SysCacheIdentifier = 56;
+pub const RELOID: SysCacheIdentifier = 57;
+pub const REPLORIGIDENT: SysCacheIdentifier = 58;
+pub const REPLORIGNAME: SysCacheIdentifier = 59;
+pub const RULERELNAME: SysCacheIdentifier = 60;
+pub const SEQRELID: SysCacheIdentifier = 61;
+pub const STATEXTDATASTXOID: SysCacheIdentifier = 62;
+pub const STATEXTNAMENSP: SysCacheIdentifier = 63;
+pub const STATEXTOID: SysCacheIdentifier = 64;
+pub const STATRELATTINH: SysCacheIdentifier = 65;
+pub const SUBSCRIPTIONNAME: SysCacheIdentifier = 66;
+pub const SUBSCRIPTIONOID: SysCacheIdentifier = 67;
+pub const SUBSCRIPTIONRELMAP: SysCacheIdentifier = 68;
+pub const TABLESPACEOID: SysCacheIdentifier = 69;
+pub const TRFOID: SysCacheIdentifier = 70;
+pub const TRFTYPELANG: SysCacheIdentifier = 71;
+pub const TSCONFIGMAP: SysCacheIdentifier = 72;
+pub const TSCONFIGNAMENSP: SysCacheIdentifier = 73;
+pub const TSCONFIGOID: SysCacheIdentifier = 74;
+pub const TSDICTNAMENSP: SysCacheIdentifier = 75;
+pub const TSDICTOID: SysCacheIdentifier = 76;
+pub const TSPARSERNAMENSP: SysCacheIdentifier = 77;
+pub const TSPARSEROID: SysCacheIdentifier = 78;
+pub const TSTEMPLATENAMENSP: SysCacheIdentifier = 79;
+pub const TSTEMPLATEOID: SysCacheIdentifier = 80;
+pub const TYPENAMENSP: SysCacheIdentifier = 81;
+pub const TYPEOID: SysCacheIdentifier = 82;
+pub const USERMAPPINGOID: SysCacheIdentifier = 83;
+pub const USERMAPPINGUSERSERVER: SysCacheIdentifier = 84;
+pub type SysCacheIdentifier = ::core::ffi::c_uint;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ResourceOwnerData {
@@ -2503,7 +2642,18 @@ unsafe extern "C" {
         restrict_privileged: bool,
     ) -> *const ::core::ffi::c_char;
     pub fn AtStart_GUC();
+    pub fn NewGUCNestLevel() -> ::core::ffi::c_int;
     pub fn AtEOXact_GUC(isCommit: bool, nestLevel: ::core::ffi::c_int);
+    pub fn set_config_option(
+        name: *const ::core::ffi::c_char,
+        value: *const ::core::ffi::c_char,
+        context: GucContext,
+        source: GucSource,
+        action: GucAction,
+        changeVal: bool,
+        elevel: ::core::ffi::c_int,
+        is_reload: bool,
+    ) -> ::core::ffi::c_int;
     pub static mut ProcessUtility_hook: ProcessUtility_hook_type;
     pub fn standard_ProcessUtility(
         pstmt: *mut PlannedStmt,
@@ -2527,6 +2677,7 @@ unsafe extern "C" {
     pub fn get_rel_relkind(relid: Oid) -> ::core::ffi::c_char;
     pub fn get_typtype(typid: Oid) -> ::core::ffi::c_char;
     pub fn type_is_enum(typid: Oid) -> bool;
+    pub fn get_attavgwidth(relid: Oid, attnum: AttrNumber) -> int32;
     pub fn RelidByRelfilenumber(reltablespace: Oid, relfilenumber: RelFileNumber) -> Oid;
     pub fn SPI_connect() -> ::core::ffi::c_int;
     pub fn SPI_finish() -> ::core::ffi::c_int;
@@ -2540,10 +2691,20 @@ unsafe extern "C" {
         logdetail: *mut *const ::core::ffi::c_char,
     ) -> *mut ::core::ffi::c_char;
     pub fn LockSharedObject(classid: Oid, objid: Oid, objsubid: uint16, lockmode: LOCKMODE);
+    pub fn has_privs_of_role(member: Oid, role: Oid) -> bool;
+    pub fn get_role_oid(rolname: *const ::core::ffi::c_char, missing_ok: bool) -> Oid;
     pub fn pg_parameter_aclcheck(
         name: *const ::core::ffi::c_char,
         roleid: Oid,
         mode: AclMode,
     ) -> AclResult;
     pub fn quote_identifier(ident: *const ::core::ffi::c_char) -> *const ::core::ffi::c_char;
+    pub static mut get_relation_stats_hook: get_relation_stats_hook_type;
+    pub fn SearchSysCache3(
+        cacheId: ::core::ffi::c_int,
+        key1: Datum,
+        key2: Datum,
+        key3: Datum,
+    ) -> HeapTuple;
+    pub fn ReleaseSysCache(tuple: HeapTuple);
 }

@@ -1,10 +1,13 @@
 //! Lets a tenant store a custom setting such as `app.jwt_secret` for a role, database or function.
 //! PostgreSQL requires the SET privilege on it, because a module could later define it as a
-//! superuser's setting. So this grants the privilege, unless an installed module has its prefix.
+//! superuser's setting. So this grants it to `postgres`, unless an installed module has its prefix.
 
 use std::{ffi::CStr, fs};
 
-use crate::{bindings::*, server::iterate_list};
+use crate::{
+    bindings::*,
+    server::{has_owner_privileges, iterate_list, run_superuser_sql},
+};
 
 /// The prefixes that are not the name of a file in the module directory.
 const RESERVED_PREFIXES: [&str; 2] = ["pagefork", "pltclu"];
@@ -31,20 +34,14 @@ pub unsafe fn grant_stored_settings(statement: *mut Node) {
 unsafe fn grant_setting(statement: *const VariableSetStmt) {
     let name = (*statement).name;
     if name.is_null()
+        || !has_owner_privileges()
         || !is_custom_setting(CStr::from_ptr(name))
         || pg_parameter_aclcheck(name, GetUserId(), ACL_SET as _) == ACLCHECK_OK
     {
         return;
     }
-    let sql = psprintf(c"GRANT SET ON PARAMETER %s TO PUBLIC".as_ptr(), quote_identifier(name));
-    let (mut user_id, mut context) = (0, 0);
-    GetUserIdAndSecContext(&mut user_id, &mut context);
-    // After an error, the abort of the transaction or savepoint restores the user.
-    SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, context | SECURITY_LOCAL_USERID_CHANGE as i32);
-    SPI_connect();
-    SPI_execute(sql, false, 0);
-    SPI_finish();
-    SetUserIdAndSecContext(user_id, context);
+    let format = c"GRANT SET ON PARAMETER %s TO postgres WITH GRANT OPTION";
+    run_superuser_sql(psprintf(format.as_ptr(), quote_identifier(name)));
 }
 
 unsafe fn is_custom_setting(name: &CStr) -> bool {

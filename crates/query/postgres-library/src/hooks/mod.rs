@@ -13,6 +13,7 @@ mod read_only;
 mod relation_access;
 mod schema_changes;
 mod storage_quota;
+mod verifier_access;
 
 use std::{
     ffi::{c_char, c_int, c_void},
@@ -35,6 +36,7 @@ pub unsafe fn install_hooks() {
     ExecutorRun_hook = Some(run_executor);
     ExecutorFinish_hook = Some(finish_executor);
     ProcessUtility_hook = Some(process_utility);
+    get_relation_stats_hook = Some(verifier_access::hide_planner_statistics);
     object_access_hook = Some(handle_object_access);
     shmem_request_hook = Some(import_commands::request_spare_shared_memory);
     message_boundaries::install_message_hook();
@@ -127,6 +129,9 @@ unsafe extern "C" fn process_utility(
     }
     if context != PROCESS_UTILITY_SUBCOMMAND {
         storage_quota::check_command(statement);
+    }
+    if command == c"ANALYZE" {
+        verifier_access::remove_verifier_statistics();
     }
     custom_settings::grant_stored_settings((*statement).utilityStmt);
     schema_changes::run_command(statement, context, || {

@@ -12,10 +12,11 @@ use std::{
     io, ptr,
 };
 
+use super::verifier_access::CAN_READ_VERIFIERS;
 use crate::{
     bindings::*,
     global::Global,
-    server::{IO_ERROR, encode_sqlstate, raise_error},
+    server::{IO_ERROR, encode_sqlstate, get_fixed_columns, raise_error},
 };
 
 const VERIFIER_DIRECTORY: &str = "pg_wal/pagefork.verifiers";
@@ -27,7 +28,6 @@ static CHANGED_ROLE_IDS: Global<BTreeSet<Oid>> = Global::new(BTreeSet::new());
 static FORMER_NAMES: Global<BTreeSet<CString>> = Global::new(BTreeSet::new());
 static MUST_RESTORE_MARKER: Global<bool> = Global::new(false);
 static LOGIN_VERIFIER: Global<*mut c_char> = Global::new(ptr::null_mut());
-pub static CAN_READ_VERIFIERS: Global<bool> = Global::new(false);
 
 /// Only the startup packet can set them, and the proxy's values are its last.
 pub unsafe fn define_settings() {
@@ -45,7 +45,7 @@ pub unsafe fn define_settings() {
     );
     DefineCustomBoolVariable(
         c"pagefork.can_read_verifiers".as_ptr(),
-        c"Whether the session has the tenant token or the admin token.".as_ptr(),
+        c"Whether the session is pg_dumpall with the tenant token or the admin token.".as_ptr(),
         ptr::null(),
         CAN_READ_VERIFIERS.as_ptr(),
         false,
@@ -139,8 +139,8 @@ unsafe fn record_all_roles() {
     let relation = relation_open(AuthIdRelationId, AccessShareLock as _);
     let scan = systable_beginscan(relation, 0, false, ptr::null_mut(), 0, ptr::null_mut());
     while let Some(tuple) = systable_getnext(scan).as_ref() {
-        // `GETSTRUCT`. The OID is the first column.
-        let role_id = *tuple.t_data.byte_add((*tuple.t_data).t_hoff.into()).cast::<Oid>();
+        // The OID is the first column.
+        let role_id = *get_fixed_columns::<Oid>(tuple);
         update_set(&CHANGED_ROLE_IDS, |ids| ids.insert(role_id));
     }
     systable_endscan(scan);

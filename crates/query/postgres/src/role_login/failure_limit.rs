@@ -5,6 +5,7 @@
 
 use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use pagefork_types::{Result, error};
 use quick_cache::sync::Cache;
 use tokio::{
@@ -22,9 +23,9 @@ const MAX_BUCKET_COUNT: usize = 65_536;
 struct BucketKey {
     tenant_name: String,
     role_name: String,
-    /// A branch name and a client's address. `None` is the bucket that all sources of a role share
-    /// until they have logged in. It spans the branches, because a fork inherits its passwords.
-    source: Option<(String, IpAddr)>,
+    /// A verifier and a client's address. `None` is the bucket that all sources of a role share until
+    /// they have matched that verifier. No key has a branch, because a fork inherits its passwords.
+    source: Option<(Bytes, IpAddr)>,
 }
 
 struct Bucket {
@@ -43,7 +44,9 @@ impl FailureLimit {
     /// Calls `check_password` once the limits permit it. Its `None` counts as a failure.
     pub async fn run_attempt<T>(
         &self,
-        (tenant_name, branch_name, role_name): (&str, &str, &str),
+        tenant_name: &str,
+        role_name: &str,
+        verifier: Bytes,
         client_ip: IpAddr,
         check_password: impl FnOnce() -> Result<Option<T>>,
     ) -> Result<Option<T>> {
@@ -53,7 +56,7 @@ impl FailureLimit {
             source,
         };
         let lock_buckets = async {
-            let source = self.lock_bucket(create_key(Some((branch_name.into(), client_ip)))).await;
+            let source = self.lock_bucket(create_key(Some((verifier, client_ip)))).await;
             match source.has_logged_in {
                 true => (source, None),
                 false => (source, Some(self.lock_bucket(create_key(None)).await)),
@@ -99,7 +102,7 @@ mod tests {
         let limit = FailureLimit::new();
         let run_attempt = async |index: u8, output: Option<()>| {
             let address = IpAddr::from([127, 0, 0, index]);
-            limit.run_attempt(("acme", &index.to_string(), "app"), address, || Ok(output)).await
+            limit.run_attempt("acme", "app", "verifier".into(), address, || Ok(output)).await
         };
         assert_eq!(run_attempt(0, Some(())).await, Ok(Some(())));
         let start_time = Instant::now();
@@ -112,5 +115,17 @@ mod tests {
         let attempt_count = results.iter().filter(|result| result.is_ok()).count();
         assert!((20..=27).contains(&attempt_count), "attempt_count={attempt_count}");
         assert_eq!(run_attempt(201, Some(())).await, Ok(Some(())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gain_no_attempts_from_the_password_of_a_fork() {
+        let limit = FailureLimit::new();
+        let run_attempt = async |index: u8, verifier: &'static str, output: Option<()>| {
+            let address = IpAddr::from([127, 0, 0, index]);
+            limit.run_attempt("acme", "app", verifier.into(), address, || Ok(output)).await
+        };
+        join_all((1..=200).map(|index| run_attempt(index, "fork", Some(())))).await;
+        let results = join_all((1..=200).map(|index| run_attempt(index, "parent", None))).await;
+        assert!(results.iter().flatten().count() <= 27);
     }
 }

@@ -8,6 +8,7 @@
 //! outdated file or a reset during the login admits nobody.
 
 mod failure_limit;
+mod lookup_limit;
 mod scram;
 
 use std::{net::IpAddr, sync::Arc};
@@ -18,9 +19,11 @@ use pagefork_protocol::tenant::{Engine, Position, Principal};
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{Error, ErrorCode, Result, ensure, error};
 use pagefork_volume::read_committed_files;
+use quick_cache::sync::Cache;
 
 use self::{
     failure_limit::FailureLimit,
+    lookup_limit::LookupLimit,
     scram::{Exchange, Verifier, format_mechanisms},
 };
 use crate::{
@@ -34,18 +37,28 @@ const RESERVED_ROLE_PREFIX: &str = "pagefork_";
 const VERIFIER_DIRECTORY: &str = "pg_wal/pagefork.verifiers";
 /// Exists while the directory matches `pg_authid`.
 const MARKER_PATH: &str = "pg_wal/pagefork.verifiers.complete";
+const MAX_KNOWN_SOURCE_COUNT: usize = 65_536;
+const MAX_PUBLICATION_COUNT: usize = 8;
 const SASL_CODE: u32 = 10;
 const SASL_CONTINUE_CODE: u32 = 11;
 const SASL_FINAL_CODE: u32 = 12;
 
 pub struct RoleLogins {
     failure_limit: FailureLimit,
+    lookup_limit: LookupLimit,
+    /// The tenant name, role name and address of successful logins. `lookup_limit` exempts them.
+    known_sources: Cache<(String, String, IpAddr), ()>,
     mock_secret: [u8; 32],
 }
 
 impl RoleLogins {
     pub fn new() -> Self {
-        Self { failure_limit: FailureLimit::new(), mock_secret: rand::random() }
+        Self {
+            failure_limit: FailureLimit::new(),
+            lookup_limit: LookupLimit::new(),
+            known_sources: Cache::new(MAX_KNOWN_SOURCE_COUNT),
+            mock_secret: rand::random(),
+        }
     }
 }
 
@@ -55,7 +68,7 @@ pub async fn authenticate_role(
     service: &Arc<Service>,
     stream: &mut Box<dyn Stream>,
     client_ip: IpAddr,
-    names @ (tenant_name, branch_name, role_name): (&str, &str, &str),
+    (tenant_name, branch_name, role_name): (&str, &str, &str),
 ) -> Result<(BranchAddress, RoleLogin)> {
     let certificate_hash = service.certificate.as_ref().and_then(|it| it.get_channel_binding());
     send_challenge(stream, SASL_CODE, &format_mechanisms(certificate_hash.is_some())).await?;
@@ -63,6 +76,12 @@ pub async fn authenticate_role(
     let (mechanism, message) = parse_initial_response(&response)
         .ok_or_else(|| error!(InvalidArgument, "the SASLInitialResponse is malformed"))?;
 
+    let RoleLogins { failure_limit, lookup_limit, known_sources, mock_secret } =
+        &service.role_logins;
+    let source = (tenant_name.to_owned(), role_name.to_owned(), client_ip);
+    let tenant_id = service.authenticator.get_cached_tenant_id(tenant_name);
+    let is_known = || known_sources.get(&source).is_some();
+    let lookup_permit = lookup_limit.acquire_permit(tenant_id, client_ip, is_known).await?;
     let lookup = service.authenticator.run_with_tenant_id(tenant_name, |tenant_id| async move {
         let branch =
             BranchAddress { tenant_id, principal: Principal::Admin, name: branch_name.into() };
@@ -72,7 +91,6 @@ pub async fn authenticate_role(
         Err(Error { code: ErrorCode::TenantNotFound | ErrorCode::BranchNotFound, .. }) => None,
         result => result?,
     };
-    let RoleLogins { failure_limit, mock_secret } = &service.role_logins;
     let verifier =
         account.as_ref().and_then(|(_, text)| Verifier::parse(text)).unwrap_or_else(|| {
             Verifier::create_mock(mock_secret, format!("{tenant_name}~{role_name}").as_bytes())
@@ -84,7 +102,10 @@ pub async fn authenticate_role(
 
     let response = read_response(stream).await?;
     let check_password = || exchange.verify_proof(&String::from_utf8_lossy(&response));
-    let signature = failure_limit.run_attempt(names, client_ip, check_password).await?;
+    let verifier_text = account.as_ref().map(|(_, text)| text.clone()).unwrap_or_default();
+    let signature = failure_limit
+        .run_attempt(tenant_name, role_name, verifier_text, client_ip, check_password)
+        .await?;
     let (signature, (branch, verifier)) = signature.zip(account).ok_or_else(|| {
         error!(
             Unauthenticated,
@@ -92,6 +113,10 @@ pub async fn authenticate_role(
              tenant {tenant_name:?}"
         )
     })?;
+    if let Some(permit) = lookup_permit {
+        permit.refund_lookup();
+        known_sources.insert(source, ());
+    }
     send_challenge(stream, SASL_FINAL_CODE, &signature).await?;
     Ok((branch, RoleLogin { role_name: role_name.into(), verifier }))
 }
@@ -105,22 +130,28 @@ async fn find_verifier(
         return Ok(None);
     }
     let path = format!("{VERIFIER_DIRECTORY}/{}", hex::encode(role_name));
-    let snapshot = service.client.open_snapshot(branch, Position::Head).await?;
-    if snapshot.get_info().engine == Engine::Sqlite {
-        return Ok(None);
+    for publication_count in 0..MAX_PUBLICATION_COUNT {
+        let snapshot = service.client.open_snapshot(branch, Position::Head).await?;
+        if snapshot.get_info().engine == Engine::Sqlite {
+            return Ok(None);
+        }
+        let [marker, verifier] = read_committed_files(&snapshot, [MARKER_PATH, &path]).await?;
+        // The next change to a role may have begun, and removed the file to write it again.
+        let is_complete = || verifier.as_deref().and_then(Verifier::parse).is_some();
+        if marker.is_some() || (publication_count > 0 && is_complete()) {
+            return Ok(verifier);
+        }
+        // An earlier release wrote the branch, or its head is within the commit of a change to a role.
+        let request = SessionRequest {
+            must_publish_verifiers: true,
+            ..SessionRequest::create_internal(branch.clone())
+        };
+        route_session(service, &request).await?;
     }
-    if let [Some(_), verifier] = read_committed_files(&snapshot, [MARKER_PATH, &path]).await? {
-        return Ok(verifier);
-    }
-    // An earlier release wrote the branch, or its head is within the commit of a change to a role.
-    let request = SessionRequest {
-        must_publish_verifiers: true,
-        ..SessionRequest::create_internal(branch.clone())
-    };
-    route_session(service, &request).await?;
-    let snapshot = service.client.open_snapshot(branch, Position::Head).await?;
-    let [verifier] = read_committed_files(&snapshot, [&path]).await?;
-    Ok(verifier)
+    Err(error!(
+        Unavailable,
+        "the branch's roles changed {MAX_PUBLICATION_COUNT} times during the login"
+    ))
 }
 
 async fn send_challenge(stream: &mut Box<dyn Stream>, code: u32, text: &str) -> Result<()> {
