@@ -25,7 +25,7 @@ Restoring a backup of an empty tenant was the alternative. It would have needed 
 | Every attached branch was listed to the log each 250 ms | The response to the node's lease renewal lists the ownerships that have ended. After a leader change, the node checks all its branches once |
 | Every session looked its branch up each 3 s | Removed. A token's scope cannot lose a live branch, so the end of the ownership and the token's own check cover it |
 | Every forwarded session was renewed each 2 s | One request for each owner and partition lists their IDs |
-| Every session had a timer of 1 s for its token | One session of each token has it |
+| Every session had a timer of 1 s for its token | One task for each token has it. At first a session did, and one that was not polled delayed the revocation of the others |
 | Every instance had a timer of 500 ms for checkpoints | It starts with a commit of WAL |
 
 The list of ended ownerships is only a hint, which the node confirms. A missed entry would keep an instance running until its next statement.
@@ -35,6 +35,7 @@ The CPU that these changes save was not measured.
 
 A throwaway's instance stops after 5 s without a client, instead of 60 s. That saves memory, and costs a second start if a client returns.
 The stop is always clean. A kill would be cheaper, but sequences would then skip values whenever a test pauses for 5 s.
+They still do if the stop persists nothing, because the dirty pages are mostly the parent's.
 After a restart a throwaway keeps deferring its persist. Its replayed WAL then counts toward the 16 MiB limit, so that recovery stays bounded.
 
 ## Replacing a killed owner

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 
 /// The test executables that start no cluster of processes and run no long simulation.
 const FAST_TARGETS: [&str; 9] = [
-    "admin_lease",
+    "token_leases",
     "catalog",
     "connections",
     "disk",

@@ -22,7 +22,7 @@ from the controller every 5 s, and accepts the admin token for 60 s from the sta
 
 **Exempt.** Status and metrics, which an operator needs most in that outage. Also a PostgreSQL commit that began under the lease, because other sessions' commits wait behind its WAL.
 
-**Tests.** `crates/query/auth/tests/admin_lease.rs`, and `refuse_token_that_was_rotated_while_node_was_away` in `tests/system/api/access`.
+**Tests.** `crates/query/auth/tests/token_leases.rs`, and `refuse_token_that_was_rotated_while_node_was_away` in `tests/system/api/access`.
 
 **Cost.** One request for each query node every 5 s, and one atomic load and clock read for each check of a token.
 

@@ -62,6 +62,7 @@ fn main() -> ExitCode {
     let trials = list_trials![
         regression::match_local_server: [15],
         shutdown::finish_a_forwarded_session_before_stopping: [15],
+        shutdown::remove_the_directory_after_a_late_unmount: [15],
         shutdown::omit_a_draining_node_with_a_public_url: [15],
         access::refuse_tokens_without_access: [15],
         access::keep_read_token_from_writing: [15, 18],
@@ -189,6 +190,7 @@ fn main() -> ExitCode {
         storage_quota::cancel_running_statement_that_writes_only_wal: [18],
         storage_quota::count_and_keep_unlogged_rows_of_a_fork: [18],
         templates::share_neither_identifier_nor_data: [15, 18],
+        throwaways::keep_sequences_and_unlogged_rows_across_stops: [15, 18],
         throwaways::stop_early_and_restart_without_copying: [15, 18],
         unlogged::keep_rows_after_failed_start: [15, 18],
         unlogged::keep_rows_while_clients_reconnect: [15, 18],

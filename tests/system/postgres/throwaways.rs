@@ -8,6 +8,16 @@ use crate::{
     storage::{CREATE_LARGE_TABLE, get_mount_point},
 };
 
+async fn create_throwaway(fixture: &Fixture, lsn: u64) {
+    let request = CreateBranchRequest {
+        name: Some("job".into()),
+        lsn: Some(lsn),
+        ttl_seconds: Some(600),
+        ..CreateBranchRequest::default()
+    };
+    fixture.admin.create_branch(TENANT, &request).await.unwrap();
+}
+
 pub async fn stop_early_and_restart_without_copying(major_version: u8) -> TestResult {
     // A throwaway stops after 2 s.
     let arguments = ["--postgres-idle-timeout-seconds=24"];
@@ -17,13 +27,7 @@ pub async fn stop_early_and_restart_without_copying(major_version: u8) -> TestRe
     // A fork at the head waits for a checkpoint, so the throwaway replays only the update.
     fixture.fork_branch("main", "checkpointed", None).await;
     let update = "UPDATE items SET version = 1 WHERE id % 10 = 0; COMMIT; SELECT pagefork_lsn()";
-    let request = CreateBranchRequest {
-        name: Some("job".into()),
-        lsn: Some(run_query(&main, update).await.parse().unwrap()),
-        ttl_seconds: Some(600),
-        ..CreateBranchRequest::default()
-    };
-    fixture.admin.create_branch(TENANT, &request).await.unwrap();
+    create_throwaway(&fixture, run_query(&main, update).await.parse().unwrap()).await;
     fixture.fork_branch("main", "checkpointed-again", None).await;
 
     let get_written_bytes = async || fixture.admin.get_usage(TENANT).await.unwrap().written_bytes;
@@ -44,5 +48,54 @@ pub async fn stop_early_and_restart_without_copying(major_version: u8) -> TestRe
 
     run_and_wait_for_stop("CREATE UNLOGGED TABLE cache AS SELECT 7 AS value").await;
     assert_eq!(run_query(&fixture.connect(0, "job").await, "TABLE cache").await, "7");
+    Ok(())
+}
+
+/// Each round dirties more pages than a stop persists, unless it leaves unlogged data. Every third
+/// round ends with a kill of the owner instead.
+pub async fn keep_sequences_and_unlogged_rows_across_stops(major_version: u8) -> TestResult {
+    let arguments = ["--postgres-idle-timeout-seconds=3"];
+    let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
+    let main = fixture.connect(1, "main").await;
+    run_query(&main, "CREATE TABLE orders (id serial PRIMARY KEY)").await;
+    run_query(&main, "CREATE UNLOGGED TABLE cache (id serial PRIMARY KEY)").await;
+    let sql = "CREATE TABLE replayed AS SELECT sha512(id::text::bytea) FROM generate_series(1, 20000) AS id;
+        COMMIT; SELECT pagefork_lsn()";
+    create_throwaway(&fixture, run_query(&main, sql).await.parse().unwrap()).await;
+
+    let (mut last_order_id, mut expected_cache_ids) = (0, Vec::new());
+    for round in 1..=9 {
+        let session = fixture.connect(0, "job").await;
+        let order_id = run_query(&session, "INSERT INTO orders DEFAULT VALUES RETURNING id").await;
+        let order_id: u32 = order_id.parse().unwrap();
+        assert!(order_id > last_order_id, "round={round}, order_id={order_id}");
+        last_order_id = order_id;
+        assert_eq!(run_query(&session, "SELECT count(*) FROM orders").await, round.to_string());
+        let cache_ids =
+            run_query(&session, "SELECT string_agg(id::text, ',' ORDER BY id) FROM cache").await;
+        assert_eq!(cache_ids, expected_cache_ids.join(","), "round={round}");
+        match round {
+            1 => {}
+            5 => {
+                run_query(&session, "TRUNCATE cache RESTART IDENTITY").await;
+                expected_cache_ids.clear();
+            }
+            _ => {
+                run_query(&session, "INSERT INTO cache DEFAULT VALUES").await;
+                expected_cache_ids.push((expected_cache_ids.len() + 1).to_string());
+            }
+        }
+        if round % 3 == 0 {
+            fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+            fixture.cluster.start_node(fixture.get_node_id(0)).await.unwrap();
+            fixture.cluster.wait_until_serving().await.unwrap();
+            expected_cache_ids.clear();
+        } else {
+            let instance_count = fixture.read_metric("instances").await;
+            drop(session);
+            let has_stopped = async || fixture.read_metric("instances").await < instance_count;
+            wait_until(has_stopped, TEST_TIMEOUT).await;
+        }
+    }
     Ok(())
 }

@@ -11,7 +11,7 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{lookup::GetBranch, tenant::Principal};
 use pagefork_types::{Error, ErrorCode, MAIN_BRANCH, Result, TenantId};
 use tokio::{
-    sync::{Mutex, Notify, watch},
+    sync::watch,
     time::{self, Instant},
 };
 
@@ -25,21 +25,21 @@ pub(crate) struct RevocationStatus {
     tenant_id: TenantId,
     principal: Principal,
     state: watch::Sender<LookupState>,
-    /// Held by the one session that renews the confirmation for all sessions of the token.
-    renewal_lock: Mutex<()>,
-    refusal: Notify,
+    /// Has a receiver for each session that waits for a refusal.
+    refusals: watch::Sender<()>,
 }
 
 #[derive(Default)]
 struct LookupState {
     answer: Option<(Instant, Result<()>)>,
     is_running: bool,
+    has_renewal_task: bool,
 }
 
 impl RevocationStatus {
     pub fn new(cluster: Cluster, tenant_id: TenantId, principal: Principal) -> Self {
-        let (state, renewal_lock, refusal) = Default::default();
-        Self { cluster, tenant_id, principal, state, renewal_lock, refusal }
+        let (state, refusals) = Default::default();
+        Self { cluster, tenant_id, principal, state, refusals }
     }
 
     pub fn is_confirmed(&self, max_age: Duration) -> bool {
@@ -71,19 +71,38 @@ impl RevocationStatus {
         }
     }
 
-    /// Keeps the confirmation current until the token is refused. Only one of the callers has a timer.
+    /// Keeps the confirmation current until the token is refused. One task has the timer of all callers,
+    /// so that a caller that is not polled delays no other.
     pub async fn wait_for_refusal(self: &Arc<Self>) -> Error {
-        let mut renewal_guard = None;
+        let mut refusals = self.refusals.subscribe();
+        self.state.send_if_modified(|state| {
+            if !std::mem::replace(&mut state.has_renewal_task, true) {
+                tokio::spawn(self.clone().run_renewals());
+            }
+            false
+        });
         loop {
-            let refusal = self.refusal.notified();
             if let Err(error) = self.wait_for_answer(RENEWAL_AGE).await {
                 return error;
             }
-            tokio::select! {
-                biased;
-                () = refusal => {}
-                () = time::sleep(POLL_INTERVAL), if renewal_guard.is_some() => {}
-                guard = self.renewal_lock.lock(), if renewal_guard.is_none() => renewal_guard = Some(guard),
+            refusals.changed().await.expect("`self` has the sender");
+        }
+    }
+
+    async fn run_renewals(self: Arc<Self>) {
+        loop {
+            time::sleep(POLL_INTERVAL).await;
+            let mut has_sessions = false;
+            self.state.send_if_modified(|state| {
+                has_sessions = !self.refusals.is_closed();
+                state.has_renewal_task = has_sessions;
+                false
+            });
+            if !has_sessions {
+                return;
+            }
+            if !self.is_confirmed(RENEWAL_AGE) {
+                self.start_lookup();
             }
         }
     }
@@ -123,7 +142,7 @@ impl RevocationStatus {
             state.answer = answer.map(|answer| (start_time, answer)).or(state.answer.take());
         });
         if self.get_refusal().is_some() {
-            self.refusal.notify_waiters();
+            self.refusals.send_replace(());
         }
     }
 }

@@ -1,6 +1,6 @@
-//! The admin token on a query node that is cut off together with a log partition, in virtual time.
+//! Token leases on a query node whose log partition and controllers are mocks, in virtual time.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use pagefork_auth::{Authenticator, TenantGrant};
 use pagefork_membership::Cluster;
@@ -45,12 +45,15 @@ async fn start_controller(
 }
 
 /// The node learns of no rotation.
-async fn start_log_node(simulation: &Simulation) {
+async fn start_log_node(simulation: &Simulation, is_revoked: Arc<Mutex<bool>>) {
     let mut router = Router::default();
     router.add_route(TokenKeys::default(), async |keys, GetCachedTokenKeys| {
         Ok((keys.clone(), Some(keys.version)))
     });
-    router.add_route((), async |(), _: GetBranch| Err(error!(BranchNotFound, "main was deleted")));
+    router.add_route(is_revoked, async |is_revoked, _: GetBranch| match *is_revoked.lock() {
+        true => Err(error!(Unauthenticated, "the token was revoked")),
+        false => Err(error!(BranchNotFound, "main was deleted")),
+    });
     start_server(simulation, "log", router).await;
 }
 
@@ -78,7 +81,7 @@ async fn start_query_node(simulation: &Simulation, controller_name: &str) -> Aut
 fn refuse_a_rotated_admin_token_without_a_controller() {
     run_simulation(0, async |simulation| {
         let keys = Arc::default();
-        start_log_node(&simulation).await;
+        start_log_node(&simulation, Arc::default()).await;
         start_controller(&simulation, "connected", &keys).await;
         let failing_controller = start_controller(&simulation, "failing", &keys).await;
         let connected_node = start_query_node(&simulation, "connected").await;
@@ -111,5 +114,26 @@ fn refuse_a_rotated_admin_token_without_a_controller() {
         };
         let (tenant_token, _) = isolated_node.get_signer().create_tenant_token(grant, None);
         isolated_node.authenticate(Some(&tenant_token), "acme").await.unwrap();
+    });
+}
+
+/// A WebSocket does not poll its lease while a large message waits for the tenant's SQL quota.
+#[test]
+fn report_a_revocation_while_another_session_is_not_polled() {
+    run_simulation(0, async |simulation| {
+        let is_revoked = Arc::<Mutex<bool>>::default();
+        start_log_node(&simulation, is_revoked.clone()).await;
+        start_controller(&simulation, "controller", &Arc::default()).await;
+        let node = start_query_node(&simulation, "controller").await;
+        let token = node.get_signer().create_admin_token();
+        let leases = [(); 2].map(|()| node.create_lease(&token, TENANT_ID, Principal::Admin));
+        let mut stalled_session = pin!(leases[0].renew_until_invalid());
+        time::timeout(Duration::from_secs(10), &mut stalled_session).await.unwrap_err();
+        let mut session = pin!(leases[1].renew_until_invalid());
+        time::timeout(Duration::from_secs(10), &mut session).await.unwrap_err();
+
+        *is_revoked.lock() = true;
+        let error = time::timeout(Duration::from_secs(5), session).await.unwrap();
+        assert_eq!(error.code, ErrorCode::Unauthenticated);
     });
 }
