@@ -121,6 +121,15 @@ async fn normalize_the_path_and_query_of_an_event() {
 }
 
 #[tokio::test]
+async fn keep_serving_after_a_request_with_a_long_method() {
+    let cluster = start_cluster().await;
+    let method = Method::from_bytes(&[b'M'; 5000]).unwrap();
+    let response = cluster.client.send_raw(method, "/v1/tenants/acme", &[], "").await.unwrap();
+    assert_eq!(response.status, 405);
+    cluster.client.check_health().await.unwrap();
+}
+
+#[tokio::test]
 async fn limit_the_events_of_a_revoked_token() {
     let cluster = start_cluster().await;
     let admin = &cluster.client;

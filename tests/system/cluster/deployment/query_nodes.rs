@@ -7,7 +7,7 @@ use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
 
 use crate::deployment::support::*;
 
-async fn start_cluster(query_node_count: usize) -> TestCluster {
+pub async fn start_cluster(query_node_count: usize) -> TestCluster {
     TestCluster::start_with_config(BINARY_PATH, |config| {
         for role_config in [&mut config.controller, &mut config.log, &mut config.storage] {
             role_config.node_count = Some(1);
@@ -52,7 +52,7 @@ async fn direct_a_tenant_to_the_same_two_of_five_nodes() {
     wait_until(async || is_ready(&clients[index]).await, TEST_TIMEOUT).await;
 }
 
-async fn count_forwarded_requests(client: &ApiClient) -> u64 {
+pub async fn count_forwarded_requests(client: &ApiClient) -> u64 {
     let metrics = client.get_metrics().await.unwrap();
     let prefix = "pagefork_requests_forwarded_to_home_total ";
     metrics.lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse().unwrap()
