@@ -8,7 +8,6 @@ use std::{
 use futures_util::future::join_all;
 use pagefork_sdk::{ApiClient, ApiError, CreateBranchRequest, CreateTenantRequest, Value};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
-use pagefork_types::NodeId;
 
 use crate::deployment::query_nodes::{count_forwarded_requests, start_cluster};
 
@@ -19,7 +18,7 @@ struct Fixture {
     cluster: TestCluster,
     /// Of a node that is not one of the tenant's.
     client: ApiClient,
-    home_ids: Vec<NodeId>,
+    home_ids: Vec<u32>,
 }
 
 impl Fixture {
