@@ -47,6 +47,18 @@ Unequal machines and overload were not measured.
 
 The last two read less, but send all of a tenant's requests to one node until its report shows load, and then all to the next. They need a rule for tenants that exceed one node, which is not built.
 
+## Under faults
+
+A review ran inserts and reads through a forwarding node while the homes were killed, paused and stopped (`tests/system/cluster/deployment/home_nodes.rs`). No insert applied twice, and no read was stale.
+
+| Finding | Change |
+|---|---|
+| A healthy node answered reads with `outcome_unknown` when their home was killed or paused | It repeats a request that has only queries, as soon as the home fails a report |
+| An overloaded node placed every fork on an idle peer, although the log was the bottleneck | A peer without recent reads gets forks only within the placing node's limit. Their reads then give it a measurement. Separating the log's share of the delay was rejected, because a saturated node delays its own lookups too |
+| From 32 forks a second, a node of a small cluster named a peer, which a client behind a tunnel or a container's port cannot reach | It does so only in an overload. That gives up the 13% of storage reads above, which saved no CPU |
+| By the code, a stopping home could exit while peers still held its last report. The test did not reproduce it | It waits for that report to expire, and for the forwarded requests |
+| By the code, a dead storage replica had no latency, so hot ranges moved to it and were then read from another as uncached fallbacks | No range moves to a demoted replica |
+
 ## Deletions
 
 Each audited request created and removed a file, although most deletions turn out to need no event. Running requests now use slots of one file, which one task writes in batches.

@@ -50,6 +50,16 @@ struct DelaySamples {
     min_seconds: f64,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct ReadLoad {
+    /// The queueing delay divided by its target.
+    pub level: f64,
+    /// Whether a fork may be refused now or soon.
+    pub may_refuse_forks: bool,
+    /// Without recent reads, the other fields do not show a queue at the log.
+    pub has_reads: bool,
+}
+
 pub struct ForkAdmission {
     update_time: Instant,
     /// The update after a stall waits until this time, so that its interval includes the stalled reads.
@@ -67,6 +77,8 @@ pub struct ForkAdmission {
     typical_fork_count: f64,
     /// The moving average of the median tenant's queueing delay, divided by its target.
     load_level: f64,
+    /// Whether the last update had a sample.
+    had_samples: bool,
 }
 
 impl ForkAdmission {
@@ -82,6 +94,7 @@ impl ForkAdmission {
             fork_counts: FxHashMap::default(),
             typical_fork_count: 1.0,
             load_level: 0.0,
+            had_samples: false,
         }
     }
 
@@ -100,10 +113,13 @@ impl ForkAdmission {
         samples.min_seconds = samples.min_seconds.min(seconds);
     }
 
-    /// Returns the queueing delay divided by its target, and whether a fork may be refused now or soon.
-    pub fn measure_load(&mut self, now: Instant) -> (f64, bool) {
+    pub fn measure_load(&mut self, now: Instant) -> ReadLoad {
         self.update_rates(now);
-        (self.load_level, self.node_rate.has_pressure() || !self.tenant_rates.is_empty())
+        ReadLoad {
+            level: self.load_level,
+            may_refuse_forks: self.node_rate.has_pressure() || !self.tenant_rates.is_empty(),
+            has_reads: self.had_samples || !self.samples.is_empty(),
+        }
     }
 
     /// Returns whether the fork may proceed, and counts it if so.
@@ -139,6 +155,7 @@ impl ForkAdmission {
             return;
         }
         (self.update_time, self.deferred_update_time) = (now, None);
+        self.had_samples = !self.samples.is_empty();
         let seconds = interval.as_secs_f64();
         // A standing queue must not become part of the minimum. If a longer path is the cause of the pressure
         // instead, the limit falls until this condition holds.
@@ -284,10 +301,10 @@ mod tests {
                 "factor={factor} max_delay={:?}",
                 outcome.max_delay
             );
-            let (level, may_refuse_forks) = node.admission.measure_load(node.now);
+            let ReadLoad { level, may_refuse_forks, .. } = node.admission.measure_load(node.now);
             assert!(level > 0.5 && may_refuse_forks, "level={level}");
             node.run_load(&[100; 5], 5);
-            assert!(node.admission.measure_load(node.now).0 < 0.1);
+            assert!(node.admission.measure_load(node.now).level < 0.1);
             assert_eq!(node.run_load(&[190; 5], 10).refusal_count, 0);
         }
     }

@@ -15,7 +15,7 @@ mod token_bucket;
 
 pub use fair_queue::{FairQueue, Priority, QueueFull, QueueLimits};
 pub use fair_semaphore::{FairSemaphore, Permit, PermitRequest, SemaphoreConfig};
-pub use fork_admission::ForkAdmission;
+pub use fork_admission::{ForkAdmission, ReadLoad};
 pub use memory_queue::{
     MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId,
 };

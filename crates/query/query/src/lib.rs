@@ -172,13 +172,13 @@ pub async fn start_query_node(
         postgres: postgres.clone(),
         public_url,
         url_prefix,
-        homes,
+        homes: homes.clone(),
         registry,
         readiness,
     };
     let routes = rest::create_router(Arc::new(state));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
-    Ok(QueryNode { cluster, shutdown, postgres })
+    Ok(QueryNode { cluster, homes, shutdown, postgres })
 }
 
 /// Returns `url` without a trailing slash.

@@ -23,8 +23,12 @@ impl LocalNode for NodeLoadSource {
             .check_is_in_service()
             .ok()
             .filter(|()| self.client.is_storage_reachable())?;
-        let (level, may_refuse_forks) = self.engine.measure_load();
-        Some(QueryLoad { level: level.max(self.postgres.measure_load()) as f32, may_refuse_forks })
+        let load = self.engine.measure_load();
+        Some(QueryLoad {
+            level: load.level.max(self.postgres.measure_load()) as f32,
+            may_refuse_forks: load.may_refuse_forks,
+            has_reads: load.has_reads,
+        })
     }
 
     fn try_admit_fork(&self, tenant_id: TenantId) -> bool {

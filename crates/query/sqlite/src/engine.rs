@@ -92,7 +92,7 @@ impl SqliteEngine {
     }
 
     /// See [`ForkAdmission::measure_load`].
-    pub fn measure_load(&self) -> (f64, bool) {
+    pub fn measure_load(&self) -> pagefork_scheduler::ReadLoad {
         self.0.fork_admission.lock().measure_load(Instant::now())
     }
 

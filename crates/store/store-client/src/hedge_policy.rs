@@ -68,16 +68,17 @@ impl HedgePolicy {
         replicas: &mut [NodeId],
         now: Instant,
     ) -> (Duration, NodeId) {
-        self.balancer.choose_replica(request, replicas, now);
-        let caching_id = replicas[0];
         self.hedge_credits = MAX_HEDGE_CREDITS.min(self.hedge_credits + 1);
-        replicas.sort_by_key(|node_id| {
+        let is_demoted = |node_id: &NodeId| {
             self.nodes.get(node_id).is_some_and(|node| {
                 let mut demotions = node.demotions.iter().filter(|(_, end_time)| now < *end_time);
                 demotions.clone().count() >= NODE_DEMOTION_COUNT
                     || demotions.any(|(segment, _)| *segment == request.segment)
             })
-        });
+        };
+        self.balancer.choose_replica(request, replicas, is_demoted, now);
+        let caching_id = replicas[0];
+        replicas.sort_by_key(is_demoted);
         (self.get_hedge_delay(request), caching_id)
     }
 
@@ -184,6 +185,19 @@ mod tests {
         assert!(read_counts.iter().all(|&count| count > 800), "{read_counts:?}");
         let read_counts = count_reads(hot_interval, [4000, 4000, 300]).await;
         assert!(read_counts[1] < 10 && read_counts[2] > 1600, "{read_counts:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_reads_cacheable_while_another_replica_is_down() {
+        let mut policy = HedgePolicy::default();
+        policy.demote_replica(REPLICAS[1], create_request().segment, DEMOTION_DURATION);
+        for index in 0..500 {
+            let request = ReadPages { page_numbers: vec![index * 20], ..create_request() };
+            let mut replicas = REPLICAS;
+            let (_, caching_id) = policy.begin_read(&request, &mut replicas, Instant::now());
+            assert_eq!(replicas[0], caching_id, "index={index}");
+            policy.record_response(&request, caching_id, Instant::now() - Duration::from_millis(3));
+        }
     }
 
     #[tokio::test(start_paused = true)]

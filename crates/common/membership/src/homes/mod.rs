@@ -16,6 +16,7 @@ use pagefork_rpc::Router;
 use pagefork_types::{NodeId, TenantId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use tokio::time::Instant;
 
 pub use self::placement::ForkHome;
 use self::{rate_window::RateWindow, reports::Peer};
@@ -42,6 +43,8 @@ pub struct QueryLoad {
     /// 0 if no work is queued, and 1 at the queueing delay above which the node is overloaded.
     pub level: f32,
     pub may_refuse_forks: bool,
+    /// Without recent reads, the other fields do not show a queue at the log.
+    pub has_reads: bool,
 }
 
 pub struct Homes {
@@ -51,6 +54,8 @@ pub struct Homes {
     local_node: Box<dyn LocalNode>,
     routes: RwLock<Arc<MapRoutes>>,
     peers: Mutex<FxHashMap<NodeId, Peer>>,
+    /// When this node last reported to a peer that it is in service.
+    report_time: Mutex<Option<Instant>>,
     /// By tenant ID.
     forks: Mutex<RateWindow>,
     /// By [`hash_branch`]. It excludes the writes that other nodes have forwarded.
@@ -99,6 +104,7 @@ impl Homes {
             address,
             local_node: Box::new(local_node),
             peers: Mutex::default(),
+            report_time: Mutex::default(),
             forks: Mutex::default(),
             writes: Mutex::default(),
         });
@@ -132,16 +138,16 @@ impl Homes {
         node_ids
     }
 
-    /// Returns the address of the node to which a client's request should be forwarded, if any.
+    /// Returns the ID and address of the node to which a client's request should be forwarded, if any.
     ///
     /// A write goes to the first of the branch's nodes on which the branch is hot, so writes that all arrive at
     /// one node stay there. Any request leaves a node that is not one of its tenant's.
-    pub fn find_forwarding_address(
+    pub fn find_forwarding_target(
         self: &Arc<Self>,
         tenant_id: TenantId,
         branch_name: &str,
         is_write: bool,
-    ) -> Option<String> {
+    ) -> Option<(NodeId, String)> {
         let branch_hash = hash_branch(tenant_id, branch_name);
         let is_hot = is_write && self.writes.lock().add_event(branch_hash) >= MIN_HOT_WRITE_COUNT;
         let MapRoutes { map, routes, own_id, is_small_cluster } = &*self.get_routes();
@@ -168,6 +174,6 @@ impl Homes {
             list_reports().find(|(_, report)| report.load.level <= max_level)
         };
         let (node_id, _) = find_writer().or_else(find_warm_node)?;
-        Some(map.get_node(node_id)?.descriptor.address.clone())
+        Some((node_id, map.get_node(node_id)?.descriptor.address.clone()))
     }
 }

@@ -4,12 +4,10 @@ use std::sync::Arc;
 
 use pagefork_types::{NodeId, TenantId};
 
-use super::{
-    Homes, LOAD_TOLERANCE, MapRoutes, QueryLoad, hash_branch, reports::Peer, sort_nodes_for_branch,
-};
+use super::{Homes, LOAD_TOLERANCE, MapRoutes, QueryLoad, hash_branch, sort_nodes_for_branch};
 
-/// A node of a small cluster keeps its forks while it receives fewer than this in a rate window.
-const MIN_PLACED_FORK_COUNT: u32 = 32;
+/// The least total of a rate window against which a tenant's forks are compared.
+const MIN_TOTAL_FORK_COUNT: u32 = 32;
 /// A tenant is *busy* if it has more than one in this many of a node's forks.
 const BUSY_TENANT_DIVISOR: u32 = 10;
 /// A busy tenant is warm on all its nodes, so its forks move first.
@@ -39,13 +37,13 @@ impl Homes {
         let MapRoutes { routes, own_id, is_small_cluster, .. } = &*routes;
         let own_load = self.local_node.measure_load();
         let admit_locally = || self.local_node.try_admit_fork(tenant_id).then_some(ForkHome::Local);
+        // The clients of a small cluster may reach only this node, as through a tunnel or a container's port.
         if *is_small_cluster
-            && (permanent_name.is_some() || total_count < MIN_PLACED_FORK_COUNT)
-            && own_load.is_some_and(|load| load.level <= LOAD_TOLERANCE && !load.may_refuse_forks)
+            && own_load.is_some_and(|load| load.level <= 1.0 && !load.may_refuse_forks)
         {
             return admit_locally();
         }
-        let is_busy = fork_count * BUSY_TENANT_DIVISOR > total_count.max(MIN_PLACED_FORK_COUNT);
+        let is_busy = fork_count * BUSY_TENANT_DIVISOR > total_count.max(MIN_TOTAL_FORK_COUNT);
         let mut node_ids = routes.list_nodes(tenant_id);
         if let Some(name) = permanent_name.or(is_busy.then_some(parent_name)) {
             sort_nodes_for_branch(&mut node_ids, hash_branch(tenant_id, name));
@@ -56,8 +54,7 @@ impl Homes {
                 return own_load.map(|load| (node_id, Some(load)));
             }
             let load = self.poll_report(node_id).map(|report| report.load);
-            let has_failed = load.is_none()
-                && self.peers.lock().get(&node_id).is_some_and(Peer::has_recently_failed);
+            let has_failed = load.is_none() && self.has_recently_failed(node_id);
             (!has_failed).then_some((node_id, load))
         };
         let mut candidates: Vec<_> = node_ids.into_iter().filter_map(create_candidate).collect();
@@ -66,15 +63,23 @@ impl Homes {
         let tolerance = if is_busy { BUSY_TENANT_LOAD_TOLERANCE } else { LOAD_TOLERANCE };
         order_candidates(&mut candidates, tolerance * jitter);
 
+        // This node's overload may be the log's. Its limit also applies to a peer that cannot measure the log yet.
+        let is_limited = own_load.is_some_and(|load| load.may_refuse_forks);
+        let is_within_own_limit = |peer_load: QueryLoad| {
+            !is_limited || peer_load.has_reads || self.local_node.try_admit_fork(tenant_id)
+        };
         let mut refusal_count = 0;
         for (node_id, load) in candidates {
             let home = if Some(node_id) == *own_id {
                 admit_locally()
-            } else if load.is_some_and(|load| !load.may_refuse_forks) {
-                self.peers.lock().entry(node_id).or_default().placed_forks.push(tenant_id);
-                Some(ForkHome::Peer(node_id))
+            } else if let Some(load) = load.filter(|load| !load.may_refuse_forks) {
+                is_within_own_limit(load).then(|| {
+                    self.peers.lock().entry(node_id).or_default().placed_forks.push(tenant_id);
+                    ForkHome::Peer(node_id)
+                })
             } else if let Some(report) = self.fetch_report(node_id, Some(tenant_id)).await {
-                report.is_fork_admitted.then_some(ForkHome::Peer(node_id))
+                (report.is_fork_admitted && is_within_own_limit(report.load))
+                    .then_some(ForkHome::Peer(node_id))
             } else {
                 continue;
             };
@@ -113,7 +118,10 @@ mod tests {
     fn order_levels<const N: usize>(levels: [f32; N]) -> [u32; N] {
         let mut candidates: [Candidate; N] = std::array::from_fn(|index| {
             let level = levels[index];
-            (NodeId(index as u32), Some(QueryLoad { level, may_refuse_forks: level > 1.0 }))
+            (
+                NodeId(index as u32),
+                Some(QueryLoad { level, may_refuse_forks: level > 1.0, has_reads: true }),
+            )
         });
         order_candidates(&mut candidates, LOAD_TOLERANCE);
         candidates.map(|(node_id, _)| node_id.0)

@@ -52,6 +52,7 @@ impl Peer {
 impl Homes {
     pub(super) fn create_report(&self, request: GetLoadReport) -> Option<Arc<LoadReport>> {
         let load = self.local_node.measure_load()?;
+        *self.report_time.lock() = Some(Instant::now());
         for tenant_id in request.placed_forks {
             self.local_node.try_admit_fork(tenant_id);
         }
@@ -60,6 +61,26 @@ impl Homes {
         let mut writes = self.writes.lock();
         let hashes = writes.list_frequent_keys(MIN_HOT_WRITE_COUNT).take(MAX_HOT_BRANCH_COUNT);
         Some(Arc::new(LoadReport { load, hot_branch_hashes: hashes.collect(), is_fork_admitted }))
+    }
+
+    /// Waits until no peer forwards a new request to this node, which must be out of service already.
+    pub async fn wait_for_report_expiry(&self) {
+        let report_time = *self.report_time.lock();
+        if let Some(time) = report_time {
+            time::sleep_until(time + REQUEST_TIMEOUT + MAX_REPORT_AGE).await;
+        }
+    }
+
+    /// Waits until the peer does not respond, or is out of service.
+    pub async fn wait_for_failure(self: &Arc<Self>, node_id: NodeId) {
+        while !self.has_recently_failed(node_id) {
+            time::sleep(REFRESH_INTERVAL).await;
+            self.poll_report(node_id);
+        }
+    }
+
+    pub(super) fn has_recently_failed(&self, node_id: NodeId) -> bool {
+        self.peers.lock().get(&node_id).is_some_and(Peer::has_recently_failed)
     }
 
     /// Returns the peer's report if it is recent, and refreshes it in the background.

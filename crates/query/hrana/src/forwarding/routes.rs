@@ -8,7 +8,7 @@ use pagefork_store_client::BranchAddress;
 use pagefork_types::error;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{CancelReply, Part, Parts, PollReply, StartRequest};
+use super::{CancelReply, Part, Parts, PollReply, StartRequest, convert_lost_reply_error};
 use crate::{
     Service,
     http_message::{HttpRequest, Reply},
@@ -20,11 +20,12 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     router.add_route(service.clone(), |service, request: StartRequest| async move {
         let reply_id = request.reply_id;
         // A task of its own, because nothing polls `parts` between two requests for them.
-        let task =
-            AbortOnDropHandle::new(tokio::spawn(serve_forwarded_request(service.clone(), request)));
-        let parts = stream::once(task)
+        let task = service.work_tracker.spawn(serve_forwarded_request(service.clone(), request));
+        let parts = stream::once(AbortOnDropHandle::new(task))
             .flat_map(|parts| parts.unwrap_or_else(|error| resume_unwind(error.into_panic())));
-        service.forwarded_replies.produce_part(reply_id, parts.boxed()).await
+        // The sender runs the request itself after `Unavailable`, so only its RPC client may report that code.
+        let part = service.forwarded_replies.produce_part(reply_id, parts.boxed()).await;
+        part.map_err(convert_lost_reply_error)
     });
     router.add_route(service.clone(), |service, PollReply { reply_id }| async move {
         tokio::task::yield_now().await;

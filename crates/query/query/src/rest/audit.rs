@@ -32,6 +32,7 @@ use super::{
 };
 
 const MAX_FIELD_BYTES: usize = 512;
+const MAX_METHOD_BYTES: usize = 16;
 /// Covers the longest tenant name and the longest branch name with every byte encoded.
 const MAX_PATH_BYTES: usize = 1024;
 /// No route accepts more parameters, or needs a longer one.
@@ -122,6 +123,7 @@ fn create_event(state: &RestState, actor: Actor, method: &Method, uri: &Uri) -> 
         .split('/')
         .map(|segment| encode_text(&percent_decode_str(segment).decode_utf8_lossy()));
     let path = sanitize_field(&Vec::from_iter(segments).join("/"), MAX_PATH_BYTES);
+    let method = sanitize_field(method.as_str(), MAX_METHOD_BYTES);
     let mut action = format!("{method} {path}");
     let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
     for (index, (name, value)) in parameters.take(MAX_PARAMETER_COUNT).enumerate() {

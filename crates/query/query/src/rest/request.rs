@@ -360,10 +360,15 @@ impl RequestContext {
                 true => state.homes.place_fork(tenant_id, &fork.parent, permanent_name).await,
                 false => state.engine.try_admit_fork(tenant_id).then_some(ForkHome::Local),
             };
-            Ok(match key.filter(|_| home.is_none()) {
+            // A replay adds no load, so an overload neither refuses it nor moves it to a small cluster's peer.
+            let is_overloaded = home.is_none_or(|home| {
+                matches!(home, ForkHome::Peer(_)) && state.homes.is_small_cluster()
+            });
+            Ok(match key.filter(|_| is_overloaded) {
                 Some(key) => Box::pin(idempotency::find_outcome(state, access, key.key_hash))
                     .await?
-                    .map(|_| ForkHome::Local),
+                    .map(|_| ForkHome::Local)
+                    .or(home),
                 None => home,
             })
         };

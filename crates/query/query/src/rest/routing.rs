@@ -49,8 +49,10 @@ impl RestState {
         base_url: &str,
     ) -> Option<String> {
         match home {
-            None => self.list_preferred_urls(tenant_id, Some(branch), base_url).into_iter().next(),
-            Some(ForkHome::Local) => None,
+            Some(ForkHome::Local) if self.readiness.check_is_in_service().is_ok() => None,
+            None | Some(ForkHome::Local) => {
+                self.list_preferred_urls(tenant_id, Some(branch), base_url).into_iter().next()
+            }
             Some(ForkHome::Peer(node_id)) => {
                 get_node_url(self.cluster.get_map().get_node(node_id)?).map(str::to_owned)
             }

@@ -31,7 +31,13 @@ pub(super) struct ReadBalancer {
 
 impl ReadBalancer {
     /// `replicas` starts with the preferred one. Swaps it with the one that should serve `request`.
-    pub fn choose_replica(&mut self, request: &ReadPages, replicas: &mut [NodeId], now: Instant) {
+    pub fn choose_replica(
+        &mut self,
+        request: &ReadPages,
+        replicas: &mut [NodeId],
+        is_demoted: impl Fn(&NodeId) -> bool,
+        now: Instant,
+    ) {
         let elapsed = now - *self.decay_time.get_or_insert(now);
         if elapsed >= DECAY_INTERVAL {
             self.decay_time = Some(now);
@@ -54,7 +60,11 @@ impl ReadBalancer {
         let other_count = replicas.len() - 1;
         let mut indexes =
             (0..other_count).map(|offset| 1 + (offset + (hash >> 48) as usize) % other_count);
-        if let Some(index) = indexes.find(|&index| get_latency(0) > ratio * get_latency(index)) {
+        // A failed replica has no recent latency, so it would seem to be the fastest.
+        let is_faster = |&index: &usize| {
+            get_latency(0) > ratio * get_latency(index) && !is_demoted(&replicas[index])
+        };
+        if let Some(index) = indexes.find(is_faster) {
             replicas.swap(0, index);
         }
     }

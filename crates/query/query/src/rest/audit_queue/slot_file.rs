@@ -62,7 +62,11 @@ impl SlotFile {
         };
         let mut line = serde_json::to_vec(event).expect("an event has no map");
         line.push(b'\n');
-        assert!(line.len() <= SLOT_BYTES, "an event of {} bytes exceeds its slot", line.len());
+        // A client determines the size, and a panic outside its request would stop the node.
+        if line.len() > SLOT_BYTES {
+            tracing::error!(size_bytes = line.len(), "an audit event exceeds its slot");
+            return slot_index;
+        }
         let (sender, completion) = oneshot::channel();
         let _ = self.writes.send(SlotWrite { slot_index, line, _completion: Some(sender) });
         let _ = completion.await;
