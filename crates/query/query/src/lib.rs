@@ -183,7 +183,7 @@ pub async fn start_query_node(
         postgres: postgres.clone(),
         public_url,
         url_prefix,
-        homes,
+        homes: homes.clone(),
         registry,
         readiness,
     };
@@ -196,7 +196,7 @@ pub async fn start_query_node(
     });
     let routes = routes.merge(postgres_tunnel::create_router(postgres.clone()));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
-    Ok(QueryNode { cluster, shutdown, postgres })
+    Ok(QueryNode { cluster, homes, shutdown, postgres })
 }
 
 /// Returns `url` without a trailing slash.
