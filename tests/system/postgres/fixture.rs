@@ -121,6 +121,12 @@ impl Fixture {
         self.list_spawned_processes().into_iter().filter(|&pid| is_zygote(pid)).collect()
     }
 
+    /// Returns whether an instance of the first query node has `status` in its `postmaster.pid`.
+    pub fn has_postmaster_status(&self, status: &str) -> bool {
+        let read_file = |pid| fs::read_to_string(format!("/proc/{pid}/root/tmp/postmaster.pid"));
+        self.list_sandboxes().into_iter().flat_map(read_file).any(|text| text.contains(status))
+    }
+
     /// The spawner itself has two processes.
     fn list_spawned_processes(&self) -> Vec<Pid> {
         let node_pid = Pid::from_raw(self.cluster.get_node(self.get_node_id(0)).pid as i32);

@@ -31,7 +31,7 @@ mod unlogged;
 mod workflow;
 mod zygotes;
 
-use std::process::ExitCode;
+use std::{env, process::ExitCode};
 
 use libtest_mimic::{Arguments, Completion, Trial};
 use pagefork_test_support::create_trial_with_requirements;
@@ -40,12 +40,18 @@ use crate::fixture::{MissingRequirement, TestResult};
 
 /// Of the whole suite. Most tests need only PostgreSQL and FUSE.
 const REQUIREMENTS: [&str; 6] = ["PostgreSQL", "FUSE", "root", "Node.js", "Python", "downloads"];
+/// Names a major version on which to run the tests of version 18.
+const VERSION_VARIABLE: &str = "PAGEFORK_TEST_POSTGRES_VERSION";
 
 fn create_trial<F: Future<Output = TestResult>>(
     name: &str,
     major_version: u8,
     test: impl FnOnce(u8) -> F + Send + 'static,
 ) -> Trial {
+    let major_version = match env::var(VERSION_VARIABLE) {
+        Ok(text) if major_version == 18 => text.parse().expect(VERSION_VARIABLE),
+        _ => major_version,
+    };
     let name = format!("{name}::version_{major_version}");
     create_trial_with_requirements(name, &REQUIREMENTS, async move || {
         test(major_version).await.map_err(|MissingRequirement(message)| message)?;
@@ -211,6 +217,7 @@ fn main() -> ExitCode {
         workflow::diff_branches_and_run_the_example_pipeline: [15, 18],
         workflow::run_migration_tools: [18],
         zygotes::share_no_state_between_clones: [15, 18],
+        zygotes::refuse_an_invalid_control_file: [15, 18],
         zygotes::replace_zygote_after_an_upgrade: [15],
         zygotes::start_background_processes_on_demand: [15, 18],
     ];

@@ -70,15 +70,13 @@ pub async fn resolve_the_branch_again_after_a_pending_login(major_version: u8) -
     for name in ["dev", "idle"] {
         fixture.fork_branch("main", name, None).await;
     }
-    let status_path = find_versions_file(&fixture).with_file_name("postmaster.pid");
     let checkpointer = find_checkpointer(&fixture, &fixture.connect(0, "main").await).await;
     wait_until_idle().await;
     fixture.connect(0, "idle").await;
     wait_until_idle().await;
     kill_process(checkpointer, Signal::STOP).unwrap();
     let replace_timeline = async {
-        let is_stopping = async || fs::read_to_string(&status_path).unwrap().contains("stopping");
-        wait_until(is_stopping, TEST_TIMEOUT).await;
+        wait_until(async || fixture.has_postmaster_status("stopping"), TEST_TIMEOUT).await;
         let request =
             ResetBranchRequest { source: Some("idle".into()), lsn: None, timestamp: None };
         fixture.admin.reset_branch(TENANT, "dev", &request).await.unwrap();

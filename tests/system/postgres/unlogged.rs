@@ -104,13 +104,9 @@ pub async fn keep_rows_after_a_stop_during_the_start(major_version: u8) -> TestR
     drop(session);
     wait_until_stopped(&fixture).await;
 
-    let is_ready = |number: u32| {
-        let path = get_mount_point(&fixture).join(format!("{number}/postmaster.pid"));
-        fs::read_to_string(path).is_ok_and(|text| text.contains("ready"))
-    };
     tokio::select! {
         _ = fixture.connect(0, "main") => panic!("the index was not rebuilt"),
-        () = wait_until(async || (1..20).any(is_ready), TEST_TIMEOUT) => {}
+        () = wait_until(async || fixture.has_postmaster_status("ready"), TEST_TIMEOUT) => {}
     }
     cluster.stop_node(node_id).await.unwrap();
     cluster.add_node_option(node_id, "--postgres-memory-limit=512MiB");

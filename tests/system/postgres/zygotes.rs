@@ -1,12 +1,21 @@
 //! Instances that are cloned from their tenant's suspended postmaster.
 
-use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    fs,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+};
 
-use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tokio_postgres::Client;
 
-use crate::{fixture::*, sessions::read_status_field};
+use crate::{
+    fixture::*,
+    sessions::{find_checkpointer, read_status_field},
+    storage::find_versions_file,
+};
 
 /// Returns a session on a new fork of `main`, and that fork's postmaster.
 async fn start_fork(fixture: &Fixture, name: &str) -> (Client, Pid) {
@@ -64,7 +73,7 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
             objects.len() >= 4 && objects.is_disjoint(&list_shareable_objects(b)),
             "{objects:?}"
         );
-        for name in ["mnt", "pid", "ipc"] {
+        for name in ["mnt", "pid", "ipc", "net", "uts"] {
             assert_ne!(read_namespace(a, name), read_namespace(b, name));
         }
         let user_ids = [a, b].map(|pid| fs::metadata(format!("/proc/{pid}")).unwrap().uid());
@@ -90,6 +99,24 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
     fixture.list_zygotes().into_iter().for_each(|pid| kill_process(pid, Signal::STOP).unwrap());
     let (fourth_session, _) = start_fork(&fixture, "fourth").await;
     assert_eq!(run_query(&fourth_session, "SELECT count(*) FROM items").await, "1");
+    Ok(())
+}
+
+pub async fn refuse_an_invalid_control_file(major_version: u8) -> TestResult {
+    /// A change of this field makes the node persist the file.
+    const REDO_OFFSET: u64 = 40;
+    let fixture = Fixture::start(major_version).await?;
+    // A checkpoint would repair the file.
+    let session = fixture.connect(0, "main").await;
+    kill_process(find_checkpointer(&fixture, &session).await, Signal::STOP).unwrap();
+    let path = find_versions_file(&fixture).with_file_name("global/pg_control");
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[1], REDO_OFFSET).unwrap();
+    let fail_start = async || {
+        let url = fixture.admin.create_branch(TENANT, &Default::default()).await.unwrap().url;
+        connect_url(&url, &fixture.token).await.err().ok_or("the fork has started")
+    };
+    let error = retry_until_success(fail_start, TEST_TIMEOUT).await;
+    assert_contains(&describe_error::<()>(Err(error)), "incorrect checksum in control file");
     Ok(())
 }
 

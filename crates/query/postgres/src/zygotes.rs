@@ -20,6 +20,9 @@ use tokio::{
 
 use crate::installation::{FileVersions, Installation};
 
+/// A clone relies on what the postmaster does before its first `fork`. Add a version only after the
+/// system tests have passed on its clones; see docs/internals/testing.md.
+const VERIFIED_MAJOR_VERSIONS: [u8; 4] = [15, 16, 17, 18];
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 /// After this time without a clone, the instance starts in the ordinary way.
@@ -70,6 +73,9 @@ impl Zygotes {
         request: CloneRequest<'_>,
     ) -> Option<Sandbox> {
         let CloneRequest { tenant_id, cgroup, installation, command } = request;
+        if !VERIFIED_MAJOR_VERSIONS.contains(&installation.major_version) {
+            return None;
+        }
         let key =
             ZygoteKey { tenant_id, command, file_versions: installation.read_file_versions() };
         let cell = self.get_or_insert_cell(&key)?;

@@ -3,17 +3,24 @@
 //! and at least once a minute. The checkpointer is not deferred, because statements wait for it.
 
 use std::{
-    ffi::c_int,
+    ffi::{CStr, c_int},
     io, ptr,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use super::{shared_memory::mmap64, system::*};
-use crate::{bindings::*, global::Global};
+use super::system::*;
+use crate::{bindings::*, global::Global, server::matches_any_pattern};
 
 const DEFERRAL_MICROS: i64 = 30_000_000;
 /// The postmaster first starts the checkpointer, the background writer and the startup process.
 const REQUIRED_FORK_INDEXES: [u64; 2] = [0, 2];
+/// The messages that report a failed `fork` of the three processes, in every version.
+const DEFERRED_FORK_MESSAGES: &[&CStr] = &[
+    c"could not fork *background writer* process*",
+    c"could not fork *bgwriter* process*",
+    c"could not fork *[Ww][Aa][Ll]*writer* process*",
+    c"could not fork *autovacuum launcher* process*",
+];
 const SIGUSR1: c_int = 10;
 
 /// In shared memory. It is absent if the instance defers no process.
@@ -25,16 +32,18 @@ pub static HAS_ACCEPTED_CONNECTION: Global<bool> = Global::new(false);
 
 pub unsafe fn enable_deferral() -> io::Result<()> {
     let (protection, flags) = (PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS);
-    let address = check_result("mmap", mmap64(ptr::null_mut(), 1, protection, flags, -1, 0))?;
+    let address = check_result("mmap", map_memory(ptr::null_mut(), 1, protection, flags, -1, 0))?;
     HAS_REQUESTED_PROCESS.set(Some(AtomicBool::from_ptr(address as *mut bool)));
     emit_log_hook = Some(hide_refusal);
     Ok(())
 }
 
-/// A process asks the postmaster for a parallel worker or for autovacuum with `SIGUSR1`.
+/// A process asks the postmaster for a parallel worker or for autovacuum with `SIGUSR1`. The startup
+/// process only reports its progress with it.
 pub unsafe fn record_signal(pid: c_int, signal: c_int) {
     if let Some(flag) = HAS_REQUESTED_PROCESS.get()
         && (pid, signal) == (PostmasterPid, SIGUSR1)
+        && !RecoveryInProgress()
     {
         flag.store(true, SeqCst);
     }
@@ -51,7 +60,15 @@ pub unsafe fn defer_fork() -> bool {
     is_deferred
 }
 
-/// The next message reports the failed `fork`.
+/// The next message reports the failed `fork`, and names its process. If that is another than expected,
+/// the deferral ends, so that the postmaster's retry succeeds.
 unsafe extern "C" fn hide_refusal(message: *mut ErrorData) {
-    (*message).output_to_server &= !HAS_REFUSED_FORK.take();
+    if !HAS_REFUSED_FORK.take() {
+        return;
+    }
+    if matches_any_pattern(CStr::from_ptr((*message).message), DEFERRED_FORK_MESSAGES) {
+        (*message).output_to_server = false;
+    } else {
+        HAS_REQUESTED_PROCESS.set(None);
+    }
 }

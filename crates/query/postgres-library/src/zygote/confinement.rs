@@ -1,5 +1,5 @@
 //! Moves a clone into a sandbox of its own. It inherits the zygote's root directory, resource limits,
-//! `no_new_privs`, host name and empty network namespace.
+//! `no_new_privs` and user namespace.
 
 use std::{
     env,
@@ -16,9 +16,8 @@ pub const DATA_DIRECTORY: &str = "/data";
 
 /// Like `fork`. The child is process 1 of its namespace and a child of the spawner, so it can outlive
 /// the zygote.
-pub unsafe fn fork_into_namespaces() -> c_long {
-    let flags = CLONE_PARENT | CLONE_NEWPID | CLONE_NEWNS | CLONE_NEWIPC | SIGCHLD;
-    syscall(SYS_CLONE, flags, 0usize, 0usize, 0usize, 0usize)
+pub unsafe fn fork_into_pid_namespace() -> c_long {
+    syscall(SYS_CLONE, CLONE_PARENT | CLONE_NEWPID | SIGCHLD, 0usize, 0usize, 0usize, 0usize)
 }
 
 fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {
@@ -29,6 +28,7 @@ fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {
 /// Waits on `channel` until the node names a volume. `zygote.rs` of `pagefork-sandbox` specifies both
 /// messages. Returns the `nice_increment`.
 pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i32> {
+    check_result("unshare", unshare(CLONE_NEWNS | CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS))?;
     let user_id = u32::from_le_bytes(take_bytes(&mut request)?);
     let group_id = u32::from_le_bytes(take_bytes(&mut request)?);
     replace_temporary_directory(u64::from_le_bytes(take_bytes(&mut request)?))?;

@@ -5,7 +5,6 @@ use std::{
     io::{self, Read},
     mem,
     path::Path,
-    slice,
 };
 
 use super::confinement::DATA_DIRECTORY;
@@ -25,8 +24,14 @@ pub unsafe fn create_placeholder() -> io::Result<()> {
         fs::create_dir(directory.join(name))?;
     }
     fs::write(directory.join("PG_VERSION"), format!("{PG_MAJORVERSION_NUM}\n"))?;
-    let mut words = [0u64; CONTROL_BYTES.div_ceil(8)];
-    let control = &mut *words.as_mut_ptr().cast::<ControlFileData>();
+    fs::write(directory.join(CONTROL_FILE_PATH), set_parameters_and_checksum([0; CONTROL_BYTES]))
+}
+
+unsafe fn set_parameters_and_checksum(bytes: [u8; CONTROL_BYTES]) -> [u8; CONTROL_BYTES] {
+    #[repr(align(8))]
+    struct AlignedBytes([u8; CONTROL_BYTES]);
+    let bytes = &mut AlignedBytes(bytes).0;
+    let control = &mut *bytes.as_mut_ptr().cast::<ControlFileData>();
     control.pg_control_version = PG_CONTROL_VERSION;
     control.catalog_version_no = CATALOG_VERSION_NO;
     control.maxAlign = MAXIMUM_ALIGNOF;
@@ -40,10 +45,9 @@ pub unsafe fn create_placeholder() -> io::Result<()> {
     control.toast_max_chunk_size = TOAST_CHUNK_BYTES;
     control.loblksize = BLCKSZ / 4;
     control.float8ByVal = true;
-    let bytes = slice::from_raw_parts_mut(words.as_mut_ptr().cast::<u8>(), CONTROL_BYTES);
     let (fields, checksum) = bytes.split_at_mut(mem::offset_of!(ControlFileData, crc));
     checksum[..4].copy_from_slice(&compute_crc32c(fields).to_ne_bytes());
-    fs::write(directory.join(CONTROL_FILE_PATH), bytes)
+    *bytes
 }
 
 /// The name of the server's own function depends on its build options.
@@ -55,13 +59,23 @@ fn compute_crc32c(bytes: &[u8]) -> u32 {
 
 /// Replaces the placeholder's copy in shared memory with the file in the working directory.
 pub unsafe fn load_from_volume() -> io::Result<()> {
-    // Validates the checksum and the parameters in a private copy, and exits if one is wrong.
+    // Derives settings from a private copy. It exits with the server's own message if that is invalid.
     LocalProcessControlFile(true);
-    if wal_segment_size as u32 != WAL_SEGMENT_BYTES {
-        return Err(io::Error::other(format!("wal_segment_size is not {WAL_SEGMENT_BYTES}")));
-    }
     // Finds that shared memory is initialized, and only switches back to the copy there.
     XLOGShmemInit();
-    let copy = ShmemInitStruct(c"Control File".as_ptr(), CONTROL_BYTES, &mut false);
-    File::open(CONTROL_FILE_PATH)?.read_exact(slice::from_raw_parts_mut(copy.cast(), CONTROL_BYTES))
+    let mut bytes = [0; CONTROL_BYTES];
+    File::open(CONTROL_FILE_PATH)?.read_exact(&mut bytes)?;
+    if set_parameters_and_checksum(bytes) != bytes {
+        return Err(io::Error::other(
+            "pg_control has an invalid checksum, or other parameters than the zygote",
+        ));
+    }
+    let mut is_found = false;
+    // The server checks the size of an existing structure.
+    let copy = ShmemInitStruct(c"Control File".as_ptr(), CONTROL_BYTES, &mut is_found);
+    if !is_found {
+        return Err(io::Error::other("shared memory has no structure named \"Control File\""));
+    }
+    copy.cast::<[u8; CONTROL_BYTES]>().write(bytes);
+    Ok(())
 }

@@ -6,7 +6,7 @@ use std::{
     io, ptr, slice,
 };
 
-use super::{shared_memory::mmap64, system::*};
+use super::system::*;
 use crate::libc::{self, LoadedObject};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -70,7 +70,8 @@ pub unsafe fn remap_server_code() -> io::Result<()> {
 
 unsafe fn remap_code(start: usize, size_bytes: usize) -> io::Result<()> {
     let (area_bytes, flags) = (size_bytes + HUGE_PAGE_BYTES, MAP_PRIVATE | MAP_ANONYMOUS);
-    let area = check_result("mmap", mmap64(ptr::null_mut(), area_bytes, PROT_NONE, flags, -1, 0))?;
+    let area =
+        check_result("mmap", map_memory(ptr::null_mut(), area_bytes, PROT_NONE, flags, -1, 0))?;
     // The copy has the same offset within a huge page as the original.
     let copy = area as usize + start.wrapping_sub(area as usize) % HUGE_PAGE_BYTES;
     check_result("mprotect", mprotect(copy, size_bytes, PROT_READ | PROT_WRITE))?;

@@ -11,7 +11,7 @@ use std::{
 use super::{
     LOCK_FILE_PATH, PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error,
     serve_clone_requests,
-    shared_memory::{self, Mapping, mmap64},
+    shared_memory::{self, Mapping},
     system::*,
 };
 use crate::{global::Global, libc};
@@ -77,7 +77,7 @@ unsafe extern "C" fn mmap(
     offset: i64,
 ) -> isize {
     if !is_zygote() || flags & MAP_SHARED == 0 || protection & PROT_WRITE == 0 {
-        return mmap64(address, size_bytes, protection, flags, descriptor, offset);
+        return map_memory(address, size_bytes, protection, flags, descriptor, offset);
     }
     assert_eq!(offset, 0, "a zygote's shared mapping must cover its file");
     let file = match flags & MAP_ANONYMOUS {
@@ -85,11 +85,24 @@ unsafe extern "C" fn mmap(
         _ => shared_memory::create_memory_file(size_bytes),
     };
     let file = exit_on_error("open shared memory", file);
-    let result = mmap64(address, size_bytes, protection, MAP_SHARED, file.as_raw_fd(), 0);
+    let result = map_memory(address, size_bytes, protection, MAP_SHARED, file.as_raw_fd(), 0);
     if result != -1 {
         shared_memory::record_mapping(Mapping { address: result as *mut u8, size_bytes }, file);
     }
     result
+}
+
+/// A server that was built with `_FILE_OFFSET_BITS=64`, as by Meson, calls the names that end in 64.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mmap64(
+    address: *mut c_void,
+    size_bytes: usize,
+    protection: c_int,
+    flags: c_int,
+    descriptor: RawFd,
+    offset: i64,
+) -> isize {
+    mmap(address, size_bytes, protection, flags, descriptor, offset)
 }
 
 #[unsafe(no_mangle)]
@@ -117,6 +130,11 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_uint) -> Ra
     let is_lock_file = CStr::from_ptr(path) == c"postmaster.pid";
     let path = if is_lock_file { LOCK_FILE_PATH.as_ptr() } else { path };
     find_original!(c"open", Signature)(path, flags, mode)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> RawFd {
+    open(path, flags, mode)
 }
 
 /// Omits the destructors of libraries, which only touch pages of a process that is about to end.

@@ -70,7 +70,7 @@ unsafe fn serve_clone_requests() -> io::Result<()> {
         let Some((request, files)) = receive_message(STANDARD_INPUT)? else { _exit(0) };
         // If a step fails, the node reads the end of the clone's channel.
         let Ok([channel, output]) = <[File; 2]>::try_from(files) else { continue };
-        if confinement::fork_into_namespaces() == 0 {
+        if confinement::fork_into_pid_namespace() == 0 {
             descriptors::replace_standard_streams(output)?;
             // Only the instance of an unprotected branch has a lower priority.
             if confinement::enter_sandbox(&request, channel.as_raw_fd())? > 0 {

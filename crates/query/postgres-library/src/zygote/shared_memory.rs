@@ -3,7 +3,7 @@
 //! Invariant: the image is in private memory, so no clone can change what a later clone starts from.
 
 use std::{
-    ffi::{c_int, c_void},
+    ffi::c_int,
     fs::File,
     io,
     ops::Range,
@@ -18,21 +18,11 @@ use super::system::*;
 use crate::{bindings::*, global::Global};
 
 const BLOCK_BYTES: usize = 4096;
+/// The main segment, and the control segment of dynamic shared memory.
+const MAPPING_COUNT: usize = 2;
 
-/// The zygote's shared mappings: the main segment and the control segment of dynamic shared memory.
+/// The zygote's shared mappings.
 static MAPPINGS: Global<Vec<(Mapping, File)>> = Global::new(Vec::new());
-
-unsafe extern "C" {
-    /// The same function as `mmap`, under a name that is not interposed.
-    pub fn mmap64(
-        address: *mut c_void,
-        size_bytes: usize,
-        protection: c_int,
-        flags: c_int,
-        descriptor: RawFd,
-        offset: i64,
-    ) -> isize;
-}
 
 #[derive(Clone, Copy)]
 pub struct Mapping {
@@ -62,7 +52,7 @@ pub fn record_mapping(mapping: Mapping, file: File) {
 impl Mapping {
     unsafe fn replace_pages(self, protection: c_int, flags: c_int, file: RawFd) -> io::Result<()> {
         let Self { address, size_bytes } = self;
-        let result = mmap64(address.cast(), size_bytes, protection, flags | MAP_FIXED, file, 0);
+        let result = map_memory(address.cast(), size_bytes, protection, flags | MAP_FIXED, file, 0);
         check_result("mmap", result).map(drop)
     }
 }
@@ -101,7 +91,13 @@ impl MemoryImage {
             mapping.replace_pages(PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1)?;
             image.mappings.push((mapping, ranges));
         }
-        Ok(image)
+        // Clones would share a mapping that was not recorded.
+        match image.mappings.len() {
+            MAPPING_COUNT => Ok(image),
+            count => Err(io::Error::other(format!(
+                "expected {MAPPING_COUNT} shared mappings, found {count}"
+            ))),
+        }
     }
 
     pub unsafe fn restore(self) -> io::Result<()> {

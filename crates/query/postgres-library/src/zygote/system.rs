@@ -17,10 +17,16 @@ pub const SYS_KILL: c_long = cfg_select! {
     target_arch = "x86_64" => 62,
     any(target_arch = "aarch64", target_arch = "riscv64") => 129,
 };
+const SYS_MMAP: c_long = cfg_select! {
+    target_arch = "x86_64" => 9,
+    any(target_arch = "aarch64", target_arch = "riscv64") => 222,
+};
 pub const SYS_PIDFD_OPEN: c_long = 434;
 pub const CLONE_PARENT: c_long = 0x8000;
-pub const CLONE_NEWNS: c_long = 0x2_0000;
-pub const CLONE_NEWIPC: c_long = 0x800_0000;
+pub const CLONE_NEWNS: c_int = 0x2_0000;
+pub const CLONE_NEWUTS: c_int = 0x400_0000;
+pub const CLONE_NEWIPC: c_int = 0x800_0000;
+pub const CLONE_NEWNET: c_int = 0x4000_0000;
 pub const CLONE_NEWPID: c_long = 0x2000_0000;
 pub const SIGCHLD: c_long = 17;
 pub const MS_NOSUID: c_ulong = 2;
@@ -106,8 +112,22 @@ unsafe extern "C" {
     pub fn shmget(key: c_int, size_bytes: usize, flags: c_int) -> c_int;
     pub fn syscall(number: c_long, ...) -> c_long;
     pub fn umount2(target: *const c_char, flags: c_int) -> c_int;
+    pub fn unshare(flags: c_int) -> c_int;
     fn recvmsg(socket: RawFd, header: *mut c_void, flags: c_int) -> isize;
     fn sendmsg(socket: RawFd, header: *const c_void, flags: c_int) -> isize;
+}
+
+/// The original `mmap`, which the library interposes.
+pub unsafe fn map_memory(
+    address: *mut c_void,
+    size_bytes: usize,
+    protection: c_int,
+    flags: c_int,
+    descriptor: RawFd,
+    offset: i64,
+) -> isize {
+    let [protection, flags, descriptor] = [protection, flags, descriptor].map(c_long::from);
+    syscall(SYS_MMAP, address, size_bytes, protection, flags, descriptor, offset) as isize
 }
 
 /// Converts the result of the C function `name`, for which -1 means failure.
