@@ -104,13 +104,15 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
 
 pub async fn refuse_an_invalid_control_file(major_version: u8) -> TestResult {
     /// A change of this field makes the node persist the file.
-    const REDO_OFFSET: u64 = 40;
+    const REDO_OFFSET: usize = 40;
     let fixture = Fixture::start(major_version).await?;
     // A checkpoint would repair the file.
     let session = fixture.connect(0, "main").await;
     kill_process(find_checkpointer(&fixture, &session).await, Signal::STOP).unwrap();
     let path = find_versions_file(&fixture).with_file_name("global/pg_control");
-    fs::File::options().write(true).open(path).unwrap().write_all_at(&[1], REDO_OFFSET).unwrap();
+    let mut page = fs::read(&path).unwrap();
+    page[REDO_OFFSET] ^= 1;
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&page, 0).unwrap();
     let fail_start = async || {
         let url = fixture.admin.create_branch(TENANT, &Default::default()).await.unwrap().url;
         connect_url(&url, &fixture.token).await.err().ok_or("the fork has started")
