@@ -236,6 +236,10 @@ pub enum Record {
     /// A `Fork` whose branch has no parent. With `is_empty` its timeline is a new root, and `fork.parent` only
     /// authorizes it. Outcome: `Branch`.
     CreateOrphan { fork: Fork, is_empty: bool },
+    /// Commits of one timeline, each with its own principal and LSN. Each builds on the previous one, so only
+    /// the first `base_lsn` counts. They apply in order until one is rejected. Outcome: `GroupCommitted`,
+    /// unless the first is rejected.
+    CommitGroup(Vec<(Principal, Commit)>),
 }
 
 /// Selects restorable timelines.
@@ -330,12 +334,26 @@ impl Record {
         )
     }
 
-    /// Returns the page writes of a commit or a staged chunk.
-    pub fn get_pages(&self) -> Option<&PageBatch> {
-        match self {
-            Self::Commit(Commit { pages, .. }) | Self::AddStageChunk { pages, .. } => Some(pages),
-            _ => None,
-        }
+    pub fn list_commits(&self) -> impl Iterator<Item = &Commit> {
+        let (commit, group) = match self {
+            Self::Commit(commit) => (Some(commit), &[][..]),
+            Self::CommitGroup(commits) => (None, &commits[..]),
+            _ => (None, &[][..]),
+        };
+        commit.into_iter().chain(group.iter().map(|(_, commit)| commit))
+    }
+
+    /// Returns the page writes of the record's commits or of its staged chunk.
+    pub fn list_page_batches(&self) -> impl Iterator<Item = &PageBatch> {
+        let chunk = if let Self::AddStageChunk { pages, .. } = self { Some(pages) } else { None };
+        self.list_commits().map(|commit| &commit.pages).chain(chunk)
+    }
+
+    /// Returns `None` for a kind of record that writes no pages.
+    pub fn get_page_bytes(&self) -> Option<usize> {
+        self.list_page_batches()
+            .map(|pages| pages.as_bytes().len())
+            .reduce(|sum, bytes| sum + bytes)
     }
 }
 
@@ -410,5 +428,10 @@ pub enum RecordOutcome {
     BranchesPurged {
         purged_count: u64,
         remainder: Option<Box<BulkPurge>>,
+    },
+    /// `lsns` are those of a group's first commits. The next one got `rejection`, and no later one was applied.
+    GroupCommitted {
+        lsns: Vec<Lsn>,
+        rejection: Option<Box<pagefork_types::Error>>,
     },
 }

@@ -13,7 +13,7 @@ use pagefork_executor::yield_after_slice;
 use pagefork_sqlite::{
     Abort, Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session,
     SessionState, SqlError, SqlResult, TransactionEvent, TransactionState,
-    classify_control_statement, may_commit, split_first_statement,
+    classify_control_statement, is_repeatable_transaction, may_commit, split_first_statement,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;
@@ -57,6 +57,7 @@ pub struct Stream {
 
 /// Lets an HTTP request whose first statement cannot reach the branch fail as a whole, with the
 /// status code of the cause.
+#[derive(Clone)]
 enum Admission {
     Admitted,
     Pending,
@@ -552,8 +553,12 @@ impl Stream {
         output: &mut Output,
     ) -> SqlResult<()> {
         let start_time = Instant::now();
-        let mut writer =
-            ResultWriter { output, returns_rows: statement.returns_rows, row_count: 0 };
+        let mut writer = ResultWriter {
+            start_length: output.get_length(),
+            output,
+            returns_rows: statement.returns_rows,
+            row_count: 0,
+        };
         let summary = self.execute_statement(statement, store, &mut writer).await?;
         let json = &mut writer.output.json;
         json.write_raw("],");
@@ -568,7 +573,34 @@ impl Stream {
         Ok(())
     }
 
+    /// A batch that is one whole transaction can join a group commit, because its output can be discarded.
     async fn write_batch_result(
+        &mut self,
+        batch: &Batch<'_>,
+        store: &SqlStore,
+        output: &mut Output,
+        is_closing: &mut Option<impl Future<Output = bool>>,
+    ) {
+        let statements = (batch.steps.iter())
+            .map(|step| store.resolve_sql(&step.statement.source).unwrap_or_default());
+        let mut speculation = is_repeatable_transaction(statements)
+            .then(|| self.session.begin_speculation())
+            .flatten();
+        let start_length = output.get_length();
+        let request_state =
+            (self.admission.clone(), self.prerequisite_error.clone(), self.first_error.clone());
+        loop {
+            self.write_step_results(batch, store, output, is_closing).await;
+            let Some(speculation) = &mut speculation else { return };
+            if self.session.validate_speculation(speculation).await {
+                return;
+            }
+            output.truncate_to(start_length);
+            (self.admission, self.prerequisite_error, self.first_error) = request_state.clone();
+        }
+    }
+
+    async fn write_step_results(
         &mut self,
         batch: &Batch<'_>,
         store: &SqlStore,
@@ -635,11 +667,22 @@ pub fn create_repeated_commit_error() -> SqlError {
 
 struct ResultWriter<'a> {
     output: &'a mut Output,
+    /// The length of `output` before the result.
+    start_length: usize,
     returns_rows: bool,
     row_count: u64,
 }
 
 impl RowVisitor for ResultWriter<'_> {
+    fn can_discard_result(&self) -> bool {
+        true
+    }
+
+    fn discard_result(&mut self) {
+        self.output.truncate_to(self.start_length);
+        self.row_count = 0;
+    }
+
     fn reserve_columns(&mut self, columns: &[Column]) -> SqlResult<()> {
         Ok(self.output.reserve_columns(columns)?)
     }

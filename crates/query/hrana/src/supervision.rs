@@ -85,4 +85,12 @@ impl<V: RowVisitor> RowVisitor for AuthorizedVisitor<'_, V> {
         }
         self.visitor.visit_row(row).await
     }
+
+    fn can_discard_result(&self) -> bool {
+        self.visitor.can_discard_result()
+    }
+
+    fn discard_result(&mut self) {
+        self.visitor.discard_result();
+    }
 }

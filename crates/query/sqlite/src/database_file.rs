@@ -62,9 +62,10 @@ impl DatabaseFile {
 
     /// Returns whether the pager must discard its cache, which it is then assumed to do.
     pub fn update_pager_position(&mut self) -> SqlResult<bool> {
-        let info = self.get_transaction()?.get_info();
-        let position = Some((info.timeline.id, info.lsn));
-        Ok(std::mem::replace(&mut self.pager_position, position) != position)
+        let transaction = self.get_transaction()?;
+        let info = transaction.get_info();
+        let position = (!transaction.is_speculative()).then_some((info.timeline.id, info.lsn));
+        Ok(std::mem::replace(&mut self.pager_position, position) != position || position.is_none())
     }
 }
 
@@ -73,9 +74,9 @@ pub(crate) struct WriteAccess {
     pub client: Client,
     pub branch: Arc<BranchAddress>,
     pub lock: Option<BranchLock>,
-    /// Set if the snapshot is a guess. A statement that is still running then is interrupted: on outdated
+    /// Set if the snapshot is speculative. A statement that is still running then is interrupted: on outdated
     /// data it might never end.
-    pub guess_deadline: Option<Instant>,
+    pub speculation_deadline: Option<Instant>,
 }
 
 pub(crate) struct Transaction {
@@ -147,9 +148,14 @@ impl Transaction {
         self.snapshot.get_tenant_id()
     }
 
+    /// The LSN of a speculative snapshot does not identify its pages.
+    pub fn is_speculative(&self) -> bool {
+        self.snapshot.is_speculative()
+    }
+
     /// Returns `false` once the commit has begun.
     pub fn is_guess_expired(&self) -> bool {
-        let deadline = self.write_access.as_ref().and_then(|access| access.guess_deadline);
+        let deadline = self.write_access.as_ref().and_then(|access| access.speculation_deadline);
         deadline.is_some_and(|deadline| Instant::now() >= deadline)
     }
 
@@ -304,7 +310,8 @@ impl Transaction {
         self.discard_writes();
         self.is_committed = true;
         // A function such as FTS4's `optimize()` can commit several times in one statement.
-        self.write_access = Some(WriteAccess { client, branch, lock: None, guess_deadline: None });
+        self.write_access =
+            Some(WriteAccess { client, branch, lock: None, speculation_deadline: None });
         Ok(())
     }
 

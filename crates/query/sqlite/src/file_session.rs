@@ -344,7 +344,7 @@ impl FileSession {
             self.run_call(|transaction| read_free_space(transaction, should_read_trunk)).await?;
         let (client, branch) = (self.engine.0.client.clone(), self.branch.clone());
         self.get_transaction()?.write_access =
-            Some(WriteAccess { client, branch, lock: Some(lock), guess_deadline: None });
+            Some(WriteAccess { client, branch, lock: Some(lock), speculation_deadline: None });
         Ok(FileResponse::Locked)
     }
 

@@ -13,20 +13,22 @@ use crate::{context::get_active_context, database_file::Transaction};
 struct PragmaTable {
     name: &'static CStr,
     schema: &'static CStr,
-    /// `None` for `journal_mode`.
-    get_integer: Option<fn(&Transaction) -> i64>,
+    /// `None` for `journal_mode`. The function returns `None` if a speculative snapshot lacks the value.
+    get_integer: Option<fn(&Transaction) -> Option<i64>>,
 }
 
 static TABLES: [PragmaTable; 3] = [
     PragmaTable {
         name: c"pragma_busy_timeout",
         schema: c"CREATE TABLE x(timeout)",
-        get_integer: Some(|transaction| transaction.busy_timeout.as_millis() as i64),
+        get_integer: Some(|transaction| Some(transaction.busy_timeout.as_millis() as i64)),
     },
     PragmaTable {
         name: c"pragma_data_version",
         schema: c"CREATE TABLE x(data_version)",
-        get_integer: Some(|transaction| transaction.get_info().lsn.0 as i64),
+        get_integer: Some(|transaction| {
+            (!transaction.is_speculative()).then(|| transaction.get_info().lsn.0 as i64)
+        }),
     },
     PragmaTable {
         name: c"pragma_journal_mode",
@@ -168,6 +170,8 @@ unsafe extern "C" fn return_column(
     let integer = get_active_context()
         .and_then(|(context, _)| context.file.borrow().transaction.as_ref().map(get_integer));
     let Some(integer) = integer else { return ffi::SQLITE_INTERNAL };
+    // The statement runs again after a lookup.
+    let Some(integer) = integer else { return ffi::SQLITE_INTERRUPT };
     // SAFETY: SQLite passes a valid call.
     unsafe { ffi::sqlite3_result_int64(call, integer) };
     ffi::SQLITE_OK

@@ -30,6 +30,15 @@ pub trait RowVisitor: Send {
     /// The statement waits for the returned future, and fails with its error. If that statement
     /// writes, its whole transaction is rolled back.
     fn visit_row(&mut self, row: Row<'_>) -> impl Future<Output = SqlResult<()>> + Send;
+
+    /// A visitor that returns `true` reveals nothing before its statement ends, and implements
+    /// [`Self::discard_result`].
+    fn can_discard_result(&self) -> bool {
+        false
+    }
+
+    /// Forgets the columns and rows of a statement that runs again.
+    fn discard_result(&mut self) {}
 }
 
 /// Discards the result.

@@ -200,7 +200,7 @@ impl Catalog {
                 return Ok(RecordOutcome::TenantDeleted { restorable_until: None });
             }
             record => ensure!(
-                record.get_pages().is_none() || self.get_backlog_share(tenant_id) < 1.0,
+                record.get_page_bytes().is_none() || self.get_backlog_share(tenant_id) < 1.0,
                 QuotaExceeded,
                 "storage nodes have not caught up: the log's backlog is full of writes that too few storage \
                  replicas have flushed, because storage nodes are down, unreachable or slow. No quota \

@@ -119,7 +119,8 @@ impl Command {
             + match self {
                 Self::Record(RecordCommand { record, .. })
                 | Self::LegacyRecord(LegacyRecordCommand { record, .. }) => {
-                    record.get_pages().map_or(0, |pages| pages.as_bytes().len())
+                    let successor_count = record.list_commits().skip(1).count();
+                    record.get_page_bytes().unwrap_or(0) + successor_count * COMMAND_OVERHEAD_BYTES
                 }
                 Self::UpdateUsage(updates) => updates.len() * USAGE_UPDATE_BYTES,
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,

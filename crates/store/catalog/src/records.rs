@@ -123,6 +123,7 @@ impl Tenant {
                 self.restore_branch(principal, source, new_name, state, name_rule, context)
             }
             Record::Commit(commit) => self.apply_commit(principal, commit, context),
+            Record::CommitGroup(commits) => self.apply_commit_group(commits, context),
             Record::BeginStage { timeline_id, may_use_storage_reserve } => {
                 self.begin_stage(principal, timeline_id, may_use_storage_reserve, context.now)
             }

@@ -20,7 +20,10 @@ const MAX_CURSOR_COUNT: usize = 50_000;
 #[derive(Clone, Copy)]
 pub(crate) enum EventFilter {
     All,
-    Commit(Lsn),
+    Commits {
+        first_lsn: Lsn,
+        last_lsn: Lsn,
+    },
     /// See `OpenHeads::feed_reader_id`.
     UnsentToReader(u64),
 }

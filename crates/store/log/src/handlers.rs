@@ -145,8 +145,7 @@ pub(crate) async fn append_record(
         let term_nonce = get_term_nonce(&node, &partition.machine.0.read());
         *action = PinAction::CreateInTerm { term_nonce };
     }
-    if let Some(pages) = record.get_pages() {
-        let page_bytes = pages.as_bytes().len();
+    if let Some(page_bytes) = record.get_page_bytes() {
         ensure!(
             page_bytes <= MAX_RECORD_PAGE_BYTES,
             TooLarge,
@@ -178,7 +177,10 @@ pub(crate) async fn append_record(
     // A tenant that was purged meanwhile has no update. An error here would be retried until the timeout.
     let update = known_lsn.and_then(|known_lsn| {
         let event_filter = match outcome {
-            RecordOutcome::Committed(lsn) => EventFilter::Commit(lsn),
+            RecordOutcome::Committed(lsn) => EventFilter::Commits { first_lsn: lsn, last_lsn: lsn },
+            RecordOutcome::GroupCommitted { ref lsns, .. } => {
+                EventFilter::Commits { first_lsn: lsns[0], last_lsn: lsns[lsns.len() - 1] }
+            }
             _ => EventFilter::All,
         };
         state.create_update(tenant_id, known_lsn, event_filter)

@@ -19,7 +19,12 @@ pub(crate) async fn lock_and_append(
     request: LockAndAppend,
 ) -> Result<AppendResponse> {
     let LockAndAppend { branch, mut append } = request;
-    let (Record::Commit(commit), Some(owner)) = (&mut append.record, append.release_lock) else {
+    let first_commit = match &mut append.record {
+        Record::Commit(commit) => Some(commit),
+        Record::CommitGroup(commits) => commits.first_mut().map(|(_, commit)| commit),
+        _ => None,
+    };
+    let (Some(commit), Some(owner)) = (first_commit, append.release_lock) else {
         return Err(error!(InvalidArgument, "LockAndAppend requires a commit and a lock owner"));
     };
     let partition = find_led_partition(&node, append.tenant_id)?;

@@ -92,7 +92,7 @@ impl PartitionState {
             let get_lsns_after = |lsn: Lsn| Lsn(lsn.0.saturating_add(1))..=update.last_lsn;
             let event_lsns = match event_filter {
                 EventFilter::All => get_lsns_after(known_lsn),
-                EventFilter::Commit(lsn) => lsn..=lsn,
+                EventFilter::Commits { first_lsn, last_lsn } => first_lsn..=last_lsn,
                 EventFilter::UnsentToReader(reader_id) => {
                     let sent_lsn =
                         change_feed.advance_cursor(reader_id, tenant_id, update.last_lsn);
@@ -108,7 +108,7 @@ impl PartitionState {
 /// Returns the tenant whose pages `command` contains.
 fn get_writing_tenant(command: &Command) -> Option<TenantId> {
     let Command::Record(command) = command else { return None };
-    command.record.get_pages().map(|_| command.tenant_id)
+    command.record.get_page_bytes().map(|_| command.tenant_id)
 }
 
 impl StateMachine for PartitionMachine {
@@ -131,6 +131,7 @@ impl StateMachine for PartitionMachine {
         !matches!(
             record.strip_precondition(),
             Record::Commit(_)
+                | Record::CommitGroup(_)
                 | Record::BeginStage { .. }
                 | Record::AddStageChunk { .. }
                 | Record::Fork(_)

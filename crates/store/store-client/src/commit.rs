@@ -11,9 +11,10 @@ use pagefork_protocol::{
     tenant::{Principal, TimelineAttributes},
 };
 use pagefork_types::{
-    Error, ErrorCode, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
+    Error, ErrorCode, Lsn, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
     TenantId, TenantLayout, ensure, error,
 };
+use rustc_hash::FxHashSet;
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -145,7 +146,7 @@ impl CommitBuilder {
     pub async fn commit(
         mut self,
         attributes: TimelineAttributes,
-        lock: Option<BranchLock>,
+        mut lock: Option<BranchLock>,
     ) -> Result<Snapshot> {
         if self.chunk_pages.get_size_bytes() > 0 {
             self.send_chunk().await?;
@@ -155,9 +156,8 @@ impl CommitBuilder {
 
         let base = self.base.clone();
         let SnapshotState { client, tenant_id, view, info } = &*base.0;
-        let (tenant_id, timeline_id) = (*tenant_id, info.timeline.id);
-        let commit = Commit {
-            timeline_id,
+        let record = Commit {
+            timeline_id: info.timeline.id,
             base_lsn: info.lsn,
             attributes,
             discards: std::mem::take(&mut self.discards),
@@ -165,49 +165,28 @@ impl CommitBuilder {
             pages: self.inline_pages.take_batch(),
             may_use_storage_reserve: self.may_use_storage_reserve,
         };
-        let commit_time = Instant::now();
-        let resend_deadline = (!info.engine.get_policy().tolerates_io_errors)
-            .then(|| commit_time + EXTENDED_RESEND_TIMEOUT);
-        let response = retry_under_backpressure(|| {
-            let request = AppendRecord {
-                tenant_id,
-                principal: self.principal,
-                request_id: None,
-                idempotency_key: self.idempotency_key,
-                record: Record::Commit(commit.clone()),
-                undelete_lsn: info.undelete_lsn,
-                release_lock: lock.as_ref().map(|lock| lock.0.owner),
-                known_lsn: Some(view.read().segment_lsn),
-            };
-            let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
-            client.send_append_until(request, deferred_lock, resend_deadline)
-        })
-        .await
-        .map_err(|error| self.convert_stage_error(error))?;
-        self.stage_id = None;
-        lock.iter().for_each(BranchLock::mark_released);
-
-        let (RecordOutcome::Committed(lsn), Some(update)) = (response.outcome, response.update)
-        else {
-            return Err(error!(
-                OutcomeUnknown,
-                "the response to a commit has no LSN or no tenant update"
-            ));
+        // A record has one idempotency key, so a commit with a key joins no group.
+        let turn =
+            lock.as_mut().and_then(|lock| lock.1.take()).filter(|_| self.idempotency_key.is_none());
+        let commit = EncodedCommit {
+            base: base.clone(),
+            principal: self.principal,
+            idempotency_key: self.idempotency_key,
+            record,
+            images: std::mem::take(&mut self.cached_pages),
+            lock,
         };
-        for (page_number, page) in self.cached_pages.drain(..) {
-            client
-                .0
-                .cache
-                .insert((tenant_id, PagePosition { timeline_id, lsn, page_number }), page);
-        }
-        client.0.views.apply_commit_update(view, update);
-        let info = SnapshotInfo { lsn, attributes, ..*info };
-        lock.inspect(|lock| client.0.recent_heads.add_head(lock, info, commit_time));
+        let result = match turn {
+            Some(turn) => turn.submit_commit(commit).await,
+            None => commit.append_alone().await,
+        };
+        let lsn = result.map_err(|error| self.convert_stage_error(error))?;
+        self.stage_id = None;
         Ok(Snapshot::new(SnapshotState {
             client: client.clone(),
-            tenant_id,
+            tenant_id: *tenant_id,
             view: view.clone(),
-            info,
+            info: SnapshotInfo { lsn, attributes, ..*info },
         }))
     }
 
@@ -296,6 +275,102 @@ impl Drop for CommitBuilder {
             ));
         }
     }
+}
+
+/// A commit whose chunks are staged and whose quota is charged.
+pub(crate) struct EncodedCommit {
+    pub base: Snapshot,
+    pub principal: Principal,
+    idempotency_key: Option<IdempotencyKey>,
+    pub record: Commit,
+    /// The first `MAX_CACHED_PAGES` pages of `record`, decoded.
+    pub images: Vec<(PageNumber, Bytes)>,
+    lock: Option<BranchLock>,
+}
+
+impl EncodedCommit {
+    /// Returns whether `images` are the whole difference from the base.
+    pub fn has_all_images(&self) -> bool {
+        self.record.stage_id.is_none()
+            && self.record.discards.is_empty()
+            && self.record.attributes.page_count >= self.base.get_info().attributes.page_count
+            && self.images.len() < MAX_CACHED_PAGES
+    }
+
+    pub fn get_image_bytes(&self) -> usize {
+        self.images.len() * self.base.get_info().layout.page_size as usize
+    }
+
+    async fn append_alone(self) -> Result<Lsn> {
+        ensure!(
+            !self.base.is_speculative(),
+            HeadMoved,
+            "a commit on a speculative snapshot has lost its turn"
+        );
+        let commit_time = Instant::now();
+        let (lsns, error) = append_commits(std::slice::from_ref(&self)).await;
+        let lsn = error.map_or_else(|| Ok(lsns[0]), Err)?;
+        if let Some(lock) = &self.lock {
+            let head =
+                SnapshotInfo { lsn, attributes: self.record.attributes, ..*self.base.get_info() };
+            lock.0.client.0.write_queues.record_head(&lock.0.branch, head, commit_time);
+        }
+        Ok(lsn)
+    }
+}
+
+/// Appends one record with `commits`, each of which builds on the previous one, under the lock of the first.
+/// Returns the LSNs of those that were applied, and the error of the next one.
+pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Option<Error>) {
+    let EncodedCommit { base, principal, idempotency_key, lock, .. } = &commits[0];
+    let SnapshotState { client, tenant_id, view, info } = &*base.0;
+    let resend_deadline = (!info.engine.get_policy().tolerates_io_errors)
+        .then(|| Instant::now() + EXTENDED_RESEND_TIMEOUT);
+    let response = retry_under_backpressure(|| {
+        let record = match commits {
+            [commit] => Record::Commit(commit.record.clone()),
+            _ => Record::CommitGroup(
+                commits.iter().map(|it| (it.principal, it.record.clone())).collect(),
+            ),
+        };
+        let request = AppendRecord {
+            tenant_id: *tenant_id,
+            principal: *principal,
+            request_id: None,
+            idempotency_key: *idempotency_key,
+            record,
+            undelete_lsn: info.undelete_lsn,
+            release_lock: lock.as_ref().map(|lock| lock.0.owner),
+            known_lsn: Some(view.read().segment_lsn),
+        };
+        let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
+        client.send_append_until(request, deferred_lock, resend_deadline)
+    });
+    let (lsns, rejection, update) = match response.await.map(|it| (it.outcome, it.update)) {
+        Ok((RecordOutcome::Committed(lsn), Some(update))) => (vec![lsn], None, update),
+        Ok((RecordOutcome::GroupCommitted { lsns, rejection }, Some(update))) => {
+            (lsns, rejection, update)
+        }
+        Ok(_) => {
+            let error =
+                error!(OutcomeUnknown, "the response to a commit has no LSN or no tenant update");
+            return (Vec::new(), Some(error));
+        }
+        Err(error) => return (Vec::new(), Some(error)),
+    };
+    lock.iter().for_each(BranchLock::mark_released);
+    // No lookup of the head finds a position inside a group, so only the last version of a page is cached.
+    let mut later_page_numbers = FxHashSet::default();
+    for (commit, &lsn) in commits.iter().zip(&lsns).rev() {
+        for &(page_number, ref page) in &commit.images {
+            if lsns.len() == 1 || later_page_numbers.insert(page_number) {
+                let position = PagePosition { timeline_id: info.timeline.id, lsn, page_number };
+                client.0.cache.insert((*tenant_id, position), page.clone());
+            }
+        }
+    }
+    client.0.views.apply_commit_update(view, update);
+    (lsns, rejection.map(|error| *error))
 }
 
 async fn append_stage_record(

@@ -8,6 +8,7 @@ mod bulk_tasks;
 mod change_index;
 mod client;
 mod commit;
+mod group_commit;
 mod hedge_policy;
 mod leader_confirmation;
 mod metrics;

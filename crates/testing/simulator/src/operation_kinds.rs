@@ -8,6 +8,7 @@ pub enum Operation {
     Commit,
     CommitRepeatedly,
     CommitOnHeldSnapshot,
+    CommitInGroups,
     Fork,
     ForkChain,
     UpdateBranch,
@@ -19,13 +20,14 @@ pub enum Operation {
 }
 
 /// The relative frequencies of the operations, before each scenario scales them.
-pub const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
+pub const OPERATION_WEIGHTS: [(Operation, u32); 15] = [
     (Operation::Read, 300),
     (Operation::HoldSnapshot, 10),
     (Operation::ReadHeldSnapshot, 40),
     (Operation::Commit, 250),
     (Operation::CommitRepeatedly, 10),
     (Operation::CommitOnHeldSnapshot, 5),
+    (Operation::CommitInGroups, 20),
     (Operation::Fork, 80),
     (Operation::ForkChain, 2),
     (Operation::UpdateBranch, 15),

@@ -9,7 +9,7 @@ use pagefork_types::error;
 use rusqlite::ffi;
 use tokio::time::Instant;
 
-use super::{Session, TransactionEvent};
+use super::{Session, SpeculationState, TransactionEvent, speculation::create_speculation_error};
 use crate::{
     Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine, StatementDescription,
     authorizer_state::SqlSource,
@@ -56,6 +56,9 @@ impl Session {
                 format!("a statement of {} bytes exceeds the limit of {MAX_SQL_BYTES}", sql.len());
             return Err(SqlError::from_result_code(ffi::SQLITE_TOOBIG, message));
         }
+        if matches!(self.speculation, SpeculationState::Failed { .. }) {
+            return Err(create_speculation_error());
+        }
         if std::mem::replace(&mut self.is_cancelled, true) {
             return Err(SqlError::create_cancellation());
         }
@@ -64,7 +67,7 @@ impl Session {
         yield_after_slice().await;
         let result = guard.0.retry_action(&engine, sql, kind, action).await;
         guard.0.is_cancelled = false;
-        result
+        result.inspect_err(|error| guard.0.speculation.record_error(error))
     }
 
     async fn retry_action<V: RowVisitor>(
@@ -135,8 +138,10 @@ impl Session {
                 result = result.and(Box::pin(connection.restore_key_deferral(runner)).await);
             }
             let has_conflict = self.finish_statement(runner, kind).await;
-            let can_retry =
-                is_first_access && !self.has_read() && self.is_autocommit() == was_autocommit;
+            let can_retry = matches!(self.speculation, SpeculationState::Inactive)
+                && is_first_access
+                && !self.has_read()
+                && self.is_autocommit() == was_autocommit;
             if result.is_ok() || !has_conflict || !can_retry || retry_count == MAX_CONFLICT_RETRIES
             {
                 return result;
@@ -148,9 +153,7 @@ impl Session {
     fn has_lock(&self) -> bool {
         let transaction =
             self.connection.as_ref().and_then(|connection| connection.get_transaction());
-        self.guessed_head.is_some()
-            || transaction
-                .is_some_and(|it| it.write_access.as_ref().is_some_and(|it| it.lock.is_some()))
+        transaction.is_some_and(|it| it.write_access.as_ref().is_some_and(|it| it.lock.is_some()))
     }
 
     async fn perform_action<V: RowVisitor>(

@@ -7,7 +7,7 @@
 
 mod actions;
 mod idle_lock;
-mod optimistic_write;
+pub(crate) mod speculation;
 pub(crate) mod transaction_state;
 mod transactions;
 mod unused_state;
@@ -15,12 +15,13 @@ mod unused_state;
 use std::{sync::Arc, time::Instant};
 
 use pagefork_protocol::tenant::{Position, Principal};
-use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
+use pagefork_store_client::BranchAddress;
 use pagefork_types::Lsn;
 use serde::{Deserialize, Serialize};
 
 use self::{
     actions::Action,
+    speculation::SpeculationState,
     transaction_state::{AccessMode, TransactionEvent, TransactionState},
     unused_state::UnusedState,
 };
@@ -62,10 +63,7 @@ pub struct Session {
     transaction: TransactionState,
     /// When a lookup last checked the branch and the token of the current snapshot.
     validated_at: Option<Instant>,
-    /// Replaces the next lookup.
-    guessed_head: Option<(Snapshot, BranchLock)>,
-    /// Whether a lookup has followed the last guess.
-    is_head_confirmed: bool,
+    speculation: SpeculationState,
     commit_lsn: Option<Lsn>,
     read_lsn: Option<Lsn>,
     is_cancelled: bool,
@@ -105,8 +103,7 @@ impl Session {
             connection: None,
             transaction: TransactionState::Autocommit,
             validated_at: None,
-            guessed_head: None,
-            is_head_confirmed: false,
+            speculation: SpeculationState::Inactive,
             commit_lsn: None,
             read_lsn: None,
             is_cancelled: false,
@@ -152,11 +149,8 @@ impl Session {
             }
             _ => {}
         }
-        if kind == StatementKind::RowChange
-            && let Some(result) = self.try_optimistic_write(sql, arguments).await
-        {
-            result?;
-            visitor.visit_columns(&[]);
+        if kind == StatementKind::RowChange {
+            self.execute_row_change(sql, arguments, visitor).await?;
         } else {
             self.schedule_action(sql, kind, Action::Execute(arguments, visitor)).await?;
         }
@@ -235,7 +229,9 @@ impl Session {
         self.interrupt.check_request()
     }
 
+    /// Called after a request was stopped. The caller must roll back a transaction that it has left open.
     pub fn clear_interrupt(&mut self) {
+        self.speculation = SpeculationState::Inactive;
         self.interrupt = Interrupt::default();
     }
 

@@ -6,7 +6,7 @@ use pagefork_protocol::tenant::{Engine, Position};
 use pagefork_types::{Error, ErrorCode};
 use rusqlite::ffi;
 
-use super::{AccessMode, Session, TransactionEvent, TransactionState};
+use super::{AccessMode, Session, SpeculationState, TransactionEvent, TransactionState};
 use crate::{
     Interrupt, SqlResult,
     connection::{Connection, get_shareable_tag},
@@ -18,7 +18,7 @@ use crate::{
 
 /// An open transaction checks this often that its branch and its token are still valid.
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_GUESS_DURATION: Duration = Duration::from_millis(10);
+const MAX_SPECULATION_DURATION: Duration = Duration::from_millis(10);
 
 impl Session {
     pub(super) fn get_busy_timeout(&self) -> Duration {
@@ -56,15 +56,15 @@ impl Session {
             return Ok(None);
         }
 
-        self.is_head_confirmed = self.guessed_head.is_none();
+        let joins_queue = self.speculation.begin_lookup()?;
         let lock_branch = async || match &current_info {
             Some(info) => {
                 Box::pin(engine.client.lock_same_branch(branch, info, busy_timeout)).await
             }
+            None if joins_queue => engine.client.join_write_queue(branch, busy_timeout).await,
             None => engine.client.lock_branch(branch, busy_timeout).await,
         };
         let locked_snapshot = match takes_lock {
-            true if self.guessed_head.is_some() => self.guessed_head.take(),
             true => match lock_branch().await {
                 Ok(locked_snapshot) => Some(locked_snapshot),
                 // SQLite refuses the statement if it does write to the branch.
@@ -89,11 +89,16 @@ impl Session {
                 .await?;
         }
         self.validated_at = Some(Instant::now());
+        if snapshot.is_speculative() {
+            self.speculation = SpeculationState::Unconfirmed(snapshot.clone());
+        }
         let write_access = can_write.then(|| WriteAccess {
             client: engine.client.clone(),
             branch: branch.clone(),
             lock,
-            guess_deadline: (!self.is_head_confirmed).then(|| Instant::now() + MAX_GUESS_DURATION),
+            speculation_deadline: snapshot
+                .is_speculative()
+                .then(|| Instant::now() + MAX_SPECULATION_DURATION),
         });
         Ok(Some(Transaction::new(snapshot, write_access, engine.scratch_space.clone())))
     }
@@ -174,6 +179,7 @@ impl Session {
                 if transaction.is_committed { &mut self.commit_lsn } else { &mut self.read_lsn };
             *lsn = Some(transaction.get_info().lsn);
             if transaction.is_committed {
+                self.speculation = SpeculationState::Inactive;
                 // No error may follow a commit.
                 self.unused_state.setting_names.clear();
                 self.unused_state.has_new_temporary_object = false;

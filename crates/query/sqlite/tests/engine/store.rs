@@ -189,6 +189,14 @@ async fn append_record(state: SharedState, request: AppendRecord) -> Result<Appe
     let mut state = state.lock();
     let outcome = match request.record {
         Record::Commit(commit) => RecordOutcome::Committed(state.apply_commit(commit)?),
+        Record::CommitGroup(commits) => {
+            let mut lsns = Vec::new();
+            for (_, mut commit) in commits {
+                commit.base_lsn = lsns.last().copied().unwrap_or(commit.base_lsn);
+                lsns.push(state.apply_commit(commit)?);
+            }
+            RecordOutcome::GroupCommitted { lsns, rejection: None }
+        }
         Record::BeginStage { .. } => RecordOutcome::StageBegun(StageId(state.allocate_lsn().0)),
         Record::AddStageChunk { stage_id, pages } => {
             state.stages.entry(stage_id).or_default().push(pages);

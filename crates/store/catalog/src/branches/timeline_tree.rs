@@ -78,8 +78,11 @@ impl Tenant {
         record: &Record,
         undelete_lsn: Option<Lsn>,
     ) -> Result<()> {
-        if let Record::Commit(Commit { timeline_id, .. })
-        | Record::AcquireOwnership { timeline_id, .. } = record
+        let timeline_id = match record {
+            Record::AcquireOwnership { timeline_id, .. } => Some(timeline_id),
+            _ => record.list_commits().next().map(|Commit { timeline_id, .. }| timeline_id),
+        };
+        if let Some(timeline_id) = timeline_id
             && let Some(timeline) = self.timelines.get_unpacked().get(timeline_id)
         {
             ensure!(

@@ -156,6 +156,32 @@ impl Tenant {
         Ok(RecordOutcome::Committed(lsn))
     }
 
+    /// See `Record::CommitGroup`.
+    pub(crate) fn apply_commit_group(
+        &mut self,
+        commits: Vec<(Principal, Commit)>,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let mut lsns = Vec::with_capacity(commits.len());
+        for (principal, mut commit) in commits {
+            // No other timeline has the predecessor's LSN as its head, so all commits have one timeline.
+            commit.base_lsn = lsns.last().copied().unwrap_or(commit.base_lsn);
+            let admission = self.check_admission(principal);
+            match admission.and_then(|()| self.apply_commit(principal, commit, context)) {
+                Ok(RecordOutcome::Committed(lsn)) => lsns.push(lsn),
+                Ok(outcome) => unreachable!("a commit returned outcome={outcome:?}"),
+                Err(error) if lsns.is_empty() => return Err(error),
+                Err(error) => {
+                    return Ok(RecordOutcome::GroupCommitted {
+                        lsns,
+                        rejection: Some(error.into()),
+                    });
+                }
+            }
+        }
+        Ok(RecordOutcome::GroupCommitted { lsns, rejection: None })
+    }
+
     /// A discard reaches only existing segments: no other segment has a version to mask.
     fn divide_among_segments(
         &self,

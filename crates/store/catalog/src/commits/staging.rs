@@ -21,7 +21,9 @@ impl Tenant {
     /// Returns whether `record` belongs to a transaction that may exceed the storage quota.
     pub fn may_use_storage_reserve(&self, record: &Record) -> bool {
         match record {
-            Record::Commit(commit) => commit.may_use_storage_reserve,
+            Record::Commit(_) | Record::CommitGroup(_) => {
+                record.list_commits().all(|commit| commit.may_use_storage_reserve)
+            }
             Record::AddStageChunk { stage_id, .. } => {
                 self.stages.get(stage_id).is_some_and(|stage| stage.may_use_storage_reserve)
             }

@@ -125,7 +125,9 @@ impl Tenant {
     /// Returns whether `record` writes to a protected branch.
     pub fn is_protected_write(&self, record: &Record) -> bool {
         let timeline_id = match record {
-            Record::Commit(commit) => Some(commit.timeline_id),
+            Record::Commit(_) | Record::CommitGroup(_) => {
+                record.list_commits().next().map(|commit| commit.timeline_id)
+            }
             Record::BeginStage { timeline_id, .. } => Some(*timeline_id),
             Record::AddStageChunk { stage_id, .. } => {
                 self.stages.get(stage_id).map(|stage| stage.timeline_id)

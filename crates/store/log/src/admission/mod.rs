@@ -22,8 +22,8 @@ impl Partition {
     /// Refuses new work with `Overloaded`, and the rest with `Unavailable`, which the client retries.
     pub async fn admit_record(&self, command: &RecordCommand) -> Result<Permit> {
         let RecordCommand { tenant_id, ref record, .. } = *command;
-        let page_bytes = record.get_pages().map_or(0, |pages| pages.as_bytes().len());
-        let cost = RECORD_COST_BYTES + page_bytes as u64;
+        let record_count = record.list_commits().count().max(1) as u64;
+        let cost = record_count * RECORD_COST_BYTES + record.get_page_bytes().unwrap_or(0) as u64;
         let request =
             PermitRequest { tenant_id, priority: Priority::Low, cost, permit_count: cost };
         if let Some(permit) = self.admission.0.try_acquire_permit(request) {
@@ -45,7 +45,7 @@ impl Partition {
             };
         let is_new_work = match record {
             Record::Commit(commit) => commit.stage_id.is_none() && tolerates_io_errors,
-            Record::BeginStage { .. } => tolerates_io_errors,
+            Record::CommitGroup(_) | Record::BeginStage { .. } => tolerates_io_errors,
             record => record.is_branch_operation(),
         };
         let code = if is_new_work { ErrorCode::Overloaded } else { ErrorCode::Unavailable };

@@ -114,7 +114,7 @@ impl Delivery {
         if low_nodes.is_empty() {
             return Ok(());
         }
-        let Some((tenant, pages)) = catalog.get_tenant(tenant_id).zip(record.get_pages()) else {
+        let Some(tenant) = catalog.get_tenant(tenant_id) else {
             return Ok(());
         };
         let max_restriction = find_max_restriction(tenant, record);
@@ -130,7 +130,10 @@ impl Delivery {
             let error = get_status(node_id)?.flush_error.as_ref()?;
             (error.code != ErrorCode::StorageFull).then_some((*node_id, error))
         };
-        for (index, _) in pages.split_by_segment(tenant.get_info().layout) {
+        let layout = tenant.get_info().layout;
+        for (index, _) in
+            record.list_page_batches().flat_map(|pages| pages.split_by_segment(layout))
+        {
             let key = SegmentKey { tenant_id, index };
             let replicas = match catalog.get_segment(key) {
                 Some(segment) => segment.replicas.clone(),

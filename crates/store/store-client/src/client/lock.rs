@@ -7,10 +7,10 @@ use pagefork_protocol::lookup::{LockOwner, ReleaseLock};
 use pagefork_types::TimelineId;
 use parking_lot::Mutex;
 
-use crate::{BranchAddress, Client};
+use crate::{BranchAddress, Client, group_commit::Turn};
 
 /// The advisory write lock of a branch. It is renewed until it is dropped or used for a commit.
-pub struct BranchLock(pub(crate) Arc<LockState>);
+pub struct BranchLock(pub(crate) Arc<LockState>, pub(crate) Option<Turn>);
 
 pub(crate) struct LockState {
     pub client: Client,
@@ -30,7 +30,7 @@ impl BranchLock {
     /// Creates a lock that is not granted yet. Dropping it cancels the request for it.
     pub(crate) fn new(client: Client, branch: BranchAddress, is_deferred: bool) -> Self {
         let owner = client.0.environment.random.generate_u64();
-        Self(Arc::new(LockState {
+        let state = LockState {
             client,
             branch,
             is_deferred,
@@ -39,7 +39,8 @@ impl BranchLock {
             is_released: is_deferred.into(),
             is_renewed: false.into(),
             stall_check: Mutex::new(Box::new(|| false)),
-        }))
+        };
+        Self(Arc::new(state), None)
     }
 
     /// Other writers may take the lock while `is_stalled` returns `true`. That is safe because the log

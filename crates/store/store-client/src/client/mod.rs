@@ -1,7 +1,6 @@
 mod head_lookups;
 pub(crate) mod lock;
 pub(crate) mod node_lease;
-mod recent_heads;
 pub(crate) mod renewal;
 pub(crate) mod snapshot;
 
@@ -29,10 +28,10 @@ use crate::{
     client::{
         head_lookups::HeadLookups,
         node_lease::NodeLeases,
-        recent_heads::RecentHeads,
         renewal::{Renewals, SnapshotLease},
         snapshot::SnapshotState,
     },
+    group_commit::WriteQueues,
     metrics::ClientMetrics,
     page_cache::{PageCache, create_page_cache},
     quota::{Quotas, TenantQuota},
@@ -70,7 +69,7 @@ pub(crate) struct ClientState {
     pub storage_reader: StorageReader,
     pub storage_monitor: Arc<StorageMonitor>,
     pub node_leases: NodeLeases,
-    pub recent_heads: RecentHeads,
+    pub write_queues: WriteQueues,
     pub head_lookups: HeadLookups,
     pub renewals: Arc<Renewals>,
     pub is_write_throttling_disabled: tokio::sync::SetOnce<()>,
@@ -121,7 +120,7 @@ impl Client {
             bulk_runtime,
             cache: create_page_cache(cache_bytes),
             views: TenantViews::new(index_bytes as usize),
-            recent_heads: RecentHeads::new(),
+            write_queues: WriteQueues::new(),
             renewals,
             is_write_throttling_disabled: Default::default(),
             request_ids: Mutex::default(),
@@ -335,8 +334,7 @@ impl Client {
         };
         let guard = request_ids.clone().begin_request(generation);
         request.request_id = Some(guard.request_id);
-        let pages = request.record.get_pages();
-        let is_bulk = pages.is_some_and(|pages| pages.as_bytes().len() > MAX_SMALL_RECORD_BYTES);
+        let is_bulk = request.record.get_page_bytes() > Some(MAX_SMALL_RECORD_BYTES);
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
         let (tenant_id, is_branch_operation) =
             (request.tenant_id, request.record.is_branch_operation());

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::{
     Client, TenantQuota,
     change_index::{PagePosition, Resolution},
+    group_commit::Speculation,
     storage_reader::get_zero_page,
     tenant_view::SharedTenantView,
 };
@@ -34,7 +35,11 @@ const MAX_FORK_PAGE_COUNT: usize = 48;
 /// The position stays readable while a clone exists, unless its branch is purged: a snapshot that
 /// lives for more than a few seconds takes a lease. Drop it when its transaction ends.
 #[derive(Clone)]
-pub struct Snapshot(pub(crate) Arc<SnapshotState>, Arc<Mutex<ReadProgress>>);
+pub struct Snapshot(
+    pub(crate) Arc<SnapshotState>,
+    Arc<Mutex<ReadProgress>>,
+    Option<Arc<Speculation>>,
+);
 
 /// Of the requests to storage nodes.
 #[derive(Default)]
@@ -88,7 +93,15 @@ impl Snapshot {
         if state.info.engine.get_policy().needs_snapshot_leases {
             state.client.0.renewals.add_snapshot(&state);
         }
-        Self(state, Arc::default())
+        Self(state, Arc::default(), None)
+    }
+
+    pub(crate) fn add_speculation(self, speculation: Speculation) -> Self {
+        Self(self.0, self.1, Some(Arc::new(speculation)))
+    }
+
+    pub(crate) fn get_speculation(&self) -> Option<&Speculation> {
+        self.2.as_deref()
     }
 
     /// Returns whether storage reads are pending, and none has made progress for `READ_STALL_TIMEOUT`.
@@ -266,6 +279,9 @@ impl Snapshot {
         let SnapshotState { client, tenant_id, view, info } = &*self.0;
         if page_number >= info.attributes.page_count {
             return Ok(get_zero_page(info.layout));
+        }
+        if let Some(page) = self.get_speculation().and_then(|it| it.get_page(page_number)) {
+            return Ok(page);
         }
         let resolution =
             view.read().changes.resolve_position(&info.timeline, info.lsn, page_number);

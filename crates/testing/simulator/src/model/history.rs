@@ -2,7 +2,8 @@
 //! linearizable lookups, and a reason for every error.
 //!
 //! A commit with an unknown outcome counts as applied once a snapshot of the head has shown it. Until
-//! then it may or may not follow the last known commit of its timeline.
+//! then it may or may not follow the last known commit of its timeline. A commit that was built on it
+//! in the same group shows that it was applied, but not at which LSN.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -34,8 +35,8 @@ struct KnownCommit {
 struct History<'a> {
     model: &'a TenantModel,
     commits: BTreeMap<(TimelineId, Lsn), KnownCommit>,
-    /// The tags of the attempts with an unknown outcome, by timeline and base LSN.
-    unknown_attempts: BTreeMap<(TimelineId, Lsn), Vec<Tag>>,
+    /// The tags of the attempts with an unknown outcome, by timeline.
+    unknown_attempts: BTreeMap<TimelineId, Vec<Tag>>,
 }
 
 /// Panics with a description of the first violation.
@@ -111,7 +112,7 @@ impl<'a> History<'a> {
         }
         let mut unknown_attempts = BTreeMap::<_, Vec<_>>::new();
         for (&tag, attempt) in model.attempts.iter().filter(|entry| entry.1.result.is_none()) {
-            unknown_attempts.entry((attempt.timeline_id, attempt.base_lsn)).or_default().push(tag);
+            unknown_attempts.entry(attempt.timeline_id).or_default().push(tag);
         }
         Self { model, commits, unknown_attempts }
     }
@@ -119,15 +120,40 @@ impl<'a> History<'a> {
     /// A lost or repeated commit, or two commits on one base, break a chain.
     fn check_commit_chains(&self) {
         for (&(timeline_id, lsn), commit) in &self.commits {
-            let base_lsn = self.model.attempts[&commit.tag].base_lsn;
-            let (previous_lsn, _) = self.find_state(timeline_id, Lsn(lsn.0 - 1));
-            assert_eq!(
-                base_lsn, previous_lsn,
+            assert!(
+                self.follows_state(commit.tag, self.find_state(timeline_id, Lsn(lsn.0 - 1))),
                 "tenant_id={}: {commit:?} at lsn={lsn} of timeline_id={timeline_id} does not \
                  follow its base",
                 self.model.id
             );
         }
+    }
+
+    /// Returns the attempts from `tag` back to the one that was built on `state`, if all but the first have an
+    /// unknown outcome.
+    fn list_path_to_state(
+        &self,
+        tag: Tag,
+        (state_lsn, commit): (Lsn, Option<KnownCommit>),
+    ) -> Option<Vec<Tag>> {
+        let (mut tags, mut attempt) = (vec![tag], &self.model.attempts[&tag]);
+        while let Some(base_tag) = attempt.speculative_base_tag {
+            if commit.is_some_and(|commit| commit.tag == base_tag) {
+                return Some(tags);
+            }
+            // The successor of an unknown outcome is sent only in the same record.
+            let base = &self.model.attempts[&base_tag];
+            if attempt.result.is_some() || base.result.is_some() {
+                return None;
+            }
+            tags.push(base_tag);
+            attempt = base;
+        }
+        (attempt.base_lsn == state_lsn).then_some(tags)
+    }
+
+    fn follows_state(&self, tag: Tag, state: (Lsn, Option<KnownCommit>)) -> bool {
+        self.list_path_to_state(tag, state).is_some()
     }
 
     /// Returns the last known commit up to `lsn`, or else the fork point.
@@ -144,11 +170,17 @@ impl<'a> History<'a> {
         commits.next().map(|(_, &commit)| commit)
     }
 
-    /// Returns the attempts that may follow the state at `lsn`, if no known commit does.
-    fn list_unknown_successors(&self, timeline_id: TimelineId, lsn: Lsn) -> &[Tag] {
-        let key = (timeline_id, self.find_state(timeline_id, lsn).0);
-        let has_successor = self.find_next_commit(timeline_id, lsn).is_some();
-        self.unknown_attempts.get(&key).filter(|_| !has_successor).map_or(&[], Vec::as_slice)
+    /// Returns the attempts that may lie between the state at `lsn` and the next known commit.
+    fn list_unknown_successors(&self, timeline_id: TimelineId, lsn: Lsn) -> Vec<Tag> {
+        let state = self.find_state(timeline_id, lsn);
+        match self.find_next_commit(timeline_id, lsn) {
+            Some(next) => {
+                self.list_path_to_state(next.tag, state).into_iter().flatten().skip(1).collect()
+            }
+            None => (self.unknown_attempts.get(&timeline_id).into_iter().flatten().copied())
+                .filter(|&tag| self.follows_state(tag, state))
+                .collect(),
+        }
     }
 
     fn list_possible_tags(&self, mut timeline_id: TimelineId, mut lsn: Lsn) -> Vec<Tag> {
@@ -168,8 +200,8 @@ impl<'a> History<'a> {
     /// Returns the earliest time at which a commit may have superseded the state at `lsn`.
     fn get_superseded_time(&self, timeline_id: TimelineId, lsn: Lsn) -> Timestamp {
         let known_tag = self.find_next_commit(timeline_id, lsn).map(|commit| commit.tag);
-        (known_tag.iter().chain(self.list_unknown_successors(timeline_id, lsn)))
-            .map(|tag| self.model.attempts[tag].interval.start)
+        (known_tag.into_iter().chain(self.list_unknown_successors(timeline_id, lsn)))
+            .map(|tag| self.model.attempts[&tag].interval.start)
             .min()
             .unwrap_or(END_OF_TIME)
     }
@@ -319,6 +351,8 @@ impl<'a> History<'a> {
                 self.may_be_bound(binding, lookup) && self.may_be_bound(binding, interval)
             }),
             Some(Err(error)) => match error.code {
+                // Another writer's lock or a failed predecessor causes it too.
+                ErrorCode::HeadMoved if attempt.speculative_base_tag.is_some() => true,
                 ErrorCode::HeadMoved => {
                     self.get_superseded_time(timeline_id, base_lsn) < interval.end
                         && self

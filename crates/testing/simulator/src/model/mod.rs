@@ -76,6 +76,8 @@ pub struct TimelineModel {
 pub struct CommitAttempt {
     pub timeline_id: TimelineId,
     pub base_lsn: Lsn,
+    /// Set if the base is speculative. It is then the commit with this tag, at or after `base_lsn`.
+    pub speculative_base_tag: Option<Tag>,
     /// When the writer resolved the branch's name.
     pub lookup: Interval,
     pub pages: Pages,

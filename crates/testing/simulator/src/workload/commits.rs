@@ -25,7 +25,7 @@ use crate::model::{
 
 const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(5);
 
-struct Transaction {
+pub(super) struct Transaction {
     attributes: TimelineAttributes,
     discards: Vec<PageRange>,
     writes: BTreeMap<PageNumber, Bytes>,
@@ -92,7 +92,7 @@ impl Worker {
         vec![0; self.workload.scenario.layout.page_size as usize].into()
     }
 
-    fn generate_transaction(
+    pub(super) fn generate_transaction(
         &mut self,
         base: &OpenedSnapshot,
         hot_page_number: Option<PageNumber>,
@@ -156,24 +156,8 @@ impl Worker {
         transaction: Transaction,
         lock: Option<BranchLock>,
     ) -> Option<OpenedSnapshot> {
-        let (tag, info) = (transaction.attributes.engine_tag, base.snapshot.get_info());
-        let (timeline_id, base_lsn, lookup) = (info.timeline.id, info.lsn, base.lookup);
-        let pages = transaction.get_resulting_pages();
-        let interval = Interval { start: self.workload.get_time(), end: END_OF_TIME };
-        let attempt = CommitAttempt {
-            timeline_id,
-            base_lsn,
-            lookup,
-            pages: pages.clone(),
-            interval,
-            result: None,
-        };
-        base.tenant.model.lock().attempts.insert(tag, attempt);
-        tracing::debug!(
-            tenant_id = %base.tenant.id, tag, %timeline_id, %base_lsn, page_count = pages.len(),
-            discards = ?transaction.discards, page_numbers = ?transaction.writes.keys(), "commit"
-        );
-
+        let (tag, pages) =
+            (self.record_attempt(base, &transaction), transaction.get_resulting_pages());
         self.workload.write_started.notify_waiters();
         let mut snapshot = None;
         let result = match self.random.random_range(0..100) {
@@ -208,7 +192,37 @@ impl Worker {
         })
     }
 
-    fn record_commit_result(&self, tenant: &Tenant, tag: Tag, result: Result<Lsn>) -> Interval {
+    pub(super) fn record_attempt(&self, base: &OpenedSnapshot, transaction: &Transaction) -> Tag {
+        let (tag, info) = (transaction.attributes.engine_tag, base.snapshot.get_info());
+        let (timeline_id, base_lsn, lookup) = (info.timeline.id, info.lsn, base.lookup);
+        let pages = transaction.get_resulting_pages();
+        let interval = Interval { start: self.workload.get_time(), end: END_OF_TIME };
+        let attempt = CommitAttempt {
+            timeline_id,
+            base_lsn,
+            speculative_base_tag: base
+                .snapshot
+                .is_speculative()
+                .then_some(info.attributes.engine_tag),
+            lookup,
+            pages: pages.clone(),
+            interval,
+            result: None,
+        };
+        base.tenant.model.lock().attempts.insert(tag, attempt);
+        tracing::debug!(
+            tenant_id = %base.tenant.id, tag, %timeline_id, %base_lsn, page_count = pages.len(),
+            discards = ?transaction.discards, page_numbers = ?transaction.writes.keys(), "commit"
+        );
+        tag
+    }
+
+    pub(super) fn record_commit_result(
+        &self,
+        tenant: &Tenant,
+        tag: Tag,
+        result: Result<Lsn>,
+    ) -> Interval {
         let mut model = tenant.model.lock();
         let interval = Interval { end: self.workload.get_time(), ..model.attempts[&tag].interval };
         match &result {
@@ -331,7 +345,7 @@ impl Worker {
     }
 }
 
-async fn commit_with_builder(
+pub(super) async fn commit_with_builder(
     base: &OpenedSnapshot,
     transaction: &Transaction,
     lock: Option<BranchLock>,

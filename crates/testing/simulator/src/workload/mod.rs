@@ -2,6 +2,7 @@
 
 mod branches;
 mod commits;
+mod group_commits;
 mod late_reads;
 mod reads;
 mod tenants;
@@ -214,6 +215,7 @@ impl Worker {
                 self.commit_to_branch(&tenant, &name, commit_count).await
             }
             Operation::CommitOnHeldSnapshot => self.commit_on_held_snapshot().await,
+            Operation::CommitInGroups => self.commit_in_groups(&tenant, &name).await,
             Operation::Fork => self.fork_branch(&tenant, name).await,
             Operation::ForkChain => self.fork_chain(&tenant, name).await,
             Operation::UpdateBranch => self.update_branch(&tenant, name).await,

@@ -38,7 +38,7 @@ pub fn assert_page_equals(opened: &OpenedSnapshot, page_number: PageNumber, page
     );
 }
 
-fn create_address(tenant: &Tenant, name: &str) -> BranchAddress {
+pub(super) fn create_address(tenant: &Tenant, name: &str) -> BranchAddress {
     BranchAddress { tenant_id: tenant.id, principal: Principal::Admin, name: name.to_owned() }
 }
 

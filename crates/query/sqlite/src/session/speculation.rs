@@ -1,0 +1,179 @@
+//! Runs a transaction that one request contains through the node's write queue. That saves its lookup, and lets it
+//! share an append with the branch's other transactions.
+//!
+//! Invariant: only a successful commit or a confirmation makes the results from a speculative snapshot final.
+//! Otherwise the transaction has had no effect, and it runs again.
+
+use pagefork_protocol::tenant::Position;
+use pagefork_store_client::Snapshot;
+use pagefork_types::{ErrorCode, Lsn};
+use rusqlite::ffi;
+
+use super::{Action, Session, SessionState, TransactionState};
+use crate::{
+    Arguments, RowVisitor, SqlError, SqlResult,
+    sql_text::{StatementKind, classify_statement, may_have_returning_clause},
+};
+
+/// After this many conflicts, a transaction waits for the branch lock by itself.
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+/// The progress of the current attempt.
+#[derive(Default)]
+pub(super) enum SpeculationState {
+    /// The results so far are final.
+    #[default]
+    Inactive,
+    /// The next lookup joins the write queue if it takes the lock.
+    Requested,
+    Unconfirmed(Snapshot),
+    /// The results are invalid, and no further statement may run in this attempt.
+    Failed {
+        is_conflict: bool,
+    },
+}
+
+/// The session as it was before the first attempt.
+pub struct Speculation {
+    state: SessionState,
+    lsns: (Option<Lsn>, Option<Lsn>),
+    attempt_count: u32,
+}
+
+/// Returns whether `statements` begin and end a transaction, and can run again without a change of the session.
+pub fn is_repeatable_transaction<'a>(statements: impl Iterator<Item = &'a str>) -> bool {
+    use StatementKind::*;
+    let mut kinds = statements.map(classify_statement);
+    matches!(kinds.next(), Some(BeginImmediate | BeginDeferred { is_read_only: false }))
+        && kinds.find(|kind| !matches!(kind, Query | RowChange)) == Some(EndTransaction)
+        && kinds.all(|kind| kind == EndTransaction)
+}
+
+pub(crate) fn create_speculation_error() -> SqlError {
+    SqlError::from_result_code(
+        ffi::SQLITE_INTERRUPT,
+        "the statement cannot run on a speculative snapshot",
+    )
+}
+
+impl SpeculationState {
+    /// Precedes the replacement of the snapshot. Returns whether the lookup may join the write queue.
+    pub fn begin_lookup(&mut self) -> SqlResult<bool> {
+        match self {
+            Self::Inactive | Self::Requested => Ok(matches!(std::mem::take(self), Self::Requested)),
+            Self::Unconfirmed(_) | Self::Failed { .. } => Err(create_speculation_error()),
+        }
+    }
+
+    pub fn record_error(&mut self, error: &SqlError) {
+        use ErrorCode::*;
+        if !matches!(self, Self::Unconfirmed(_)) {
+            return;
+        }
+        *self = match error {
+            // These errors do not depend on the snapshot, or say that the commit may have been applied.
+            SqlError::Store(error)
+                if matches!(
+                    error.code,
+                    OutcomeUnknown | Unavailable | Overloaded | QuotaExceeded | StorageFull
+                ) =>
+            {
+                Self::Inactive
+            }
+            SqlError::Sql { code, .. }
+                if code.starts_with("SQLITE_CONSTRAINT") || *code == "SQLITE_ERROR" =>
+            {
+                return;
+            }
+            _ => Self::Failed {
+                is_conflict: matches!(error, SqlError::Sql { code: "SQLITE_BUSY", .. }),
+            },
+        };
+    }
+}
+
+impl Session {
+    /// Lets the next transaction run on a speculative snapshot, if the session allows that. The caller must
+    /// withhold all results, errors too, until [`Self::validate_speculation`] returns `true`.
+    pub fn begin_speculation(&mut self) -> Option<Speculation> {
+        let is_plain = self.position == Position::Head
+            && self.connection.is_none()
+            && self.transaction == TransactionState::Autocommit
+            && matches!(self.speculation, SpeculationState::Inactive);
+        // SQLite would ignore the interrupt at the speculation's deadline, and use the part of the schema
+        // that it has parsed.
+        let ignores_schema_errors = self.state.settings.0.contains_key("writable_schema");
+        (is_plain && !ignores_schema_errors && !self.is_cancelled).then(|| {
+            self.speculation = SpeculationState::Requested;
+            Speculation {
+                state: self.state.clone(),
+                lsns: (self.commit_lsn, self.read_lsn),
+                attempt_count: 1,
+            }
+        })
+    }
+
+    /// Returns whether the attempt's results are final. If not, the session is restored, and the caller must
+    /// discard the results, run the statements again and repeat this call.
+    pub async fn validate_speculation(&mut self, speculation: &mut Speculation) -> bool {
+        let is_conflict = match std::mem::take(&mut self.speculation) {
+            SpeculationState::Inactive | SpeculationState::Requested => return true,
+            SpeculationState::Unconfirmed(snapshot) if self.is_autocommit() => {
+                let confirmation = Box::pin(snapshot.confirm_speculation(&self.branch));
+                if let Ok(Some(lsn)) = self.interrupt.run_until_requested(confirmation).await {
+                    self.read_lsn = Some(lsn);
+                    return true;
+                }
+                true
+            }
+            SpeculationState::Unconfirmed(_) => false,
+            SpeculationState::Failed { is_conflict } => is_conflict,
+        };
+        self.restore_state(speculation.state.clone());
+        self.apply_event(super::TransactionEvent::ClientRollback);
+        (self.commit_lsn, self.read_lsn) = speculation.lsns;
+        if is_conflict && speculation.attempt_count < MAX_ATTEMPT_COUNT {
+            speculation.attempt_count += 1;
+            self.speculation = SpeculationState::Requested;
+        }
+        false
+    }
+
+    pub(super) async fn execute_row_change(
+        &mut self,
+        sql: &str,
+        arguments: Arguments<'_>,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<()> {
+        if visitor.can_discard_result() {
+            self.repeat_until_final(sql, arguments, visitor).await
+        } else if may_have_returning_clause(sql)
+            || self.state.settings.0.contains_key("count_changes")
+        {
+            self.schedule_action(sql, StatementKind::RowChange, Action::Execute(arguments, visitor))
+                .await
+        } else {
+            self.repeat_until_final(sql, arguments, &mut ()).await?;
+            visitor.visit_columns(&[]);
+            Ok(())
+        }
+    }
+
+    async fn repeat_until_final(
+        &mut self,
+        sql: &str,
+        arguments: Arguments<'_>,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<()> {
+        let mut speculation = self.begin_speculation();
+        loop {
+            let action = Action::Execute(arguments, &mut *visitor);
+            let result = self.schedule_action(sql, StatementKind::RowChange, action).await;
+            let Some(speculation) = &mut speculation else { return result };
+            if self.validate_speculation(speculation).await {
+                return result;
+            }
+            visitor.discard_result();
+        }
+    }
+}

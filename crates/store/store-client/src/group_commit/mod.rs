@@ -1,0 +1,243 @@
+//! Group commit. A node's short transactions on one branch run in arrival order, each on the unacknowledged
+//! pages of its predecessors. Those that finish during one append share the next record.
+//!
+//! Invariants:
+//! - Nothing that was read from a speculative snapshot may reach a client, unless its commit succeeds or
+//!   [`Snapshot::confirm_speculation`] succeeds.
+//! - Queues, turns, locks and timeouts only order writers. The catalog's check of `base_lsn` fences them.
+
+mod chain;
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_protocol::{
+    lookup::SnapshotInfo,
+    tenant::{Position, Principal},
+};
+use pagefork_types::{ErrorCode, Lsn, Result, TenantId, ensure};
+use parking_lot::Mutex;
+use quick_cache::{UnitWeighter, sync::Cache};
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use tokio::{
+    sync::oneshot,
+    time::{self, Instant},
+};
+
+pub(crate) use self::chain::Speculation;
+use self::chain::{Chain, MAX_HEAD_AGE};
+use crate::{BranchAddress, BranchLock, Client, Snapshot, commit::EncodedCommit};
+
+const MAX_QUEUE_COUNT: usize = 4096;
+const MAX_PRINCIPAL_COUNT: usize = 1024;
+/// The next transaction starts after this time even if its predecessor is still running. Of two that run on
+/// the same pages, the later commit fails with `HeadMoved`.
+const TURN_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// The eviction of a queue that is in use only makes its writers compete with those of a new queue.
+pub(crate) struct WriteQueues(
+    Cache<(TenantId, String), Arc<WriteQueue>, UnitWeighter, FxBuildHasher>,
+);
+
+/// Orders this node's writers of one branch name.
+#[derive(Default)]
+struct WriteQueue {
+    /// The next writer holds this mutex. The receiver resolves when the current [`Turn`] ends.
+    turn_end: tokio::sync::Mutex<Option<oneshot::Receiver<()>>>,
+    /// Each writer holds a clone while it waits for its turn.
+    waiter_token: Arc<()>,
+    state: Mutex<QueueState>,
+}
+
+#[derive(Default)]
+struct QueueState {
+    chain: Option<Arc<Chain>>,
+    /// The principals that a lookup allowed to write. No other principal gets a speculative snapshot.
+    principals: FxHashSet<Principal>,
+    /// When a writer outside this queue was last detected. For `MAX_HEAD_AGE` after that, each group takes
+    /// the branch lock before its transactions run.
+    contention_time: Option<Instant>,
+}
+
+/// The right to add the next commit to a chain. Dropping it starts the next writer.
+pub(crate) struct Turn {
+    queue: Arc<WriteQueue>,
+    chain: Arc<Chain>,
+    _end_sender: oneshot::Sender<()>,
+}
+
+impl WriteQueues {
+    pub fn new() -> Self {
+        let (capacity, lifecycle) = (MAX_QUEUE_COUNT as u64, Default::default());
+        Self(Cache::with(MAX_QUEUE_COUNT, capacity, UnitWeighter, FxBuildHasher, lifecycle))
+    }
+
+    fn get_queue(&self, branch: &BranchAddress) -> Arc<WriteQueue> {
+        let key = (branch.tenant_id, branch.name.clone());
+        let Ok(queue) =
+            self.0.get_or_insert_with(&key, || Ok::<_, std::convert::Infallible>(Arc::default()));
+        queue
+    }
+
+    /// Lets the next queued writer build on a commit that held no turn. `commit_time` must not follow it.
+    pub fn record_head(&self, branch: &BranchAddress, head: SnapshotInfo, commit_time: Instant) {
+        let queue = self.get_queue(branch);
+        let mut state = queue.state.lock();
+        state.add_principal(branch.principal);
+        if state.chain.as_ref().and_then(|chain| chain.get_recent_lsn()) < Some(head.lsn) {
+            state.chain = Some(Chain::create_after_commit(head, commit_time));
+        }
+    }
+}
+
+impl QueueState {
+    fn add_principal(&mut self, principal: Principal) {
+        if self.principals.len() == MAX_PRINCIPAL_COUNT {
+            self.principals.clear();
+        }
+        self.principals.insert(principal);
+    }
+}
+
+impl WriteQueue {
+    fn speculate_on_chain(
+        &self,
+        client: &Client,
+        tenant_id: TenantId,
+    ) -> Option<(Snapshot, Arc<Chain>)> {
+        let state = self.state.lock();
+        let is_contended = state.contention_time.is_some_and(|time| time.elapsed() < MAX_HEAD_AGE);
+        let chain = state.chain.clone()?;
+        Some((chain.open_speculative_snapshot(client, tenant_id, is_contended)?, chain))
+    }
+
+    /// `head` is the result of a lookup by `principal` that took the branch lock.
+    fn start_chain(&self, principal: Principal, head: SnapshotInfo) -> Arc<Chain> {
+        let (mut state, chain) = (self.state.lock(), Chain::create_under_lock(head));
+        let previous_lsn = state.chain.replace(chain.clone()).and_then(|it| it.get_recent_lsn());
+        if previous_lsn.is_some_and(|lsn| lsn != head.lsn) {
+            state.contention_time = Some(Instant::now());
+        }
+        state.add_principal(principal);
+        chain
+    }
+}
+
+impl Client {
+    /// Like [`Self::lock_branch`], for a transaction that never waits for its client and can run again. The
+    /// snapshot may be speculative; see [`Snapshot::is_speculative`].
+    pub async fn join_write_queue(
+        &self,
+        branch: &BranchAddress,
+        timeout: Duration,
+    ) -> Result<(Snapshot, BranchLock)> {
+        let (queue, deadline) = (self.0.write_queues.get_queue(branch), Instant::now() + timeout);
+        let is_authorized = || queue.state.lock().principals.contains(&branch.principal);
+        // The cache holds one reference. In an idle queue, the lookup that takes the lock checks the principal.
+        if Arc::strong_count(&queue) > 2 && !is_authorized() {
+            let head = Box::pin(self.open_snapshot(branch, Position::Head)).await?;
+            let name = &branch.name;
+            ensure!(
+                head.get_info().is_writable,
+                PermissionDenied,
+                "the token may not write to {name:?}"
+            );
+            queue.state.lock().add_principal(branch.principal);
+        }
+
+        let _waiter_token = queue.waiter_token.clone();
+        let wait_for_turn = async {
+            let mut turn_end = queue.turn_end.lock().await;
+            if let Some(receiver) = &mut *turn_end {
+                let _ = time::timeout(TURN_TIMEOUT, receiver).await;
+                *turn_end = None;
+            }
+            let speculate =
+                || is_authorized().then(|| queue.speculate_on_chain(self, branch.tenant_id))?;
+            if let Some(speculation) = speculate() {
+                return (turn_end, Some(speculation));
+            }
+            // A request for the lock would make the chain's unsent groups fail.
+            let chain = queue.state.lock().chain.clone();
+            if let Some(chain) = chain {
+                chain.wait_until_idle().await;
+            }
+            (turn_end, speculate())
+        };
+        let Ok((mut turn_end, speculation)) = time::timeout_at(deadline, wait_for_turn).await
+        else {
+            // This distinguishes a busy branch from an unavailable log.
+            return Box::pin(self.lock_branch(branch, Duration::ZERO)).await;
+        };
+        let (snapshot, mut lock, chain) = match speculation {
+            Some((snapshot, chain)) => {
+                (snapshot, BranchLock::new(self.clone(), branch.clone(), true), chain)
+            }
+            None => {
+                let timeout = deadline.saturating_duration_since(Instant::now());
+                let (snapshot, lock) = Box::pin(self.lock_branch(branch, timeout)).await?;
+                let chain = queue.start_chain(branch.principal, *snapshot.get_info());
+                (snapshot, lock, chain)
+            }
+        };
+        let (_end_sender, receiver) = oneshot::channel();
+        *turn_end = Some(receiver);
+        lock.1 = Some(Turn { queue: queue.clone(), chain, _end_sender });
+        Ok((snapshot, lock))
+    }
+}
+
+impl Turn {
+    fn has_waiters(&self) -> bool {
+        Arc::strong_count(&self.queue.waiter_token) > 1
+    }
+
+    /// Ends the turn, and returns the LSN of `commit` once it is durable.
+    pub async fn submit_commit(self, commit: EncodedCommit) -> Result<Lsn> {
+        let (queue, chain, principal) = (self.queue.clone(), self.chain.clone(), commit.principal);
+        let outcome = chain.add_commit(commit, self.has_waiters())?;
+        drop(self);
+        outcome.await.inspect_err(|error| match error.code {
+            ErrorCode::HeadMoved => queue.state.lock().contention_time = Some(Instant::now()),
+            _ => _ = queue.state.lock().principals.remove(&principal),
+        })
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if !self.has_waiters() {
+            self.chain.close_first_group();
+        }
+    }
+}
+
+impl Snapshot {
+    /// A speculative snapshot may contain commits that will fail, or lack those of other nodes. Its LSN is
+    /// that of its last durable commit, so it does not identify its pages.
+    pub fn is_speculative(&self) -> bool {
+        self.get_speculation().is_some()
+    }
+
+    /// Validates a transaction that ended without a commit. Drop its lock first.
+    ///
+    /// Returns the LSN of this speculative snapshot's pages if they are durable, were the head at some time
+    /// after the snapshot was opened, and `branch.principal` may still write.
+    pub async fn confirm_speculation(&self, branch: &BranchAddress) -> Option<Lsn> {
+        let (client, info, speculation) =
+            (&self.0.client, self.get_info(), self.get_speculation()?);
+        let lsn = speculation.wait_until_durable().await?;
+        let head = client.open_same_branch(branch, info).await.map(|head| *head.get_info());
+        let Some(head) = head.ok().filter(|head| head.is_writable) else {
+            client
+                .0
+                .write_queues
+                .get_queue(branch)
+                .state
+                .lock()
+                .principals
+                .remove(&branch.principal);
+            return None;
+        };
+        (head.lsn == lsn || speculation.has_durable_successor().await).then_some(lsn)
+    }
+}
