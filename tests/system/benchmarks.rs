@@ -54,6 +54,12 @@ async fn run_page_benchmark(arguments: &str) -> Value {
 }
 
 #[tokio::test]
+async fn run_hot_branch() {
+    let report = run_benchmark("bench hot-branch --clients 16 --duration 0.5").await;
+    assert!(report["verified_commits"].as_u64() > Some(0), "{report}");
+}
+
+#[tokio::test]
 async fn run_demo() {
     let output = run_command("demo").await;
     let line = output.lines().find(|line| line.starts_with("Wrong answers"));

@@ -8,6 +8,7 @@ mod closed_loop;
 mod data_error;
 mod demo;
 mod harness;
+mod hot_branch;
 mod latency;
 mod noisy_neighbor;
 mod operation_counts;
@@ -32,6 +33,7 @@ use crate::{
         run_branch_jobs,
     },
     harness::{print_json_line, run_and_print, run_benchmark},
+    hot_branch::{HotBranchOptions, run_hot_branch},
     noisy_neighbor::{NoisyNeighborOptions, run_noisy_neighbor},
     page_level::{
         backup::{BackupOptions, run_backup},
@@ -54,6 +56,8 @@ pub enum BenchCommand {
     BranchJobs(Box<BranchJobsOptions>),
     /// Run the main job at multiples of the cluster's capacity.
     Overload(Box<OverloadOptions>),
+    /// Commit to one branch from many clients, through one and several query nodes.
+    HotBranch(HotBranchOptions),
     /// Create and delete branches, and measure the cost of an idle one.
     Fork(ForkOptions),
     /// Fork, write and delete millions of branches without a TTL, and measure the memory that they keep.
@@ -96,6 +100,9 @@ impl BenchCommand {
             }
             Self::Overload(options) => {
                 run_and_print(options.generator.clone(), run_overload(*options)).await
+            }
+            Self::HotBranch(options) => {
+                run_and_print(options.generator.clone(), run_hot_branch(options)).await
             }
             Self::Fork(options) => {
                 run_and_print(options.generator.clone(), run_fork(options)).await
