@@ -102,8 +102,8 @@ impl Connection {
             Self::Http(stream) => stream.execute_and_close(statement).await?.rows,
             Self::WebSocket(socket) => {
                 let request = json!(StreamRequest::Execute { statement });
-                let mut response = send_stream_request(socket, request).await?;
-                serde_json::from_value(response["response"]["result"]["rows"].take())?
+                let response = send_stream_request(socket, request).await?;
+                serde_json::from_str(&response["response"]["result"]["rows"].to_string())?
             }
         };
         match rows.concat()[..] {

@@ -89,3 +89,46 @@ async fn return_the_rows_of_a_write_that_follows_a_commit() {
         assert_eq!(extract_rows(&results[1]), json!([["1"]]), "{sql}");
     }
 }
+
+/// Grouped statements and batches, unchanged and failed writes, and interactive transactions compete.
+#[tokio::test]
+async fn serialize_concurrent_transactions_of_every_kind() {
+    const INCREMENT: &str = "UPDATE counter SET value = value + 1 RETURNING value";
+    const CLIENT_COUNT: usize = 16;
+    const ROUND_COUNT: usize = 12;
+    let fixture = Fixture::start().await;
+    fixture.query_rows("CREATE TABLE counter AS SELECT 0 AS value").await;
+    let run_client = async |client_index: usize| {
+        let mut stream = fixture.clients[client_index % 2].open_stream(TENANT, "main");
+        let other_node = &fixture.clients[1 - client_index % 2];
+        let (mut values, mut inserted_count) = (Vec::new(), 0);
+        for round in 0..ROUND_COUNT {
+            let result = match client_index {
+                0 => {
+                    stream.execute("BEGIN IMMEDIATE").await.unwrap();
+                    let result = stream.execute(INCREMENT).await.unwrap();
+                    stream.execute("COMMIT").await.unwrap();
+                    result
+                }
+                1..8 => stream.execute(INCREMENT).await.unwrap(),
+                _ => stream.execute_batch(["BEGIN", INCREMENT, "COMMIT"]).await.unwrap().remove(1),
+            };
+            values.extend(result.rows.iter().map(|row| row[0].as_integer().unwrap() as usize));
+            let resolution = ["IGNORE", "ABORT"][round % 2];
+            let sql = format!("INSERT OR {resolution} INTO items (id) VALUES ({round})");
+            match stream.execute(sql).await {
+                Ok(result) => inserted_count += result.affected_row_count as usize,
+                Err(error) => assert!(error.to_string().contains("UNIQUE"), "{error}"),
+            }
+            // The row that made the insert fail or change nothing must be visible on every node.
+            let sql = format!("SELECT 1 FROM items WHERE id = {round}");
+            assert_eq!(other_node.execute_sql(TENANT, "main", sql).await.unwrap().rows.len(), 1);
+        }
+        (values, inserted_count)
+    };
+    let results = futures_util::future::join_all((0..CLIENT_COUNT).map(&run_client)).await;
+    let mut values: Vec<_> = results.iter().flat_map(|(values, _)| values).copied().collect();
+    values.sort_unstable();
+    assert_eq!(values, Vec::from_iter(1..=CLIENT_COUNT * ROUND_COUNT));
+    assert_eq!(results.iter().map(|(_, count)| count).sum::<usize>(), ROUND_COUNT);
+}

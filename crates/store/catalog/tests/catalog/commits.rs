@@ -169,3 +169,30 @@ fn drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery() {
         assert!(fixture.catalog.find_outcome(&request).unwrap().outcome.is_none());
     }
 }
+
+#[test]
+fn apply_a_group_up_to_its_first_unauthorized_commit() {
+    use pagefork_protocol::tenant::{Position, Principal, TokenScope};
+    use pagefork_types::TokenId;
+    for (id, scope, expected_code) in [
+        (TokenId(1), TokenScope::Read(None), ErrorCode::PermissionDenied),
+        (TokenId(2), TokenScope::Tenant, ErrorCode::Unauthenticated),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.append_record(Record::RevokeToken { token_id: TokenId(2) }).unwrap();
+        let (admin, token) = (Principal::Admin, Principal::Token { id, scope });
+        let commits = [(admin, 1), (admin, 2), (token, 3), (admin, 4)]
+            .map(|(principal, page_count)| (principal, fixture.create_commit("main", page_count)));
+        let record = Record::CommitGroup(commits.into());
+        let outcome = fixture.append_record(record.clone()).unwrap();
+        let RecordOutcome::GroupCommitted { lsns, rejection } = outcome else {
+            panic!("outcome={outcome:?}")
+        };
+        assert_eq!(rejection.unwrap().code, expected_code);
+        assert_eq!(lsns.len(), 2);
+        let page_counts = [Position::Lsn(lsns[0]), Position::Lsn(lsns[1]), Position::Head]
+            .map(|position| fixture.open_snapshot("main", position).unwrap().attributes.page_count);
+        assert_eq!(page_counts, [1, 2, 2]);
+        assert_eq!(get_error_code(fixture.append_record(record)), ErrorCode::HeadMoved);
+    }
+}

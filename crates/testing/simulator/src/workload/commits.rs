@@ -187,7 +187,7 @@ impl Worker {
             snapshot,
             expected_pages: pages,
             opened_at,
-            lookup,
+            lookup: base.lookup,
             is_head: true,
         })
     }

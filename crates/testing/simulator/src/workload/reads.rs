@@ -71,7 +71,7 @@ impl Worker {
         self.record_lookup(tenant, name, Position::Head, interval, result).zip(lock)
     }
 
-    fn record_lookup(
+    pub(super) fn record_lookup(
         &self,
         tenant: &Arc<Tenant>,
         name: &str,
