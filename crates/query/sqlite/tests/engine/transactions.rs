@@ -81,7 +81,9 @@ async fn queue_writers_up_to_the_busy_timeout() {
             })
         })
         .collect();
-    wait_until(async || store.get_state().lookup_count > 4000, TEST_TIMEOUT).await;
+    // Each pragma needs a lookup. A writer with a temporary table needs two more, and one for the lock. The
+    // others wait in the node's write queue.
+    wait_until(async || store.get_state().lookup_count > 2000 + 200 * 3, TEST_TIMEOUT).await;
     run_script(&mut holder, "COMMIT").await;
     futures_util::future::try_join_all(writers).await.unwrap();
     assert_eq!(query(&mut session, "SELECT a FROM t").await, "2001");

@@ -3,7 +3,7 @@
 //!
 //! A commit with an unknown outcome counts as applied once a snapshot of the head has shown it. Until
 //! then it may or may not follow the last known commit of its timeline. A commit that was built on it
-//! in the same group shows that it was applied, but not at which LSN.
+//! shows that it was applied, but not at which LSN.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -141,9 +141,9 @@ impl<'a> History<'a> {
             if commit.is_some_and(|commit| commit.tag == base_tag) {
                 return Some(tags);
             }
-            // The successor of an unknown outcome is sent only in the same record.
+            // A queued commit is applied even if its writer has stopped waiting for the outcome.
             let base = &self.model.attempts[&base_tag];
-            if attempt.result.is_some() || base.result.is_some() {
+            if base.result.is_some() {
                 return None;
             }
             tags.push(base_tag);
