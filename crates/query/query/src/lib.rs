@@ -114,6 +114,7 @@ pub async fn start_query_node(
         cluster: cluster.clone(),
         authenticator: authenticator.clone(),
         tls_acceptor: tls_acceptor.clone(),
+        certificate: certificate.clone(),
         address: address.clone(),
         directory: data_directory.join("postgres"),
         volume_memory_bytes: get_share_bytes(SQLITE_SHARE),
@@ -124,6 +125,7 @@ pub async fn start_query_node(
     let readiness =
         Arc::new(Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone()));
     let load_source = NodeLoadSource {
+        postgres: postgres.clone(),
         readiness: readiness.clone(),
         client: client.clone(),
         engine: engine.clone(),
