@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use pagefork_executor::yield_after_slice;
 use pagefork_sqlite::{
-    Abort, Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session,
-    SessionState, SqlError, SqlResult, TransactionEvent, TransactionState,
+    Abort, Arguments, AttemptOutcome, Column, ControlStatement, ExecutionSummary, Row, RowVisitor,
+    Session, SessionState, SqlError, SqlResult, TransactionEvent, TransactionState,
     classify_control_statement, is_repeatable_transaction, may_commit, split_first_statement,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
@@ -592,11 +592,19 @@ impl Stream {
         loop {
             self.write_step_results(batch, store, output, is_closing).await;
             let Some(speculation) = &mut speculation else { return };
-            if self.session.validate_speculation(speculation).await {
+            let outcome = self.session.validate_speculation(speculation).await;
+            if matches!(outcome, AttemptOutcome::Final) {
                 return;
             }
+            self.end_work();
             output.truncate_to(start_length);
             (self.admission, self.prerequisite_error, self.first_error) = request_state.clone();
+            if let AttemptOutcome::Error(error) = outcome {
+                self.decide_admission(Some(&error));
+                write_failed_steps(batch, &error, &mut output.json);
+                self.first_error.get_or_insert(error);
+                return;
+            }
         }
     }
 
@@ -657,6 +665,18 @@ impl Stream {
         output.json.0.append(&mut errors.0);
         output.json.write_raw("]}");
     }
+}
+
+/// Writes a batch's result in which every step has failed with `error`, because a client may check only one.
+fn write_failed_steps(batch: &Batch<'_>, error: &SqlError, json: &mut JsonBuffer) {
+    json.write_raw(r#"{"step_results":"#);
+    json.write_json(&vec![(); batch.steps.len()]);
+    json.write_raw(r#","step_errors":["#);
+    for _ in &batch.steps {
+        json.write_separator();
+        json.write_error(error);
+    }
+    json.write_raw("]}");
 }
 
 pub fn create_repeated_commit_error() -> SqlError {

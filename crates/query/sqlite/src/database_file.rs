@@ -154,7 +154,7 @@ impl Transaction {
     }
 
     /// Returns `false` once the commit has begun.
-    pub fn is_guess_expired(&self) -> bool {
+    pub fn is_speculation_expired(&self) -> bool {
         let deadline = self.write_access.as_ref().and_then(|access| access.speculation_deadline);
         deadline.is_some_and(|deadline| Instant::now() >= deadline)
     }

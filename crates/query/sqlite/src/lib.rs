@@ -65,7 +65,7 @@ pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};
 pub use session::{
     Session, SessionState,
-    speculation::{Speculation, is_repeatable_transaction},
+    speculation::{AttemptOutcome, Speculation, is_repeatable_transaction},
     transaction_state::{Abort, AccessMode, TransactionEvent, TransactionState},
 };
 pub use spill_file::SpillFile;

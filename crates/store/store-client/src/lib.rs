@@ -5,10 +5,10 @@
 
 mod branch_identity;
 mod bulk_tasks;
+mod chain_position;
 mod change_index;
 mod client;
 mod commit;
-mod group_commit;
 mod hedge_policy;
 mod leader_confirmation;
 mod metrics;

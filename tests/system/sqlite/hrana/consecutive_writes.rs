@@ -1,9 +1,12 @@
 //! A write that follows a commit through the same query node skips its lookup.
 
-use pagefork_sdk::{ResetBranchRequest, UndeleteBranchRequest};
-use serde_json::json;
+use pagefork_sdk::{ApiClient, ResetBranchRequest, UndeleteBranchRequest};
+use pagefork_test_support::NodeRole;
+use serde_json::{Value, json};
 
-use crate::hrana::fixture::{Fixture, HttpStream, MAIN_PATH, create_execute, extract_rows};
+use crate::hrana::fixture::{
+    Fixture, HttpStream, MAIN_PATH, create_batch, create_execute, extract_rows,
+};
 
 const TENANT: &str = "acme";
 
@@ -11,7 +14,7 @@ const TENANT: &str = "acme";
 async fn act_on_the_current_head_after_a_change_through_another_node() {
     let fixture = Fixture::start().await;
     let [first, second] = &fixture.clients;
-    let execute = async |client: &pagefork_sdk::ApiClient, branch: &str, sql: &'static str| {
+    let execute = async |client: &ApiClient, branch: &str, sql: &'static str| {
         client.execute_sql(TENANT, branch, sql).await.map(|result| result.affected_row_count)
     };
     let create_written_branch = async |branch: &str| {
@@ -131,4 +134,40 @@ async fn serialize_concurrent_transactions_of_every_kind() {
     values.sort_unstable();
     assert_eq!(values, Vec::from_iter(1..=CLIENT_COUNT * ROUND_COUNT));
     assert_eq!(results.iter().map(|(_, count)| count).sum::<usize>(), ROUND_COUNT);
+}
+
+async fn run_batch(client: &ApiClient, statements: &[&str]) -> Value {
+    let request = json!({"type": "batch", "batch": create_batch(statements)});
+    let mut results = HttpStream::new(MAIN_PATH).run_pipeline(client, &[request]).await;
+    results[0]["response"]["result"].take()
+}
+
+/// The speculation's deadline interrupts the write, which rolls back the transaction.
+#[tokio::test]
+async fn repeat_a_batch_that_outlasts_its_speculation() {
+    let fixture = Fixture::start().await;
+    let sql = "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT 1000000)
+        INSERT INTO items (id) SELECT max(n) FROM s";
+    let result = run_batch(&fixture.clients[0], &["BEGIN IMMEDIATE", sql, "COMMIT"]).await;
+    assert_eq!(result["step_errors"], json!([null, null, null]));
+    assert_eq!(fixture.query_rows("SELECT id FROM items").await, json!([["1000000"]]));
+}
+
+#[tokio::test]
+async fn withhold_the_rows_of_batches_whose_predecessors_are_not_durable() {
+    let fixture = Fixture::start().await;
+    fixture.query_rows("INSERT INTO items (id) VALUES (1)").await;
+    for node_id in fixture.cluster.list_node_ids(NodeRole::Log) {
+        fixture.cluster.pause_node(node_id).unwrap();
+    }
+    let statements =
+        ["BEGIN IMMEDIATE", "INSERT INTO items DEFAULT VALUES", "SELECT id FROM items", "COMMIT"];
+    let requests = [json!({"type": "batch", "batch": create_batch(&statements)})];
+    let stream = HttpStream::new(MAIN_PATH);
+    let responses = (0..8).map(|_| stream.post_pipeline(&fixture.clients[0], &requests));
+    for response in futures_util::future::join_all(responses).await {
+        let body = response.parse_json::<Value>().unwrap().to_string();
+        assert!(!body.contains("\"rows\""), "{body}");
+        assert!(body.contains("outcome_unknown") || body.contains("unavailable"), "{body}");
+    }
 }

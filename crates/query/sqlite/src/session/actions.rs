@@ -9,7 +9,7 @@ use pagefork_types::error;
 use rusqlite::ffi;
 use tokio::time::Instant;
 
-use super::{Session, SpeculationState, TransactionEvent, speculation::create_speculation_error};
+use super::{Session, SpeculationState, TransactionEvent};
 use crate::{
     Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine, StatementDescription,
     authorizer_state::SqlSource,
@@ -56,9 +56,7 @@ impl Session {
                 format!("a statement of {} bytes exceeds the limit of {MAX_SQL_BYTES}", sql.len());
             return Err(SqlError::from_result_code(ffi::SQLITE_TOOBIG, message));
         }
-        if matches!(self.speculation, SpeculationState::Failed { .. }) {
-            return Err(create_speculation_error());
-        }
+        self.speculation.check_attempt()?;
         if std::mem::replace(&mut self.is_cancelled, true) {
             return Err(SqlError::create_cancellation());
         }

@@ -198,14 +198,16 @@ impl Session {
         self.is_cancelled
     }
 
-    /// Discards everything but the LSNs, the interrupt and an abort, and continues from a result of [`Self::export_state`].
+    /// Discards everything but the LSNs, the interrupt, a speculation and an abort, and continues from a result of
+    /// [`Self::export_state`].
     pub fn restore_state(&mut self, state: SessionState) {
         let session = Self::new(self.engine.clone(), (*self.branch).clone(), self.position, state);
         self.apply_event(TransactionEvent::RestoreSession);
         let (interrupt, transaction) =
             (self.interrupt.clone(), std::mem::take(&mut self.transaction));
         let (commit_lsn, read_lsn) = (self.commit_lsn, self.read_lsn);
-        *self = Self { commit_lsn, read_lsn, interrupt, transaction, ..session };
+        let speculation = std::mem::take(&mut self.speculation);
+        *self = Self { commit_lsn, read_lsn, interrupt, transaction, speculation, ..session };
     }
 
     /// Returns the argument for [`Self::restore_settings`]. Unlike [`Self::export_state`], it may not

@@ -2,7 +2,7 @@
 //! share an append with the branch's other transactions.
 //!
 //! Invariant: only a successful commit or a confirmation makes the results from a speculative snapshot final.
-//! Otherwise the transaction has had no effect, and it runs again.
+//! Otherwise they are discarded, and the transaction runs again or fails as a whole.
 
 use pagefork_protocol::tenant::Position;
 use pagefork_store_client::Snapshot;
@@ -26,11 +26,24 @@ pub(super) enum SpeculationState {
     Inactive,
     /// The next lookup joins the write queue if it takes the lock.
     Requested,
-    Unconfirmed(Snapshot),
-    /// The results are invalid, and no further statement may run in this attempt.
-    Failed {
-        is_conflict: bool,
+    Unconfirmed {
+        snapshot: Snapshot,
+        /// The first error of a quota or limit. Another attempt would only add to the load.
+        refusal: Option<Box<SqlError>>,
     },
+    /// The results are invalid, and no further statement may run in this attempt.
+    Failed { is_conflict: bool },
+    /// Like `Failed`, but no attempt follows: the commit may have been applied, or a timeout has elapsed.
+    Abandoned(Box<SqlError>),
+}
+
+/// What the caller must do with the results of an attempt.
+pub enum AttemptOutcome {
+    Final,
+    /// Discard them, run the statements again, and validate that attempt.
+    Retry,
+    /// Discard them, and report this error for the whole transaction.
+    Error(SqlError),
 }
 
 /// The session as it was before the first attempt.
@@ -49,7 +62,7 @@ pub fn is_repeatable_transaction<'a>(statements: impl Iterator<Item = &'a str>) 
         && kinds.all(|kind| kind == EndTransaction)
 }
 
-pub(crate) fn create_speculation_error() -> SqlError {
+fn create_speculation_error() -> SqlError {
     SqlError::from_result_code(
         ffi::SQLITE_INTERRUPT,
         "the statement cannot run on a speculative snapshot",
@@ -61,24 +74,30 @@ impl SpeculationState {
     pub fn begin_lookup(&mut self) -> SqlResult<bool> {
         match self {
             Self::Inactive | Self::Requested => Ok(matches!(std::mem::take(self), Self::Requested)),
-            Self::Unconfirmed(_) | Self::Failed { .. } => Err(create_speculation_error()),
+            _ => Err(create_speculation_error()),
+        }
+    }
+
+    /// Fails if no further statement may run in this attempt.
+    pub fn check_attempt(&self) -> SqlResult<()> {
+        match self {
+            Self::Failed { .. } | Self::Abandoned(_) => Err(create_speculation_error()),
+            _ => Ok(()),
         }
     }
 
     pub fn record_error(&mut self, error: &SqlError) {
         use ErrorCode::*;
-        if !matches!(self, Self::Unconfirmed(_)) {
-            return;
-        }
+        let Self::Unconfirmed { refusal, .. } = self else { return };
         *self = match error {
-            // These errors do not depend on the snapshot, or say that the commit may have been applied.
-            SqlError::Store(error)
-                if matches!(
-                    error.code,
-                    OutcomeUnknown | Unavailable | Overloaded | QuotaExceeded | StorageFull
-                ) =>
+            SqlError::Store(cause) if matches!(cause.code, OutcomeUnknown | Unavailable) => {
+                Self::Abandoned(error.clone().into())
+            }
+            SqlError::Store(cause)
+                if matches!(cause.code, Overloaded | QuotaExceeded | StorageFull) =>
             {
-                Self::Inactive
+                refusal.get_or_insert_with(|| error.clone().into());
+                return;
             }
             SqlError::Sql { code, .. }
                 if code.starts_with("SQLITE_CONSTRAINT") || *code == "SQLITE_ERROR" =>
@@ -94,7 +113,7 @@ impl SpeculationState {
 
 impl Session {
     /// Lets the next transaction run on a speculative snapshot, if the session allows that. The caller must
-    /// withhold all results, errors too, until [`Self::validate_speculation`] returns `true`.
+    /// withhold all results, errors too, until [`Self::validate_speculation`] declares them final.
     pub fn begin_speculation(&mut self) -> Option<Speculation> {
         let is_plain = self.position == Position::Head
             && self.connection.is_none()
@@ -113,30 +132,35 @@ impl Session {
         })
     }
 
-    /// Returns whether the attempt's results are final. If not, the session is restored, and the caller must
-    /// discard the results, run the statements again and repeat this call.
-    pub async fn validate_speculation(&mut self, speculation: &mut Speculation) -> bool {
-        let is_conflict = match std::mem::take(&mut self.speculation) {
-            SpeculationState::Inactive | SpeculationState::Requested => return true,
-            SpeculationState::Unconfirmed(snapshot) if self.is_autocommit() => {
+    /// Restores the session unless the attempt's results are final.
+    pub async fn validate_speculation(&mut self, speculation: &mut Speculation) -> AttemptOutcome {
+        let (is_conflict, error) = match std::mem::take(&mut self.speculation) {
+            SpeculationState::Inactive | SpeculationState::Requested => {
+                return AttemptOutcome::Final;
+            }
+            SpeculationState::Unconfirmed { snapshot, refusal } if self.is_autocommit() => {
                 let confirmation = Box::pin(snapshot.confirm_speculation(&self.branch));
                 if let Ok(Some(lsn)) = self.interrupt.run_until_requested(confirmation).await {
                     self.read_lsn = Some(lsn);
-                    return true;
+                    return AttemptOutcome::Final;
                 }
-                true
+                (true, refusal)
             }
-            SpeculationState::Unconfirmed(_) => false,
-            SpeculationState::Failed { is_conflict } => is_conflict,
+            SpeculationState::Unconfirmed { .. } => (false, None),
+            SpeculationState::Failed { is_conflict } => (is_conflict, None),
+            SpeculationState::Abandoned(error) => (false, Some(error)),
         };
         self.restore_state(speculation.state.clone());
         self.apply_event(super::TransactionEvent::ClientRollback);
         (self.commit_lsn, self.read_lsn) = speculation.lsns;
+        if let Some(error) = error {
+            return AttemptOutcome::Error(*error);
+        }
         if is_conflict && speculation.attempt_count < MAX_ATTEMPT_COUNT {
             speculation.attempt_count += 1;
             self.speculation = SpeculationState::Requested;
         }
-        false
+        AttemptOutcome::Retry
     }
 
     pub(super) async fn execute_row_change(
@@ -170,10 +194,14 @@ impl Session {
             let action = Action::Execute(arguments, &mut *visitor);
             let result = self.schedule_action(sql, StatementKind::RowChange, action).await;
             let Some(speculation) = &mut speculation else { return result };
-            if self.validate_speculation(speculation).await {
-                return result;
+            match self.validate_speculation(speculation).await {
+                AttemptOutcome::Final => return result,
+                AttemptOutcome::Retry => visitor.discard_result(),
+                AttemptOutcome::Error(error) => {
+                    visitor.discard_result();
+                    return Err(error);
+                }
             }
-            visitor.discard_result();
         }
     }
 }

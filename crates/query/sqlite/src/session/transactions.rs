@@ -90,7 +90,8 @@ impl Session {
         }
         self.validated_at = Some(Instant::now());
         if snapshot.is_speculative() {
-            self.speculation = SpeculationState::Unconfirmed(snapshot.clone());
+            self.speculation =
+                SpeculationState::Unconfirmed { snapshot: snapshot.clone(), refusal: None };
         }
         let write_access = can_write.then(|| WriteAccess {
             client: engine.client.clone(),

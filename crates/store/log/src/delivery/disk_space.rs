@@ -54,7 +54,9 @@ fn find_max_restriction(tenant: &Tenant, record: &Record) -> WriteRestriction {
         return WriteRestriction::Unrestricted;
     }
     match record {
-        Record::Commit(commit) if commit.pages.as_bytes().len() <= MAX_SMALL_DELETION_BYTES => {
+        Record::Commit(_) | Record::CommitGroup(_)
+            if record.get_page_bytes() <= Some(MAX_SMALL_DELETION_BYTES) =>
+        {
             WriteRestriction::SmallDeletionsOnly
         }
         _ => WriteRestriction::DeletionsOnly,

@@ -27,11 +27,11 @@ use crate::{
     BranchLock, Snapshot,
     client::{
         head_lookups::HeadLookups,
+        lock::write_queue::WriteQueues,
         node_lease::NodeLeases,
         renewal::{Renewals, SnapshotLease},
         snapshot::SnapshotState,
     },
-    group_commit::WriteQueues,
     metrics::ClientMetrics,
     page_cache::{PageCache, create_page_cache},
     quota::{Quotas, TenantQuota},

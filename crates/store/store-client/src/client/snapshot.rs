@@ -15,8 +15,8 @@ use tokio::time::Instant;
 
 use crate::{
     Client, TenantQuota,
+    chain_position::ChainPosition,
     change_index::{PagePosition, Resolution},
-    group_commit::Speculation,
     storage_reader::get_zero_page,
     tenant_view::SharedTenantView,
 };
@@ -38,7 +38,7 @@ const MAX_FORK_PAGE_COUNT: usize = 48;
 pub struct Snapshot(
     pub(crate) Arc<SnapshotState>,
     Arc<Mutex<ReadProgress>>,
-    Option<Arc<Speculation>>,
+    Option<Arc<ChainPosition>>,
 );
 
 /// Of the requests to storage nodes.
@@ -96,11 +96,11 @@ impl Snapshot {
         Self(state, Arc::default(), None)
     }
 
-    pub(crate) fn add_speculation(self, speculation: Speculation) -> Self {
+    pub(crate) fn add_speculation(self, speculation: ChainPosition) -> Self {
         Self(self.0, self.1, Some(Arc::new(speculation)))
     }
 
-    pub(crate) fn get_speculation(&self) -> Option<&Speculation> {
+    pub(crate) fn get_speculation(&self) -> Option<&ChainPosition> {
         self.2.as_deref()
     }
 

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pagefork_protocol::{quota::Rate, tenant::Position};
+use pagefork_protocol::{lookup::LOCK_LEASE_DURATION, quota::Rate, tenant::Position};
 use pagefork_types::{ErrorCode, Lsn, TimelineId, Timestamp};
 
 use super::{
@@ -137,7 +137,7 @@ impl<'a> History<'a> {
         (state_lsn, commit): (Lsn, Option<KnownCommit>),
     ) -> Option<Vec<Tag>> {
         let (mut tags, mut attempt) = (vec![tag], &self.model.attempts[&tag]);
-        while let Some(base_tag) = attempt.speculative_base_tag {
+        while let &CommitAttempt { base_tag, is_speculative: true, .. } = attempt {
             if commit.is_some_and(|commit| commit.tag == base_tag) {
                 return Some(tags);
             }
@@ -342,6 +342,48 @@ impl<'a> History<'a> {
         self.model.bindings.iter().filter(move |binding| binding.timeline_id == timeline_id)
     }
 
+    /// A speculative commit relies on a lookup of unknown age, so only a timeline that was never renamed
+    /// certainly has its name.
+    fn may_have_lost_name(&self, attempt: &CommitAttempt) -> bool {
+        let &CommitAttempt { timeline_id, lookup, interval, is_speculative, .. } = attempt;
+        !self.list_timeline_bindings(timeline_id).enumerate().any(|(index, binding)| {
+            (binding.creation.end < lookup.start || is_speculative && index == 0)
+                && interval.end < binding.get_end().start
+        })
+    }
+
+    /// Returns whether the speculative attempt's predecessor was not acknowledged, or another writer built on
+    /// the same commit or may have held the branch lock.
+    fn may_have_competitor(&self, tag: Tag, attempt: &CommitAttempt) -> bool {
+        let (attempts, &CommitAttempt { timeline_id, base_tag, interval, .. }) =
+            (&self.model.attempts, attempt);
+        // A lock whose release is lost lasts for its lease.
+        let may_hold_lock = |request: Interval| {
+            let end = request.end.min(interval.end) + LOCK_LEASE_DURATION;
+            Interval { end, ..request }.overlaps(interval)
+        };
+        let is_successor = |other: &CommitAttempt| {
+            std::iter::successors(Some(other), |other| attempts.get(&other.base_tag))
+                .any(|other| other.base_tag == tag)
+        };
+        attempts.get(&base_tag).is_some_and(|base| !matches!(base.result, Some(Ok(_))))
+            || may_hold_lock(self.model.faults.get_outage_interval())
+            || self.model.lock_requests.iter().any(|request| match request.head_tag {
+                Some(head_tag) => head_tag == base_tag && request.interval.start < interval.end,
+                None => may_hold_lock(request.interval),
+            })
+            || attempts.iter().any(|(&other_tag, other)| {
+                let is_sibling = other.base_tag == base_tag && other.interval.start <= interval.end;
+                // A refused record holds the lock until the catalog has refused it.
+                let may_hold_deferred_lock = other.is_speculative
+                    && !matches!(other.result, Some(Ok(_)))
+                    && other.interval.overlaps(interval);
+                other_tag != tag
+                    && other.timeline_id == timeline_id
+                    && (is_sibling || may_hold_deferred_lock && !is_successor(other))
+            })
+    }
+
     fn is_commit_result_valid(&self, tag: Tag, attempt: &CommitAttempt) -> bool {
         let &CommitAttempt { timeline_id, base_lsn, lookup, interval, .. } = attempt;
         let mut bindings = self.list_timeline_bindings(timeline_id);
@@ -351,17 +393,16 @@ impl<'a> History<'a> {
                 self.may_be_bound(binding, lookup) && self.may_be_bound(binding, interval)
             }),
             Some(Err(error)) => match error.code {
-                // Another writer's lock or a failed predecessor causes it too.
-                ErrorCode::HeadMoved if attempt.speculative_base_tag.is_some() => true,
+                ErrorCode::HeadMoved if attempt.is_speculative => {
+                    self.may_have_lost_name(attempt) || self.may_have_competitor(tag, attempt)
+                }
                 ErrorCode::HeadMoved => {
                     self.get_superseded_time(timeline_id, base_lsn) < interval.end
                         && self
                             .find_next_commit(timeline_id, base_lsn)
                             .is_none_or(|next| next.tag != tag)
                 }
-                ErrorCode::TimelineReplaced => !bindings.any(|binding| {
-                    binding.creation.end < lookup.start && interval.end < binding.get_end().start
-                }),
+                ErrorCode::TimelineReplaced => self.may_have_lost_name(attempt),
                 ErrorCode::TenantNotFound => self.is_tenant_deleted(interval) != Certainty::No,
                 _ => {
                     self.model.is_rate_refusal(error, Rate::WriteBytes)

@@ -51,6 +51,7 @@ pub struct TenantModel {
     pub bindings: Vec<Binding>,
     pub attempts: BTreeMap<Tag, CommitAttempt>,
     pub lookups: Vec<Lookup>,
+    pub lock_requests: Vec<LockRequest>,
     pub failed_reads: Vec<FailedRead>,
     /// Each request to the catalog with a definite response, and whether it found the tenant.
     pub accesses: Vec<(Interval, bool)>,
@@ -76,8 +77,9 @@ pub struct TimelineModel {
 pub struct CommitAttempt {
     pub timeline_id: TimelineId,
     pub base_lsn: Lsn,
-    /// Set if the base is speculative. It is then the commit with this tag, at or after `base_lsn`.
-    pub speculative_base_tag: Option<Tag>,
+    pub base_tag: Tag,
+    /// If set, the commit with `base_tag` may be unacknowledged, and follow `base_lsn`.
+    pub is_speculative: bool,
     /// When the writer resolved the branch's name.
     pub lookup: Interval,
     pub pages: Pages,
@@ -85,6 +87,13 @@ pub struct CommitAttempt {
     pub interval: Interval,
     /// `None` while the outcome is unknown.
     pub result: Option<Result<Lsn, Error>>,
+}
+
+/// A request for a branch lock that precedes its transaction.
+pub struct LockRequest {
+    pub interval: Interval,
+    /// Of the head at which the lock was granted. `None` if the request failed.
+    pub head_tag: Option<Tag>,
 }
 
 /// The resolution of a branch name and position, by a snapshot, fork or reset.
@@ -128,6 +137,7 @@ impl TenantModel {
             bindings: Vec::new(),
             attempts: BTreeMap::new(),
             lookups: Vec::new(),
+            lock_requests: Vec::new(),
             failed_reads: Vec::new(),
             accesses: Vec::new(),
             purge_races: Vec::new(),

@@ -200,10 +200,8 @@ impl Worker {
         let attempt = CommitAttempt {
             timeline_id,
             base_lsn,
-            speculative_base_tag: base
-                .snapshot
-                .is_speculative()
-                .then_some(info.attributes.engine_tag),
+            base_tag: info.attributes.engine_tag,
+            is_speculative: base.snapshot.is_speculative(),
             lookup,
             pages: pages.clone(),
             interval,

@@ -10,8 +10,9 @@ use rand::RngExt;
 use tokio::time;
 
 use super::{
-    OpenedSnapshot, Tenant, Worker, assert_page_equals, commits::commit_with_builder,
-    reads::create_address,
+    OpenedSnapshot, Tenant, Worker, assert_page_equals,
+    commits::commit_with_builder,
+    reads::{create_address, record_lock_request},
 };
 use crate::model::{Interval, Lookup, ResolvedPosition};
 
@@ -79,6 +80,7 @@ impl Worker {
     ) -> Option<(OpenedSnapshot, BranchLock, Timestamp)> {
         let request = self.client.join_write_queue(address, QUEUE_TIMEOUT);
         let (interval, result) = self.workload.measure_interval(request).await;
+        record_lock_request(tenant, interval, &result);
         let record_lookup =
             |result| self.record_lookup(tenant, &address.name, Position::Head, interval, result);
         let (base, lock) = match result {

@@ -8,7 +8,7 @@ use pagefork_types::{ErrorCode, PageNumber, Result, Timestamp};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{Tenant, Worker};
-use crate::model::{FailedRead, Interval, Lookup, Pages, ResolvedPosition};
+use crate::model::{FailedRead, Interval, LockRequest, Lookup, Pages, ResolvedPosition};
 
 const MAX_HELD_SNAPSHOT_COUNT: usize = 4;
 const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -38,6 +38,18 @@ pub fn assert_page_equals(opened: &OpenedSnapshot, page_number: PageNumber, page
     );
 }
 
+pub(super) fn record_lock_request(
+    tenant: &Tenant,
+    interval: Interval,
+    result: &Result<(Snapshot, BranchLock)>,
+) {
+    let head = result.as_ref().ok().map(|(snapshot, _)| snapshot);
+    if !head.is_some_and(Snapshot::is_speculative) {
+        let head_tag = head.map(|head| head.get_info().attributes.engine_tag);
+        tenant.model.lock().lock_requests.push(LockRequest { interval, head_tag });
+    }
+}
+
 pub(super) fn create_address(tenant: &Tenant, name: &str) -> BranchAddress {
     BranchAddress { tenant_id: tenant.id, principal: Principal::Admin, name: name.to_owned() }
 }
@@ -63,6 +75,7 @@ impl Worker {
         let address = create_address(tenant, name);
         let (interval, result) =
             self.workload.measure_interval(self.client.lock_branch(&address, LOCK_TIMEOUT)).await;
+        record_lock_request(tenant, interval, &result);
         let (result, lock) = match result {
             Ok((snapshot, lock)) => (Ok(snapshot), Some(lock)),
             Err(error) if error.code == ErrorCode::LockTimeout => return None,

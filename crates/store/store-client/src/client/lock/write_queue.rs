@@ -6,8 +6,6 @@
 //!   [`Snapshot::confirm_speculation`] succeeds.
 //! - Queues, turns, locks and timeouts only order writers. The catalog's check of `base_lsn` fences them.
 
-mod chain;
-
 use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
@@ -23,8 +21,7 @@ use tokio::{
     time::{self, Instant},
 };
 
-pub(crate) use self::chain::Speculation;
-use self::chain::{Chain, MAX_HEAD_AGE};
+use super::commit_chain::{Chain, MAX_HEAD_AGE};
 use crate::{BranchAddress, BranchLock, Client, Snapshot, commit::EncodedCommit};
 
 const MAX_QUEUE_COUNT: usize = 4096;

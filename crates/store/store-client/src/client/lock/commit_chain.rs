@@ -5,16 +5,10 @@
 //! - After one commit has failed or has an unknown outcome, no later commit of the chain is sent.
 //! - Unacknowledged pages exist only here and in speculative snapshots, and never in the page cache.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use imbl::OrdMap;
-use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
-use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, TenantId, error};
+use pagefork_protocol::lookup::SnapshotInfo;
+use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId, error};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
@@ -23,6 +17,7 @@ use tokio::{
 
 use crate::{
     Client, Snapshot,
+    chain_position::{ChainPosition, LsnSender},
     client::snapshot::SnapshotState,
     commit::{EncodedCommit, append_commits},
 };
@@ -65,7 +60,7 @@ struct ChainState {
     /// A time at which `head` had not been superseded.
     head_time: Instant,
     /// The position after the last commit, which may be unacknowledged.
-    tip: Tip,
+    tip: ChainPosition,
     durable_count: u64,
     /// No transaction can build on the tip until this many commits are durable.
     min_durable_count: u64,
@@ -73,43 +68,9 @@ struct ChainState {
     unsent_commits: VecDeque<(EncodedCommit, Completion)>,
 }
 
-#[derive(Clone)]
-struct Tip {
-    commit_count: u64,
-    attributes: TimelineAttributes,
-    /// The pages that differ from the head's, each with the `commit_count` after its last write.
-    pages: OrdMap<PageNumber, (u64, Bytes)>,
-    /// Set once the position is durable.
-    lsn: Arc<OnceLock<Lsn>>,
-}
-
 struct Completion {
-    lsn: Arc<OnceLock<Lsn>>,
+    lsn_sender: LsnSender,
     sender: oneshot::Sender<Result<Lsn>>,
-}
-
-/// The position in a chain that a speculative snapshot shows.
-pub(crate) struct Speculation {
-    chain: Arc<Chain>,
-    tip: Tip,
-}
-
-impl Speculation {
-    pub fn get_page(&self, page_number: PageNumber) -> Option<Bytes> {
-        self.tip.pages.get(&page_number).map(|(_, page)| page.clone())
-    }
-
-    /// Returns `None` if a commit up to this position has failed or has an unknown outcome.
-    pub(super) async fn wait_until_durable(&self) -> Option<Lsn> {
-        self.chain.wait_for_commits(self.tip.commit_count).await;
-        self.tip.lsn.get().copied()
-    }
-
-    /// Such a successor was added after this position was opened, and the position was the head until then.
-    pub(super) async fn has_durable_successor(&self) -> bool {
-        let has_successor = self.chain.state.lock().tip.commit_count > self.tip.commit_count;
-        has_successor && self.chain.wait_for_commits(self.tip.commit_count + 1).await
-    }
 }
 
 impl Chain {
@@ -122,12 +83,11 @@ impl Chain {
     }
 
     fn new(phase: Phase, head: SnapshotInfo, head_time: Instant) -> Arc<Self> {
-        let lsn = Arc::new(head.lsn.into());
         let state = ChainState {
             phase,
             head,
             head_time,
-            tip: Tip { commit_count: 0, attributes: head.attributes, pages: OrdMap::new(), lsn },
+            tip: ChainPosition::from_durable_head(&head),
             durable_count: 0,
             min_durable_count: 0,
             pending_bytes: 0,
@@ -143,7 +103,7 @@ impl Chain {
 
     /// Returns `None` if a commit on the tip is impossible or would probably fail.
     pub fn open_speculative_snapshot(
-        self: &Arc<Self>,
+        &self,
         client: &Client,
         tenant_id: TenantId,
         is_contended: bool,
@@ -162,7 +122,7 @@ impl Chain {
             return None;
         }
         let info = SnapshotInfo { attributes: state.tip.attributes, ..state.head };
-        let speculation = Speculation { chain: self.clone(), tip: state.tip.clone() };
+        let speculation = state.tip.clone();
         drop(state);
         let snapshot =
             Snapshot::new(SnapshotState { client: client.clone(), tenant_id, view, info });
@@ -177,7 +137,7 @@ impl Chain {
         has_waiters: bool,
     ) -> Result<impl Future<Output = Result<Lsn>>> {
         let mut state = self.state.lock();
-        let base_count = commit.base.get_speculation().map_or(0, |base| base.tip.commit_count);
+        let base_count = commit.base.get_speculation().map_or(0, |base| base.commit_count);
         if state.phase == Phase::Failed || state.tip.commit_count != base_count {
             return Err(create_predecessor_error());
         }
@@ -258,8 +218,7 @@ impl Chain {
 impl ChainState {
     fn extend_tip(&mut self, commit: EncodedCommit) -> oneshot::Receiver<Result<Lsn>> {
         let (tip, (sender, receiver)) = (&mut self.tip, oneshot::channel());
-        tip.commit_count += 1;
-        (tip.attributes, tip.lsn) = (commit.record.attributes, Arc::default());
+        let lsn_sender = tip.add_commit(commit.record.attributes);
         self.pending_bytes += commit.get_image_bytes();
         if commit.has_all_images() && self.pending_bytes <= MAX_PENDING_BYTES {
             for (page_number, page) in &commit.images {
@@ -268,7 +227,7 @@ impl ChainState {
         } else {
             self.min_durable_count = tip.commit_count;
         }
-        self.unsent_commits.push_back((commit, Completion { lsn: tip.lsn.clone(), sender }));
+        self.unsent_commits.push_back((commit, Completion { lsn_sender, sender }));
         receiver
     }
 
@@ -333,7 +292,7 @@ impl Appender {
 
         let mut state = chain.state.lock();
         for ((commit, completion), &lsn) in commits.iter().zip(&completions).zip(&lsns) {
-            completion.lsn.get_or_init(|| lsn);
+            completion.lsn_sender.send_replace(Some(lsn));
             state.advance_head(commit, lsn, send_time);
         }
         let unsent_completions = error.is_some().then(|| state.mark_failed()).into_iter().flatten();
@@ -343,7 +302,9 @@ impl Appender {
         for (index, completion) in completions.into_iter().chain(unsent_completions).enumerate() {
             let _ = completion.sender.send(lsns.get(index).copied().ok_or_else(|| {
                 let error = error.as_ref().expect("a commit without an LSN has an error");
-                match index == lsns.len() {
+                // A full disk refuses a whole record, and may still admit its first commit alone.
+                let is_group_refusal = error.code == ErrorCode::StorageFull && commits.len() > 1;
+                match index == lsns.len() && !is_group_refusal {
                     true => error.clone(),
                     false => derive_successor_error(error, index < commits.len()),
                 }
@@ -365,9 +326,9 @@ impl Drop for Appender {
 /// Returns the error of a commit that follows one which failed with `error`.
 fn derive_successor_error(error: &Error, is_in_same_record: bool) -> Error {
     match error.code {
-        ErrorCode::OutcomeUnknown if !is_in_same_record => error!(
+        ErrorCode::OutcomeUnknown | ErrorCode::QuotaExceeded if !is_in_same_record => error!(
             Unavailable,
-            "the commit was not applied, because its predecessor's outcome is unknown: {}",
+            "the commit was not applied, because the commit before it was not acknowledged: {}",
             error.message
         ),
         ErrorCode::OutcomeUnknown

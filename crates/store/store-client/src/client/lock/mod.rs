@@ -1,3 +1,6 @@
+mod commit_chain;
+pub(crate) mod write_queue;
+
 use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicBool, Ordering},
@@ -7,7 +10,8 @@ use pagefork_protocol::lookup::{LockOwner, ReleaseLock};
 use pagefork_types::TimelineId;
 use parking_lot::Mutex;
 
-use crate::{BranchAddress, Client, group_commit::Turn};
+use self::write_queue::Turn;
+use crate::{BranchAddress, Client};
 
 /// The advisory write lock of a branch. It is renewed until it is dropped or used for a commit.
 pub struct BranchLock(pub(crate) Arc<LockState>, pub(crate) Option<Turn>);
