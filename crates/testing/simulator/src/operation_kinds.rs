@@ -15,12 +15,13 @@ pub enum Operation {
     ResetBranch,
     DeleteBranch,
     RestoreBranch,
+    ChangeTokens,
     ChangeTenant,
     ReplaceClient,
 }
 
 /// The relative frequencies of the operations, before each scenario scales them.
-pub const OPERATION_WEIGHTS: [(Operation, u32); 15] = [
+pub const OPERATION_WEIGHTS: [(Operation, u32); 16] = [
     (Operation::Read, 300),
     (Operation::HoldSnapshot, 10),
     (Operation::ReadHeldSnapshot, 40),
@@ -34,6 +35,7 @@ pub const OPERATION_WEIGHTS: [(Operation, u32); 15] = [
     (Operation::ResetBranch, 20),
     (Operation::DeleteBranch, 40),
     (Operation::RestoreBranch, 20),
+    (Operation::ChangeTokens, 10),
     (Operation::ChangeTenant, 2),
     (Operation::ReplaceClient, 3),
 ];

@@ -8,7 +8,7 @@ use std::{ops::Not, time::Duration};
 use pagefork_protocol::{
     record::{BulkPurge, Fork, Record, RecordOutcome},
     retention::TimelineLink,
-    tenant::{BranchInfo, Position, TtlOrigin},
+    tenant::{BranchInfo, Position, Principal, TtlOrigin},
 };
 use pagefork_types::{BranchId, ErrorCode, Result, TimelineId, Timestamp};
 
@@ -40,6 +40,8 @@ impl From<bool> for Certainty {
 pub struct Binding {
     pub name: String,
     pub branch_id: BranchId,
+    parent_id: Option<BranchId>,
+    pub creator: Principal,
     pub timeline_id: TimelineId,
     pub creation: Interval,
     /// The LSNs after the timeline's head and before the fork, reset or undelete that created the binding.
@@ -83,7 +85,7 @@ impl TenantModel {
         self.bindings.iter_mut().find(|binding| binding.removal.is_none() && binding.name == name)
     }
 
-    fn has_branch(&self, name: &str, interval: Interval) -> Certainty {
+    pub fn has_branch(&self, name: &str, interval: Interval) -> Certainty {
         let binding = self.find_binding(name);
         binding.map_or(Certainty::No, |binding| !self.has_passed(binding.get_end(), interval))
     }
@@ -132,6 +134,13 @@ impl TenantModel {
                     (Protected, self.is_protected(name)),
                 ]
             }
+            Record::ResetToParent { name } => {
+                let is_orphan = self.find_binding(name).is_some_and(|it| it.parent_id.is_none());
+                vec![
+                    require_branch(name),
+                    (if is_orphan { InvalidArgument } else { BranchNotFound }, Certainty::Yes),
+                ]
+            }
             Record::DeleteBranch { name, .. } => {
                 vec![require_branch(name), (Protected, self.is_protected(name))]
             }
@@ -146,14 +155,36 @@ impl TenantModel {
         }
     }
 
+    /// Returns the `ResetBranch` that a `ResetToParent` with a live parent equals, and whether an undelete has
+    /// renamed that parent, after which the catalog may not find it.
+    fn resolve_reset_to_parent(&self, record: &Record) -> Option<(Record, bool)> {
+        let Record::ResetToParent { name } = record else { return None };
+        let parent_id = self.find_binding(name)?.parent_id?;
+        let source = self.list_live_bindings().find(|it| it.branch_id == parent_id)?.name.clone();
+        let is_renamed =
+            self.bindings.iter().any(|it| it.branch_id == parent_id && it.name != source);
+        Some((
+            Record::ResetBranch { name: name.clone(), source, position: Position::Head },
+            is_renamed,
+        ))
+    }
+
     /// Checks the definite `result` of a branch record, and applies the record if it succeeded.
     pub fn apply_branch_record(
         &mut self,
+        principal: Principal,
         record: &Record,
         interval: Interval,
         result: &Result<RecordOutcome>,
     ) {
-        let refusals = self.list_refusals(record, interval);
+        let reset = self.resolve_reset_to_parent(record);
+        let record = reset.as_ref().map_or(record, |(reset, _)| reset);
+        let mut refusals = self.list_refusals(record, interval);
+        if let Some((_, true)) = reset {
+            refusals.push((ErrorCode::BranchNotFound, Certainty::Maybe));
+        }
+        let denials = self.list_denials(principal, record);
+        refusals.extend(denials.into_iter().map(|code| (code, Certainty::Yes)));
         let code = result.as_ref().err().map(|error| &error.code);
         self.accesses.push((interval, code != Some(&ErrorCode::TenantNotFound)));
         let is_expected = match (result, get_source(record)) {
@@ -174,7 +205,8 @@ impl TenantModel {
         };
         assert!(
             is_expected,
-            "tenant_id={}: {record:?} in {interval:?} returned {result:?}, expected refusals {refusals:?}",
+            "tenant_id={}: {record:?} of {principal:?} in {interval:?} returned {result:?}, \
+             expected refusals {refusals:?}",
             self.id
         );
         match (record, result) {
@@ -188,7 +220,7 @@ impl TenantModel {
                 Ok(RecordOutcome::BranchesPurged { purged_count, remainder }),
             ) => self.apply_bulk_purge(purge, remainder.as_deref(), *purged_count, interval),
             (_, Ok(RecordOutcome::Branch { branch, .. })) => {
-                self.apply_branch_outcome(record, interval, branch);
+                self.apply_branch_outcome(principal, record, interval, branch);
                 let binding = self.find_binding(&branch.name).expect("the branch exists");
                 assert_eq!(
                     branch.ttl_origin == Some(TtlOrigin::Creation),
@@ -231,7 +263,15 @@ impl TenantModel {
         );
     }
 
-    fn apply_branch_outcome(&mut self, record: &Record, interval: Interval, branch: &BranchInfo) {
+    fn apply_branch_outcome(
+        &mut self,
+        principal: Principal,
+        record: &Record,
+        interval: Interval,
+        branch: &BranchInfo,
+    ) {
+        let source_id =
+            get_source(record).and_then(|(source, _)| Some(self.find_binding(source)?.branch_id));
         if let Some((source, position)) = get_source(record) {
             let parent_id = self.find_binding(source).expect("the source exists").timeline_id;
             self.add_timeline(branch, Some(parent_id), interval);
@@ -246,7 +286,12 @@ impl TenantModel {
             Record::Fork(Fork { name: Some(name), ttl_seconds, .. })
             | Record::CreateOrphan { fork: Fork { name: Some(name), ttl_seconds, .. }, .. } => {
                 self.check_expiry(branch, *ttl_seconds, interval);
-                self.add_binding(name, branch, interval).is_throwaway = ttl_seconds.is_some();
+                assert_eq!(
+                    branch.parent_id,
+                    source_id.filter(|_| matches!(record, Record::Fork(_)))
+                );
+                let binding = self.add_binding(name, branch, interval);
+                (binding.is_throwaway, binding.creator) = (ttl_seconds.is_some(), principal);
             }
             Record::UpdateBranch { name, ttl_seconds: Some(ttl_seconds), protected } => {
                 self.check_expiry(branch, *ttl_seconds, interval);
@@ -264,8 +309,10 @@ impl TenantModel {
             Record::ResetBranch { name, .. } => {
                 let replaced = self.remove_binding(name, interval, true);
                 assert_eq!(branch.expires_at, replaced.expires_at, "a reset keeps the TTL");
+                assert!([source_id, replaced.parent_id].contains(&branch.parent_id), "{branch:?}");
                 let binding = self.add_binding(name, branch, interval);
                 binding.name_created_at = replaced.name_created_at;
+                binding.creator = replaced.creator;
                 binding.is_throwaway = replaced.is_throwaway;
                 self.schedule_retention_after_expiry(name);
             }
@@ -281,8 +328,15 @@ impl TenantModel {
                 let restored = &mut self.bindings[index];
                 let expiry = Interval { start: restored.get_end().start, end: interval.end };
                 (restored.purge, restored.removal) = (None, restored.removal.or(Some(expiry)));
+                // A timeline that a reset replaced becomes a new branch.
+                let creator = if restored.branch_id == branch.id {
+                    restored.creator
+                } else {
+                    Principal::Admin
+                };
                 self.check_expiry(branch, None, interval);
-                self.add_binding(new_name.as_ref().unwrap_or(name), branch, interval);
+                self.add_binding(new_name.as_ref().unwrap_or(name), branch, interval).creator =
+                    creator;
             }
             _ => panic!("{record:?} returned {branch:?}"),
         }
@@ -326,6 +380,8 @@ impl TenantModel {
         self.bindings.push_mut(Binding {
             name: name.to_owned(),
             branch_id: branch.id,
+            parent_id: branch.parent_id,
+            creator: Principal::Admin,
             timeline_id: branch.timeline_id,
             creation,
             absent_lsns: branch.head_lsn.0 + 1

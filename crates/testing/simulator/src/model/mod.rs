@@ -8,6 +8,7 @@
 mod branches;
 mod fault_record;
 mod history;
+mod tokens;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -17,7 +18,8 @@ use fault_record::MAX_TIMER_DELAY;
 pub use fault_record::{BACKPRESSURE_TIMEOUT, ClientHostId, FaultRecord, is_transient};
 pub use history::check_history;
 use pagefork_protocol::{quota::Rate, retention::TimelineLink, tenant::Position};
-use pagefork_types::{Error, ErrorCode, Lsn, TenantId, TimelineId, Timestamp};
+use pagefork_types::{Error, ErrorCode, Lsn, TenantId, TimelineId, Timestamp, TokenId};
+pub use tokens::TokenModel;
 
 /// Identifies a commit attempt within a simulation. 0 is the empty database.
 pub type Tag = u64;
@@ -49,6 +51,7 @@ pub struct TenantModel {
     pub deletions: Vec<TenantDeletion>,
     pub timelines: BTreeMap<TimelineId, TimelineModel>,
     pub bindings: Vec<Binding>,
+    pub tokens: BTreeMap<TokenId, TokenModel>,
     pub attempts: BTreeMap<Tag, CommitAttempt>,
     pub lookups: Vec<Lookup>,
     pub lock_requests: Vec<LockRequest>,
@@ -135,6 +138,7 @@ impl TenantModel {
             deletions: Vec::new(),
             timelines: BTreeMap::new(),
             bindings: Vec::new(),
+            tokens: BTreeMap::new(),
             attempts: BTreeMap::new(),
             lookups: Vec::new(),
             lock_requests: Vec::new(),

@@ -23,7 +23,7 @@ impl Worker {
             true => Record::CreateOrphan { fork, is_empty: self.random.random_bool(0.7) },
             false => Record::Fork(fork),
         };
-        self.change_branch(tenant, record).await;
+        self.change_branch_with_any_token(tenant, record).await;
     }
 
     /// Forks each branch from the last, commits on some levels, and deletes most of the parents.
@@ -60,10 +60,15 @@ impl Worker {
     }
 
     pub(super) async fn reset_branch(&mut self, tenant: &Tenant, name: String) {
+        if self.random.random_bool(0.3) {
+            self.change_branch_with_any_token(tenant, Record::ResetToParent { name }).await;
+            return;
+        }
         let is_own_source = self.random.random_bool(0.4);
         let source = if is_own_source { name.clone() } else { self.choose_branch_name(tenant) };
         let position = self.choose_position(tenant, &source);
-        self.change_branch(tenant, Record::ResetBranch { name, source, position }).await;
+        self.change_branch_with_any_token(tenant, Record::ResetBranch { name, source, position })
+            .await;
     }
 
     pub(super) async fn delete_branch(&mut self, tenant: &Tenant, name: String) {
@@ -71,7 +76,7 @@ impl Worker {
         if tenant.model.lock().list_live_bindings().filter(|it| it.expires_at.is_none()).count() > 1
         {
             let purge = self.random.random_bool(0.4);
-            self.change_branch(tenant, Record::DeleteBranch { name, purge }).await;
+            self.change_branch_with_any_token(tenant, Record::DeleteBranch { name, purge }).await;
         }
     }
 
@@ -108,17 +113,35 @@ impl Worker {
 
     /// Appends a branch record and checks its outcome. Returns whether it succeeded.
     pub async fn change_branch(&mut self, tenant: &Tenant, record: Record) -> bool {
+        self.change_branch_as(tenant, Principal::Admin, record).await
+    }
+
+    async fn change_branch_with_any_token(&mut self, tenant: &Tenant, record: Record) {
+        let principal = self.choose_principal(tenant, &record);
+        if self.change_branch_as(tenant, principal, record).await && principal != Principal::Admin {
+            self.workload.count_event("records_of_run_tokens");
+        }
+    }
+
+    async fn change_branch_as(
+        &mut self,
+        tenant: &Tenant,
+        principal: Principal,
+        record: Record,
+    ) -> bool {
         let _guard = tenant.branch_lock.lock().await;
         let idempotency_key = (self.random.random_bool(0.1))
             .then(|| IdempotencyKey { key_hash: self.random.random(), request_hash: 0 });
-        let (interval, result) = self.append_once(tenant, &record, idempotency_key).await;
+        let (interval, result) =
+            self.append_once(tenant, principal, &record, idempotency_key).await;
         tracing::debug!(tenant_id = %tenant.id, ?record, ?interval, ?result);
-        tenant.model.lock().apply_branch_record(&record, interval, &result);
+        tenant.model.lock().apply_branch_record(principal, &record, interval, &result);
         if result.is_ok() {
             self.workload.count_event(match record {
                 Record::Fork(_) => "forks",
                 Record::CreateOrphan { .. } => "orphans",
                 Record::ResetBranch { .. } => "resets",
+                Record::ResetToParent { .. } => "resets_to_parent",
                 Record::DeleteBranch { .. } => "branch_deletions",
                 Record::RestoreBranch { .. } => "branch_restorations",
                 Record::PurgeDeletedBranches(_) => "bulk_purges",
@@ -126,7 +149,7 @@ impl Worker {
             });
         }
         if result.is_ok() && idempotency_key.is_some() {
-            match self.append_once(tenant, &record, idempotency_key).await {
+            match self.append_once(tenant, principal, &record, idempotency_key).await {
                 (interval, Err(error)) if error.code == ErrorCode::TenantNotFound => {
                     tenant.model.lock().accesses.push((interval, false))
                 }
@@ -140,6 +163,7 @@ impl Worker {
     pub async fn append_once(
         &mut self,
         tenant: &Tenant,
+        principal: Principal,
         record: &Record,
         idempotency_key: Option<IdempotencyKey>,
     ) -> (Interval, Result<RecordOutcome>) {
@@ -151,7 +175,7 @@ impl Worker {
             *self.workload.session_generations.lock().entry(partition_id).or_default();
         let request = AppendRecord {
             tenant_id: tenant.id,
-            principal: Principal::Admin,
+            principal,
             request_id: Some(self.last_request_id),
             idempotency_key,
             record: record.clone(),

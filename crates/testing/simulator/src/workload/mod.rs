@@ -6,6 +6,7 @@ mod group_commits;
 mod late_reads;
 mod reads;
 mod tenants;
+mod tokens;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -222,6 +223,7 @@ impl Worker {
             Operation::ResetBranch => self.reset_branch(&tenant, name).await,
             Operation::DeleteBranch => self.delete_branch(&tenant, name).await,
             Operation::RestoreBranch => self.restore_branch(&tenant).await,
+            Operation::ChangeTokens => self.change_tokens(&tenant, name).await,
             Operation::ChangeTenant => self.change_tenant(&tenant).await,
             Operation::ReplaceClient => self.replace_client(),
         }
