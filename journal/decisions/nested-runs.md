@@ -24,3 +24,6 @@ Existing tokens gain the permission, and old entries keep their effect.
 The audit log has each token's creation, but it is bounded and needs the controller. The catalog therefore registers a token with one record.
 No check of a token reads the list, so a forced recovery that loses an entry cannot change who has access. Tokens that share their creator's ID
 are not registered, which keeps the branch job of a `fork` token free of the record.
+
+A forced recovery moves every branch to a new timeline and purges the old one. The first version took that for the branch's end, so valid tokens left the list and runs
+lost their forks. `keep_branch_references` now covers that move and a reset. The simulator sends branch records with `run` tokens, and checks the list after each change.

@@ -46,6 +46,7 @@ use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_membership::Cluster;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
+    lookup::GetBranch,
     ownership::OwnerInfo,
     record::{Fork, Record},
     tenant::{Engine, Position, Principal},
@@ -257,14 +258,26 @@ impl PostgresService {
     /// Must precede every record from a client. Shortens the first start of a fork at a branch's head.
     /// For a SQLite tenant that the node has seen before, it costs one lookup in memory.
     pub async fn prepare_record(&self, tenant_id: TenantId, record: &Record) {
-        if let Record::Fork(Fork { parent, position: Position::Head, .. })
-        | Record::ReplaceBranch(Fork { parent, position: Position::Head, .. })
-        | Record::ResetBranch { source: parent, position: Position::Head, .. } = record
-            && !self.0.sqlite_tenants.contains_key(&tenant_id)
-        {
-            // A fork token cannot read its parent, and the lookup reveals nothing to the client.
-            let parent =
-                BranchAddress { tenant_id, principal: Principal::Admin, name: parent.clone() };
+        if self.0.sqlite_tenants.contains_key(&tenant_id) {
+            return;
+        }
+        // A fork token cannot read its parent, and the lookups reveal nothing to the client.
+        let principal = Principal::Admin;
+        let parent_name = match record {
+            Record::Fork(Fork { parent, position: Position::Head, .. })
+            | Record::ReplaceBranch(Fork { parent, position: Position::Head, .. })
+            | Record::ResetBranch { source: parent, position: Position::Head, .. } => {
+                Some(parent.clone())
+            }
+            Record::ResetToParent { name } => {
+                let request = GetBranch { tenant_id, principal, name: name.clone() };
+                let lookup = self.0.cluster.query_partition(tenant_id.get_partition_id(), &request);
+                Box::pin(lookup).await.ok().and_then(|branch| branch.parent)
+            }
+            _ => None,
+        };
+        if let Some(name) = parent_name {
+            let parent = BranchAddress { tenant_id, principal, name };
             Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).await;
         }
     }

@@ -290,9 +290,9 @@ impl Tenant {
         }
         let timeline_id = self.create_timeline(fork_point, context);
         // Without a retention period the replaced timeline is purged here, although its branch continues.
-        let branch_references = (self.run_forks.clone(), self.token_list.clone());
-        self.retire_branch(replaced_timeline_id, true, restorable_until, context);
-        (self.run_forks, self.token_list) = branch_references;
+        self.keep_branch_references(|tenant| {
+            tenant.retire_branch(replaced_timeline_id, true, restorable_until, context)
+        });
         self.attach_branch(timeline_id, branch);
         self.record_ambiguous_range(
             timeline_id,

@@ -181,6 +181,13 @@ impl Tenant {
         branch
     }
 
+    /// Runs `purge` for a timeline whose branch continues on another one, with its tokens and its run.
+    pub(crate) fn keep_branch_references(&mut self, purge: impl FnOnce(&mut Self)) {
+        let references = (self.run_forks.clone(), self.token_list.clone());
+        purge(self);
+        (self.run_forks, self.token_list) = references;
+    }
+
     /// Removes a branch for good, and every timeline that nothing else reads.
     pub(crate) fn purge_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
         self.report_ended_ownership(timeline_id, context);

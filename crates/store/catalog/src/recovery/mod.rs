@@ -104,7 +104,7 @@ impl Tenant {
     ) -> TimelineId {
         let branch = self.get_named_timeline(timeline_id).1.clone();
         let new_timeline_id = self.create_timeline(head, context);
-        self.purge_branch(timeline_id, context);
+        self.keep_branch_references(|tenant| tenant.purge_branch(timeline_id, context));
         self.attach_branch(new_timeline_id, branch);
         new_timeline_id
     }

@@ -67,3 +67,16 @@ fn remove_each_token_that_can_no_longer_be_used() {
     fixture.append_record(Record::RegisterToken(create_token(6).into())).unwrap();
     assert_eq!(list_token_ids(&fixture, start_time), [0; 0]);
 }
+
+#[test]
+fn keep_branch_tokens_and_the_forks_of_runs_in_a_forced_recovery() {
+    let mut fixture = Fixture::new();
+    let scope = TokenScope::Run(fixture.fork_branch("a", "main").unwrap().id);
+    let token = TokenInfo { scope, branch_name: Some("a".into()), ..create_token(1) };
+    fixture.append_record(Record::RegisterToken(token.into())).unwrap();
+    fixture.principal = Principal::Token { id: TokenId(1), scope };
+    fixture.fork_branch("worker", "a").unwrap();
+    fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+    assert_eq!(list_token_ids(&fixture, Timestamp(0)), [1]);
+    fixture.write_branch("worker", 1).unwrap();
+}
