@@ -13,13 +13,30 @@ A SQLite writer held the branch lock until its record was durable, so a branch t
 
 A result without a commit, such as a constraint error, is confirmed by a lookup. Running it again under the lock would fail the groups behind it.
 
+## Results that depend on a failed predecessor
+
+The first version ended the speculation at an error such as `outcome_unknown`, because that error reveals nothing. That held for one statement, but a batch had already
+computed rows from its predecessors' pages. An abort ended the speculation too, so a batch that outlasted its 10 ms could fail with `SQLITE_INTERRUPT`.
+
+| Option | Result |
+|---|---|
+| Run the batch again | Impossible after `outcome_unknown`, and it doubles the timeout of an outage |
+| Confirm the snapshot, and keep each step's result | Chosen for a quota or a full disk, because the log still answers |
+| Fail every step with that error | Chosen for an outage, and if the confirmation fails |
+
 ## Measurements
 
-`pagefork bench hot-branch --clients 1,64,128,256 --duration 1` ran once over HTTP, on a shared and busy 32-core machine, without LTO.
+`pagefork bench hot-branch --duration 2` ran three times on an idle 32-core machine. It alternated with runs of 1 s, at 1 and 64 clients, of the same commit
+with `begin_speculation` disabled. The figures are the best rate with a p99 under 20 ms.
 
-| Clients | 1 | 64 | 128 | 256 |
-|---|---|---|---|---|
-| One query node: commits/s (p99 ms) | 166 (25) | 7,129 (14) | 10,112 (20.2) | 9,756 (40) |
-| Two query nodes | 173 (12) | 4,002 (38) | 6,066 (55) | 5,952 (81) |
+| Commits/s | Without speculation | With group commit |
+|---|---|---|
+| HTTP, one query node | 605, 591, 548 | 20,693, 21,439, 21,676 |
+| HTTP, two query nodes | 662, 503, 609 | 18,178, 21,064, 21,404 |
+| WebSocket, one query node | 635, 633, 557 | 17,676, 16,946, 18,144 |
+| WebSocket, two query nodes | 692, 415, 559 | 4,964, 5,463, 5,489 |
 
-Two nodes alternate with the lock, so their SQL and their appends do not overlap.
+Without speculation, 64 clients reached 335 to 744 commits/s, at a p99 of 121 to 226 ms. Over WebSocket on one node, 256 clients are no faster than 128.
+
+A node forwards HTTP requests to the branch's home, but not WebSockets. Two nodes then alternate with the lock, so their SQL and their appends do not overlap.
+Before home nodes, that limited HTTP too: one run on a busy machine gave 10,112 commits/s through one node and 6,066 through two.
