@@ -8,9 +8,13 @@ cd "$(dirname "$0")/.."
 # the current package's regression suite can be downloaded.
 apt-get update -qq
 DEBIAN_FRONTEND=noninteractive apt-get install -y -qq postgresql-15 binutils bzip2 curl jq shellcheck \
-  chromium g++ make python3 ruby-activerecord ruby-bundler ruby-pg ruby-railties ruby-sqlite3 sqlite3
+  chromium g++ make python3 ruby-activerecord ruby-bundler ruby-pg ruby-railties ruby-sqlite3 sqlite3 \
+  postgresql-15-postgis-3
 if [[ ! -x /opt/postgresql-18/bin/postgres ]]; then
   micromamba create -y -q -p /opt/postgresql-18 -c conda-forge postgresql=18
+fi
+if [[ ! -f /opt/postgresql-18/share/extension/vector.control ]]; then
+  micromamba install -y -q -p /opt/postgresql-18 -c conda-forge postgresql=18 pgvector
 fi
 
 # The S3-compatible server of the backup tests.

@@ -23,12 +23,17 @@ const TEXT_FILES: [(&str, &str); 5] = [
 const SEARCH_PATTERNS: [&str; 3] =
     ["/usr/lib/postgresql/*/bin", "/usr/pgsql-*/bin", "/opt/postgresql-*/bin"];
 /// What PostgreSQL needs besides its own files. `initdb` runs the shell.
-const SYSTEM_PATHS: [&str; 10] = [
+const SYSTEM_PATHS: [&str; 13] = [
     "/lib",
     "/lib64",
     "/usr/lib",
     "/usr/lib64",
     "/usr/share/zoneinfo",
+    // The coordinate systems of PostGIS.
+    "/usr/share/proj",
+    "/usr/share/gdal",
+    // Debian links control files and libraries through it.
+    "/etc/alternatives",
     "/etc/ld.so.cache",
     "/bin/sh",
     "/dev/null",
@@ -42,8 +47,8 @@ pub struct Installation {
     /// Contains `postgres`, and client programs such as `psql` and `pg_dump`.
     pub bin_directory: PathBuf,
     library_directory: PathBuf,
-    module_directory: PathBuf,
-    share_directory: PathBuf,
+    pub(crate) module_directory: PathBuf,
+    pub(crate) share_directory: PathBuf,
 }
 
 /// Returns the supported servers in `bin_directories`, or if that is empty in the usual locations:
@@ -100,7 +105,25 @@ pub fn list_sandbox_paths(installations: &[Installation]) -> Vec<PathBuf> {
     let paths = installations.iter().flat_map(|it| {
         [&it.library_directory, &it.module_directory, &it.bin_directory, &it.share_directory]
     });
-    SYSTEM_PATHS.iter().map(PathBuf::from).chain(paths.cloned()).collect()
+    let mut paths = Vec::from_iter(SYSTEM_PATHS.iter().map(PathBuf::from).chain(paths.cloned()));
+    for Installation { share_directory, module_directory, .. } in installations {
+        let directories = ["", "extension", "tsearch_data"].map(|name| share_directory.join(name));
+        for directory in directories.iter().chain([module_directory]) {
+            add_link_targets(directory, &mut paths);
+        }
+    }
+    paths
+}
+
+/// Adds the targets of those symbolic links in `directory` that lead to a file outside `paths`.
+fn add_link_targets(directory: &Path, paths: &mut Vec<PathBuf>) {
+    let entries = directory.read_dir().into_iter().flatten().flatten();
+    for target in entries.flat_map(|entry| entry.path().read_link()).map(|it| directory.join(it)) {
+        let is_outside = |file: PathBuf| !paths.iter().any(|path| file.starts_with(path));
+        if target.is_file() && target.canonicalize().is_ok_and(is_outside) {
+            paths.push(target);
+        }
+    }
 }
 
 /// Returns the names and contents of the files in [`FILES_DIRECTORY`].

@@ -23,6 +23,7 @@ use tokio::{
 use crate::{
     Service,
     collations::{VERSIONS_LINE_PREFIX, add_char_signedness, update_indexes},
+    extensions::add_preloaded_extensions,
     fork_preparation::run_checkpoints,
     get_major_version,
     installation::{Installation, select_installation},
@@ -174,7 +175,12 @@ fn create_program(
     let shared_buffer_bytes = service.options.get_shared_buffer_bytes(info.snapshot.is_protected);
     Program {
         volume_name: volume.get_directory().file_name().expect("a volume has a name").into(),
-        command: installation.create_command(false, shared_buffer_bytes),
+        command: add_preloaded_extensions(
+            installation.create_command(false, shared_buffer_bytes),
+            installation,
+            &service.options,
+            info,
+        ),
         environment: installation.create_environment(),
         nice_increment: if info.snapshot.is_protected { 0 } else { UNPROTECTED_NICE_INCREMENT },
     }

@@ -13,6 +13,7 @@
 mod backend;
 mod cancellation;
 mod collations;
+mod extensions;
 mod fork_preparation;
 mod forwarding;
 mod forwarding_protocol;
@@ -65,6 +66,7 @@ use crate::{
     runtime::Runtime, session_request::SessionRequest, start_queue::StartQueue,
 };
 pub use crate::{
+    extensions::DEFAULT_EXTENSIONS,
     installation::{Installation, find_installations, select_installation},
     options::PostgresOptions,
     server::can_read_verifiers,

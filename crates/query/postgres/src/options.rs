@@ -4,6 +4,8 @@ use bytesize::ByteSize;
 use pagefork_sandbox::MAX_SANDBOXES;
 use rustix::process::{Resource, getrlimit};
 
+use crate::extensions::{DEFAULT_EXTENSIONS, parse_extension_name};
+
 /// About twice what an instance with one session uses.
 const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;
 /// An instance takes three, and so does each of its sessions.
@@ -35,6 +37,10 @@ pub struct PostgresOptions {
     /// of the machine's memory, and per 6 permitted file descriptors]
     #[arg(long = "postgres-max-instances", value_name = "N", value_parser = clap::value_parser!(u32).range(2..=MAX_SANDBOXES.into()))]
     max_instances: Option<u32>,
+    /// The extensions that a tenant can create besides the trusted ones, separated by commas.
+    /// `default` stands for pgvector, PostGIS and the contrib extensions that cannot reach the host.
+    #[arg(long = "postgres-extensions", value_name = "NAME", value_delimiter = ',', default_value = "default", value_parser = parse_extension_name)]
+    extensions: Vec<String>,
     /// Create no cgroups. Limit instances by pausing their processes, as a node does that is not
     /// permitted to create any.
     // It gains no speed, and is off because pauses are coarser than the kernel's limits. Turn it on
@@ -60,11 +66,20 @@ impl PostgresOptions {
         self.memory_limit_bytes / divisor
     }
 
+    pub(crate) fn list_extensions(&self) -> Vec<&str> {
+        let lists = self
+            .extensions
+            .iter()
+            .map(|name| if name == "default" { DEFAULT_EXTENSIONS } else { name });
+        lists.flat_map(|list| list.split(',')).collect()
+    }
+
     /// Returns these options as arguments of `pagefork node`, for any working directory.
     pub fn format_arguments(&self) -> std::io::Result<Vec<String>> {
         let mut arguments = vec![
             format!("--postgres-memory-limit={}", self.memory_limit_bytes),
             format!("--postgres-idle-timeout-seconds={}", self.idle_timeout_seconds),
+            format!("--postgres-extensions={}", self.extensions.join(",")),
         ];
         for directory in &self.bin_directories {
             let directory = std::path::absolute(directory)?;

@@ -10,6 +10,7 @@ use tokio::{sync::Mutex, task};
 
 use crate::{
     Service,
+    extensions::list_control_file_suffixes,
     installation::{Installation, find_installations, list_sandbox_paths},
     templates::Templates,
 };
@@ -53,6 +54,10 @@ impl Runtime {
         let spawner_config = SpawnerConfig {
             root_directory,
             read_only_paths: list_sandbox_paths(&installations),
+            file_suffixes: list_control_file_suffixes(
+                &installations,
+                &service.options.list_extensions(),
+            ),
             volumes_directory,
             memory_limit_bytes: service.options.memory_limit_bytes,
             cgroup_directories: cgroup.iter().flat_map(Cgroup::list_directories).collect(),

@@ -27,6 +27,8 @@ pub struct SpawnerConfig {
     pub root_directory: PathBuf,
     /// Host files and directories that a sandbox sees at the same path. Missing ones are skipped.
     pub read_only_paths: Vec<PathBuf>,
+    /// Files below those paths, each with a text that a sandbox sees after its content.
+    pub file_suffixes: Vec<(PathBuf, String)>,
     /// Each sandbox sees one subdirectory of it, as `/data`.
     pub volumes_directory: PathBuf,
     /// Bounds `/tmp` and each process's private memory.

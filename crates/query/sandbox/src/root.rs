@@ -41,6 +41,11 @@ pub fn enter_root(config: &SpawnerConfig, files: &[(String, Vec<u8>)]) -> Result
     for path in config.read_only_paths.iter().filter(|path| path.exists()) {
         bind_read_only(path).with_context(|| format!("cannot mount {}", path.display()))?;
     }
+    for (path, suffix) in config.file_suffixes.iter().filter(|(path, _)| strip_root(path).exists())
+    {
+        mount_extended_copy(path, suffix)
+            .with_context(|| format!("cannot replace {}", path.display()))?;
+    }
     mount::mount_bind(&config.volumes_directory, strip_root(DATA_DIRECTORY.as_ref()))
         .context("cannot mount the page file system")?;
     process::pivot_root(".", ".").context("cannot change the root directory")?;
@@ -79,6 +84,15 @@ fn bind_read_only(path: &Path) -> io::Result<()> {
     }
     mount::mount_bind_recursive(path, target)?;
     set_read_only(target, libc::AT_RECURSIVE)
+}
+
+/// Covers the sandboxes' view of the host's `path` with a copy that ends in `suffix`.
+fn mount_extended_copy(path: &Path, suffix: &str) -> io::Result<()> {
+    let copy_path = strip_root(FILES_DIRECTORY.as_ref()).join(strip_root(path));
+    fs::create_dir_all(copy_path.parent().unwrap_or(&copy_path))?;
+    fs::write(&copy_path, [&fs::read(path)?, suffix.as_bytes()].concat())?;
+    mount::mount_bind(&copy_path, strip_root(path))?;
+    set_read_only(strip_root(path), 0)
 }
 
 /// Unlike a remount, this keeps the flags that a user namespace is not permitted to clear.

@@ -553,6 +553,7 @@ pub const ACL_DELETE: u32 = 8;
 pub const ACL_SET: u32 = 4096;
 pub const DatabaseRelationId: u32 = 1262;
 pub const ProcedureRelationId: u32 = 1255;
+pub const Anum_pg_proc_proacl: u32 = 30;
 pub const PROVOLATILE_VOLATILE: u8 = 118u8;
 pub const DEFAULTTABLESPACE_OID: u32 = 1663;
 pub const XLOG_DBASE_DROP: u32 = 32;
@@ -579,9 +580,26 @@ pub type uint64 = ::core::ffi::c_ulong;
 pub type Size = usize;
 pub type Index = ::core::ffi::c_uint;
 pub type float4 = f32;
+pub type regproc = Oid;
 pub type TransactionId = uint32;
 pub type SubTransactionId = uint32;
 pub type CommandId = uint32;
+#[repr(C)]
+pub struct oidvector {
+    pub vl_len_: int32,
+    pub ndim: ::core::ffi::c_int,
+    pub dataoffset: int32,
+    pub elemtype: Oid,
+    pub dim1: ::core::ffi::c_int,
+    pub lbound1: ::core::ffi::c_int,
+    pub values: __IncompleteArrayField<Oid>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct nameData {
+    pub data: [::core::ffi::c_char; 64usize],
+}
+pub type NameData = nameData;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ErrorData {
@@ -1419,6 +1437,40 @@ pub struct XLogLongPageHeaderData {
     pub xlp_seg_size: uint32,
     pub xlp_xlog_blcksz: uint32,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_class {
+    pub oid: Oid,
+    pub relname: NameData,
+    pub relnamespace: Oid,
+    pub reltype: Oid,
+    pub reloftype: Oid,
+    pub relowner: Oid,
+    pub relam: Oid,
+    pub relfilenode: Oid,
+    pub reltablespace: Oid,
+    pub relpages: int32,
+    pub reltuples: float4,
+    pub relallvisible: int32,
+    pub reltoastrelid: Oid,
+    pub relhasindex: bool,
+    pub relisshared: bool,
+    pub relpersistence: ::core::ffi::c_char,
+    pub relkind: ::core::ffi::c_char,
+    pub relnatts: int16,
+    pub relchecks: int16,
+    pub relhasrules: bool,
+    pub relhastriggers: bool,
+    pub relhassubclass: bool,
+    pub relrowsecurity: bool,
+    pub relforcerowsecurity: bool,
+    pub relispopulated: bool,
+    pub relreplident: ::core::ffi::c_char,
+    pub relispartition: bool,
+    pub relrewrite: Oid,
+    pub relfrozenxid: TransactionId,
+    pub relminmxid: TransactionId,
+}
 pub type fmNodePtr = *mut Node;
 pub type FunctionCallInfo = *mut FunctionCallInfoBaseData;
 pub type PGFunction =
@@ -1453,6 +1505,7 @@ pub struct Pg_magic_struct {
     pub float8byval: ::core::ffi::c_int,
     pub abi_extra: [::core::ffi::c_char; 32usize],
 }
+pub type needs_fmgr_hook_type = ::core::option::Option<unsafe extern "C" fn(fn_oid: Oid) -> bool>;
 pub const OAT_POST_CREATE: ObjectAccessType = 0;
 pub const OAT_DROP: ObjectAccessType = 1;
 pub const OAT_POST_ALTER: ObjectAccessType = 2;
@@ -1706,6 +1759,21 @@ pub struct VariableSetStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct CreateExtensionStmt {
+    pub type_: NodeTag,
+    pub extname: *mut ::core::ffi::c_char,
+    pub if_not_exists: bool,
+    pub options: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterExtensionStmt {
+    pub type_: NodeTag,
+    pub extname: *mut ::core::ffi::c_char,
+    pub options: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct AlterRoleSetStmt {
     pub type_: NodeTag,
     pub role: *mut RoleSpec,
@@ -1753,6 +1821,29 @@ pub struct ObjectAddress {
     pub classId: Oid,
     pub objectId: Oid,
     pub objectSubId: int32,
+}
+#[repr(C)]
+pub struct FormData_pg_proc {
+    pub oid: Oid,
+    pub proname: NameData,
+    pub pronamespace: Oid,
+    pub proowner: Oid,
+    pub prolang: Oid,
+    pub procost: float4,
+    pub prorows: float4,
+    pub provariadic: Oid,
+    pub prosupport: regproc,
+    pub prokind: ::core::ffi::c_char,
+    pub prosecdef: bool,
+    pub proleakproof: bool,
+    pub proisstrict: bool,
+    pub proretset: bool,
+    pub provolatile: ::core::ffi::c_char,
+    pub proparallel: ::core::ffi::c_char,
+    pub pronargs: int16,
+    pub pronargdefaults: int16,
+    pub prorettype: Oid,
+    pub proargtypes: oidvector,
 }
 #[repr(C)]
 #[derive(Debug)]
@@ -2451,6 +2542,8 @@ unsafe extern "C" {
     pub fn psprintf(fmt: *const ::core::ffi::c_char, ...) -> *mut ::core::ffi::c_char;
     pub fn lappend_oid(list: *mut List, datum: Oid) -> *mut List;
     pub fn list_member_oid(list: *const List, datum: Oid) -> bool;
+    pub fn heap_attisnull(tup: HeapTuple, attnum: ::core::ffi::c_int, tupleDesc: TupleDesc)
+    -> bool;
     pub fn bms_is_member(x: ::core::ffi::c_int, a: *const Bitmapset) -> bool;
     pub fn relation_open(relationId: Oid, lockmode: LOCKMODE) -> Relation;
     pub fn relation_close(relation: Relation, lockmode: LOCKMODE);
@@ -2459,6 +2552,7 @@ unsafe extern "C" {
     pub static mut DefaultXactReadOnly: bool;
     pub static mut XactReadOnly: bool;
     pub static mut synchronous_commit: ::core::ffi::c_int;
+    pub fn IsTransactionState() -> bool;
     pub fn IsAbortedTransactionBlockState() -> bool;
     pub fn GetTopTransactionIdIfAny() -> TransactionId;
     pub fn GetCurrentStatementStartTimestamp() -> TimestampTz;
@@ -2467,6 +2561,7 @@ unsafe extern "C" {
     pub fn ForceSyncCommit();
     pub fn IsTransactionBlock() -> bool;
     pub fn RegisterXactCallback(callback: XactCallback, arg: *mut ::core::ffi::c_void);
+    pub fn IsInParallelMode() -> bool;
     pub static mut wal_segment_size: ::core::ffi::c_int;
     pub fn XLogFlush(RecPtr: XLogRecPtr);
     pub fn RecoveryInProgress() -> bool;
@@ -2477,6 +2572,7 @@ unsafe extern "C" {
     pub fn XLogRegisterData(data: *mut ::core::ffi::c_char, len: ::core::ffi::c_int);
     pub fn IsCatalogRelationOid(relid: Oid) -> bool;
     pub fn RequestAddinShmemSpace(size: Size);
+    pub static mut needs_fmgr_hook: needs_fmgr_hook_type;
     pub fn GetCurrentTimestamp() -> TimestampTz;
     pub fn isAnyTempNamespace(namespaceId: Oid) -> bool;
     pub fn SetTempNamespaceState(tempNamespaceId: Oid, tempToastNamespaceId: Oid);
@@ -2487,6 +2583,12 @@ unsafe extern "C" {
     -> ::core::ffi::c_int;
     pub fn PreCommit_on_commit_actions();
     pub fn GetCommandTagName(commandTag: CommandTag) -> *const ::core::ffi::c_char;
+    pub fn SetConfigOption(
+        name: *const ::core::ffi::c_char,
+        value: *const ::core::ffi::c_char,
+        context: GucContext,
+        source: GucSource,
+    );
     pub fn DefineCustomBoolVariable(
         name: *const ::core::ffi::c_char,
         short_desc: *const ::core::ffi::c_char,
@@ -2558,6 +2660,7 @@ unsafe extern "C" {
     pub fn GetUserIdAndSecContext(userid: *mut Oid, sec_context: *mut ::core::ffi::c_int);
     pub fn SetUserIdAndSecContext(userid: Oid, sec_context: ::core::ffi::c_int);
     pub fn superuser() -> bool;
+    pub fn superuser_arg(roleid: Oid) -> bool;
     pub static mut shmem_request_hook: shmem_request_hook_type;
     pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
     pub fn RequestCheckpoint(flags: ::core::ffi::c_int);
@@ -2599,6 +2702,8 @@ unsafe extern "C" {
     pub fn type_is_enum(typid: Oid) -> bool;
     pub fn get_attavgwidth(relid: Oid, attnum: AttrNumber) -> int32;
     pub fn RelidByRelfilenode(reltablespace: Oid, relfilenode: Oid) -> Oid;
+    pub static mut creating_extension: bool;
+    pub fn get_extension_oid(extname: *const ::core::ffi::c_char, missing_ok: bool) -> Oid;
     pub fn systable_beginscan(
         heapRelation: Relation,
         indexId: Oid,
@@ -2630,6 +2735,7 @@ unsafe extern "C" {
     ) -> AclResult;
     pub fn quote_identifier(ident: *const ::core::ffi::c_char) -> *const ::core::ffi::c_char;
     pub static mut get_relation_stats_hook: get_relation_stats_hook_type;
+    pub fn SearchSysCache1(cacheId: ::core::ffi::c_int, key1: Datum) -> HeapTuple;
     pub fn SearchSysCache3(
         cacheId: ::core::ffi::c_int,
         key1: Datum,

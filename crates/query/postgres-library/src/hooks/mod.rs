@@ -6,6 +6,7 @@
 mod commits;
 mod copied_pages;
 mod custom_settings;
+mod extensions;
 mod import_commands;
 mod message_boundaries;
 mod passwords;
@@ -30,7 +31,8 @@ use crate::{
 pub unsafe fn install_hooks() {
     libc::pthread_atfork(None, None, Some(raise_recovery_memory_limit));
     RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
-    post_parse_analyze_hook = Some(read_only::check_query);
+    post_parse_analyze_hook = Some(handle_analyzed_query);
+    needs_fmgr_hook = Some(extensions::check_function_lookup);
     ExecutorCheckPerms_hook = Some(relation_access::check_relations);
     ExecutorStart_hook = Some(start_executor);
     ExecutorRun_hook = Some(run_executor);
@@ -68,6 +70,15 @@ unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) 
         }
         _ => {}
     }
+}
+
+unsafe extern "C" fn handle_analyzed_query(
+    _: *mut ParseState,
+    query: *mut Query,
+    _: *mut JumbleState,
+) {
+    read_only::check_query(query);
+    extensions::configure_statement_tracking();
 }
 
 unsafe extern "C" fn start_executor(query: *mut QueryDesc, flags: c_int) {
@@ -134,6 +145,7 @@ unsafe extern "C" fn process_utility(
         verifier_access::remove_verifier_statistics();
     }
     custom_settings::grant_stored_settings((*statement).utilityStmt);
+    let execute = || extensions::run_command((*statement).utilityStmt, execute);
     schema_changes::run_command(statement, context, || {
         copied_pages::run_command(command, || storage_quota::run_command(command, context, execute))
     });
@@ -146,6 +158,9 @@ unsafe extern "C" fn handle_object_access(
     column_number: c_int,
     _: *mut c_void,
 ) {
+    if access == OAT_FUNCTION_EXECUTE {
+        extensions::check_function(object_id);
+    }
     match (access, class_id) {
         (OAT_FUNCTION_EXECUTE, _) if read_only::is_read_only() => {
             read_only::check_function(object_id)

@@ -83,7 +83,7 @@ pub unsafe fn enforce_access_mode() {
 
 /// EXPLAIN calls this for its inner statement when it runs. It then creates the table of CREATE TABLE
 /// AS without testing whether the transaction is read-only.
-pub unsafe extern "C" fn check_query(_: *mut ParseState, query: *mut Query, _: *mut JumbleState) {
+pub unsafe fn check_query(query: *mut Query) {
     if !is_read_only() {
         return;
     }

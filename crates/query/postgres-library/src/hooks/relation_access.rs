@@ -3,7 +3,7 @@
 
 use std::ffi::CStr;
 
-use super::{commits::HAS_CHANGED_DATA, storage_quota, verifier_access::find_refusal};
+use super::{commits::HAS_CHANGED_DATA, extensions, storage_quota, verifier_access::find_refusal};
 use crate::{
     bindings::*,
     server::{
@@ -19,6 +19,7 @@ pub unsafe extern "C" fn check_relations(
     #[cfg(feature = "postgres15")]
     let permissions = range_table;
     for entry in iterate_list::<RTEPermissionInfo>(permissions) {
+        extensions::check_relation(entry.relid);
         let requires_any = |privileges: u32| entry.requiredPerms & privileges as AclMode != 0;
         if requires_any(ACL_INSERT | ACL_UPDATE | ACL_DELETE) && !is_temporary_relation(entry.relid)
         {

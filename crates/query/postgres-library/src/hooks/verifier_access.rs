@@ -32,7 +32,7 @@ pub unsafe fn find_refusal(entry: &RTEPermissionInfo) -> Option<&'static str> {
     } else {
         return None;
     };
-    (!CAN_READ_VERIFIERS.get() && !superuser()).then_some(message)
+    (!CAN_READ_VERIFIERS.get() && (!superuser() || creating_extension)).then_some(message)
 }
 
 /// A system view reads its relations as the bootstrap superuser. Of those views, only `pg_shadow`

@@ -1,0 +1,29 @@
+# PostgreSQL extensions
+
+Of five public schemas one imported, because pgvector, PostGIS and `pg_stat_statements` need a superuser to create them.
+
+## Who runs the script
+
+| Option | Result |
+|---|---|
+| Run `CREATE EXTENSION` as the superuser, and then change the owner | Not built. It needs its own rules for `CASCADE`, updates and new schemas, and edits of two catalogs |
+| `extension_control_path` | Not built. Only version 18 has it |
+| **Show a sandbox the control file with `trusted = true`** | Chosen. PostgreSQL's own rules apply. It costs one mount for each extension, and a restart of the node after a package changes |
+
+These scripts were not written for a hostile schema, so the library refuses a tenant's functions and relations while one runs.
+That does not stop SQL injection. A reading of PostGIS 3.3's scripts found two places for it: `postgis_topology` concatenates the session's
+`search_path` into a statement, and the update scripts edit a function's definition with a regular expression. Neither was exploited.
+`postgis_topology` therefore left the default list, and PostGIS has no updates.
+
+## Preloading `pg_stat_statements`
+
+| Option | Result |
+|---|---|
+| On every instance | Not built. Each short-lived fork would initialize its hash table |
+| Once a file in the branch records the extension | Not built. It needs a restart of the instance, and the server's command is chosen before the volume is readable |
+| **On branches without a TTL, with tracking off until the database has the extension** | Chosen. Other sessions pay one catalog lookup |
+
+## Times
+
+Three new forks each, with an unoptimized node at a load average of 70 on 32 cores: `CREATE EXTENSION postgis` took 1.3 to 1.6 s, and
+`vector` 98 to 233 ms. The effect of the mounts and the preloading on an instance's start was not measured.
