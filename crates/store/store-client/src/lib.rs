@@ -5,6 +5,7 @@
 
 mod branch_identity;
 mod bulk_tasks;
+mod chain_position;
 mod change_index;
 mod client;
 mod commit;

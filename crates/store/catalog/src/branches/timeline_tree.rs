@@ -78,8 +78,11 @@ impl Tenant {
         record: &Record,
         undelete_lsn: Option<Lsn>,
     ) -> Result<()> {
-        if let Record::Commit(Commit { timeline_id, .. })
-        | Record::AcquireOwnership { timeline_id, .. } = record
+        let timeline_id = match record {
+            Record::AcquireOwnership { timeline_id, .. } => Some(timeline_id),
+            _ => record.list_commits().next().map(|Commit { timeline_id, .. }| timeline_id),
+        };
+        if let Some(timeline_id) = timeline_id
             && let Some(timeline) = self.timelines.get_unpacked().get(timeline_id)
         {
             ensure!(
@@ -176,6 +179,13 @@ impl Tenant {
             self.usage.logical_bytes -= self.get_logical_bytes(attributes);
         }
         branch
+    }
+
+    /// Runs `purge` for a timeline whose branch continues on another one, with its tokens and its run.
+    pub(crate) fn keep_branch_references(&mut self, purge: impl FnOnce(&mut Self)) {
+        let references = (self.run_forks.clone(), self.token_list.clone());
+        purge(self);
+        (self.run_forks, self.token_list) = references;
     }
 
     /// Removes a branch for good, and every timeline that nothing else reads.

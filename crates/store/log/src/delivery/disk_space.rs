@@ -54,7 +54,9 @@ fn find_max_restriction(tenant: &Tenant, record: &Record) -> WriteRestriction {
         return WriteRestriction::Unrestricted;
     }
     match record {
-        Record::Commit(commit) if commit.pages.as_bytes().len() <= MAX_SMALL_DELETION_BYTES => {
+        Record::Commit(_) | Record::CommitGroup(_)
+            if record.get_page_bytes() <= Some(MAX_SMALL_DELETION_BYTES) =>
+        {
             WriteRestriction::SmallDeletionsOnly
         }
         _ => WriteRestriction::DeletionsOnly,
@@ -114,7 +116,7 @@ impl Delivery {
         if low_nodes.is_empty() {
             return Ok(());
         }
-        let Some((tenant, pages)) = catalog.get_tenant(tenant_id).zip(record.get_pages()) else {
+        let Some(tenant) = catalog.get_tenant(tenant_id) else {
             return Ok(());
         };
         let max_restriction = find_max_restriction(tenant, record);
@@ -130,7 +132,10 @@ impl Delivery {
             let error = get_status(node_id)?.flush_error.as_ref()?;
             (error.code != ErrorCode::StorageFull).then_some((*node_id, error))
         };
-        for (index, _) in pages.split_by_segment(tenant.get_info().layout) {
+        let layout = tenant.get_info().layout;
+        for (index, _) in
+            record.list_page_batches().flat_map(|pages| pages.split_by_segment(layout))
+        {
             let key = SegmentKey { tenant_id, index };
             let replicas = match catalog.get_segment(key) {
                 Some(segment) => segment.replicas.clone(),
