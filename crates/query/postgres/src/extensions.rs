@@ -6,7 +6,7 @@ use std::{ffi::OsString, fs, path::PathBuf};
 
 use pagefork_protocol::ownership::OwnerInfo;
 
-use crate::{Installation, PostgresOptions};
+use crate::Installation;
 
 /// The server's library enables tracking in a database that has the extension. A utility statement
 /// can contain a password, and a saved file would show a fork the statements of its parent.
@@ -47,12 +47,12 @@ pub fn list_control_file_suffixes(
 pub fn add_preloaded_extensions(
     mut command: Vec<OsString>,
     installation: &Installation,
-    options: &PostgresOptions,
+    names: &[&str],
     info: &OwnerInfo,
 ) -> Vec<OsString> {
     if !info.is_throwaway
         && installation.module_directory.join("pg_stat_statements.so").exists()
-        && options.list_extensions().contains(&"pg_stat_statements")
+        && names.contains(&"pg_stat_statements")
     {
         let is_library_list =
             |it: &&mut OsString| it.as_encoded_bytes().starts_with(b"--shared_preload_libraries=");

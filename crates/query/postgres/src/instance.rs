@@ -178,7 +178,7 @@ fn create_program(
         command: add_preloaded_extensions(
             installation.create_command(false, shared_buffer_bytes),
             installation,
-            &service.options,
+            &service.options.list_extensions(),
             info,
         ),
         environment: installation.create_environment(),
