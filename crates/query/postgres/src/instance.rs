@@ -24,6 +24,7 @@ use tokio::{
 use crate::{
     Service,
     collations::{VERSIONS_LINE_PREFIX, add_char_signedness, update_indexes},
+    extensions::add_preloaded_extensions,
     fork_preparation::run_checkpoints,
     get_major_version,
     installation::{Installation, select_installation},
@@ -179,7 +180,9 @@ fn create_command(
     installation: &Installation,
     info: &OwnerInfo,
 ) -> Vec<OsString> {
-    installation.create_command(service.options.get_shared_buffer_bytes(info.snapshot.is_protected))
+    let shared_buffer_bytes = service.options.get_shared_buffer_bytes(info.snapshot.is_protected);
+    let command = installation.create_command(shared_buffer_bytes);
+    add_preloaded_extensions(command, installation, &service.options.list_extensions(), info)
 }
 
 fn create_program(

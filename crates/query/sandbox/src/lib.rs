@@ -1,6 +1,6 @@
 //! Sandboxes, as the node sees them. Each has its own user and its own PID, mount, network, IPC and
 //! UTS namespaces. A few are prepared ahead, so that an instance starts with one `execve`. The clones
-//! of one [`Zygote`] need none, and share its empty network namespace and its UTS namespace.
+//! of one [`Zygote`] need none.
 //!
 //! Invariant: two live sandboxes of a privileged node never share a user ID. An unprivileged node has
 //! only its own, and separates its sandboxes by their namespaces alone.
