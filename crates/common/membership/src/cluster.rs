@@ -11,8 +11,8 @@ use pagefork_protocol::{
     cluster::{AnnounceShutdown, ClusterMap, NodeLoad, NodeRole},
     ticket::{IssueTicket, Ticketed},
 };
-use pagefork_rpc::RpcClient;
-use pagefork_types::{Error, ErrorCode, NodeId, PartitionId, Result, error};
+use pagefork_rpc::{Attempts, Outcome, RpcClient};
+use pagefork_types::{Error, NodeId, PartitionId, Result, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::{sync::watch, task::AbortHandle};
@@ -22,8 +22,6 @@ use crate::{
     route_search::RouteSearches,
 };
 
-/// How long a request to a leader is retried, beyond any wait that the request itself asks for.
-const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the pings of a route search in a large cluster.
 const MAX_EXTERNAL_RELAYS: usize = 8;
 
@@ -166,31 +164,29 @@ impl Cluster {
         &self,
         request: &R,
     ) -> Result<R::Response> {
-        let policy = RetryPolicy::new(LEADER_TIMEOUT);
+        let policy = RetryPolicy::default();
         if !R::NEEDS_TICKET {
-            return self.call_controller(request, policy).await;
+            return self.call_controller(request, policy).await.into_result();
         }
         let ticket = self.query_controller(&IssueTicket).await?;
-        self.call_controller(&Ticketed { ticket, request: request.clone() }, policy).await
+        self.call_controller(&Ticketed { ticket, request: request.clone() }, policy)
+            .await
+            .into_result()
     }
 
     /// Like [`Self::query_controller`], for a request that every node repeats for ever, and that the
     /// leader delays by the heartbeat interval. Its retries slow down as the cluster grows.
     pub async fn wait_on_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
         let interval = self.get_map().get_heartbeat_interval();
-        let policy = RetryPolicy {
-            timeout: LEADER_TIMEOUT + interval * 2,
-            expected_wait: interval,
-            max_retry_delay: interval / 10,
-        };
-        self.call_controller(request, policy).await.map_err(convert_read_error)
+        let policy = RetryPolicy { expected_wait: interval, max_retry_delay: interval / 10 };
+        self.call_controller(request, policy).await.into_read_result()
     }
 
     async fn call_controller<R: Request>(
         &self,
         request: &R,
         policy: RetryPolicy,
-    ) -> Result<R::Response> {
+    ) -> Outcome<R::Response> {
         let list_addresses = || {
             let map = self.get_map();
             let members =
@@ -204,25 +200,22 @@ impl Cluster {
             addresses.dedup();
             addresses
         };
+        let mut attempts = Attempts::new(policy.expected_wait * 2);
         // No external relays: their heartbeats would keep a storage node healthy that receives no records.
         let response = self.0.controller_route.call_leader(
             &self.0.rpc,
             &self.0.route_searches,
-            list_addresses,
-            Vec::new,
+            (list_addresses, Vec::new),
             request,
             policy,
+            &mut attempts,
         );
-        response
-            .await
-            .map_err(|error| name_unreachable_group(error, format_args!("the controller")))
+        name_unreachable_group(response.await, format_args!("the controller"))
     }
 
     /// Sends a read to the controller leader, with retries. Never fails with `OutcomeUnknown`.
     pub async fn query_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
-        self.call_controller(request, RetryPolicy::new(LEADER_TIMEOUT))
-            .await
-            .map_err(convert_read_error)
+        self.call_controller(request, RetryPolicy::default()).await.into_read_result()
     }
 
     /// Sends an idempotent change to the leader of a log partition, with retries.
@@ -231,7 +224,7 @@ impl Cluster {
         partition_id: PartitionId,
         request: &R,
     ) -> Result<R::Response> {
-        self.call_partition(partition_id, request, LEADER_TIMEOUT).await
+        self.call_partition(partition_id, request, &mut Attempts::default()).await.into_result()
     }
 
     /// Sends a read to the leader of a log partition, with retries. Never fails with
@@ -251,16 +244,18 @@ impl Cluster {
         request: &R,
         wait_duration: Duration,
     ) -> Result<R::Response> {
-        let timeout = LEADER_TIMEOUT.saturating_add(wait_duration);
-        self.call_partition(partition_id, request, timeout).await.map_err(convert_read_error)
+        let mut attempts = Attempts::new(wait_duration);
+        let outcome = self.call_partition(partition_id, request, &mut attempts).await;
+        outcome.into_read_result()
     }
 
-    async fn call_partition<R: Request>(
+    /// Sends `request` to the leader of a log partition until its outcome is definite or `attempts` times out.
+    pub async fn call_partition<R: Request>(
         &self,
         partition_id: PartitionId,
         request: &R,
-        timeout: Duration,
-    ) -> Result<R::Response> {
+        attempts: &mut Attempts,
+    ) -> Outcome<R::Response> {
         let list_addresses = || self.get_map().list_replica_addresses(partition_id);
         let route = self.0.partition_routes.read().get(&partition_id).cloned();
         let route = route.unwrap_or_else(|| {
@@ -270,29 +265,20 @@ impl Cluster {
         let response = route.call_leader(
             &self.0.rpc,
             &self.0.route_searches,
-            list_addresses,
-            list_relays,
+            (list_addresses, list_relays),
             request,
-            RetryPolicy::new(timeout),
+            RetryPolicy::default(),
+            attempts,
         );
-        response.await.map_err(|error| {
-            name_unreachable_group(error, format_args!("log partition {partition_id}"))
-        })
+        name_unreachable_group(response.await, format_args!("log partition {partition_id}"))
     }
 }
 
-fn name_unreachable_group(error: Error, group: std::fmt::Arguments<'_>) -> Error {
-    match error.code {
-        ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => {
-            error.add_context(format_args!("{group} is unavailable"))
-        }
-        _ => error,
-    }
-}
-
-fn convert_read_error(error: Error) -> Error {
-    match error.code {
-        ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
-        _ => error,
+fn name_unreachable_group<T>(outcome: Outcome<T>, group: std::fmt::Arguments<'_>) -> Outcome<T> {
+    let add_context = |error: Error| error.add_context(format_args!("{group} is unavailable"));
+    match outcome {
+        Outcome::Retry(error) => Outcome::Retry(add_context(error)),
+        Outcome::Unknown(error) => Outcome::Unknown(add_context(error)),
+        outcome => outcome,
     }
 }

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use pagefork_protocol::Request;
-use pagefork_rpc::{RpcClient, split_relayed_address};
-use pagefork_types::{Error, ErrorCode, Result, error};
+use pagefork_rpc::{Attempts, Outcome, RpcClient, split_relayed_address};
+use pagefork_types::{ErrorCode, error};
 use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
@@ -25,7 +25,6 @@ const RETRIES_PER_ROUTE_SEARCH: u32 = 10;
 
 #[derive(Clone, Copy)]
 pub(crate) struct RetryPolicy {
-    pub timeout: Duration,
     /// The leader is expected to take this long, so no other member is probed meanwhile.
     pub expected_wait: Duration,
     /// While a request is unanswered, it is also sent to another member at twice this interval. That
@@ -33,9 +32,9 @@ pub(crate) struct RetryPolicy {
     pub max_retry_delay: Duration,
 }
 
-impl RetryPolicy {
-    pub fn new(timeout: Duration) -> Self {
-        Self { timeout, expected_wait: Duration::ZERO, max_retry_delay: MAX_RETRY_DELAY }
+impl Default for RetryPolicy {
+    fn default() -> Self {
+        Self { expected_wait: Duration::ZERO, max_retry_delay: MAX_RETRY_DELAY }
     }
 }
 
@@ -51,20 +50,22 @@ impl LeaderRoute {
         self: &Arc<Self>,
         rpc: &RpcClient,
         route_searches: &Arc<RouteSearches>,
-        list_addresses: impl Fn() -> Vec<String>,
-        list_external_relays: impl Fn() -> Vec<String>,
+        (list_addresses, list_external_relays): (
+            impl Fn() -> Vec<String>,
+            impl Fn() -> Vec<String>,
+        ),
         request: &R,
-        RetryPolicy { timeout, mut expected_wait, max_retry_delay }: RetryPolicy,
-    ) -> Result<R::Response> {
+        RetryPolicy { mut expected_wait, max_retry_delay }: RetryPolicy,
+        &mut Attempts { start_time, timeout, ref mut may_be_applied }: &mut Attempts,
+    ) -> Outcome<R::Response> {
         let probe_rpc = &route_searches.rpc;
-        let deadline = Instant::now() + timeout;
+        let deadline = start_time + timeout;
         let known_leader = self.leader_address.read().clone();
         let mut next_address = known_leader.clone();
         let mut attempts = FuturesUnordered::new();
         let (mut pending_addresses, mut failed_addresses) = (Vec::new(), Vec::new());
         let mut relay_probe = None;
         let (mut member_index, mut retry_delay) = (0, Duration::ZERO);
-        let mut may_be_applied = false;
         let mut last_error = None;
         // `relay_probe` needs a member that reaches the leader. The search finds the other routes.
         let search_interval = max_retry_delay * RETRIES_PER_ROUTE_SEARCH;
@@ -122,11 +123,13 @@ impl LeaderRoute {
                     }
                     () = time::sleep_until(wake_time) => break,
                 };
-                let is_outcome_open = may_be_applied || !attempts.is_empty();
-                match result {
-                    Err(error) if is_retryable(&error, is_outcome_open) => {
+                let is_outcome_open = *may_be_applied || !attempts.is_empty();
+                match Outcome::classify_result(result, is_outcome_open) {
+                    Outcome::Retry(error) | Outcome::Unknown(error)
+                        if error.code != ErrorCode::Internal =>
+                    {
                         pending_addresses.retain(|pending_address| *pending_address != address);
-                        may_be_applied |= error.code == ErrorCode::OutcomeUnknown;
+                        *may_be_applied |= error.code == ErrorCode::OutcomeUnknown;
                         if let ErrorCode::NotLeader { leader_address: Some(leader_address) } =
                             &error.code
                         {
@@ -163,18 +166,12 @@ impl LeaderRoute {
                             last_error = Some(error);
                         }
                     }
-                    // A node can fail before the leader recognizes the request as a retry.
-                    Err(error) if is_outcome_open && error.code == ErrorCode::Internal => {
-                        return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
-                    }
-                    Err(error) if error.code == ErrorCode::Overloaded => {
-                        return Err(Error::new(ErrorCode::Unavailable, error.message));
-                    }
-                    result => {
+                    outcome => {
+                        *may_be_applied = is_outcome_open;
                         if known_leader.as_ref() != Some(&address) {
                             self.set_leader_address(rpc, address);
                         }
-                        return result;
+                        return outcome;
                     }
                 }
             }
@@ -182,10 +179,17 @@ impl LeaderRoute {
 
         let cause =
             last_error.map_or_else(|| "no member responded".to_owned(), |error| error.message);
-        if may_be_applied || !attempts.is_empty() {
-            Err(error!(OutcomeUnknown, "no leader responded within {timeout:?}: {cause}"))
+        *may_be_applied |= !attempts.is_empty();
+        if *may_be_applied {
+            Outcome::Unknown(error!(
+                OutcomeUnknown,
+                "no leader responded within {timeout:?}: {cause}"
+            ))
         } else {
-            Err(error!(Unavailable, "no leader accepted the request within {timeout:?}: {cause}"))
+            Outcome::Retry(error!(
+                Unavailable,
+                "no leader accepted the request within {timeout:?}: {cause}"
+            ))
         }
     }
 
@@ -211,15 +215,5 @@ impl LeaderRoute {
                 }
             });
         }
-    }
-}
-
-/// `StorageFull` and `Overloaded` refuse only one attempt, so they are final only if no other attempt
-/// can be applied.
-fn is_retryable(error: &Error, is_outcome_open: bool) -> bool {
-    match error.code {
-        ErrorCode::NotLeader { .. } | ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => true,
-        ErrorCode::StorageFull | ErrorCode::Overloaded => is_outcome_open,
-        _ => false,
     }
 }

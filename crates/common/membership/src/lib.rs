@@ -25,6 +25,7 @@ pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
 pub use heartbeat::{MAP_FILE_NAME, join_cluster};
 pub use homes::{ForkHome, Homes, LocalNode, QueryLoad};
 use pagefork_platform::Environment;
+pub use pagefork_rpc::{Attempts, Outcome};
 use pagefork_scheduler::Isolation;
 pub use query_routes::QueryRoutes;
 pub use relay::RelayListener;

@@ -5,6 +5,7 @@
 
 pub mod audit;
 pub mod backup;
+pub mod batch;
 pub mod cluster;
 pub mod confirmation;
 pub mod directory;

@@ -6,13 +6,12 @@ mod tenant_update;
 use std::time::Duration;
 
 use pagefork_types::{
-    BranchId, Lsn, PageNumber, PartitionId, Result, TenantId, TenantLayout, TimelineId, TokenId,
+    BranchId, Lsn, PageNumber, Result, TenantId, TenantLayout, TimelineId, TokenId,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::tenant_update::{SegmentInfo, TenantUpdate, TimelineEvent};
 use crate::{
-    confirmation::Confirmation,
     define_request,
     record::{AppendRecord, AppendResponse},
     retention::TimelineLink,
@@ -39,20 +38,6 @@ pub struct OpenSnapshot {
     pub known_lsn: Option<Lsn>,
 }
 define_request!(210, OpenSnapshot => SnapshotResponse);
-
-/// Opens snapshots of heads in one partition, at one state of its catalog. A lock that is not free fails
-/// with `LockTimeout` at once.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OpenHeads {
-    pub partition_id: PartitionId,
-    pub requests: Vec<OpenSnapshot>,
-    /// The replicas that the client asks for their terms meanwhile.
-    pub confirmation_ids: Vec<u64>,
-    /// Identifies the client while it has several unanswered batches. The leader then omits the events
-    /// that it has sent in response to those.
-    pub feed_reader_id: Option<u64>,
-}
-define_request!(209, OpenHeads => (Vec<SnapshotResponse>, Confirmation));
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LockRequest {

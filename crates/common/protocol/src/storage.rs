@@ -87,6 +87,14 @@ pub struct IngestRecords {
 }
 define_request!(300, IngestRecords => IngestResponse);
 
+/// Asks the leader of the tenant's partition to send its records for `node_id` now, because a read waits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestDelivery {
+    pub tenant_id: TenantId,
+    pub node_id: NodeId,
+}
+define_request!(280, RequestDelivery => ());
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IngestResponse {
     pub incarnation: Incarnation,

@@ -20,7 +20,7 @@ use tokio::{
 };
 use tokio_util::codec::{Decoder, FramedRead};
 
-use crate::counters::SENT_FRAME_COUNT;
+use crate::counters::{SENT_FRAME_COUNT, SENT_REQUEST_COUNT, SOCKET_WRITE_COUNT};
 
 /// The largest request or response.
 pub const MAX_FRAME_BYTES: usize = 128 * 1024 * 1024;
@@ -143,18 +143,18 @@ impl FrameQueue {
         self.flush_requested.notify_one();
     }
 
-    /// Writes frames until the connection fails. If `is_paced`, a write waits for [`Self::request_flush`]
+    /// Writes frames until the connection fails. If `is_client`, a write waits for [`Self::request_flush`]
     /// or for the timer's next tick, which is at most a millisecond away.
     pub async fn write_frames(
         &self,
         mut writer: WriteHalf<Box<dyn Stream>>,
-        is_paced: bool,
+        is_client: bool,
     ) -> Result<()> {
         let mut frames = Vec::new();
         loop {
             self.frame_added.notified().await;
             let flush = self.flush_requested.notified();
-            if !is_paced || tokio::time::timeout(Duration::from_nanos(1), flush).await.is_ok() {
+            if !is_client || tokio::time::timeout(Duration::from_nanos(1), flush).await.is_ok() {
                 // Lets the tasks that are ready add their frames to this write.
                 tokio::task::yield_now().await;
             }
@@ -162,7 +162,12 @@ impl FrameQueue {
             self.buffer_taken.notify_one();
             writer.write_all(&frames).await?;
             writer.flush().await?;
-            SENT_FRAME_COUNT.fetch_add(count_encoded_frames(&frames), Ordering::Relaxed);
+            let frame_count = count_encoded_frames(&frames);
+            SENT_FRAME_COUNT.fetch_add(frame_count, Ordering::Relaxed);
+            SOCKET_WRITE_COUNT.fetch_add(1, Ordering::Relaxed);
+            if is_client {
+                SENT_REQUEST_COUNT.fetch_add(frame_count, Ordering::Relaxed);
+            }
             frames.clear();
             frames.shrink_to(MAX_IDLE_WRITE_BUFFER_BYTES);
         }

@@ -21,7 +21,7 @@ const MAX_CURSOR_COUNT: usize = 50_000;
 pub(crate) enum EventFilter {
     All,
     Commit(Lsn),
-    /// See `OpenHeads::feed_reader_id`.
+    /// See `BatchReads::omits_sent_events`.
     UnsentToReader(u64),
 }
 

@@ -17,9 +17,11 @@ use pagefork_protocol::{
     retention::{
         GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention, RetentionCursor,
     },
+    storage::RequestDelivery,
     tenant::Principal,
 };
 use pagefork_rpc::Router;
+use pagefork_scheduler::Permit;
 use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error};
 use tokio::time::{self, Instant};
 
@@ -42,6 +44,13 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: RequestDelivery| {
+        let partition = find_led_partition(&node, request.tenant_id)?;
+        if let Some(leader) = &partition.machine.0.read().leader {
+            leader.delivery.request_delivery(request.node_id);
+        }
+        Ok(())
+    });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetWrittenPages| {
         let partition = find_led_partition(&node, request.tenant_id)?;
         let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
@@ -130,6 +139,15 @@ pub(crate) async fn append_record(
     node: Arc<LogNode>,
     request: AppendRecord,
 ) -> Result<AppendResponse> {
+    append_with_timeout(&node, request, None).await
+}
+
+/// Fails with `Unavailable` if the record cannot be proposed within `admission_timeout`.
+pub(crate) async fn append_with_timeout(
+    node: &LogNode,
+    request: AppendRecord,
+    admission_timeout: Option<Duration>,
+) -> Result<AppendResponse> {
     let AppendRecord {
         tenant_id,
         principal,
@@ -140,34 +158,20 @@ pub(crate) async fn append_record(
         release_lock,
         known_lsn,
     } = request;
-    let partition = find_led_partition(&node, tenant_id)?;
+    let partition = find_led_partition(node, tenant_id)?;
     if let Record::ChangePin { action: action @ PinAction::Create, .. } = &mut record {
-        let term_nonce = get_term_nonce(&node, &partition.machine.0.read());
+        let term_nonce = get_term_nonce(node, &partition.machine.0.read());
         *action = PinAction::CreateInTerm { term_nonce };
     }
-    if let Some(pages) = record.get_pages() {
-        let page_bytes = pages.as_bytes().len();
-        ensure!(
-            page_bytes <= MAX_RECORD_PAGE_BYTES,
-            TooLarge,
-            "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
-        );
-        partition.machine.check_divergence()?;
-        partition.machine.check_disk_space(tenant_id, &record).await?;
-        // Only the catalog may refuse the record for good: an earlier attempt of it may still be applied.
-        let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;
-        while partition.machine.0.read().catalog.get_backlog_share(tenant_id)
-            >= MAX_ADMITTED_BACKLOG_SHARE
-            && Instant::now() < deadline
-        {
-            time::sleep(BACKLOG_POLL_INTERVAL).await;
-        }
-    }
-
-    partition.install_rules().await?;
     let command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
-    let permit = partition.admit_record(&command).await?;
+    let admission = wait_for_admission(&partition, &command);
+    let permit = match admission_timeout {
+        Some(timeout) => time::timeout(timeout, admission)
+            .await
+            .map_err(|_| error!(Unavailable, "the record was not admitted within {timeout:?}"))??,
+        None => admission.await?,
+    };
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
     partition.confirm_staged_commits(tenant_id).await?;
@@ -184,6 +188,31 @@ pub(crate) async fn append_record(
         state.create_update(tenant_id, known_lsn, event_filter)
     });
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
+}
+
+async fn wait_for_admission(partition: &Partition, command: &RecordCommand) -> Result<Permit> {
+    let RecordCommand { tenant_id, ref record, .. } = *command;
+    if let Some(pages) = record.get_pages() {
+        let page_bytes = pages.as_bytes().len();
+        ensure!(
+            page_bytes <= MAX_RECORD_PAGE_BYTES,
+            TooLarge,
+            "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
+        );
+        partition.machine.check_divergence()?;
+        partition.machine.check_disk_space(tenant_id, record).await?;
+        // Only the catalog may refuse the record for good: an earlier attempt of it may still be applied.
+        let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;
+        while partition.machine.0.read().catalog.get_backlog_share(tenant_id)
+            >= MAX_ADMITTED_BACKLOG_SHARE
+            && Instant::now() < deadline
+        {
+            time::sleep(BACKLOG_POLL_INTERVAL).await;
+        }
+    }
+
+    partition.install_rules().await?;
+    partition.admit_record(command).await
 }
 
 /// Returns a new nonce if the term's `LeaderState` is not installed.

@@ -7,6 +7,8 @@
 mod admin;
 mod admission;
 mod backups;
+mod batch_pacing;
+mod batches;
 mod change_feed;
 mod config;
 mod confirmations;

@@ -10,12 +10,13 @@ use pagefork_types::{PartitionId, Result, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
-use crate::partition::Partition;
+use crate::{batch_pacing::BatchPacing, partition::Partition};
 
 pub(crate) struct LogNode {
     pub context: NodeContext,
     /// See [`crate::LogConfig::max_new_timeline_count`].
     pub max_new_timeline_count: usize,
+    pub batch_pacing: BatchPacing,
     pub partitions: RwLock<FxHashMap<PartitionId, OpenPartition>>,
 }
 

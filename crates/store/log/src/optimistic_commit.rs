@@ -1,6 +1,6 @@
 //! Commits that a query node built on the head that it remembered, without a lookup.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use pagefork_protocol::{
     lookup::LockAndAppend,
@@ -9,20 +9,21 @@ use pagefork_protocol::{
 use pagefork_types::{Lsn, Result, error};
 
 use crate::{
-    handlers::{append_record, find_led_partition},
+    handlers::{append_with_timeout, find_led_partition},
     node::LogNode,
 };
 
 /// Needs no confirmation of leadership: a deposed leader cannot commit the record.
 pub(crate) async fn lock_and_append(
-    node: Arc<LogNode>,
+    node: &LogNode,
     request: LockAndAppend,
+    admission_timeout: Option<Duration>,
 ) -> Result<AppendResponse> {
     let LockAndAppend { branch, mut append } = request;
     let (Record::Commit(commit), Some(owner)) = (&mut append.record, append.release_lock) else {
         return Err(error!(InvalidArgument, "LockAndAppend requires a commit and a lock owner"));
     };
-    let partition = find_led_partition(&node, append.tenant_id)?;
+    let partition = find_led_partition(node, append.tenant_id)?;
     let is_named = (partition.machine.0.read().catalog.get_tenant(append.tenant_id))
         .is_some_and(|tenant| tenant.get_timeline_id(&branch) == Some(commit.timeline_id));
     if !is_named || partition.locks.try_lock((append.tenant_id, commit.timeline_id), owner).is_err()
@@ -30,5 +31,7 @@ pub(crate) async fn lock_and_append(
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);
     }
-    append_record(node, append).await.inspect_err(|_| partition.locks.release_lock(owner))
+    append_with_timeout(node, append, admission_timeout)
+        .await
+        .inspect_err(|_| partition.locks.release_lock(owner))
 }

@@ -3,21 +3,24 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
-    confirmation::Confirmation,
-    lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse, TimelineEvent},
+    batch::{BatchReads, ReadResults},
+    lookup::{OpenSnapshot, SnapshotInfo, SnapshotResponse, TimelineEvent},
     tenant::Position,
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp};
 use tokio::time::Instant;
 
-use crate::{change_feed::EventFilter, node::LogNode, partition::PartitionState};
+use crate::{
+    change_feed::EventFilter,
+    node::LogNode,
+    partition::{Partition, PartitionState},
+};
 
 const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), open_snapshot);
-    router.add_route(node.clone(), open_heads);
 }
 
 impl PartitionState {
@@ -83,23 +86,44 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
     }
 }
 
-async fn open_heads(
-    node: Arc<LogNode>,
-    OpenHeads { partition_id, requests, confirmation_ids, feed_reader_id }: OpenHeads,
-) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
-    let partition = node.find_partition_for_batch(partition_id, requests.len())?;
-    let confirmation = partition.group.confirm_with_followers(&confirmation_ids).await?;
-    // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
-    let state = partition.machine.0.read();
-    let find_head = |request: &OpenSnapshot| {
-        let info = state.find_snapshot(request, state.catalog.get_time())?;
-        if let Some(lock) = request.lock {
-            partition.locks.try_lock((request.tenant_id, info.timeline.id), lock.owner)?;
-        }
-        Ok(info)
-    };
-    let event_filter = feed_reader_id.map_or(EventFilter::All, EventFilter::UnsentToReader);
-    let create_response =
-        |request| state.create_response(request, find_head(request), event_filter);
-    Ok((requests.iter().map(create_response).collect(), confirmation))
+impl Partition {
+    /// `is_confirmed` says that an entry which was proposed after `reads` arrived has been applied.
+    pub async fn answer_reads(
+        &self,
+        reads: BatchReads,
+        sender_id: u64,
+        is_confirmed: bool,
+    ) -> Result<ReadResults> {
+        let BatchReads { lookups, claims, confirmation_ids, omits_sent_events } = reads;
+        let confirmation = match is_confirmed {
+            // A successor may have committed that entry, and only a leader grants locks.
+            true => self.group.check_leadership().map(|()| None)?,
+            false => Some(self.group.confirm_with_followers(&confirmation_ids).await?),
+        };
+        // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
+        let state = self.machine.0.read();
+        let find_head = |request: &OpenSnapshot| {
+            let info = state.find_snapshot(request, state.catalog.get_time())?;
+            if let Some(lock) = request.lock {
+                self.locks.try_lock((request.tenant_id, info.timeline.id), lock.owner)?;
+            }
+            Ok(info)
+        };
+        let event_filter = if omits_sent_events {
+            EventFilter::UnsentToReader(sender_id)
+        } else {
+            EventFilter::All
+        };
+        let create_response =
+            |request| state.create_response(request, find_head(request), event_filter);
+        let claims = claims
+            .into_iter()
+            .map(|claim| state.catalog.find_claimed_head(claim).is_some())
+            .collect();
+        Ok(ReadResults {
+            lookups: lookups.iter().map(create_response).collect(),
+            claims,
+            confirmation,
+        })
+    }
 }

@@ -19,6 +19,8 @@ use crate::{
     LogConfig,
     admission::Admission,
     backups,
+    batch_pacing::BatchPacing,
+    batches,
     delivery::approve_removals,
     handlers,
     leader::run_leader_terms,
@@ -83,9 +85,11 @@ pub async fn start_log_node(
         })
     });
     let mut map_receiver = context.cluster.subscribe_to_map();
+    let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
     let node = Arc::new(LogNode {
         context,
         max_new_timeline_count: config.max_new_timeline_count,
+        batch_pacing: BatchPacing::new(&config, worker_count),
         partitions: RwLock::default(),
     });
     add_routes(&node, router);
@@ -120,7 +124,10 @@ pub async fn start_log_node(
 
 fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     handlers::add_routes(node, router);
-    router.add_inline_route(node.clone(), lock_and_append);
+    router.add_inline_route(node.clone(), async |node: Arc<LogNode>, request| {
+        lock_and_append(&node, request, None).await
+    });
+    router.add_inline_route(node.clone(), batches::answer_batch);
     snapshots::add_routes(node, router);
     ownership::add_routes(node, router);
     lists::add_routes(node, router);

@@ -62,6 +62,8 @@ struct ProposalQueue<S: StateMachine> {
     size: usize,
     /// A batch that is not full waits until it has this many commands.
     min_command_count: usize,
+    /// See `Group::delay_next_entry`.
+    entry_time: Option<Instant>,
 }
 
 pub(crate) struct Proposer<S: StateMachine> {
@@ -85,6 +87,7 @@ impl<S: StateMachine> Proposer<S> {
                 batches: VecDeque::new(),
                 size: 0,
                 min_command_count: 1,
+                entry_time: None,
             }),
             queue_changed: Notify::new(),
             batches_in_flight: Mutex::default(),
@@ -132,6 +135,13 @@ impl<S: StateMachine> Proposer<S> {
             self.queue_changed.notify_one();
         }
         Ok(receiver)
+    }
+
+    pub fn delay_next_entry(&self, delay: Duration) {
+        let mut queue = self.queue.lock();
+        if queue.batches.is_empty() {
+            queue.entry_time = Some(Instant::now() + delay);
+        }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -200,9 +210,10 @@ impl<S: StateMachine> Proposer<S> {
         let mut deadline = Instant::now();
         loop {
             let is_waiting = expected_count >= MIN_BUSY_COMMAND_COUNT && Instant::now() < deadline;
+            let entry_time = self.queue.lock().entry_time.filter(|&time| Instant::now() < time);
             let min_command_count = if completions.len() >= max_partial_count {
                 usize::MAX
-            } else if commands_in_flight >= MIN_BUSY_COMMAND_COUNT {
+            } else if commands_in_flight >= MIN_BUSY_COMMAND_COUNT || entry_time.is_some() {
                 MAX_AWAITED_COMMAND_COUNT
             } else if is_waiting {
                 expected_count.min(MAX_AWAITED_COMMAND_COUNT)
@@ -227,7 +238,7 @@ impl<S: StateMachine> Proposer<S> {
                     (bytes_in_flight, commands_in_flight) = (bytes_in_flight - size, commands_in_flight - count);
                 }
                 () = self.queue_changed.notified() => {}
-                () = time::sleep_until(deadline), if is_waiting => {}
+                () = time::sleep_until(entry_time.unwrap_or(deadline)), if is_waiting || entry_time.is_some() => {}
             }
         }
     }
@@ -238,9 +249,12 @@ impl<S: StateMachine> Proposer<S> {
         codec::encode_into(&batch.commands, &mut commands);
         commands.shrink_to_fit();
         let id = self.group.node.environment.random.generate_u64();
+        let command_count = batch.commands.len();
         self.batches_in_flight.lock().push_back((id, batch));
         let submit = async {
-            let raft = self.group.get_replica()?.get_raft()?;
+            let replica = self.group.get_replica()?;
+            replica.follower_pacing.record_entry(command_count);
+            let raft = replica.get_raft()?;
             let time = self.group.wait_for_entry_time().await?;
             let (responder, receiver) = ProgressResponder::complete_only();
             let payload = CommandBatch { id, time, commands: commands.into() };

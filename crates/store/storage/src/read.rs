@@ -1,13 +1,16 @@
 //! Serves page reads.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering},
+};
 
 use futures_util::future::join_all;
 use pagefork_layers::{FileRange, PageRead, ReadError, Segment, convert_read_error};
 use pagefork_platform::AlignedBuffer;
 use pagefork_protocol::{
     retention::GetAncestry,
-    storage::{MAX_PAGES_PER_READ, ReadPages},
+    storage::{MAX_PAGES_PER_READ, ReadPages, RequestDelivery},
 };
 use pagefork_types::{
     Error, ErrorCode, Lsn, PageBatch, Result, TenantId, TimelineId, ensure, error,
@@ -45,7 +48,11 @@ impl Node {
         let mut segment = self.store.get_segment(key).filter(|segment| is_ready(segment));
         if segment.is_none() {
             let _waiting_read = self.waiting_reads.add_read(key, wait_lsn);
-            segment = self.wait_for_segment(key, self.config.read_wait_timeout, is_ready).await;
+            segment = tokio::select! {
+                biased;
+                segment = self.wait_for_segment(key, self.config.read_wait_timeout, is_ready) => segment,
+                never = Box::pin(self.request_delivery(key.tenant_id)) => match never {},
+            };
         }
         let segment = segment.ok_or_else(|| {
             error!(Unavailable, "segment {key} has not reached wait_lsn={wait_lsn}")
@@ -62,6 +69,15 @@ impl Node {
         let pages = pages.inspect_err(|error| self.report_error(key, error))?;
         self.counters.page_read_count.fetch_add(page_count as u64, Ordering::Relaxed);
         Ok(pages)
+    }
+
+    /// Never returns. A failed request costs only the leader's pause between two batches.
+    async fn request_delivery(&self, tenant_id: TenantId) -> Infallible {
+        if let Some(node_id) = self.cluster.get_map().find_node(&self.address).map(|node| node.id) {
+            let request = RequestDelivery { tenant_id, node_id };
+            let _ = self.cluster.query_partition(tenant_id.get_partition_id(), &request).await;
+        }
+        std::future::pending().await
     }
 
     async fn run_read(&self, segment: &Segment, request: &ReadPages) -> Result<PageBatch> {

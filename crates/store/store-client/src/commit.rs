@@ -1,7 +1,5 @@
 //! Encodes a transaction's pages and commits them, in one record or staged in chunks.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use pagefork_protocol::{
     lookup::SnapshotInfo,
@@ -14,16 +12,12 @@ use pagefork_types::{
     Error, ErrorCode, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
     TenantId, TenantLayout, ensure, error,
 };
-use tokio::{
-    sync::watch,
-    task::JoinSet,
-    time::{self, Instant},
-};
+use tokio::{sync::watch, task::JoinSet, time::Instant};
 
 use crate::{
     BranchLock, Client, Snapshot,
     change_index::PagePosition,
-    client::{renewal::renew_stage, snapshot::SnapshotState},
+    client::{appends::RetryPolicy, renewal::renew_stage, snapshot::SnapshotState},
 };
 
 /// A batch of this size is complete: one more page still fits `MAX_RECORD_PAGE_BYTES`.
@@ -33,11 +27,6 @@ const FULL_CHUNK_BYTES: usize = 256 * 1024;
 const MAX_CHUNKS_IN_FLIGHT: usize = 12;
 /// The first pages of a commit enter the cache; those of a bulk load would only evict others.
 const MAX_CACHED_PAGES: usize = 2048;
-/// How long a record is retried while the log refuses it because of the tenant's backlog.
-const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
-const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// An engine without `tolerates_io_errors` cannot continue after a commit whose outcome it does not know.
-const EXTENDED_RESEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One atomic change on top of a snapshot. Its memory use does not depend on the number of pages.
 ///
@@ -166,24 +155,25 @@ impl CommitBuilder {
             may_use_storage_reserve: self.may_use_storage_reserve,
         };
         let commit_time = Instant::now();
-        let resend_deadline = (!info.engine.get_policy().tolerates_io_errors)
-            .then(|| commit_time + EXTENDED_RESEND_TIMEOUT);
-        let response = retry_under_backpressure(|| {
-            let request = AppendRecord {
-                tenant_id,
-                principal: self.principal,
-                request_id: None,
-                idempotency_key: self.idempotency_key,
-                record: Record::Commit(commit.clone()),
-                undelete_lsn: info.undelete_lsn,
-                release_lock: lock.as_ref().map(|lock| lock.0.owner),
-                known_lsn: Some(view.read().segment_lsn),
-            };
-            let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
-            client.send_append_until(request, deferred_lock, resend_deadline)
-        })
-        .await
-        .map_err(|error| self.convert_stage_error(error))?;
+        let policy = match info.engine.get_policy().tolerates_io_errors {
+            true => RetryPolicy::Backpressure,
+            false => RetryPolicy::UnknownOutcome,
+        };
+        let request = AppendRecord {
+            tenant_id,
+            principal: self.principal,
+            request_id: None,
+            idempotency_key: self.idempotency_key,
+            record: Record::Commit(commit),
+            undelete_lsn: info.undelete_lsn,
+            release_lock: lock.as_ref().map(|lock| lock.0.owner),
+            known_lsn: Some(view.read().segment_lsn),
+        };
+        let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
+        let response = client
+            .send_append(request, deferred_lock, policy)
+            .await
+            .map_err(|error| self.convert_stage_error(error))?;
         self.stage_id = None;
         lock.iter().for_each(BranchLock::mark_released);
 
@@ -304,54 +294,20 @@ async fn append_stage_record(
     principal: Principal,
     record: Record,
 ) -> Result<RecordOutcome> {
-    let append = || client.append_record(tenant_id, principal, record.clone(), None);
-    retry_under_backpressure(append).await.map_err(|error| match error.code {
+    let request = AppendRecord {
+        tenant_id,
+        principal,
+        request_id: None,
+        idempotency_key: None,
+        record,
+        undelete_lsn: None,
+        release_lock: None,
+        known_lsn: None,
+    };
+    let response = client.send_append(request, None, RetryPolicy::Backpressure).await;
+    response.map(|response| response.outcome).map_err(|error| match error.code {
         // Nothing is visible without the commit record, which will not be sent.
         ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
         _ => error,
     })
-}
-
-/// After an unknown outcome, a refusal that precedes the log's deduplication says nothing about it.
-pub(crate) async fn resend_until_outcome_is_known<
-    T,
-    F: Future<Output = Result<T>>,
-    G: Future<Output = bool>,
->(
-    submit: impl Fn() -> F,
-    is_last_attempt: impl Fn() -> G,
-) -> Result<T> {
-    use ErrorCode::{OutcomeUnknown, QuotaExceeded, StorageFull, Unavailable};
-    let first_error = match submit().await {
-        Err(error) if error.code == OutcomeUnknown => error,
-        result => return result,
-    };
-    let mut has_sent_last_attempt = false;
-    while !has_sent_last_attempt {
-        time::sleep(BACKPRESSURE_RETRY_DELAY).await;
-        has_sent_last_attempt = is_last_attempt().await;
-        match submit().await {
-            Err(error)
-                if matches!(
-                    error.code,
-                    OutcomeUnknown | QuotaExceeded | StorageFull | Unavailable
-                ) => {}
-            result => return result,
-        }
-    }
-    Err(first_error)
-}
-
-async fn retry_under_backpressure<T, F: Future<Output = Result<T>>>(
-    append: impl Fn() -> F,
-) -> Result<T> {
-    let deadline = Instant::now() + BACKPRESSURE_TIMEOUT;
-    loop {
-        match append().await {
-            Err(error) if error.code == ErrorCode::QuotaExceeded && Instant::now() < deadline => {
-                time::sleep(BACKPRESSURE_RETRY_DELAY).await;
-            }
-            result => return result,
-        }
-    }
 }

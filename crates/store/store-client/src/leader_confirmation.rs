@@ -1,4 +1,4 @@
-//! Sends a batch of lookups to a leader, and confirms that leader with its followers at the same time.
+//! Confirms the leader that answers a batch of reads, by asking its followers at the same time.
 //!
 //! Invariant: a response is returned only once the leader or this node has confirmed it.
 
@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
+    batch::{BatchReads, PartitionBatch, ReadResults},
     confirmation::{Confirmation, ConfirmingFollower, GetTerm},
-    lookup::{OpenHeads, SnapshotResponse},
 };
-use pagefork_types::{PartitionId, Result};
+use pagefork_types::{PartitionId, Result, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
@@ -28,7 +28,7 @@ enum FollowerSelection {
 
 pub(crate) struct LeaderConfirmations {
     /// A batch is paced before it is formed, so its write is not.
-    cluster: Cluster,
+    pub cluster: Cluster,
     states: Mutex<FxHashMap<PartitionId, FollowerSelection>>,
 }
 
@@ -38,67 +38,94 @@ impl LeaderConfirmations {
         Self { cluster: cluster.with_rpc_client(rpc), states: Mutex::default() }
     }
 
-    pub async fn open_heads(&self, batch: &mut OpenHeads) -> Result<Vec<SnapshotResponse>> {
-        let (partition_id, mut term_requests) = (batch.partition_id, Vec::new());
-        if let Some(FollowerSelection::Known(followers)) = self.states.lock().get(&partition_id) {
+    /// Asks the followers for their terms, unless `batch` has no reads, or records that can confirm them.
+    pub fn request_terms(
+        &self,
+        batch: &mut PartitionBatch,
+    ) -> impl Future<Output = Result<Vec<u64>>> + use<> {
+        let mut term_requests = Vec::new();
+        if let Some(reads) = batch.reads.as_mut().filter(|_| batch.appends.is_empty())
+            && let Some(FollowerSelection::Known(followers)) =
+                self.states.lock().get(&batch.partition_id)
+        {
             for ConfirmingFollower { address, key } in followers {
-                batch.confirmation_ids.push(key.replica_id);
+                reads.confirmation_ids.push(key.replica_id);
                 let rpc = self.cluster.get_rpc_client();
                 term_requests.push(rpc.send_request(address, &GetTerm(*key)));
             }
         }
-        let (responses, confirmation) = self.query_leader(batch).await?;
-        let Confirmation::Pending { term: leader_term } = confirmation else {
-            return Ok(responses);
-        };
+        try_join_all(term_requests)
+    }
+
+    /// Returns `results` once they are confirmed, and otherwise sends the reads of `batch` again. `terms`
+    /// must come from [`Self::request_terms`] for `batch`.
+    pub async fn confirm_reads(
+        &self,
+        mut batch: PartitionBatch,
+        results: Option<ReadResults>,
+        terms: impl Future<Output = Result<Vec<u64>>>,
+    ) -> Result<ReadResults> {
+        if let Some(mut results) = results {
+            self.record_followers(batch.partition_id, &mut results);
+            let Some(Confirmation::Pending { term }) = results.confirmation else {
+                return Ok(results);
+            };
+            if self.confirm_term(&batch, term, terms).await? {
+                return Ok(results);
+            }
+        }
+        batch.appends.clear();
+        batch.reads.iter_mut().for_each(|reads| reads.confirmation_ids.clear());
+        Box::pin(self.query_leader(&batch)).await
+    }
+
+    async fn confirm_term(
+        &self,
+        &PartitionBatch { partition_id, sender_id, .. }: &PartitionBatch,
+        leader_term: u64,
+        terms: impl Future<Output = Result<Vec<u64>>>,
+    ) -> Result<bool> {
         let ask_followers = async {
-            let terms = try_join_all(term_requests).await;
-            terms.is_ok_and(|terms| terms.into_iter().all(|term| term <= leader_term))
+            terms.await.is_ok_and(|terms| terms.into_iter().all(|term| term <= leader_term))
         };
         let ask_leader = async {
             time::sleep(HEDGE_DELAY).await;
             // This request may be abandoned, so it has no lookup that could take a lock after its release.
-            let request = OpenHeads {
-                partition_id,
-                requests: Vec::new(),
-                confirmation_ids: Vec::new(),
-                feed_reader_id: None,
-            };
+            let reads = Some(BatchReads::default());
+            let request = PartitionBatch { partition_id, sender_id, appends: Vec::new(), reads };
             let result = Box::pin(self.query_leader(&request)).await;
             let state = FollowerSelection::SuspendedUntil(Instant::now() + SUSPENSION_DURATION);
             self.states.lock().insert(partition_id, state);
             // Without `confirmation_ids`, only the sole voter returns `Pending`.
-            let (Confirmation::Pending { term } | Confirmation::Complete { term, .. }) = result?.1;
-            Result::<bool>::Ok(term == leader_term)
+            Ok(result?.confirmation.is_some_and(
+                |(Confirmation::Pending { term } | Confirmation::Complete { term, .. })| {
+                    term == leader_term
+                },
+            ))
         };
-        let is_confirmed = tokio::select! {
+        tokio::select! {
             biased;
-            true = ask_followers => true,
-            result = ask_leader => result?,
-        };
-        if is_confirmed {
-            return Ok(responses);
+            true = ask_followers => Ok(true),
+            result = ask_leader => result,
         }
-        batch.confirmation_ids.clear();
-        Ok(Box::pin(self.query_leader(batch)).await?.0)
     }
 
-    async fn query_leader(
-        &self,
-        batch: &OpenHeads,
-    ) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
-        let mut response = self.cluster.query_partition(batch.partition_id, batch).await?;
-        if let (_, Confirmation::Complete { followers, .. }) = &mut response {
+    async fn query_leader(&self, batch: &PartitionBatch) -> Result<ReadResults> {
+        let response = self.cluster.query_partition(batch.partition_id, batch).await?;
+        let mut results = (response.reads)
+            .ok_or_else(|| error!(Corrupt, "the response to a batch of reads has no results"))?;
+        self.record_followers(batch.partition_id, &mut results);
+        Ok(results)
+    }
+
+    fn record_followers(&self, partition_id: PartitionId, results: &mut ReadResults) {
+        if let Some(Confirmation::Complete { followers, .. }) = &mut results.confirmation {
             let mut states = self.states.lock();
-            let state = states.get(&batch.partition_id);
+            let state = states.get(&partition_id);
             if !matches!(state, Some(FollowerSelection::SuspendedUntil(end)) if Instant::now() < *end)
             {
-                states.insert(
-                    batch.partition_id,
-                    FollowerSelection::Known(std::mem::take(followers)),
-                );
+                states.insert(partition_id, FollowerSelection::Known(std::mem::take(followers)));
             }
         }
-        Ok(response)
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: a cache key names an immutable position, so the cache is never invalidated, and a
 //! missed change notification costs a cache miss but never a stale page.
 
+mod batch_timing;
 mod branch_identity;
 mod bulk_tasks;
 mod change_index;

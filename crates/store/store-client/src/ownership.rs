@@ -2,13 +2,16 @@
 
 use pagefork_protocol::{
     lookup::SnapshotInfo,
-    ownership::{CheckOwnership, FindOwner, OwnerInfo, OwnershipClaim},
+    ownership::{FindOwner, OwnerInfo, OwnershipClaim},
     record::{AppendRecord, Record, RecordOutcome},
     tenant::Principal,
 };
-use pagefork_types::{Result, TenantId, ensure, error};
+use pagefork_types::{Result, TenantId, error};
 
-use crate::{BranchAddress, Client, Snapshot, client::snapshot::SnapshotState};
+use crate::{
+    BranchAddress, Client, Snapshot,
+    client::{appends::RetryPolicy, snapshot::SnapshotState},
+};
 
 impl Client {
     /// Linearizable. Requires read access.
@@ -45,7 +48,7 @@ impl Client {
             release_lock: None,
             known_lsn: Some(known_lsn),
         };
-        let response = self.send_append(request, None).await?;
+        let response = self.send_append(request, None, RetryPolicy::LeaderChange).await?;
         let (RecordOutcome::OwnershipAcquired { epoch, attributes }, Some(update)) =
             (response.outcome, response.update)
         else {
@@ -61,15 +64,5 @@ impl Client {
         let OwnershipClaim { tenant_id, timeline_id, epoch } = claim;
         let record = Record::ReleaseOwnership { timeline_id, epoch };
         self.append_record(tenant_id, Principal::Admin, record, None).await.map(drop)
-    }
-
-    /// Returns whether each claim is valid. Linearizable. There must be at least one claim, and all in one
-    /// partition.
-    pub async fn check_ownership(&self, claims: Vec<OwnershipClaim>) -> Result<Vec<bool>> {
-        let (partition_id, claim_count) = (claims[0].tenant_id.get_partition_id(), claims.len());
-        let results =
-            self.0.cluster.query_partition(partition_id, &CheckOwnership { claims }).await?;
-        ensure!(results.len() == claim_count, Corrupt, "expected {claim_count} ownership results");
-        Ok(results)
     }
 }

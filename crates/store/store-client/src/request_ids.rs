@@ -27,7 +27,7 @@ struct SequenceNumbers {
 /// A request that may still be retried. Dropping it acknowledges the request.
 pub(crate) struct RequestGuard {
     pub request_id: RequestId,
-    owner: Arc<RequestIds>,
+    pub owner: Arc<RequestIds>,
 }
 
 impl RequestIds {
@@ -46,10 +46,6 @@ impl RequestIds {
 
     pub fn clear_generation(&self) {
         *self.generation.lock() = None;
-    }
-
-    pub fn count_pending_requests(&self) -> usize {
-        self.state.lock().in_progress.len()
     }
 
     pub fn begin_request(self: Arc<Self>, generation: SessionGeneration) -> RequestGuard {

@@ -51,7 +51,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<history::ListHistory>();
     fuzz_request::<keys::ChangeTokenKeys>();
     fuzz_request::<lookup::OpenSnapshot>();
-    fuzz_request::<lookup::OpenHeads>();
+    fuzz_request::<pagefork_protocol::batch::PartitionBatch>();
     fuzz_request::<lookup::RenewLock>();
     fuzz_request::<lookup::ReleaseLock>();
     fuzz_request::<lookup::LockAndAppend>();
@@ -62,7 +62,6 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<pagefork_protocol::token_list::ListTokens>();
     fuzz_request::<lookup::GetWrittenPages>();
     fuzz_request::<ownership::FindOwner>();
-    fuzz_request::<ownership::CheckOwnership>();
     fuzz_request::<quota::ReportUsage>();
     fuzz_request::<quota::ListBusiestTenants>();
     fuzz_request::<record::AppendRecord>();

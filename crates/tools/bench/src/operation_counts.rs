@@ -18,6 +18,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct OperationCounts {
     /// The RPC requests and responses that the nodes sent.
     pub messages: f64,
+    /// The requests among `messages`.
+    pub rpcs: f64,
+    /// The socket writes that carried `messages`. Each is about one packet.
+    pub rpc_writes: f64,
     /// `None` if the kernel does not permit counting them.
     pub system_calls: Option<f64>,
     pub context_switches: f64,
@@ -30,6 +34,8 @@ impl OperationCounts {
         let divide_difference = |end: f64, start: f64| (end - start) / job_count;
         Self {
             messages: divide_difference(self.messages, earlier.messages),
+            rpcs: divide_difference(self.rpcs, earlier.rpcs),
+            rpc_writes: divide_difference(self.rpc_writes, earlier.rpc_writes),
             system_calls: (self.system_calls.zip(earlier.system_calls))
                 .map(|(end, start)| divide_difference(end, start)),
             context_switches: divide_difference(self.context_switches, earlier.context_switches),
@@ -65,6 +71,8 @@ impl OperationCounter {
             let rpc = cluster.get_rpc_client();
             let counters = rpc.call(address, &GetProcessCounters, REQUEST_TIMEOUT).await?;
             counts.messages += counters.sent_frame_count as f64;
+            counts.rpcs += counters.sent_request_count as f64;
+            counts.rpc_writes += counters.socket_write_count as f64;
             counts.context_switches += counters.context_switch_count as f64;
             counts.allocations += counters.allocation_count as f64;
         }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
-    cluster::*, confirmation::Confirmation, lookup::*, record::*, retention::TimelineLink,
-    storage::ReadPages, tenant::*,
+    batch::*, cluster::*, confirmation::Confirmation, lookup::*, record::*,
+    retention::TimelineLink, storage::ReadPages, tenant::*,
 };
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_sqlite::{EngineConfig, Session, SqliteEngine};
@@ -170,19 +170,31 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
     })
 }
 
-async fn open_heads(
-    state: SharedState,
-    batch: OpenHeads,
-) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
+async fn answer_batch(state: SharedState, batch: PartitionBatch) -> Result<BatchResponse> {
+    let mut response = BatchResponse { appends: Vec::new(), reads: None, schedule: None };
+    for append in batch.appends {
+        response.appends.push(match append {
+            Append::Record(request) => append_record(state.clone(), request).await,
+            Append::WithLock(request) => lock_and_append(state.clone(), request).await,
+        });
+    }
+    if let Some(reads) = batch.reads {
+        response.reads = Some(answer_reads(state, reads).await);
+    }
+    Ok(response)
+}
+
+async fn answer_reads(state: SharedState, reads: BatchReads) -> ReadResults {
     let mut snapshots = Vec::new();
-    for request in &batch.requests {
+    for request in &reads.lookups {
         snapshots.push(find_snapshot(&state, request).await);
     }
     let state = state.lock();
-    let updates = batch.requests.iter().map(|it| it.known_lsn.map(|lsn| state.get_update(lsn)));
+    let updates = reads.lookups.iter().map(|it| it.known_lsn.map(|lsn| state.get_update(lsn)));
     let responses = snapshots.into_iter().zip(updates);
     let responses = responses.map(|(snapshot, update)| SnapshotResponse { snapshot, update });
-    Ok((responses.collect(), Confirmation::Pending { term: 1 }))
+    let confirmation = Some(Confirmation::Pending { term: 1 });
+    ReadResults { lookups: responses.collect(), claims: Vec::new(), confirmation }
 }
 
 async fn append_record(state: SharedState, request: AppendRecord) -> Result<AppendResponse> {
@@ -244,7 +256,7 @@ impl TestStore {
         state.lock().create_branch("main", None);
         let mut router = Router::default();
         router.add_route(state.clone(), open_snapshot);
-        router.add_route(state.clone(), open_heads);
+        router.add_route(state.clone(), answer_batch);
         router.add_route(state.clone(), append_record);
         router.add_route(state.clone(), lock_and_append);
         router.add_route(state.clone(), read_pages);

@@ -11,6 +11,7 @@ mod cursors;
 mod disk_space;
 mod divergence;
 mod limits;
+mod pacing;
 mod repair_queue;
 mod repairs;
 mod replacement;
@@ -23,7 +24,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -76,6 +77,10 @@ pub(crate) struct Delivery {
 struct NodeQueue {
     cursors: Mutex<Cursors>,
     work_added: Notify,
+    /// The size of the records that were announced since the last batch was taken.
+    unsent_bytes: AtomicUsize,
+    /// Ends the pause between two batches.
+    delivery_requested: Notify,
     /// Whether the last request to the node failed.
     is_failing: AtomicBool,
     /// `None` until the node's first report. Its lock is taken last.
@@ -90,6 +95,7 @@ impl Delivery {
     /// Must be called in the same critical section in which the records entered the catalog.
     pub fn announce_records<R: AsRef<[NodeId]>>(&self, records: &[(Arc<SegmentRecord>, R)]) {
         for (record, replicas) in records {
+            let size_bytes = record.get_size_bytes();
             for &node_id in replicas.as_ref() {
                 let queue = self.get_queue(node_id);
                 let mut cursors = queue.cursors.lock();
@@ -97,8 +103,17 @@ impl Delivery {
                 if cursors.mark_ready(record.segment) {
                     queue.work_added.notify_one();
                 }
+                let previous_bytes = queue.unsent_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+                if previous_bytes + size_bytes >= pacing::MAX_DELAYED_BYTES {
+                    queue.delivery_requested.notify_one();
+                }
             }
         }
+    }
+
+    /// Sends the records that `node_id` lacks without a pause.
+    pub fn request_delivery(&self, node_id: NodeId) {
+        self.queues.read().get(&node_id).inspect(|queue| queue.delivery_requested.notify_one());
     }
 
     /// Makes the next status reports check every replica of the segment.
@@ -127,6 +142,8 @@ impl Delivery {
             let queue = Arc::new(NodeQueue {
                 cursors,
                 work_added: Notify::new(),
+                unsent_bytes: AtomicUsize::new(0),
+                delivery_requested: Notify::new(),
                 is_failing: false.into(),
                 limits: Mutex::default(),
             });

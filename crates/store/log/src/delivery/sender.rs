@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request,
@@ -15,14 +16,13 @@ use pagefork_protocol::{
 use pagefork_types::{NodeId, Result, SegmentKey, error};
 use tokio::time::{self, Instant};
 
-use super::{Delivery, FULL_CHECK_INTERVAL, NodeQueue, cursors::Report, is_diverged};
+use super::{
+    Delivery, FULL_CHECK_INTERVAL, NodeQueue, cursors::Report, is_diverged, pacing::DeliveryPacing,
+};
 use crate::partition::PartitionMachine;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The pause after a batch of small records. Waking a storage node costs more than applying a record,
-/// and a read waits for a record only if it misses the cache on a page that has just changed.
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const INITIAL_CHECK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while a tenant's backlog is large, or after the node rejected records.
@@ -42,6 +42,7 @@ pub(super) struct Sender {
     max_requested_repairs: usize,
     incarnation: Option<Incarnation>,
     next_status_time: Instant,
+    pacing: DeliveryPacing,
     /// When the node last had a cursor, as each of its segments has at every full check.
     last_use_time: Instant,
     /// Set once `Delivery::may_start_delivery` has returned true.
@@ -66,6 +67,7 @@ impl Sender {
             max_requested_repairs,
             incarnation: None,
             next_status_time: Instant::now(),
+            pacing: DeliveryPacing::new(Instant::now()),
             last_use_time: Instant::now(),
             is_delivering: false,
         }
@@ -113,6 +115,9 @@ impl Sender {
         }
         let records = {
             let state = self.machine.0.read();
+            // This batch serves every earlier request, unless it is a bulk batch, which no pause follows.
+            self.queue.delivery_requested.notified().now_or_never();
+            self.queue.unsent_bytes.store(0, Ordering::Relaxed);
             self.queue.cursors.lock().take_batch(&state.catalog)
         };
         if records.is_empty() {
@@ -133,7 +138,8 @@ impl Sender {
             self.queue.cursors.lock().suspend_segment(key);
         }
         if !is_bulk_batch {
-            time::sleep(BATCH_INTERVAL).await;
+            let end_time = self.pacing.record_batch(Instant::now()).min(self.next_status_time);
+            let _ = time::timeout_at(end_time, self.queue.delivery_requested.notified()).await;
         }
         Ok(())
     }

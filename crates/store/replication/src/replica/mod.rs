@@ -1,5 +1,6 @@
 //! One run of a group's replica on this node, from loading its data until Raft stops.
 
+mod follower_pacing;
 mod generation_checks;
 mod network;
 mod state_machine_adapter;
@@ -31,8 +32,8 @@ use crate::{
         Vote,
     },
     replica::{
-        generation_checks::TermGenerations, network::NetworkFactory,
-        state_machine_adapter::StateMachineAdapter,
+        follower_pacing::FollowerPacing, generation_checks::TermGenerations,
+        network::NetworkFactory, state_machine_adapter::StateMachineAdapter,
     },
     snapshot_store::{PartialSnapshot, SnapshotContent, SnapshotStore},
     state_machine::{Application, ApplicationHandle},
@@ -64,6 +65,7 @@ pub(crate) struct Replica {
     pub clock_source: Mutex<ClockSource>,
     pub clock_step_detector: Mutex<ClockStepDetector>,
     pub low_space_peers: LowSpacePeers,
+    pub follower_pacing: FollowerPacing,
     /// The replica votes for no candidate whose log ends before this entry. See `admission`.
     pub fence: Mutex<Option<LogId>>,
     pub term_generations: Mutex<TermGenerations>,
@@ -109,6 +111,7 @@ impl Replica {
             peer_clocks: PeerClocks::default(),
             clock_source: Mutex::default(),
             low_space_peers: LowSpacePeers::default(),
+            follower_pacing: FollowerPacing::default(),
             fence: Mutex::default(),
             term_generations: Mutex::default(),
             superseding_generation: SetOnce::new(),

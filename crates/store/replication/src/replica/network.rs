@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    pin::Pin,
     sync::{Arc, atomic::Ordering},
     task::{Context, Poll, ready},
     time::Duration,
@@ -27,13 +28,13 @@ use pagefork_platform::AlignedBuffer;
 use pagefork_protocol::Request;
 use pagefork_rpc::RpcClient;
 use pagefork_types::{Error, Result, error};
-use tokio::time::Instant;
+use tokio::time::{self, Instant, Sleep};
 
 use crate::{
     background_io::BACKGROUND_CHUNK_BYTES,
     messages::{AppendEntries, ReplicaKey, RequestVote, SendSnapshotChunk, TransferLeadership},
-    raft_types::{LogId, RaftTypes, ReplicaId, Vote, get_entry_size},
-    replica::Replica,
+    raft_types::{LogId, RaftTypes, ReplicaId, Vote},
+    replica::{Replica, follower_pacing::DelayedEntries},
     snapshot_store::SnapshotFile,
     wal::is_corrupt,
 };
@@ -172,14 +173,22 @@ impl Peer {
     }
 }
 
+struct PendingAppend<'a> {
+    response: BoxFuture<'a, RaftResult<AppendResult<RaftTypes>>>,
+    size: usize,
+    send_time: Instant,
+}
+
 /// Sends appends without waiting for earlier responses, and yields the responses in order.
 struct AppendPipeline<'a, S> {
     peer: &'a Peer,
     /// Absent once it has ended.
     requests: Option<S>,
-    responses: VecDeque<(BoxFuture<'a, RaftResult<AppendResult<RaftTypes>>>, usize)>,
+    responses: VecDeque<PendingAppend<'a>>,
+    delayed_entries: DelayedEntries,
+    send_timer: Pin<Box<Sleep>>,
     pipelined_bytes: usize,
-    last_sent_log_id: Option<LogId>,
+    last_queued_log_id: Option<LogId>,
     announced_commit: Option<LogId>,
     next_announcement_time: Instant,
     unannounced_bytes: usize,
@@ -196,31 +205,68 @@ impl<S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Unpin> AppendPipeline<'
             && let Poll::Ready(request) = requests.poll_next_unpin(context)
         {
             match request {
-                Some(request) => self.send_request(request),
+                Some(request) => self.queue_request(request),
                 None => self.requests = None,
             }
         }
-        let Some((response, size)) = self.responses.front_mut() else {
+        self.poll_delayed_entries(context);
+        let Some(PendingAppend { response, size, send_time }) = self.responses.front_mut() else {
             return if self.requests.is_some() { Poll::Pending } else { Poll::Ready(None) };
         };
         let response = ready!(response.poll_unpin(context));
         self.pipelined_bytes -= *size;
+        self.delayed_entries.record_response_time(send_time.elapsed());
         self.responses.pop_front();
         Poll::Ready(Some(response))
     }
 
     /// Skips a request that only announces a commit. A later entry or heartbeat announces it too,
     /// and no client waits for a follower to apply.
-    fn send_request(&mut self, mut request: AppendEntriesRequest<RaftTypes>) {
+    fn queue_request(&mut self, request: AppendEntriesRequest<RaftTypes>) {
+        self.delayed_entries.record_commit(request.leader_commit);
         let last_log_id = request.last_log_id();
         if request.entries.is_empty()
             && last_log_id.is_some()
-            && last_log_id == self.last_sent_log_id
+            && last_log_id == self.last_queued_log_id
         {
             return;
         }
-        self.last_sent_log_id = last_log_id;
-        let size = request.entries.iter().map(get_entry_size).sum();
+        self.last_queued_log_id = last_log_id;
+        if !self.delayed_entries.can_merge(&request) {
+            self.send_delayed_entries();
+        }
+        let is_delayed = !request.entries.is_empty()
+            && self.peer.replica.follower_pacing.is_delayed(self.peer.target.replica_id);
+        self.delayed_entries.add_request(request, Instant::now());
+        if !is_delayed || self.delayed_entries.is_full() {
+            self.send_delayed_entries();
+        }
+    }
+
+    /// Sends the delayed entries if they are due, and otherwise sets the timer.
+    fn poll_delayed_entries(&mut self, context: &mut Context<'_>) {
+        let Some(send_time) = self.delayed_entries.get_send_time() else { return };
+        if self.send_timer.deadline() != send_time {
+            self.send_timer.as_mut().reset(send_time);
+        }
+        if self.requests.is_some() && self.send_timer.poll_unpin(context).is_pending() {
+            return;
+        }
+        let Peer { replica, target, .. } = self.peer;
+        // A follower with an unanswered request may be the slower one.
+        if self.delayed_entries.get_commit_deadline().is_some_and(|time| time <= Instant::now())
+            && self.responses.is_empty()
+            && let Some(membership) = replica.get_active_membership()
+            && membership.voter_ids().any(|id| id == target.replica_id)
+        {
+            let voter_count = membership.voter_ids().count();
+            replica.follower_pacing.promote_follower(target.replica_id, voter_count);
+        }
+        self.send_delayed_entries();
+    }
+
+    fn send_delayed_entries(&mut self) {
+        let Some((mut request, size)) = self.delayed_entries.take_request() else { return };
         self.pipelined_bytes += size;
         self.unannounced_bytes += size;
         let now = Instant::now();
@@ -232,7 +278,8 @@ impl<S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Unpin> AppendPipeline<'
             (self.announced_commit, self.unannounced_bytes) = (request.leader_commit, 0);
         }
         request.leader_commit = self.announced_commit;
-        self.responses.push_back((self.peer.send_append(request), size));
+        let response = self.peer.send_append(request);
+        self.responses.push_back(PendingAppend { response, size, send_time: now });
     }
 }
 
@@ -259,8 +306,10 @@ impl RaftNetworkV2<RaftTypes> for Peer {
             peer: self,
             requests: Some(requests),
             responses: VecDeque::new(),
+            delayed_entries: DelayedEntries::default(),
+            send_timer: Box::pin(time::sleep(Duration::ZERO)),
             pipelined_bytes: 0,
-            last_sent_log_id: None,
+            last_queued_log_id: None,
             announced_commit: None,
             next_announcement_time: Instant::now(),
             unannounced_bytes: 0,

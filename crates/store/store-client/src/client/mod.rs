@@ -1,4 +1,5 @@
-mod head_lookups;
+pub(crate) mod appends;
+mod batches;
 pub(crate) mod lock;
 pub(crate) mod node_lease;
 mod recent_heads;
@@ -10,12 +11,9 @@ use std::{sync::Arc, time::Duration};
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
-    lookup::{LockAndAppend, LockRequest, OpenSnapshot, SnapshotInfo, SnapshotResponse},
-    ownership::TakeOwnership,
+    lookup::{LockRequest, OpenSnapshot, SnapshotInfo, SnapshotResponse},
     quota::Rate,
-    record::{
-        AppendRecord, AppendResponse, GetSessionGeneration, IdempotencyKey, Record, RecordOutcome,
-    },
+    record::{AppendRecord, IdempotencyKey, Record, RecordOutcome},
     tenant::{Position, Principal},
 };
 use pagefork_scheduler::Priority;
@@ -27,7 +25,8 @@ use rustc_hash::FxHashMap;
 use crate::{
     BranchLock, Snapshot,
     client::{
-        head_lookups::HeadLookups,
+        appends::RetryPolicy,
+        batches::Batches,
         node_lease::NodeLeases,
         recent_heads::RecentHeads,
         renewal::{Renewals, SnapshotLease},
@@ -44,7 +43,6 @@ use crate::{
 
 /// The change indexes may use this fraction of the page cache's size, in addition to it.
 const CHANGE_INDEX_BUDGET_DIVISOR: u64 = 4;
-const MAX_SMALL_RECORD_BYTES: usize = 64 * 1024;
 
 /// A branch, and the caller that accesses it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,7 +69,7 @@ pub(crate) struct ClientState {
     pub storage_monitor: Arc<StorageMonitor>,
     pub node_leases: NodeLeases,
     pub recent_heads: RecentHeads,
-    pub head_lookups: HeadLookups,
+    batches: Batches,
     pub renewals: Arc<Renewals>,
     pub is_write_throttling_disabled: tokio::sync::SetOnce<()>,
     quotas: Quotas,
@@ -107,7 +105,7 @@ impl Client {
         Self(Arc::new(ClientState {
             storage_monitor: StorageMonitor::new(&cluster),
             node_leases: NodeLeases::default(),
-            head_lookups: HeadLookups::new(&cluster),
+            batches: Batches::new(&cluster),
             bulk_cluster: bulk_cluster.clone(),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,
@@ -273,7 +271,7 @@ impl Client {
             release_lock: None,
             known_lsn: None,
         };
-        Ok(self.send_append(request, None).await?.outcome)
+        Ok(self.send_append(request, None, RetryPolicy::LeaderChange).await?.outcome)
     }
 
     /// Appends a commit or a stage's record that the caller has built on `base`.
@@ -293,88 +291,12 @@ impl Client {
             release_lock: None,
             known_lsn: None,
         };
-        Ok(self.send_append(request, None).await?.outcome)
+        Ok(self.send_append(request, None, RetryPolicy::LeaderChange).await?.outcome)
     }
 
     fn get_request_ids(&self, partition_id: PartitionId) -> Arc<RequestIds> {
         let create_ids = || Arc::new(RequestIds::new(self.0.environment.random.generate_u64()));
         self.0.request_ids.lock().entry(partition_id).or_insert_with(create_ids).clone()
-    }
-
-    pub(crate) fn count_pending_appends(&self, partition_id: PartitionId) -> usize {
-        self.0.request_ids.lock().get(&partition_id).map_or(0, |ids| ids.count_pending_requests())
-    }
-
-    /// Assigns the request its ID and sends it. With `deferred_lock`, the leader takes that lock first.
-    pub(crate) fn send_append(
-        &self,
-        request: AppendRecord,
-        deferred_lock: Option<&BranchLock>,
-    ) -> impl Future<Output = Result<AppendResponse>> {
-        self.send_append_until(request, deferred_lock, None)
-    }
-
-    /// While the outcome is unknown, resends the request with the same ID until `resend_deadline`.
-    pub(crate) async fn send_append_until(
-        &self,
-        mut request: AppendRecord,
-        deferred_lock: Option<&BranchLock>,
-        resend_deadline: Option<tokio::time::Instant>,
-    ) -> Result<AppendResponse> {
-        let partition_id = request.tenant_id.get_partition_id();
-        let request_ids = self.get_request_ids(partition_id);
-        let generation = match request_ids.get_recent_generation() {
-            Some(generation) => generation,
-            None => {
-                let request = GetSessionGeneration { partition_id };
-                let generation =
-                    Box::pin(self.0.cluster.query_partition(partition_id, &request)).await?;
-                request_ids.set_generation(generation);
-                generation
-            }
-        };
-        let guard = request_ids.clone().begin_request(generation);
-        request.request_id = Some(guard.request_id);
-        let pages = request.record.get_pages();
-        let is_bulk = pages.is_some_and(|pages| pages.as_bytes().len() > MAX_SMALL_RECORD_BYTES);
-        let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
-        let (tenant_id, is_branch_operation) =
-            (request.tenant_id, request.record.is_branch_operation());
-        let response = match (deferred_lock, resend_deadline) {
-            _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
-                Box::pin(cluster.submit_to_partition(partition_id, &TakeOwnership(request))).await
-            }
-            (None, None) => cluster.submit_to_partition(partition_id, &request).await,
-            (None, Some(deadline)) => {
-                let submit = || cluster.submit_to_partition(partition_id, &request);
-                // The log forgets no outcome within one generation, however long it is unreachable.
-                let is_last_attempt = || async move {
-                    let request = GetSessionGeneration { partition_id };
-                    tokio::time::Instant::now() >= deadline
-                        && (cluster.query_partition(partition_id, &request).await)
-                            .is_ok_and(|current_generation| current_generation != generation)
-                };
-                Box::pin(crate::commit::resend_until_outcome_is_known(submit, is_last_attempt))
-                    .await
-            }
-            (Some(lock), _) => {
-                let request = LockAndAppend { branch: lock.0.branch.name.clone(), append: request };
-                cluster.submit_to_partition(partition_id, &request).await
-            }
-        };
-        match &response {
-            Ok(response) => request_ids.set_generation(response.generation),
-            Err(error) if error.code == ErrorCode::OutcomeUnknown => request_ids.clear_generation(),
-            Err(_) => {}
-        }
-        response.inspect_err(|error| {
-            let quota_name = match error.code {
-                ErrorCode::StorageQuotaExceeded => "max_storage_bytes",
-                ErrorCode::QuotaExceeded if is_branch_operation => "max_branches",
-                _ => return,
-            };
-            self.get_tenant_quota(tenant_id).record_catalog_refusal(quota_name);
-        })
     }
 
     /// Without this call, storage always counts as reachable. `node_address` is this node's RPC address.

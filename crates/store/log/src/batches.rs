@@ -1,0 +1,60 @@
+//! Answers a query node's batch of records, lookups and ownership checks.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use pagefork_protocol::batch::{Append, BatchResponse, PartitionBatch};
+use pagefork_types::{Result, ensure};
+use tokio::time::Instant;
+
+use crate::{handlers::append_with_timeout, node::LogNode, optimistic_commit::lock_and_append};
+
+/// The longest time for which one record's admission delays the response to the others.
+const ADMISSION_TIMEOUT: Duration = Duration::from_millis(1);
+/// The timers of the senders of one instant differ by this much.
+const ARRIVAL_SPREAD: Duration = Duration::from_millis(1);
+
+pub(crate) async fn answer_batch(
+    node: Arc<LogNode>,
+    batch: PartitionBatch,
+) -> Result<BatchResponse> {
+    let PartitionBatch { partition_id, sender_id, appends, reads } = batch;
+    let read_count =
+        reads.as_ref().map_or(0, |reads| reads.lookups.len() + reads.claims.len().min(1));
+    let partition = node.find_partition_for_batch(partition_id, read_count)?;
+    partition.group.check_leadership()?;
+    // An entry of another partition would not confirm this one's leader.
+    for append in &appends {
+        let tenant_id = append.get_record().tenant_id;
+        ensure!(
+            tenant_id.get_partition_id() == partition_id,
+            InvalidArgument,
+            "tenant_id={tenant_id} is not in partition_id={partition_id}"
+        );
+    }
+    let interval =
+        node.batch_pacing.record_batch(partition_id, sender_id, appends.len(), Instant::now());
+    if interval.is_some() && !appends.is_empty() {
+        partition.group.delay_next_entry(ARRIVAL_SPREAD);
+    }
+    let timeout = Some(ADMISSION_TIMEOUT);
+    let appends = join_all(appends.into_iter().map(|append| async {
+        match append {
+            Append::Record(request) => append_with_timeout(&node, request, timeout).await,
+            Append::WithLock(request) => lock_and_append(&node, request, timeout).await,
+        }
+    }))
+    .await;
+    let is_confirmed = appends.iter().any(Result::is_ok);
+    let reads = match reads {
+        Some(reads) => match partition.answer_reads(reads, sender_id, is_confirmed).await {
+            Err(error) if appends.is_empty() => return Err(error),
+            // An error of the whole batch would mean that no record was applied.
+            result => result.ok(),
+        },
+        None => None,
+    };
+    let schedule =
+        interval.map(|interval| node.batch_pacing.create_schedule(interval, Instant::now()));
+    Ok(BatchResponse { appends, reads, schedule })
+}

@@ -1,0 +1,152 @@
+//! The one loop that sends a record until its outcome is final.
+//!
+//! Invariant: a record gets a new request ID only after the catalog has rejected the previous one.
+
+use std::time::Duration;
+
+use pagefork_membership::{Attempts, Outcome};
+use pagefork_protocol::{
+    batch::Append,
+    lookup::LockAndAppend,
+    ownership::TakeOwnership,
+    record::{AppendRecord, AppendResponse, GetSessionGeneration, Record, SessionGeneration},
+};
+use pagefork_types::{ErrorCode, PartitionId, Result};
+use tokio::time::{self, Instant};
+
+use crate::{BranchLock, Client, request_ids::RequestGuard};
+
+/// A larger record joins no batch, and uses the bulk connections.
+const MAX_SMALL_RECORD_BYTES: usize = 64 * 1024;
+const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_RESEND_DURATION: Duration = Duration::from_secs(120);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The failures that an append outlasts. Each variant includes the earlier ones.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum RetryPolicy {
+    LeaderChange,
+    /// The log refuses the record because of the tenant's backlog, for up to `BACKPRESSURE_TIMEOUT`.
+    Backpressure,
+    /// The outcome is unknown, for `MIN_RESEND_DURATION` and then for as long as the log remembers it.
+    UnknownOutcome,
+}
+
+impl Client {
+    /// Applies `request` exactly once, or not at all, unless the error is `OutcomeUnknown`. With
+    /// `deferred_lock`, the leader takes that lock first.
+    pub(crate) async fn send_append(
+        &self,
+        request: AppendRecord,
+        deferred_lock: Option<&BranchLock>,
+        policy: RetryPolicy,
+    ) -> Result<AppendResponse> {
+        let (tenant_id, start_time) = (request.tenant_id, Instant::now());
+        let partition_id = tenant_id.get_partition_id();
+        let is_branch_operation = request.record.is_branch_operation();
+        let mut append = match deferred_lock {
+            Some(lock) => Append::WithLock(LockAndAppend {
+                branch: lock.0.branch.name.clone(),
+                append: request,
+            }),
+            None => Append::Record(request),
+        };
+        let mut guard = self.begin_request(partition_id).await?;
+        let (mut attempts, mut is_first_attempt) = (Attempts::default(), true);
+        let mut may_resend = policy == RetryPolicy::UnknownOutcome;
+        let mut is_resent = false;
+        let error = loop {
+            append.get_record_mut().request_id = Some(guard.request_id);
+            let may_join_batch = std::mem::take(&mut is_first_attempt);
+            let outcome = match self.attempt_append(&append, may_join_batch, &mut attempts).await {
+                // The refusal may precede the log's deduplication.
+                Outcome::Rejected(error) if is_resent && error.code == ErrorCode::QuotaExceeded => {
+                    Outcome::Unknown(error)
+                }
+                outcome => outcome,
+            };
+            attempts.may_be_applied |= matches!(outcome, Outcome::Unknown(_));
+            match outcome {
+                Outcome::Retry(_) | Outcome::Unknown(_)
+                    if may_join_batch && !attempts.has_timed_out() => {}
+                Outcome::Rejected(error)
+                    if error.code == ErrorCode::QuotaExceeded
+                        && policy >= RetryPolicy::Backpressure
+                        && start_time.elapsed() < BACKPRESSURE_TIMEOUT =>
+                {
+                    time::sleep(RETRY_DELAY).await;
+                    guard = self.begin_request(partition_id).await?;
+                    attempts = Attempts::default();
+                }
+                Outcome::Unknown(_) if may_resend => {
+                    time::sleep(RETRY_DELAY).await;
+                    // The log forgets no outcome within one generation, however long it is unreachable.
+                    may_resend = start_time.elapsed() < MIN_RESEND_DURATION
+                        || !(self.fetch_generation(partition_id).await)
+                            .is_ok_and(|generation| generation != guard.request_id.generation);
+                    is_resent = true;
+                    attempts.restart_timeout();
+                }
+                outcome => match outcome.into_result() {
+                    Ok(response) => {
+                        guard.owner.set_generation(response.generation);
+                        return Ok(response);
+                    }
+                    Err(error) => break error,
+                },
+            }
+        };
+        let record_refusal = |name| self.get_tenant_quota(tenant_id).record_catalog_refusal(name);
+        match error.code {
+            ErrorCode::OutcomeUnknown => guard.owner.clear_generation(),
+            ErrorCode::StorageQuotaExceeded => record_refusal("max_storage_bytes"),
+            ErrorCode::QuotaExceeded if is_branch_operation => record_refusal("max_branches"),
+            _ => {}
+        }
+        Err(error)
+    }
+
+    async fn attempt_append(
+        &self,
+        append: &Append,
+        may_join_batch: bool,
+        attempts: &mut Attempts,
+    ) -> Outcome<AppendResponse> {
+        let request = append.get_record();
+        let partition_id = request.tenant_id.get_partition_id();
+        let is_bulk = request.record.get_pages().map(|pages| pages.as_bytes().len())
+            > Some(MAX_SMALL_RECORD_BYTES);
+        let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
+        match append {
+            _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
+                let request = TakeOwnership(request.clone());
+                Box::pin(cluster.call_partition(partition_id, &request, attempts)).await
+            }
+            _ if may_join_batch && !is_bulk => self.append_in_batch(append.clone()).await,
+            Append::Record(request) => {
+                Box::pin(cluster.call_partition(partition_id, request, attempts)).await
+            }
+            Append::WithLock(request) => {
+                Box::pin(cluster.call_partition(partition_id, request, attempts)).await
+            }
+        }
+    }
+
+    async fn begin_request(&self, partition_id: PartitionId) -> Result<RequestGuard> {
+        let request_ids = self.get_request_ids(partition_id);
+        let generation = match request_ids.get_recent_generation() {
+            Some(generation) => generation,
+            None => {
+                let generation = self.fetch_generation(partition_id).await?;
+                request_ids.set_generation(generation);
+                generation
+            }
+        };
+        Ok(request_ids.begin_request(generation))
+    }
+
+    async fn fetch_generation(&self, partition_id: PartitionId) -> Result<SessionGeneration> {
+        let request = GetSessionGeneration { partition_id };
+        Box::pin(self.0.cluster.query_partition(partition_id, &request)).await
+    }
+}
