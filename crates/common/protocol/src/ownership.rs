@@ -66,14 +66,6 @@ pub struct OwnershipClaim {
     pub epoch: Lsn,
 }
 
-/// Returns for each claim whether its timeline is a live branch that is owned with its epoch.
-/// Linearizable. The tenants must be in one partition.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckOwnership {
-    pub claims: Vec<OwnershipClaim>,
-}
-define_request!(271, CheckOwnership => Vec<bool>);
-
 /// Appends a `Record::AcquireOwnership`. Fails with `HeadMoved` if another node owns the branch, and its lease
 /// has not expired.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,10 +7,11 @@ use pagefork_protocol::batch::{Append, BatchResponse, PartitionBatch};
 use pagefork_types::{Result, ensure};
 use tokio::time::Instant;
 
-use crate::{handlers::append_with_timeout, node::LogNode, optimistic_commit::lock_and_append};
+use crate::{
+    admission::AdmissionMode, handlers::admit_and_append, node::LogNode,
+    optimistic_commit::lock_and_append,
+};
 
-/// The longest time for which one record's admission delays the response to the others.
-const ADMISSION_TIMEOUT: Duration = Duration::from_millis(1);
 /// The timers of the senders of one instant differ by this much.
 const ARRIVAL_SPREAD: Duration = Duration::from_millis(1);
 
@@ -37,11 +38,11 @@ pub(crate) async fn answer_batch(
     if interval.is_some() && !appends.is_empty() {
         partition.group.delay_next_entry(ARRIVAL_SPREAD);
     }
-    let timeout = Some(ADMISSION_TIMEOUT);
+    let mode = AdmissionMode::Immediate;
     let appends = join_all(appends.into_iter().map(|append| async {
         match append {
-            Append::Record(request) => append_with_timeout(&node, request, timeout).await,
-            Append::WithLock(request) => lock_and_append(&node, request, timeout).await,
+            Append::Record(request) => admit_and_append(&node, request, mode).await,
+            Append::WithLock(request) => lock_and_append(&node, request, mode).await,
         }
     }))
     .await;

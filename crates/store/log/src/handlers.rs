@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
     backup::PinAction,
@@ -21,12 +22,12 @@ use pagefork_protocol::{
     tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_scheduler::Permit;
 use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error};
 use tokio::time::{self, Instant};
 
 use crate::{
     GetPartitionStatistics, PartitionStatistics,
+    admission::AdmissionMode,
     change_feed::EventFilter,
     node::LogNode,
     partition::{Partition, PartitionState},
@@ -139,14 +140,13 @@ pub(crate) async fn append_record(
     node: Arc<LogNode>,
     request: AppendRecord,
 ) -> Result<AppendResponse> {
-    append_with_timeout(&node, request, None).await
+    admit_and_append(&node, request, AdmissionMode::Wait).await
 }
 
-/// Fails with `Unavailable` if the record cannot be proposed within `admission_timeout`.
-pub(crate) async fn append_with_timeout(
+pub(crate) async fn admit_and_append(
     node: &LogNode,
     request: AppendRecord,
-    admission_timeout: Option<Duration>,
+    mode: AdmissionMode,
 ) -> Result<AppendResponse> {
     let AppendRecord {
         tenant_id,
@@ -165,12 +165,15 @@ pub(crate) async fn append_with_timeout(
     }
     let command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
-    let admission = wait_for_admission(&partition, &command);
-    let permit = match admission_timeout {
-        Some(timeout) => time::timeout(timeout, admission)
-            .await
-            .map_err(|_| error!(Unavailable, "the record was not admitted within {timeout:?}"))??,
-        None => admission.await?,
+    let readiness = wait_until_writable(&partition, &command);
+    let permit = match mode {
+        AdmissionMode::Wait => {
+            readiness.await?;
+            partition.admit_record(&command).await?
+        }
+        AdmissionMode::Immediate => (readiness.now_or_never().transpose()?)
+            .and_then(|()| partition.try_admit_record(&command))
+            .ok_or_else(|| error!(Unavailable, "the record must wait for admission"))?,
     };
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
@@ -190,7 +193,8 @@ pub(crate) async fn append_with_timeout(
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
 }
 
-async fn wait_for_admission(partition: &Partition, command: &RecordCommand) -> Result<Permit> {
+/// Waits for disk space, room in the backlog, and the current rules.
+async fn wait_until_writable(partition: &Partition, command: &RecordCommand) -> Result<()> {
     let RecordCommand { tenant_id, ref record, .. } = *command;
     if let Some(pages) = record.get_pages() {
         let page_bytes = pages.as_bytes().len();
@@ -211,8 +215,7 @@ async fn wait_for_admission(partition: &Partition, command: &RecordCommand) -> R
         }
     }
 
-    partition.install_rules().await?;
-    partition.admit_record(command).await
+    partition.install_rules().await
 }
 
 /// Returns a new nonce if the term's `LeaderState` is not installed.

@@ -1,7 +1,5 @@
 //! Commits that a query node built on the head that it remembered, without a lookup.
 
-use std::time::Duration;
-
 use pagefork_protocol::{
     lookup::LockAndAppend,
     record::{AppendResponse, Record},
@@ -9,7 +7,8 @@ use pagefork_protocol::{
 use pagefork_types::{Lsn, Result, error};
 
 use crate::{
-    handlers::{append_with_timeout, find_led_partition},
+    admission::AdmissionMode,
+    handlers::{admit_and_append, find_led_partition},
     node::LogNode,
 };
 
@@ -17,7 +16,7 @@ use crate::{
 pub(crate) async fn lock_and_append(
     node: &LogNode,
     request: LockAndAppend,
-    admission_timeout: Option<Duration>,
+    mode: AdmissionMode,
 ) -> Result<AppendResponse> {
     let LockAndAppend { branch, mut append } = request;
     let (Record::Commit(commit), Some(owner)) = (&mut append.record, append.release_lock) else {
@@ -31,7 +30,5 @@ pub(crate) async fn lock_and_append(
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);
     }
-    append_with_timeout(node, append, admission_timeout)
-        .await
-        .inspect_err(|_| partition.locks.release_lock(owner))
+    admit_and_append(node, append, mode).await.inspect_err(|_| partition.locks.release_lock(owner))
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     ownership::{
-        CheckOwnership, FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
-        OwnershipClaim, OwnershipCursor, RenewNodeLease, TakeOwnership,
+        FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo, OwnershipClaim,
+        OwnershipCursor, RenewNodeLease, TakeOwnership,
     },
     record::{AppendResponse, Record},
 };
@@ -19,7 +19,6 @@ use crate::{
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), find_owner);
-    router.add_route(node.clone(), check_ownership);
     router.add_route(node.clone(), renew_node_lease);
     router.add_route(node.clone(), take_ownership);
 }
@@ -32,14 +31,6 @@ async fn find_owner(node: Arc<LogNode>, request: FindOwner) -> Result<OwnerInfo>
         info.owner_lease = partition.locks.node_leases.get_lease_state(&owner.address);
     }
     Ok(info)
-}
-
-async fn check_ownership(node: Arc<LogNode>, request: CheckOwnership) -> Result<Vec<bool>> {
-    let Some(first_claim) = request.claims.first() else { return Ok(Vec::new()) };
-    let partition = node.find_partition(first_claim.tenant_id.get_partition_id())?;
-    partition.group.confirm_leadership().await?;
-    let catalog = &partition.machine.0.read().catalog;
-    Ok(request.claims.into_iter().map(|claim| catalog.find_claimed_head(claim).is_some()).collect())
 }
 
 async fn renew_node_lease(

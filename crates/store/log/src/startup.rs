@@ -17,7 +17,7 @@ use tokio::{sync::watch, time};
 
 use crate::{
     LogConfig,
-    admission::Admission,
+    admission::{Admission, AdmissionMode},
     backups,
     batch_pacing::BatchPacing,
     batches,
@@ -125,7 +125,7 @@ pub async fn start_log_node(
 fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     handlers::add_routes(node, router);
     router.add_inline_route(node.clone(), async |node: Arc<LogNode>, request| {
-        lock_and_append(&node, request, None).await
+        lock_and_append(&node, request, AdmissionMode::Wait).await
     });
     router.add_inline_route(node.clone(), batches::answer_batch);
     snapshots::add_routes(node, router);

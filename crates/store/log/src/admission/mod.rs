@@ -18,23 +18,35 @@ use crate::partition::Partition;
 const RECORD_COST_BYTES: u64 = 2 << 10;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
+#[derive(Clone, Copy)]
+pub(crate) enum AdmissionMode {
+    Wait,
+    /// Refuses a record that would wait with `Unavailable`, so that it does not delay the rest of its batch.
+    Immediate,
+}
+
+fn create_permit_request(command: &RecordCommand, priority: Priority) -> PermitRequest {
+    let page_bytes = command.record.get_pages().map_or(0, |pages| pages.as_bytes().len());
+    let cost = RECORD_COST_BYTES + page_bytes as u64;
+    PermitRequest { tenant_id: command.tenant_id, priority, cost, permit_count: cost }
+}
+
 impl Partition {
+    pub fn try_admit_record(&self, command: &RecordCommand) -> Option<Permit> {
+        self.admission.0.try_acquire_permit(create_permit_request(command, Priority::Low))
+    }
+
     /// Refuses new work with `Overloaded`, and the rest with `Unavailable`, which the client retries.
     pub async fn admit_record(&self, command: &RecordCommand) -> Result<Permit> {
-        let RecordCommand { tenant_id, ref record, .. } = *command;
-        let page_bytes = record.get_pages().map_or(0, |pages| pages.as_bytes().len());
-        let cost = RECORD_COST_BYTES + page_bytes as u64;
-        let request =
-            PermitRequest { tenant_id, priority: Priority::Low, cost, permit_count: cost };
-        if let Some(permit) = self.admission.0.try_acquire_permit(request) {
+        if let Some(permit) = self.try_admit_record(command) {
             return Ok(permit);
         }
+        let RecordCommand { tenant_id, ref record, .. } = *command;
         let (is_protected, tolerates_io_errors) =
             self.machine.0.read().catalog.get_tenant(tenant_id).map_or((false, true), |tenant| {
                 (tenant.is_protected_write(record), tenant.get_policy().tolerates_io_errors)
             });
-        let request =
-            PermitRequest { priority: Priority::from_protection(is_protected), ..request };
+        let request = create_permit_request(command, Priority::from_protection(is_protected));
         let message =
             match Box::pin(time::timeout(WAIT_TIMEOUT, self.admission.0.acquire_permit(request)))
                 .await

@@ -10,8 +10,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use pagefork_membership::Cluster;
-use pagefork_membership::{Attempts, Outcome};
+use pagefork_membership::{Attempts, Cluster, Outcome};
 use pagefork_protocol::{
     batch::{Append, BatchReads, BatchSchedule, PartitionBatch, ReadResults},
     lookup::{LockRequest, OpenSnapshot, SnapshotInfo},
