@@ -6,6 +6,7 @@
 mod batch_timing;
 mod branch_identity;
 mod bulk_tasks;
+mod chain_position;
 mod change_index;
 mod client;
 mod commit;

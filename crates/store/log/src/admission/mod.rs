@@ -26,8 +26,9 @@ pub(crate) enum AdmissionMode {
 }
 
 fn create_permit_request(command: &RecordCommand, priority: Priority) -> PermitRequest {
-    let page_bytes = command.record.get_pages().map_or(0, |pages| pages.as_bytes().len());
-    let cost = RECORD_COST_BYTES + page_bytes as u64;
+    let record = &command.record;
+    let record_count = record.list_commits().count().max(1) as u64;
+    let cost = record_count * RECORD_COST_BYTES + record.get_page_bytes().unwrap_or(0) as u64;
     PermitRequest { tenant_id: command.tenant_id, priority, cost, permit_count: cost }
 }
 
@@ -57,7 +58,7 @@ impl Partition {
             };
         let is_new_work = match record {
             Record::Commit(commit) => commit.stage_id.is_none() && tolerates_io_errors,
-            Record::BeginStage { .. } => tolerates_io_errors,
+            Record::CommitGroup(_) | Record::BeginStage { .. } => tolerates_io_errors,
             record => record.is_branch_operation(),
         };
         let code = if is_new_work { ErrorCode::Overloaded } else { ErrorCode::Unavailable };

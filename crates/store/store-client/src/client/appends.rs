@@ -114,8 +114,7 @@ impl Client {
     ) -> Outcome<AppendResponse> {
         let request = append.get_record();
         let partition_id = request.tenant_id.get_partition_id();
-        let is_bulk = request.record.get_pages().map(|pages| pages.as_bytes().len())
-            > Some(MAX_SMALL_RECORD_BYTES);
+        let is_bulk = request.record.get_page_bytes() > Some(MAX_SMALL_RECORD_BYTES);
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
         match append {
             _ if matches!(request.record, Record::AcquireOwnership { .. }) => {

@@ -2,7 +2,6 @@ pub(crate) mod appends;
 mod batches;
 pub(crate) mod lock;
 pub(crate) mod node_lease;
-mod recent_heads;
 pub(crate) mod renewal;
 pub(crate) mod snapshot;
 
@@ -27,8 +26,8 @@ use crate::{
     client::{
         appends::RetryPolicy,
         batches::Batches,
+        lock::write_queue::WriteQueues,
         node_lease::NodeLeases,
-        recent_heads::RecentHeads,
         renewal::{Renewals, SnapshotLease},
         snapshot::SnapshotState,
     },
@@ -68,7 +67,7 @@ pub(crate) struct ClientState {
     pub storage_reader: StorageReader,
     pub storage_monitor: Arc<StorageMonitor>,
     pub node_leases: NodeLeases,
-    pub recent_heads: RecentHeads,
+    pub write_queues: WriteQueues,
     batches: Batches,
     pub renewals: Arc<Renewals>,
     pub is_write_throttling_disabled: tokio::sync::SetOnce<()>,
@@ -119,7 +118,7 @@ impl Client {
             bulk_runtime,
             cache: create_page_cache(cache_bytes),
             views: TenantViews::new(index_bytes as usize),
-            recent_heads: RecentHeads::new(),
+            write_queues: WriteQueues::new(),
             renewals,
             is_write_throttling_disabled: Default::default(),
             request_ids: Mutex::default(),
