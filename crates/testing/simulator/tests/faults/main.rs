@@ -3,6 +3,7 @@
 mod addresses;
 mod admission;
 mod batched_repair;
+mod batches;
 mod bootstrap;
 mod bulk_load;
 mod cached_maps;

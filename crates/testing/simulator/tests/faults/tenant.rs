@@ -14,7 +14,7 @@ use pagefork_store_client::{BranchAddress, Client, CommitBuilder, Snapshot};
 use pagefork_types::{MAIN_BRANCH, PageNumber, Result, TenantId};
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{TestCluster, create_request};
+use crate::cluster::{TestCluster, TestNode, create_request};
 
 const PAGE_COUNT: u32 = 1 << 16;
 
@@ -47,6 +47,12 @@ impl TestTenant {
         let id = cluster.submit_request(&request).await.unwrap().id;
         let client = create_client(&cluster.query_host, cluster.cluster.clone());
         Self { id, client, page_count: PAGE_COUNT, versions: BTreeMap::new() }
+    }
+
+    /// Starts the query node `node`, and returns a handle of this tenant that uses it.
+    pub async fn connect_through(&self, node: &TestNode) -> Self {
+        let client = create_client(&node.host, node.start_process().await.unwrap());
+        Self { client, versions: self.versions.clone(), ..*self }
     }
 
     pub fn get_main_address(&self) -> BranchAddress {
