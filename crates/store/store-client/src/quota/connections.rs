@@ -56,6 +56,11 @@ impl ConnectionCounts {
         self.is_exhausted = self.reserved_count < self.requested_count;
     }
 
+    /// Without spares, another node may be waiting for this node's unused reservation.
+    pub fn has_spares(&self) -> bool {
+        self.spare_count > 0
+    }
+
     /// Returns whether a connection waits, or a reservation can be returned.
     pub fn needs_report(&self) -> bool {
         self.waiting_count > 0 || self.requested_count > self.open_count

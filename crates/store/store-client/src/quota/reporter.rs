@@ -19,8 +19,9 @@ use tokio::{
 
 use super::{TenantQuota, metrics::QuotaMetrics};
 
+/// The interval while a tenant needs a prompt report.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// Open connections are reported at least this often, so that their reservation does not lapse.
+/// All usage is reported at least this often, and so are open connections, whose reservation would lapse.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The state of a tenant that is unused for this long is dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -122,7 +123,19 @@ impl PartitionQuotas {
                 self.send_reports(&cluster, &mut request, tenant_ids).await;
             }
             if !tenant_ids.is_empty() {
-                let _ = time::timeout(REPORT_INTERVAL, queue.urgency.notified()).await;
+                let pause = self.wait_for_prompt_report();
+                let _ = time::timeout_at(renewal_time, pause).await;
+            }
+        }
+    }
+
+    async fn wait_for_prompt_report(&self) {
+        let queue = &self.report_queue;
+        while time::timeout(REPORT_INTERVAL, queue.urgency.notified()).await.is_err() {
+            let tenant_ids = queue.tenant_ids.lock().clone();
+            let (tenants, now) = (self.tenants.read(), Instant::now());
+            if tenant_ids.iter().any(|id| tenants[id].0.state.lock().needs_prompt_report(now)) {
+                return;
             }
         }
     }
