@@ -8,6 +8,7 @@
 mod branches;
 mod fault_record;
 mod history;
+mod tokens;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -17,7 +18,8 @@ use fault_record::MAX_TIMER_DELAY;
 pub use fault_record::{BACKPRESSURE_TIMEOUT, ClientHostId, FaultRecord, is_transient};
 pub use history::check_history;
 use pagefork_protocol::{quota::Rate, retention::TimelineLink, tenant::Position};
-use pagefork_types::{Error, ErrorCode, Lsn, TenantId, TimelineId, Timestamp};
+use pagefork_types::{Error, ErrorCode, Lsn, TenantId, TimelineId, Timestamp, TokenId};
+pub use tokens::TokenModel;
 
 /// Identifies a commit attempt within a simulation. 0 is the empty database.
 pub type Tag = u64;
@@ -49,8 +51,10 @@ pub struct TenantModel {
     pub deletions: Vec<TenantDeletion>,
     pub timelines: BTreeMap<TimelineId, TimelineModel>,
     pub bindings: Vec<Binding>,
+    pub tokens: BTreeMap<TokenId, TokenModel>,
     pub attempts: BTreeMap<Tag, CommitAttempt>,
     pub lookups: Vec<Lookup>,
+    pub lock_requests: Vec<LockRequest>,
     pub failed_reads: Vec<FailedRead>,
     /// Each request to the catalog with a definite response, and whether it found the tenant.
     pub accesses: Vec<(Interval, bool)>,
@@ -76,6 +80,9 @@ pub struct TimelineModel {
 pub struct CommitAttempt {
     pub timeline_id: TimelineId,
     pub base_lsn: Lsn,
+    pub base_tag: Tag,
+    /// If set, the commit with `base_tag` may be unacknowledged, and follow `base_lsn`.
+    pub is_speculative: bool,
     /// When the writer resolved the branch's name.
     pub lookup: Interval,
     pub pages: Pages,
@@ -83,6 +90,13 @@ pub struct CommitAttempt {
     pub interval: Interval,
     /// `None` while the outcome is unknown.
     pub result: Option<Result<Lsn, Error>>,
+}
+
+/// A request for a branch lock that precedes its transaction.
+pub struct LockRequest {
+    pub interval: Interval,
+    /// Of the head at which the lock was granted. `None` if the request failed.
+    pub head_tag: Option<Tag>,
 }
 
 /// The resolution of a branch name and position, by a snapshot, fork or reset.
@@ -124,8 +138,10 @@ impl TenantModel {
             deletions: Vec::new(),
             timelines: BTreeMap::new(),
             bindings: Vec::new(),
+            tokens: BTreeMap::new(),
             attempts: BTreeMap::new(),
             lookups: Vec::new(),
+            lock_requests: Vec::new(),
             failed_reads: Vec::new(),
             accesses: Vec::new(),
             purge_races: Vec::new(),
