@@ -66,6 +66,18 @@ pub async fn run_psycopg(major_version: u8) -> TestResult {
     Ok(())
 }
 
+pub async fn run_neon_driver(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let directory = format!("{TESTS_DIRECTORY}/clients");
+    run_command(&mut fixture.create_command(format!("{directory}/install.sh"))).await;
+    let mut command = fixture.create_command("/usr/bin/env");
+    command.current_dir(directory).env("DATABASE_URL", fixture.format_url(1, "main"));
+    run_command(command.args(["node", "neon-serverless.js"])).await;
+    let session = fixture.connect(0, "main").await;
+    assert_eq!(run_query(&session, "SELECT count(*) FROM notes").await, "3");
+    Ok(())
+}
+
 pub async fn run_django(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let run_django = async |url: &str, arguments: &[&str]| {

@@ -96,6 +96,7 @@ fn main() -> ExitCode {
         branches::explain_missing_installation: [15],
         clients::run_stock_tools: [15, 18],
         clients::run_psycopg: [15, 18],
+        clients::run_neon_driver: [15],
         clients::run_django: [15, 18],
         clients::cancel_through_any_node: [15, 18],
         clients::cancel_after_many_wrong_keys: [15],

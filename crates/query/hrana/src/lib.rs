@@ -31,6 +31,7 @@ mod websocket;
 use std::sync::Arc;
 
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
+pub use limits::MAX_REQUEST_BYTES;
 use pagefork_auth::{Authenticator, TokenLease};
 use pagefork_membership::{Cluster, Homes};
 use pagefork_protocol::tenant::Position;
@@ -43,6 +44,7 @@ use prometheus_client::metrics::counter::Counter;
 pub use session_url::PublicOrigin;
 use tokio::time::{self, Duration};
 use tokio_util::task::TaskTracker;
+pub use websocket::transport::{InputAccount, WebSocket, accept_handshake, open_web_socket};
 
 use crate::{
     baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
@@ -105,6 +107,11 @@ impl Service {
 pub struct HranaService(Arc<Service>);
 
 impl HranaService {
+    /// Returns the limit of the memory for requests and responses.
+    pub fn get_memory_limiter(&self) -> Arc<Limiter> {
+        self.0.memory_limiter.clone()
+    }
+
     pub fn serves_path(path: &str) -> bool {
         path.starts_with("/db/")
     }

@@ -6,6 +6,7 @@ mod console;
 mod limited_input;
 mod local_connector;
 mod node_load;
+mod postgres_http;
 mod postgres_tunnel;
 mod readiness;
 mod request_routing;
@@ -188,13 +189,19 @@ pub async fn start_query_node(
         readiness,
     };
     let routes = rest::create_router(Arc::new(state));
+    let postgres_routes = postgres_tunnel::PostgresRoutes {
+        postgres: postgres.clone(),
+        memory_limiter: hrana.get_memory_limiter(),
+    };
     diff_runner.connector.get_or_init(|| LocalConnector {
         runtime: tokio::runtime::Handle::current(),
         router: routes.clone(),
         hrana,
         postgres: postgres.clone(),
     });
-    let routes = routes.merge(postgres_tunnel::create_router(postgres.clone()));
+    let routes = routes
+        .merge(postgres_tunnel::create_router(postgres_routes.clone()))
+        .merge(postgres_http::create_router(postgres_routes));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
     Ok(QueryNode { cluster, homes, shutdown, postgres })
 }

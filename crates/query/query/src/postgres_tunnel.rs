@@ -6,49 +6,87 @@ use std::{io, net::IpAddr, sync::Arc};
 
 use axum::{
     Extension, Router,
-    extract::ws::{Message, WebSocket, WebSocketUpgrade},
+    extract::State,
+    http::{StatusCode, request::Parts},
+    response::Response,
     routing::get,
 };
 use futures_util::{SinkExt, StreamExt, TryStreamExt};
-use pagefork_hrana::{ConnectionOwner, ConnectionSlot};
+use pagefork_hrana::{
+    ConnectionOwner, ConnectionSlot, InputAccount, WebSocket, accept_handshake, open_web_socket,
+};
 use pagefork_postgres::PostgresService;
+use pagefork_sqlite::Limiter;
+use pagefork_types::TenantId;
 use tokio::{
     io::{AsyncWriteExt, DuplexStream},
     time::{self, Duration},
 };
+use tokio_tungstenite::tungstenite::Message;
 use tokio_util::io::ReaderStream;
 
 /// The path that `@neondatabase/serverless` uses.
-const PATH: &str = "/v2";
+pub(crate) const PATH: &str = "/v2";
 const BUFFER_BYTES: usize = 16 * 1024;
-/// A longer PostgreSQL message must be split.
-const MAX_MESSAGE_BYTES: usize = 64 * 1024;
 /// Pings keep proxies from closing an idle socket, and reveal a lost client.
 const PING_INTERVAL: Duration = Duration::from_secs(15);
 
-/// An extension of each upgrade request.
-#[derive(Clone, Copy)]
-pub(crate) struct ClientIp(pub IpAddr);
+/// An extension of each HTTP request that opens a PostgreSQL session.
+#[derive(Clone)]
+pub(crate) struct ClientConnection {
+    pub ip: IpAddr,
+    pub slot: Arc<ConnectionSlot>,
+}
 
-pub(crate) fn create_router(postgres: PostgresService) -> Router {
-    let accept_upgrade = async move |Extension(ClientIp(client_ip)),
-                                     Extension(slot): Extension<Arc<ConnectionSlot>>,
-                                     upgrade: WebSocketUpgrade| {
-        let serve_socket = async move |socket| {
-            let (client_stream, stream) = tokio::io::duplex(BUFFER_BYTES);
-            let set_tenant = |tenant_id| slot.set_owner(ConnectionOwner::Tenant(tenant_id));
-            // A node that requires TLS has accepted the handshake only with it.
-            let session = postgres.serve_connection(Box::new(stream), client_ip, true, set_tenant);
-            let relay = relay_messages(socket, client_stream);
-            slot.run_until_evicted(async { tokio::join!(session, relay) }).await;
+#[derive(Clone)]
+pub(crate) struct PostgresRoutes {
+    pub postgres: PostgresService,
+    pub memory_limiter: Arc<Limiter>,
+}
+
+impl PostgresRoutes {
+    /// Connects `run_client` to this node's PostgreSQL login.
+    pub async fn run_session<F: Future>(
+        &self,
+        connection: &ClientConnection,
+        handle_login: impl FnOnce(TenantId),
+        run_client: impl FnOnce(DuplexStream) -> F,
+    ) -> F::Output {
+        let (client_stream, stream) = tokio::io::duplex(BUFFER_BYTES);
+        let set_tenant = |tenant_id| {
+            connection.slot.set_owner(ConnectionOwner::Tenant(tenant_id));
+            handle_login(tenant_id);
         };
-        (upgrade.read_buffer_size(BUFFER_BYTES).write_buffer_size(0))
-            .max_write_buffer_size(MAX_MESSAGE_BYTES)
-            .max_frame_size(MAX_MESSAGE_BYTES)
-            .max_message_size(MAX_MESSAGE_BYTES)
-            .on_upgrade(serve_socket)
-    };
-    Router::new().route(PATH, get(accept_upgrade))
+        // A node that requires TLS has accepted the HTTP request only with it.
+        let session =
+            self.postgres.serve_connection(Box::new(stream), connection.ip, true, set_tenant);
+        tokio::join!(Box::pin(session), run_client(client_stream)).1
+    }
+}
+
+pub(crate) fn create_router(routes: PostgresRoutes) -> Router {
+    Router::new().route(PATH, get(accept_upgrade)).with_state(routes)
+}
+
+async fn accept_upgrade(
+    State(routes): State<PostgresRoutes>,
+    Extension(connection): Extension<ClientConnection>,
+    mut parts: Parts,
+) -> Result<Response, (StatusCode, String)> {
+    let (response, upgrade) = accept_handshake(&mut parts, &[])
+        .await
+        .map_err(|error| (StatusCode::BAD_REQUEST, error.message))?;
+    tokio::spawn(async move {
+        let Ok(stream) = upgrade.await else { return };
+        let account = Arc::<InputAccount>::default();
+        let socket = open_web_socket(stream, account.clone()).await;
+        let set_permit =
+            |tenant_id| account.set_permit(routes.memory_limiter.create_empty_permit(tenant_id));
+        let session =
+            routes.run_session(&connection, set_permit, |stream| relay_messages(socket, stream));
+        connection.slot.run_until_evicted(session).await;
+    });
+    Ok(response)
 }
 
 /// Returns when either side has closed.

@@ -40,7 +40,8 @@ use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
 
 use crate::{
     limited_input::{HeaderAllowance, LimitedInput},
-    postgres_tunnel::ClientIp,
+    postgres_http,
+    postgres_tunnel::{self, ClientConnection},
     request_routing::route_request,
     shutdown::ShutdownState,
     timeout_body::TimeoutBody,
@@ -219,7 +220,9 @@ async fn serve_connection(
         request.headers_mut().entry(header::HOST).or_insert_with(|| local_host.clone());
         if request.headers().contains_key(header::UPGRADE) {
             request.extensions_mut().insert(slot.clone());
-            request.extensions_mut().insert(ClientIp(client_ip));
+        }
+        if matches!(request.uri().path(), postgres_http::PATH | postgres_tunnel::PATH) {
+            request.extensions_mut().insert(ClientConnection { ip: client_ip, slot: slot.clone() });
         }
         let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIMEOUT, body)));
         async move {

@@ -10,7 +10,7 @@ mod message;
 mod responder;
 mod round_trip;
 mod tasks;
-mod transport;
+pub mod transport;
 
 use std::{io, sync::Arc};
 

@@ -1,0 +1,65 @@
+// Runs @neondatabase/serverless over HTTP and WebSocket on DATABASE_URL, and compares it with pg over TCP.
+
+import assert from "node:assert/strict";
+import { neon, neonConfig, Pool } from "@neondatabase/serverless";
+import pg from "pg";
+import WebSocket from "ws";
+
+neonConfig.fetchEndpoint = (host, port) => `http://${host}:${port}/sql`;
+neonConfig.wsProxy = (host, port) => `${host}:${port}/v2`;
+neonConfig.pipelineConnect = false;
+neonConfig.useSecureWebSocket = false;
+neonConfig.webSocketConstructor = WebSocket;
+
+function formatUrl(password, userSuffix = "") {
+  const url = new URL(process.env.DATABASE_URL);
+  return Object.assign(url, { password, username: url.username + userSuffix }).href;
+}
+
+const connectionString = formatUrl(process.env.PGPASSWORD);
+const sql = neon(connectionString);
+const pools = [new pg.Pool({ connectionString }), new Pool({ connectionString })];
+await sql`CREATE TABLE notes (id integer PRIMARY KEY DEFERRABLE INITIALLY DEFERRED, body text)`;
+await sql`INSERT INTO notes VALUES (1, ${'é"\u0001'}), (2, ${null})`;
+
+const summarizeResult = ({ command, rowCount, rows, fields }) =>
+  JSON.stringify([command, rowCount, rows, fields.map((it) => [it.name, it.dataTypeID])]);
+for (const [text, parameters] of [
+  ["SELECT * FROM notes ORDER BY id"],
+  ["UPDATE notes SET body = body"],
+  ["SHOW DateStyle"],
+  [
+    "SELECT $1::bytea a, $2::jsonb b, $3::int[] c, $4::timestamptz d, $5::bool e",
+    [Buffer.of(0, 255), { a: 1 }, [1, 2], new Date(5), true],
+  ],
+  ["SELECT $1::text", ["x".repeat(2_000_000)]],
+  ["SELECT generate_series(1, 20000)"],
+]) {
+  const expected = summarizeResult(await pools[0].query(text, parameters));
+  assert.ok(summarizeResult(await pools[1].query(text, parameters)) === expected, text);
+  const result = await sql.query(text, parameters, { fullResults: true });
+  assert.ok(summarizeResult(result) === expected, text);
+}
+
+const insertNote = (id) => sql`INSERT INTO notes VALUES (${id})`;
+await assert.rejects(insertNote(1).then(), { code: "23505", constraint: "notes_pkey" });
+await assert.rejects(sql.transaction([insertNote(4), insertNote(1)]), { code: "23505" });
+await assert.rejects(sql.transaction([insertNote(4)], { readOnly: true }), { code: "25006" });
+const oversizedInsert = sql`INSERT INTO notes VALUES (4) RETURNING repeat('x', 60000000)`;
+await assert.rejects(oversizedInsert.then(), /bytes of requests/);
+const [, [{ transaction_isolation }]] = await sql.transaction(
+  [insertNote(3), sql`SHOW transaction_isolation`],
+  { isolationLevel: "Serializable" },
+);
+assert.equal(transaction_isolation, "serializable");
+await sql`VACUUM notes`;
+
+await sql`CREATE ROLE app LOGIN PASSWORD 'secret'`;
+const roleUrl = formatUrl("secret", "~~app");
+pools.push(new Pool({ connectionString: roleUrl }));
+assert.deepEqual(await neon(roleUrl)`SELECT session_user`, [{ session_user: "app" }]);
+assert.deepEqual((await pools[2].query("SELECT session_user")).rows, [{ session_user: "app" }]);
+for (const userSuffix of ["", "~~app"]) {
+  await assert.rejects(neon(formatUrl("wrong", userSuffix))`SELECT 1`.then(), { code: "28P01" });
+}
+await Promise.all(pools.map((pool) => pool.end()));
