@@ -9,6 +9,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Checking a backup against its source, at a cost that follows change](decisions/backup-digests.md)
 - [Backups](decisions/backup.md)
 - [Repairing many small segments](decisions/batched-repair.md)
+- [Batches and pacing](decisions/batches-and-pacing.md)
 - [How the branch job checks every answer](decisions/benchmark-model.md)
 - [Branch ownership](decisions/branch-ownership.md)
 - [Bulk work beside quiet requests, and overload](decisions/bulk-interference.md)

@@ -1,26 +1,37 @@
 //! Chooses the interval at which query nodes send batches to a busy leader.
 //!
-//! A leader's cost follows its packets, so the interval grows with the number of nodes that send records.
-//! Reads do not count, because an interval slows clients that each wait for their previous read.
+//! An interval adds latency, so it grows with the delay that tasks already have on this node. Its bound grows
+//! with the number of nodes that send records, because a leader's cost follows its packets. Reads do not
+//! count, because an interval slows clients that each wait for their previous read.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::batch::BatchSchedule;
 use pagefork_types::PartitionId;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::Instant;
+use tokio::time::{self, Instant};
 
 use crate::config::LogConfig;
 
 const WINDOW_DURATION: Duration = Duration::from_millis(250);
 /// Timers have a resolution of 1 ms, so senders cannot keep a shorter common interval.
 const MIN_INTERVAL: Duration = Duration::from_millis(3);
-const MAX_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_INTERVAL: Duration = Duration::from_millis(20);
+const INTERVAL_PER_SCHEDULING_DELAY: u32 = 8;
+const PROBE_INTERVAL: Duration = Duration::from_millis(7);
+const PROBES_PER_WINDOW: u32 = 20;
+/// A timer is this late on an idle node.
+const TIMER_SLACK: Duration = Duration::from_micros(1250);
+/// Bounds the weight of a single stall.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(8);
 
 pub(crate) struct BatchPacing {
     interval_per_sender: Duration,
     min_records_per_second: f64,
+    min_scheduling_delay: Duration,
+    /// A moving average, which is measured only while a partition could get a schedule.
+    scheduling_delay: Arc<Mutex<Duration>>,
     start_time: Instant,
     windows: Mutex<FxHashMap<PartitionId, LoadWindow>>,
 }
@@ -44,6 +55,8 @@ impl BatchPacing {
         Self {
             interval_per_sender: config.batch_interval_per_sender / worker_count as u32,
             min_records_per_second: config.min_paced_records_per_second.into(),
+            min_scheduling_delay: config.min_scheduling_delay,
+            scheduling_delay: Arc::default(),
             start_time: Instant::now(),
             windows: Mutex::default(),
         }
@@ -63,10 +76,16 @@ impl BatchPacing {
         if duration >= WINDOW_DURATION {
             let is_busy =
                 window.record_count as f64 >= self.min_records_per_second * duration.as_secs_f64();
-            let interval =
+            let max_interval =
                 self.interval_per_sender * window.sender_ids.len().saturating_sub(1) as u32;
-            let is_paced = is_busy && interval >= MIN_INTERVAL;
-            *window = LoadWindow::new(now, is_paced.then_some(interval.min(MAX_INTERVAL)));
+            if is_busy && max_interval >= MIN_INTERVAL {
+                tokio::spawn(measure_scheduling_delay(self.scheduling_delay.clone()));
+            }
+            let delay = self.min_scheduling_delay.max(*self.scheduling_delay.lock());
+            let interval =
+                (delay * INTERVAL_PER_SCHEDULING_DELAY).min(max_interval).min(MAX_INTERVAL);
+            *window =
+                LoadWindow::new(now, (is_busy && interval >= MIN_INTERVAL).then_some(interval));
         }
         if record_count > 0 {
             window.record_count += record_count;
@@ -81,15 +100,29 @@ impl BatchPacing {
     }
 }
 
+/// Unlike the process's CPU time, the lateness of timers includes the kernel's work and stolen time.
+async fn measure_scheduling_delay(average_delay: Arc<Mutex<Duration>>) {
+    let mut total_delay = Duration::ZERO;
+    for _ in 0..PROBES_PER_WINDOW {
+        let deadline = Instant::now() + PROBE_INTERVAL;
+        time::sleep_until(deadline).await;
+        total_delay += deadline.elapsed().min(MAX_PROBE_DELAY);
+    }
+    let delay = (total_delay / PROBES_PER_WINDOW).saturating_sub(TIMER_SLACK);
+    let mut average_delay = average_delay.lock();
+    *average_delay = (*average_delay * 3 + delay) / 4;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn pace_only_many_senders_of_many_records() {
-        let compute_interval_millis = |worker_count, sender_count, record_count| {
-            let (pacing, now) =
-                (BatchPacing::new(&LogConfig::default(), worker_count), Instant::now());
+    #[tokio::test]
+    async fn pace_only_many_senders_of_many_records_on_a_delayed_node() {
+        let compute_interval_millis = |worker_count, sender_count, record_count, delay_millis| {
+            let min_scheduling_delay = Duration::from_millis(delay_millis);
+            let config = LogConfig { min_scheduling_delay, ..LogConfig::default() };
+            let (pacing, now) = (BatchPacing::new(&config, worker_count), Instant::now());
             for sender_id in 0..sender_count {
                 assert_eq!(pacing.record_batch(PartitionId(1), sender_id, record_count, now), None);
             }
@@ -97,10 +130,12 @@ mod tests {
             assert_eq!(pacing.record_batch(PartitionId(1), 0, 0, now + WINDOW_DURATION * 2), None);
             interval.map(|interval| interval.as_millis())
         };
-        assert_eq!(compute_interval_millis(1, 3, 10_000), None);
-        assert_eq!(compute_interval_millis(1, 25, 1), None);
-        assert_eq!(compute_interval_millis(1, 6, 100), Some(5));
-        assert_eq!(compute_interval_millis(1, 25, 100), Some(10));
-        assert_eq!(compute_interval_millis(4, 25, 100), Some(6));
+        assert_eq!(compute_interval_millis(1, 2, 10_000, 5), None);
+        assert_eq!(compute_interval_millis(1, 25, 1, 5), None);
+        assert_eq!(compute_interval_millis(1, 25, 100, 0), None);
+        assert_eq!(compute_interval_millis(1, 25, 100, 1), Some(8));
+        assert_eq!(compute_interval_millis(1, 6, 100, 5), Some(10));
+        assert_eq!(compute_interval_millis(1, 25, 100, 5), Some(20));
+        assert_eq!(compute_interval_millis(4, 25, 100, 5), Some(12));
     }
 }

@@ -63,6 +63,7 @@ pub fn create_log_config(scenario: &Scenario, random: &mut SeededRandom) -> LogC
         max_new_timeline_count: choose_value(&[1, 4, 1000], random),
         batch_interval_per_sender: choose_duration(&[1, 3, 10], random),
         min_paced_records_per_second: 0,
+        min_scheduling_delay: choose_duration(&[0, 1, 3], random),
         checks_invariants: true,
         ..LogConfig::default()
     }

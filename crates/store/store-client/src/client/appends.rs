@@ -116,12 +116,16 @@ impl Client {
         let partition_id = request.tenant_id.get_partition_id();
         let is_bulk = request.record.get_page_bytes() > Some(MAX_SMALL_RECORD_BYTES);
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
+        // A staged commit waits for a second entry, which would delay the rest of its batch.
+        let is_staged = request.record.list_commits().any(|commit| commit.stage_id.is_some());
         match append {
             _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
                 let request = TakeOwnership(request.clone());
                 Box::pin(cluster.call_partition(partition_id, &request, attempts)).await
             }
-            _ if may_join_batch && !is_bulk => self.append_in_batch(append.clone()).await,
+            _ if may_join_batch && !is_bulk && !is_staged => {
+                self.append_in_batch(append.clone()).await
+            }
             Append::Record(request) => {
                 Box::pin(cluster.call_partition(partition_id, request, attempts)).await
             }

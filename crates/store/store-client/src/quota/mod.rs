@@ -43,8 +43,9 @@ const FIRST_GRANT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_STAGING_BYTES: u64 = 4 << 20;
 /// A tenant is near a rate limit once its unreported use exceeds this part of one second's local share.
 const PROMPT_REPORT_SHARE_DIVISOR: u64 = 8;
-/// This many unreported bytes can change the storage state or the write limit, which only a grant carries.
-const PROMPT_REPORT_WRITE_BYTES: u64 = 256 << 10;
+/// This much unreported use, in the order of `Rate::ALL`, is reported promptly under any limit. Only a grant
+/// reveals a lowered quota, a new storage state or a write limit.
+const PROMPT_REPORT_COSTS: PerRate<u64> = PerRate([400, 256 << 10, 50, 100_000]);
 
 /// One tenant's quota on this node. Clones share their state.
 #[derive(Clone)]
@@ -79,17 +80,17 @@ struct QuotaState {
 }
 
 impl QuotaState {
-    /// Returns whether the tenant is near a limit, where a late report would make the limit inexact.
+    /// Returns whether the tenant is busy or near a limit, where a late report would make a limit inexact.
     fn needs_prompt_report(&mut self, now: Instant) -> bool {
         let used = self.unreported_usage.used;
         self.has_storage_write_limit
             || self.storage_state != StorageState::WithinQuota
             || !self.connections.has_spares()
             || self.unreported_usage.refusal_count > 0
-            || used[Rate::WriteBytes] >= PROMPT_REPORT_WRITE_BYTES
             || Rate::ALL.into_iter().any(|rate| {
                 let bucket = &mut self.buckets[rate];
-                used[rate] > bucket.get_rate() / PROMPT_REPORT_SHARE_DIVISOR
+                used[rate]
+                    > PROMPT_REPORT_COSTS[rate].min(bucket.get_rate() / PROMPT_REPORT_SHARE_DIVISOR)
                     || bucket.get_balance(now) < bucket.get_rate() as f64 / 2.0
             })
     }

@@ -26,7 +26,9 @@ const FAULT_DURATION: Duration = Duration::from_millis(1200);
 /// hosts of the log nodes and of the senders. Returns the longest fork that ended after the warm-up.
 fn run_forks_and_lookups(inject_fault: impl AsyncFn(&Simulation, &[Host], &[Host])) -> Duration {
     run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start(&simulation).await;
+        let set_delay =
+            |node: &mut TestNode| node.log_config.min_scheduling_delay = Duration::from_micros(625);
+        let cluster = TestCluster::start_with_configuration(&simulation, set_delay).await;
         let tenant = TestTenant::create(&cluster, 1).await;
         let nodes = Vec::from_iter(
             (1..=SENDER_COUNT).map(|index| TestNode::new(&simulation, NodeRole::Query, index)),

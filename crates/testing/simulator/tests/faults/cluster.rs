@@ -27,6 +27,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct TestNode {
     pub host: Host,
     pub config: NodeConfig,
+    pub log_config: LogConfig,
 }
 
 impl TestNode {
@@ -46,12 +47,13 @@ impl TestNode {
             memory_budget_bytes: 64 << 20,
             isolation: Default::default(),
         };
-        Self { host: simulation.add_host(&name), config }
+        Self { host: simulation.add_host(&name), config, log_config: LogConfig::default() }
     }
 
     /// A query node only joins the cluster.
     pub fn start_process(&self) -> tokio::task::JoinHandle<Cluster> {
         let (environment, config) = (self.host.start_process(), self.config.clone());
+        let log_config = self.log_config.clone();
         self.host.spawn_task(async move {
             let listener = environment.network.listen(&config.descriptor.address).await.unwrap();
             let role = config.descriptor.role;
@@ -61,7 +63,7 @@ impl TestNode {
             } else {
                 start_node(environment, listener, config, async move |context, router| {
                     if role == NodeRole::Log {
-                        start_log_node(context.clone(), LogConfig::default(), router).await?;
+                        start_log_node(context.clone(), log_config, router).await?;
                     } else if role == NodeRole::Storage {
                         start_storage_node(context.clone(), StorageConfig::default(), router)
                             .await?;
@@ -97,9 +99,17 @@ impl TestCluster {
 
     /// `isolation` applies to every node but the query node.
     pub async fn start_with_isolation(simulation: &Simulation, isolation: Isolation) -> Self {
+        Self::start_with_configuration(simulation, |node| node.config.isolation = isolation).await
+    }
+
+    /// `configure_node` is called for every node but the query node.
+    pub async fn start_with_configuration(
+        simulation: &Simulation,
+        configure_node: impl Fn(&mut TestNode),
+    ) -> Self {
         let create_node = |role, index| {
             let mut node = TestNode::new(simulation, role, index);
-            node.config.isolation = isolation;
+            configure_node(&mut node);
             node
         };
         let [controllers, log_nodes, storage_nodes] =
