@@ -41,6 +41,7 @@ define_request!(270, FindOwner => OwnerInfo);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OwnerInfo {
+    pub branch_name: String,
     /// The branch's head.
     pub snapshot: SnapshotInfo,
     pub owner: Option<BranchOwner>,

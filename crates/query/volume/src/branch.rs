@@ -11,7 +11,7 @@ use pagefork_pagefs::{
     FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource, Transaction,
 };
 use pagefork_protocol::ownership::OwnershipClaim;
-use pagefork_store_client::{Client, Snapshot, TenantQuota};
+use pagefork_store_client::{Client, OwnerWriter, Snapshot, TenantQuota};
 use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -39,6 +39,8 @@ pub(crate) struct Branch {
     pub gid: u32,
     pub state: Mutex<BranchState>,
     pub commits: Commits,
+    /// Held while a commit record is in flight, because each is built on the one before.
+    pub writer: tokio::sync::Mutex<OwnerWriter<Domain>>,
     pub backends: ClientBackends,
     /// Held during an ownership check, so that concurrent callers share the next one.
     pub check_lock: tokio::sync::Mutex<()>,
@@ -102,11 +104,13 @@ impl Branch {
     pub fn new(
         client: Client,
         claim: OwnershipClaim,
+        branch_name: String,
         user: (u32, u32),
         state: BranchState,
     ) -> Self {
         let quota = client.get_tenant_quota(claim.tenant_id);
         Self {
+            writer: OwnerWriter::new(client.clone(), claim, branch_name).into(),
             cpu_meter: CpuMeter::new(quota.clone()),
             quota,
             client,

@@ -12,8 +12,6 @@ use crate::branch_state::BranchState;
 pub(crate) struct Commits {
     pub wal: CommitQueue,
     pub data: CommitQueue,
-    /// Held while a commit record is in flight, because each is built on the one before.
-    pub head_lock: tokio::sync::Mutex<()>,
     /// Whether a commit record must reach the log before its token's last confirmation expires.
     pub is_urgent: watch::Sender<bool>,
 }

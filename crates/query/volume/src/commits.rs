@@ -145,8 +145,6 @@ impl Branch {
             if changes.pages.is_empty() {
                 self.state.lock().file_system.release_changes(domain);
             } else {
-                // An attempt resends its record while the outcome is unknown. If it was applied and still
-                // fails, the next one fails with `HeadMoved`.
                 let commit = self.retry_or_fence(|| {
                     delay_restaging(
                         domain,
@@ -176,7 +174,7 @@ impl Branch {
         let is_urgent = self.commits.is_urgent.subscribe();
         let mut builder = build_commit(base, &changes.pages, is_urgent, record_progress).await?;
 
-        let _head_guard = self.commits.head_lock.lock().await;
+        let mut writer = self.writer.lock().await;
         // Only the other domain has committed meanwhile, and the domains share no page.
         let (base, engine_tag) = {
             let state = self.state.lock();
@@ -196,7 +194,7 @@ impl Branch {
         let attributes = TimelineAttributes { page_count: PageNumber::MAX, engine_tag };
         builder.replace_base(base);
         let start_time = Instant::now();
-        let head = builder.commit(attributes, None).await?;
+        let head = writer.commit_change(domain, builder, attributes).await?;
 
         let state = &mut *self.state.lock();
         state.head.snapshot = head;

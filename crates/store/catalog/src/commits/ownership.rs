@@ -105,7 +105,13 @@ impl Catalog {
         let timeline = &tenant.timelines.get_unpacked()[&snapshot.timeline.id];
         let owner = timeline.get_owner().cloned();
         let is_throwaway = timeline.branch.as_ref().is_some_and(|it| it.state.is_throwaway());
-        Ok(OwnerInfo { snapshot, owner, owner_lease: NodeLeaseState::Expired, is_throwaway })
+        Ok(OwnerInfo {
+            branch_name: request.branch,
+            snapshot,
+            owner,
+            owner_lease: NodeLeaseState::Expired,
+            is_throwaway,
+        })
     }
 
     /// Returns the address of the timeline's owner, if that has the epoch of `claim`.

@@ -5,11 +5,14 @@ use std::{slice, thread, time::Duration};
 use pagefork_protocol::{
     cluster::NodeRole,
     ownership::{NODE_LEASE_DURATION, NodeLeaseState, OwnershipClaim},
-    record::Record,
+    record::{MIN_GENERATION_DURATION, Record},
+    tenant::Principal,
 };
 use pagefork_simulated_platform::{Host, SeededRandom, Simulation, run_simulation};
-use pagefork_store_client::{BranchAddress, Client, CommitBuilder, NodeLease, Snapshot};
-use pagefork_types::ErrorCode;
+use pagefork_store_client::{
+    BranchAddress, Client, CommitBuilder, NodeLease, OwnerWriter, Snapshot,
+};
+use pagefork_types::{ErrorCode, Lsn};
 use rand::{Rng, SeedableRng};
 use tokio::{task::JoinHandle, time};
 
@@ -201,6 +204,57 @@ fn report_a_deletion_to_the_owner_even_across_a_leader_change() {
             time::timeout(NODE_LEASE_DURATION, watch).await.unwrap().unwrap();
         });
     });
+}
+
+/// The owner is paused during a commit, until the log has forgotten that request.
+#[test]
+fn recognize_the_owners_commit_after_a_long_pause() {
+    for is_taken_over in [false, true] {
+        run_simulation(0, async |simulation| {
+            let (_cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+            let (base, _lease) = owner.take_ownership(&branch).await.unwrap();
+            let (tenant_id, info) = (branch.tenant_id, *base.get_info());
+            let claim =
+                OwnershipClaim { tenant_id, timeline_id: info.timeline.id, epoch: info.lsn };
+            let mut writer = OwnerWriter::new(owner.client.clone(), claim, branch.name.clone());
+            let attempts = owner.host.spawn_task(async move {
+                let mut results = Vec::new();
+                for change_id in [1, 2, 1] {
+                    let builder = CommitBuilder::new(base.clone(), Principal::Admin, Vec::new());
+                    let result = writer.commit_change(change_id, builder, info.attributes).await;
+                    results
+                        .push(result.map(|head| head.get_info().lsn).map_err(|error| error.code));
+                }
+                results
+            });
+            time::sleep(Duration::from_millis(1)).await;
+            owner.host.pause_process();
+            for _ in 0..3 {
+                time::sleep(MIN_GENERATION_DURATION + Duration::from_secs(1)).await;
+                // Any record lets the log forget its idle clients.
+                let (client, invalid_claim) =
+                    (other_node.client.clone(), OwnershipClaim { epoch: Lsn(0), ..claim });
+                other_node
+                    .host
+                    .spawn_task(async move { client.release_ownership(invalid_claim).await })
+                    .await
+                    .unwrap()
+                    .unwrap();
+            }
+            let commit_lsn = other_node.client.find_owner(&branch).await.unwrap().snapshot.lsn;
+            assert!(commit_lsn > info.lsn);
+            if is_taken_over {
+                other_node.take_ownership(&branch).await.unwrap();
+            }
+            owner.host.resume_process();
+            let last_result =
+                if is_taken_over { Err(ErrorCode::HeadMoved) } else { Ok(commit_lsn) };
+            assert_eq!(
+                attempts.await.unwrap(),
+                [Err(ErrorCode::OutcomeUnknown), Err(ErrorCode::Unavailable), last_result]
+            );
+        });
+    }
 }
 
 /// The node answers pings, but the log cannot move a segment to it.
