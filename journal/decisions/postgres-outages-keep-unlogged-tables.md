@@ -11,13 +11,17 @@ its unlogged tables. Three such errors were not final.
 
 A longer stage timeout lost, because it would only move the limit. The catalog's error is unchanged, because it is stored as a request's outcome.
 
+## A pause of over ten minutes
+
+The log forgets an outcome after some generations of client sessions. An owner that was paused for that long, with an applied but unacknowledged commit, got `HeadMoved` from its
+repetition and restarted. Keeping outcomes longer would only move the limit. Instead, `OwnerWriter` sends no other change while one has an unknown outcome. Only the owner commits to its
+branch, so a head that has moved under a claim that is still valid is that change. `recognize_the_owners_commit_after_a_long_pause` simulates it, with and without a takeover.
+
 ## What remains
 
 A commit whose token is *revoked* while it is held is still discarded with its instance. WAL cannot omit a record, so the choice is between the
 unlogged rows and the promise that a revoked token stops writing. Keeping the unlogged files through the recovery is no remedy:
 their rows name transaction IDs that the discarded WAL never recorded, and which the server would assign again.
-
-The log forgets an outcome after some generations of client sessions. An owner that is paused for that long, with an applied but unacknowledged commit, still restarts.
 
 ## Tests
 
