@@ -9,6 +9,7 @@ mod branches;
 mod bulk_purge;
 mod changed_pages;
 mod cluster_metrics;
+mod diff;
 mod error;
 mod history;
 mod idempotency;
@@ -35,7 +36,6 @@ use std::sync::{Arc, LazyLock};
 
 use axum::{
     Router,
-    extract::Request,
     http::{Method, StatusCode, Uri, header},
     middleware,
     response::IntoResponse,
@@ -61,8 +61,9 @@ use utoipa_axum::{
     routes,
 };
 
+pub use self::diff::{DiffFunction, DiffJob, DiffResult};
 use self::error::RestError;
-pub(crate) use self::{audit_queue::AuditQueue, routing::get_published_url};
+pub(crate) use self::{audit_queue::AuditQueue, diff::DiffRunner, routing::get_published_url};
 use crate::{console, readiness::Readiness};
 
 pub(crate) struct RestState {
@@ -73,6 +74,7 @@ pub(crate) struct RestState {
     pub client: Client,
     pub authenticator: Authenticator,
     pub audit_queue: Arc<AuditQueue>,
+    pub diff_runner: Arc<DiffRunner>,
     pub engine: SqliteEngine,
     pub postgres: PostgresService,
     /// Without a trailing slash.
@@ -118,6 +120,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::read_page))
         .routes(routes!(transfer::import_database, transfer::export_database))
         .routes(routes!(history::list_history))
+        .routes(routes!(diff::diff_branch))
         .routes(routes!(changed_pages::list_changed_pages))
         .routes(routes!(nodes::get_cluster_status))
         .routes(routes!(nodes::drain_node, nodes::cancel_drain))
@@ -137,19 +140,6 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
         .with_state(state)
-}
-
-/// A path can have `~` for the `/` of a branch name, because a proxy that removes a prefix decodes `%2F`.
-pub(crate) fn expand_slash_substitutes(mut request: Request) -> Request {
-    let (path, query) = (request.uri().path(), request.uri().query());
-    if path.starts_with("/v1/tenants/") && path.contains('~') {
-        let query = query.map(|query| format!("?{query}")).unwrap_or_default();
-        // A path that becomes too long keeps its `~`, which no valid name has.
-        if let Ok(uri) = (path.replace('~', "%2F") + &query).parse() {
-            *request.uri_mut() = uri;
-        }
-    }
-    request
 }
 
 /// Get this document
