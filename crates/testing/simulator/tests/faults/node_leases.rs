@@ -211,12 +211,20 @@ fn report_a_deletion_to_the_owner_even_across_a_leader_change() {
 fn recognize_the_owners_commit_after_a_long_pause() {
     for is_taken_over in [false, true] {
         run_simulation(0, async |simulation| {
-            let (_cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+            let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
             let (base, _lease) = owner.take_ownership(&branch).await.unwrap();
             let (tenant_id, info) = (branch.tenant_id, *base.get_info());
             let claim =
                 OwnershipClaim { tenant_id, timeline_id: info.timeline.id, epoch: info.lsn };
             let mut writer = OwnerWriter::new(owner.client.clone(), claim, branch.name.clone());
+            // The first commit fetches the write quota.
+            let commit = CommitBuilder::new(base, Principal::Admin, Vec::new())
+                .commit(info.attributes, None);
+            let base = owner.host.spawn_task(commit).await.unwrap().unwrap();
+            let info = *base.get_info();
+            list_hosts(&cluster.log_nodes)
+                .iter()
+                .for_each(|host| simulation.block_link(host, &owner.host));
             let attempts = owner.host.spawn_task(async move {
                 let mut results = Vec::new();
                 for change_id in [1, 2, 1] {
@@ -227,8 +235,11 @@ fn recognize_the_owners_commit_after_a_long_pause() {
                 }
                 results
             });
-            time::sleep(Duration::from_millis(1)).await;
+            time::sleep(Duration::from_millis(100)).await;
             owner.host.pause_process();
+            simulation.heal_network();
+            let commit_lsn = other_node.client.find_owner(&branch).await.unwrap().snapshot.lsn;
+            assert!(commit_lsn > info.lsn);
             for _ in 0..3 {
                 time::sleep(MIN_GENERATION_DURATION + Duration::from_secs(1)).await;
                 // Any record lets the log forget its idle clients.
@@ -241,8 +252,6 @@ fn recognize_the_owners_commit_after_a_long_pause() {
                     .unwrap()
                     .unwrap();
             }
-            let commit_lsn = other_node.client.find_owner(&branch).await.unwrap().snapshot.lsn;
-            assert!(commit_lsn > info.lsn);
             if is_taken_over {
                 other_node.take_ownership(&branch).await.unwrap();
             }
