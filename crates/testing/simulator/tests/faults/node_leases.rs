@@ -237,6 +237,7 @@ fn recognize_the_owners_commit_after_a_long_pause() {
             });
             time::sleep(Duration::from_millis(100)).await;
             owner.host.pause_process();
+            simulation.reset_connections(&owner.host);
             simulation.heal_network();
             let commit_lsn = other_node.client.find_owner(&branch).await.unwrap().snapshot.lsn;
             assert!(commit_lsn > info.lsn);
