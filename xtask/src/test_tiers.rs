@@ -1,13 +1,18 @@
 //! Selects the tests of a tier, and reports those that were skipped.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{BufRead, BufReader},
     process::{Command, Stdio},
+    sync::Mutex,
+    thread,
 };
 
 use anyhow::{Result, ensure};
+use cargo_metadata::MetadataCommand;
 
+/// One test executable leaves a larger machine idle while it waits for its slowest tests.
+const CORES_PER_EXECUTABLE: usize = 16;
 /// The test executables that start no cluster of processes and run no long simulation.
 const FAST_TARGETS: [&str; 9] = [
     "token_leases",
@@ -44,34 +49,73 @@ pub enum Tier {
     Long,
 }
 
-pub fn run_tier(tier: Tier) -> Result<()> {
+fn create_test_command(targets: &[String]) -> Command {
     let mut command = Command::new(env!("CARGO"));
-    command.args(["test", "--locked", "--workspace", "--no-fail-fast"]);
+    command.args(["test", "--locked", "--workspace", "--no-fail-fast"]).args(targets);
+    command
+}
+
+/// Returns the arguments that select the tier's test executables.
+fn list_targets(tier: Tier) -> Result<Vec<String>> {
+    let metadata = MetadataCommand::new().no_deps().exec()?;
+    let targets = metadata.packages.iter().flat_map(|package| &package.targets);
+    let names: BTreeSet<&str> = match tier {
+        Tier::Fast => FAST_TARGETS.into(),
+        // The `libtest-mimic` executables accept only one name filter.
+        Tier::Long => ["large_cluster"].into(),
+        Tier::Standard | Tier::All => {
+            targets.filter(|it| it.is_test()).map(|it| &*it.name).collect()
+        }
+    };
+    let tests = names.into_iter().map(|name| format!("--test={name}"));
+    Ok(["--lib", "--bins"].map(String::from).into_iter().chain(tests).collect())
+}
+
+/// Returns whether every test passed.
+fn run_target(tier: Tier, target: String, report: &Mutex<Report>) -> Result<bool> {
+    let mut command = create_test_command(std::slice::from_ref(&target));
+    command.arg("--");
     match tier {
-        Tier::Fast => command
-            .args(["--lib", "--bins"])
-            .args(FAST_TARGETS.map(|name| format!("--test={name}")))
-            .arg("--")
-            .args(SLOW_TESTS.map(|name| format!("--skip={name}"))),
+        Tier::Fast => command.args(SLOW_TESTS.map(|name| format!("--skip={name}"))),
         Tier::Standard => &mut command,
         Tier::All => command
             .env("PAGEFORK_REQUIRE_ALL_TESTS", "1")
-            .args(["--", "--include-ignored"])
+            .arg("--include-ignored")
             .args(LONG_TESTS.map(|name| format!("--skip={name}"))),
-        // The `libtest-mimic` executables accept only one name filter.
-        Tier::Long => {
-            command.args(["--lib", "--test=large_cluster", "--", "--ignored"]).args(LONG_TESTS)
-        }
+        Tier::Long => command.arg("--ignored").args(LONG_TESTS),
     };
     let mut process = command.stdout(Stdio::piped()).spawn()?;
-    let mut report = Report::default();
     for line in BufReader::new(process.stdout.take().expect("stdout is piped")).split(b'\n') {
         let line = String::from_utf8_lossy(&line?).into_owned();
         println!("{line}");
-        report.record_line(&line);
+        report.lock().expect("no thread panics").record_line(&line);
     }
+    Ok(process.wait()?.success())
+}
+
+pub fn run_tier(tier: Tier) -> Result<()> {
+    let mut targets = list_targets(tier)?;
+    let has_all_targets = matches!(tier, Tier::Standard | Tier::All);
+    // Without a selection, Cargo also builds the examples, which some tests run.
+    let mut build = create_test_command(if has_all_targets { &[] } else { &targets });
+    ensure!(build.arg("--no-run").status()?.success(), "the tests do not compile");
+    targets.extend(has_all_targets.then(|| "--doc".to_owned()));
+
+    let (targets, report) = (Mutex::new(targets.into_iter()), Mutex::default());
+    let take_target = || targets.lock().expect("no thread panics").next();
+    let run_targets = || {
+        std::iter::from_fn(take_target).try_fold(true, |has_passed, target| {
+            anyhow::Ok(run_target(tier, target, &report)? && has_passed)
+        })
+    };
+    let worker_count = thread::available_parallelism()?.get().div_ceil(CORES_PER_EXECUTABLE);
+    let results: Vec<bool> = thread::scope(|scope| {
+        let workers = Vec::from_iter((0..worker_count).map(|_| scope.spawn(run_targets)));
+        workers.into_iter().map(|it| it.join().expect("no thread panics")).collect::<Result<_>>()
+    })?;
+    let report = report.into_inner().expect("no thread panics");
     report.print_summary();
-    ensure!(process.wait()?.success(), "a test failed");
+    ensure!(!results.contains(&false), "a test failed");
     ensure!(
         report.skipped_tests.is_empty() || !matches!(tier, Tier::All),
         "the tier `all` must skip no test"

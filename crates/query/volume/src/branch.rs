@@ -8,7 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use pagefork_pagefs::{
-    FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource, Transaction,
+    Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource,
+    Transaction,
 };
 use pagefork_protocol::ownership::OwnershipClaim;
 use pagefork_store_client::{Client, OwnerWriter, Snapshot, TenantQuota};
