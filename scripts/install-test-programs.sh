@@ -10,6 +10,7 @@ apt-get update -qq
 DEBIAN_FRONTEND=noninteractive apt-get install -y -qq postgresql-15 binutils bzip2 curl jq shellcheck \
   chromium g++ make python3 ruby-activerecord ruby-bundler ruby-pg ruby-railties ruby-sqlite3 sqlite3 \
   postgresql-15-postgis-3
+DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends prometheus
 if [[ ! -x /opt/postgresql-18/bin/postgres ]]; then
   micromamba create -y -q -p /opt/postgresql-18 -c conda-forge postgresql=18
 fi

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use pagefork_protocol::backup::{TenantStatus, TenantSummary};
+use pagefork_protocol::backup::{CompleteBackup, TenantStatus, TenantSummary};
 use pagefork_sdk::ApiClient;
 use pagefork_types::TenantId;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     Counter, MessageList, Repository,
-    cluster::{concerns_all_tenants, has_error_code},
+    cluster::{concerns_all_tenants, has_error_code, send_first_request},
     format::{FailedTenant, Root, TenantEntry, TenantKey},
     job::BackupJob,
     lock::LockKind,
@@ -96,6 +96,7 @@ pub async fn create_backup(
     let CreateOptions { tenants: mut selection, is_full, verify_interval } = options;
     selection.sort();
     selection.dedup();
+    let has_all_tenants = selection.is_empty();
     let counters = [&repository.uploaded_bytes, &repository.downloaded_bytes];
     let [initial_uploaded_bytes, initial_downloaded_bytes] = counters.map(Counter::get_value);
     let job = Arc::new(BackupJob {
@@ -164,7 +165,16 @@ pub async fn create_backup(
             failed_tenants: failures,
         })
     });
-    backup.await
+    let report = backup.await?;
+    if has_all_tenants
+        && report.failed_tenants.is_empty()
+        && let Err(error) =
+            send_first_request(client, &CompleteBackup { backup_id: report.id.clone() }).await
+    {
+        let message = format!("the cluster's metrics do not show this backup: {error}");
+        repository.warnings.add_message(message);
+    }
+    Ok(report)
 }
 
 impl BackupJob {

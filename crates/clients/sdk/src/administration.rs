@@ -1,4 +1,4 @@
-//! Typed calls for keys, the audit log and the history of branches.
+//! Typed calls for sessions, usage, keys, the audit log and the history of branches.
 
 use http::Method;
 use pagefork_api::*;
@@ -9,6 +9,20 @@ use crate::{
 };
 
 impl ApiClient {
+    pub async fn list_sessions(&self, tenant: &str) -> Result<SessionList> {
+        self.get_json(&format_tenant_path(tenant, "/sessions")).await
+    }
+
+    /// Returns whether the session was open.
+    pub async fn terminate_session(&self, tenant: &str, session_id: &str) -> Result<bool> {
+        let suffix = format!("/sessions/{}", encode_path_segment(session_id));
+        self.send_empty(Method::DELETE, &format_tenant_path(tenant, &suffix)).await?.parse_json()
+    }
+
+    pub async fn list_usage(&self, options: &PageOptions) -> Result<UsageList> {
+        self.get_json(&add_query("/v1/usage", options)).await
+    }
+
     pub async fn list_keys(&self) -> Result<Vec<Key>> {
         Ok(self.get_json::<KeyList>("/v1/keys").await?.keys)
     }

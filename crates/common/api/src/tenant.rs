@@ -159,3 +159,25 @@ pub struct Usage {
     pub retention_seconds: u64,
     pub default_ttl_seconds: Option<u64>,
 }
+
+/// The billable fields of a tenant's `Usage`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UsageSummary {
+    pub id: u64,
+    pub name: String,
+    pub logical_bytes: u64,
+    pub storage_bytes: u64,
+    pub branch_count: u64,
+    pub fork_count: u64,
+    pub commit_count: u64,
+    pub written_bytes: u64,
+    pub read_pages: u64,
+    pub branch_ops: u64,
+    pub sql_cpu_millis: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UsageList {
+    pub tenants: Vec<UsageSummary>,
+    pub next_cursor: Option<String>,
+}

@@ -55,6 +55,51 @@ pub struct NodeHealth {
     pub removal_blocker: Option<String>,
 }
 
+/// Each kind needs an alert in examples/prometheus/alerts.yml.
+#[derive(Clone, Copy, Debug)]
+pub enum ProblemKind {
+    NodeDown,
+    NoPartition,
+    NoLeader,
+    VotersNotReady,
+    RevivedControllers,
+    PartitionNotFounded,
+    SegmentsDegraded,
+    SegmentsDiverged,
+    DiskWriteError,
+    LinkCut,
+}
+
+impl ProblemKind {
+    pub const ALL: &[Self] = &[
+        Self::NodeDown,
+        Self::NoPartition,
+        Self::NoLeader,
+        Self::VotersNotReady,
+        Self::RevivedControllers,
+        Self::PartitionNotFounded,
+        Self::SegmentsDegraded,
+        Self::SegmentsDiverged,
+        Self::DiskWriteError,
+        Self::LinkCut,
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::NodeDown => "node_down",
+            Self::NoPartition => "no_partition",
+            Self::NoLeader => "no_leader",
+            Self::VotersNotReady => "voters_not_ready",
+            Self::RevivedControllers => "revived_controllers",
+            Self::PartitionNotFounded => "partition_not_founded",
+            Self::SegmentsDegraded => "segments_degraded",
+            Self::SegmentsDiverged => "segments_diverged",
+            Self::DiskWriteError => "disk_write_error",
+            Self::LinkCut => "link_cut",
+        }
+    }
+}
+
 async fn wait_for_leader<T>(response: impl Future<Output = Result<T>>) -> Option<T> {
     time::timeout(LEADER_TIMEOUT, response).await.ok()?.ok()
 }
@@ -111,22 +156,31 @@ impl ClusterHealth {
 
     /// Lists what is failing or short of replicas. A healthy cluster has no problem.
     pub fn list_problems(&self) -> Vec<String> {
+        self.classify_problems().into_iter().map(|(_, message)| message).collect()
+    }
+
+    pub fn classify_problems(&self) -> Vec<(ProblemKind, String)> {
+        use ProblemKind::*;
         let mut problems = Vec::new();
         for node in &self.map.nodes {
             if node.state != NodeState::Healthy && !node.assignment.is_draining {
-                problems.push(format!("node {} sends no heartbeats", node.id));
+                problems.push((NodeDown, format!("node {} sends no heartbeats", node.id)));
             }
         }
         if self.map.partitions.is_empty() {
-            problems.push("too few log nodes have joined to create a partition".to_owned());
+            problems.push((
+                NoPartition,
+                "too few log nodes have joined to create a partition".to_owned(),
+            ));
         }
         problems.extend(describe_group_problem("the controller", self.controller.as_ref(), 1));
         if self.has_revived_controllers {
-            problems.push(
+            problems.push((
+                RevivedControllers,
                 "the controllers run on old disks and refuse the other nodes; see \"Diverged \
                  histories\" in docs/internals/replication.md"
                     .to_owned(),
-            );
+            ));
         }
         for partition in &self.map.partitions {
             let (name, health) =
@@ -134,24 +188,32 @@ impl ClusterHealth {
             let voter_count = self.map.log_replica_count as usize;
             problems.extend(describe_group_problem(&name, health.map(|it| &it.group), voter_count));
             if self.map.unfounded_partition_ids.contains(&partition.id) {
-                problems.push(format!("{name} has not been founded yet"));
+                problems.push((PartitionNotFounded, format!("{name} has not been founded yet")));
             }
             if let Some(count @ 1..) = health.map(|health| health.segments.degraded_count) {
-                problems.push(format!("{count} segments of {name} lack a replica"));
+                problems
+                    .push((SegmentsDegraded, format!("{count} segments of {name} lack a replica")));
             }
             if let Some(count @ 1..) = health.map(|health| health.segments.diverged_count) {
-                problems.push(format!("{count} segments of {name} have diverged from the log"));
+                problems.push((
+                    SegmentsDiverged,
+                    format!("{count} segments of {name} have diverged from the log"),
+                ));
             }
         }
         let flush_errors: BTreeMap<_, _> =
             self.partitions.values().flat_map(|health| &health.segments.flush_errors).collect();
         for (node_id, message) in flush_errors {
-            problems.push(format!("node {node_id} cannot write to its disk: {message}"));
+            problems.push((
+                DiskWriteError,
+                format!("node {node_id} cannot write to its disk: {message}"),
+            ));
         }
         let cut_links: BTreeSet<_> =
             self.partitions.values().flat_map(|it| &it.cut_links).collect();
         for (query_node_id, peer_id) in cut_links {
-            problems.push(format!("query node {query_node_id} cannot reach node {peer_id}"));
+            problems
+                .push((LinkCut, format!("query node {query_node_id} cannot reach node {peer_id}")));
         }
         problems
     }
@@ -200,12 +262,14 @@ fn describe_group_problem(
     name: &str,
     group: Option<&GroupStatus>,
     min_voter_count: usize,
-) -> Option<String> {
-    let Some(group) = group else { return Some(format!("{name} has no leader that responds")) };
+) -> Option<(ProblemKind, String)> {
+    let Some(group) = group else {
+        return Some((ProblemKind::NoLeader, format!("{name} has no leader that responds")));
+    };
     let (ready_count, voter_count) =
         (group.ready_voters.len(), group.voters.len().max(min_voter_count));
-    (ready_count < voter_count)
-        .then(|| format!("{ready_count} of the {voter_count} voters of {name} are ready"))
+    let message = format!("{ready_count} of the {voter_count} voters of {name} are ready");
+    (ready_count < voter_count).then_some((ProblemKind::VotersNotReady, message))
 }
 
 impl NodeHealth {
@@ -218,7 +282,8 @@ impl NodeHealth {
         is_member: bool,
     ) {
         let address = &node.descriptor.address;
-        let Some(GroupStatus { voters, ready_voters, learners, required_leader }) = group else {
+        let Some(GroupStatus { voters, ready_voters, learners, required_leader, .. }) = group
+        else {
             // A former member stays a voter until the group has committed its removal.
             self.replica_count += u64::from(is_member);
             return self.add_silent_group(name, is_member || node.assignment.is_draining);

@@ -21,7 +21,7 @@ use std::path::PathBuf;
 pub use bootstrap_id::SharedBootstrapId;
 pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
-pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
+pub use health::{ClusterHealth, NodeHealth, PartitionHealth, ProblemKind};
 pub use heartbeat::{MAP_FILE_NAME, join_cluster};
 pub use homes::{ForkHome, Homes, LocalNode, QueryLoad};
 use pagefork_platform::Environment;

@@ -37,3 +37,10 @@ pub struct ListAuditEvents {
     pub limit: u32,
 }
 define_request!(154, ListAuditEvents => Vec<(u64, AuditEvent)>);
+
+/// Returns the time of the newest event that has `action` and the outcome `ok`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLastSuccess {
+    pub action: String,
+}
+define_request!(157, FindLastSuccess => Option<Timestamp>);

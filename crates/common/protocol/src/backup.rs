@@ -315,3 +315,10 @@ mod tests {
         assert!(current.continues_history(&PinHistory::default()));
     }
 }
+
+/// Reports that a backup of all tenants has succeeded. Its only effect is an audit event.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompleteBackup {
+    pub backup_id: String,
+}
+define_request!(515, CompleteBackup => ());

@@ -390,6 +390,8 @@ pub struct GroupStatus {
     pub learners: Vec<String>,
     /// The leader, unless another ready voter reaches a majority without it.
     pub required_leader: Option<String>,
+    /// The committed entries that the slowest responding voter lacks.
+    pub max_lag_entries: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

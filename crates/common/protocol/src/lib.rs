@@ -11,6 +11,7 @@ pub mod directory;
 pub mod history;
 pub mod keys;
 pub mod lookup;
+pub mod metrics;
 pub mod ownership;
 pub mod policy;
 pub mod quota;

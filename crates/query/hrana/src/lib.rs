@@ -7,6 +7,7 @@
 //! - A statement that the client sent inside a transaction never runs outside it because of a
 //!   failure of this system.
 
+mod activity;
 mod baton;
 mod client_kind;
 mod connection_table;
@@ -30,6 +31,7 @@ mod websocket;
 
 use std::sync::Arc;
 
+pub use activity::{Activity, ListActivity, SessionPhase, SessionReport, TerminateSession};
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
 use pagefork_auth::{Authenticator, TokenLease};
 use pagefork_membership::{Cluster, Homes};
@@ -53,6 +55,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct HranaConfig {
     pub engine: SqliteEngine,
+    pub activity: Arc<Activity>,
     pub authenticator: Authenticator,
     pub cluster: Cluster,
     pub homes: Arc<Homes>,
@@ -69,6 +72,7 @@ pub struct HranaConfig {
 }
 
 struct Service {
+    activity: Arc<Activity>,
     engine: SqliteEngine,
     authenticator: Authenticator,
     cluster: Cluster,
@@ -121,6 +125,7 @@ impl HranaService {
 /// Tokio runtime.
 pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> HranaService {
     let HranaConfig {
+        activity,
         engine,
         authenticator,
         cluster,
@@ -133,6 +138,7 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         work_tracker,
     } = config;
     let service = Arc::new(Service {
+        activity,
         engine,
         authenticator,
         cluster,

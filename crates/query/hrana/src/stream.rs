@@ -21,6 +21,7 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
     Service, Target,
+    activity::SessionMonitor,
     control_statements::{
         classify_single_statement, is_constraint_error, is_expected_end, is_prerequisite,
         is_system_error,
@@ -34,6 +35,7 @@ use crate::{
 
 pub struct Stream {
     pub session: Session,
+    monitor: SessionMonitor,
     target: Arc<Target>,
     state_before_transaction: Option<SessionState>,
     /// Applies if `state_before_transaction` is `None`.
@@ -89,6 +91,7 @@ impl Stream {
         Ok(Self {
             _permit: service.stream_limiter.acquire_permit(target.branch.tenant_id, 1)?,
             settings_before_transaction: state,
+            monitor: SessionMonitor::new(&service.activity, &mut session),
             session,
             target: target.clone(),
             state_before_transaction: None,
@@ -212,6 +215,8 @@ impl Stream {
     /// transaction. `may_commit` describes that request.
     pub async fn abort_stopped_request(&mut self, reason: String, may_commit: bool) {
         self.session.clear_interrupt();
+        self.monitor.replace_interrupt(self.session.get_interrupt());
+        self.monitor.finish_attempt(false);
         if !self.session.is_autocommit() {
             self.abort_transaction(reason).await;
         } else if *self.session.get_transaction_state() == TransactionState::Dropped {
@@ -232,7 +237,10 @@ impl Stream {
 
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
         self.first_error.get_or_insert_with(|| error.clone());
-        if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
+        self.monitor.count_error(error);
+        if self.monitor.is_terminated() && !self.session.is_autocommit() {
+            Box::pin(self.abort_transaction("its session was terminated".into())).await;
+        } else if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
             self.fail_prerequisite(error).await;
         }
     }
@@ -358,6 +366,7 @@ impl Stream {
         };
         let was_autocommit = self.begin_call();
         let mut visitor = AuthorizedVisitor::new(&self.target.token, visitor);
+        self.monitor.begin_statement(&self.session, sql);
         let result = self.session.execute(sql, arguments, &mut visitor).await;
         self.finish_call(was_autocommit, sql, result.as_ref().err());
         result
@@ -394,6 +403,7 @@ impl Stream {
                 self.refuse_final_commit(statement, is_closing).await?;
             }
             let was_autocommit = self.begin_call();
+            self.monitor.begin_statement(&self.session, statement);
             let result = self.session.execute(statement, Arguments::default(), &mut ()).await;
             self.finish_call(was_autocommit, sql, result.as_ref().err());
             result?;
@@ -481,6 +491,7 @@ impl Stream {
     }
 
     fn end_work(&mut self) {
+        self.monitor.mark_idle(!self.session.is_autocommit());
         self.work_token.take_if(|_| self.session.is_autocommit());
     }
 
@@ -590,10 +601,15 @@ impl Stream {
         let request_state =
             (self.admission.clone(), self.prerequisite_error.clone(), self.first_error.clone());
         loop {
+            self.monitor.begin_attempt();
             self.write_step_results(batch, store, output, is_closing).await;
-            let Some(speculation) = &mut speculation else { return };
-            let outcome = self.session.validate_speculation(speculation).await;
-            if matches!(outcome, AttemptOutcome::Final) {
+            let outcome = match &mut speculation {
+                Some(speculation) => self.session.validate_speculation(speculation).await,
+                None => AttemptOutcome::Final,
+            };
+            let is_final = matches!(outcome, AttemptOutcome::Final);
+            self.monitor.finish_attempt(is_final);
+            if is_final {
                 return;
             }
             self.end_work();
@@ -601,6 +617,7 @@ impl Stream {
             (self.admission, self.prerequisite_error, self.first_error) = request_state.clone();
             if let AttemptOutcome::Error(error) = outcome {
                 self.decide_admission(Some(&error));
+                self.monitor.count_error(&error);
                 write_failed_steps(batch, &error, &mut output.json);
                 self.first_error.get_or_insert(error);
                 return;

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use axum::http::Uri;
 use pagefork_auth::{Authenticator, PublicCertificate};
-use pagefork_hrana::{HranaConfig, PublicOrigin, create_hrana_service};
+use pagefork_hrana::{Activity, HranaConfig, PublicOrigin, create_hrana_service};
 use pagefork_membership::{Homes, NodeContext};
 use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
@@ -145,6 +145,7 @@ pub async fn start_query_node(
     let help = "SQLite requests that this node forwarded to their branch's home";
     registry.register("pagefork_requests_forwarded_to_home", help, home_requests.clone());
     let hrana_config = HranaConfig {
+        activity: Activity::new(&mut registry, router),
         homes: homes.clone(),
         home_requests,
         engine: engine.clone(),

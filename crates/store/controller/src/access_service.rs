@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pagefork_protocol::{
-    audit::ListAuditEvents,
+    audit::{FindLastSuccess, ListAuditEvents},
     keys::{ChangeTokenKeys, ChangedTokenKeys, GetTokenKeys, TokenKeys},
     ticket::Ticketed,
 };
@@ -51,6 +51,14 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
             controller.group.confirm_leadership().await?;
             let audit_log = controller.state_machine.read_state().audit_log.clone();
             Ok(audit_log.list_events(&request))
+        },
+    );
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, FindLastSuccess { action }| {
+            controller.group.confirm_leadership().await?;
+            let audit_log = controller.state_machine.read_state().audit_log.clone();
+            Ok(audit_log.find_last_success(&action))
         },
     );
 }

@@ -10,6 +10,7 @@ use pagefork_protocol::{
         GetBranch, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants, ReleaseLock,
         RenewLock,
     },
+    metrics::GetRoleMetrics,
     record::{
         AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
         Record, RecordOutcome,
@@ -42,6 +43,9 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, GetRoleMetrics| {
+        Ok(node.list_samples())
+    });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetWrittenPages| {
         let partition = find_led_partition(&node, request.tenant_id)?;
         let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();

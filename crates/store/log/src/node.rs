@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use pagefork_membership::NodeContext;
+use pagefork_protocol::metrics::Sample;
 use pagefork_types::{PartitionId, Result, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -25,6 +26,22 @@ pub(crate) struct OpenPartition {
 }
 
 impl LogNode {
+    pub fn list_samples(&self) -> Vec<Sample> {
+        let partitions =
+            Vec::from_iter(self.partitions.read().values().map(|it| it.partition.clone()));
+        let led_count = partitions.iter().filter(|it| it.group.check_leadership().is_ok()).count();
+        let backlog_bytes =
+            partitions.iter().map(|it| it.machine.0.read().catalog.get_backlog_bytes()).sum();
+        vec![
+            Sample::from_gauge("log_led_partitions", "Partitions that it leads", led_count as u64),
+            Sample::from_gauge(
+                "log_backlog_bytes",
+                "Records that storage nodes have not made durable",
+                backlog_bytes,
+            ),
+        ]
+    }
+
     pub fn list_led_request_counts(&self) -> Vec<(PartitionId, u64)> {
         let partitions = self.partitions.read();
         let led_partitions =

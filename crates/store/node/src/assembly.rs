@@ -1,13 +1,20 @@
 //! Starts a node: checks its data directory, joins the cluster, starts its role and serves requests.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use pagefork_controller::{ControllerConfig, start_controller};
 use pagefork_membership::{
     Cluster, NodeContext, RelayListener, add_reachability_route, join_cluster,
 };
 use pagefork_platform::{Environment, Listener};
-use pagefork_protocol::cluster::{GetCachedMap, NodeRole};
+use pagefork_protocol::{
+    cluster::{GetCachedMap, NodeRole},
+    metrics::{GetNodeMetrics, Sample},
+};
 use pagefork_rpc::Router;
 use pagefork_types::{Result, error};
 
@@ -48,6 +55,7 @@ pub async fn start_node<T>(
 
     let mut router = Router::default();
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
+    add_metrics_route(&mut router, environment.clone(), data_directory.clone());
     add_reachability_route(&mut router, cluster.clone(), address.clone());
     let bootstrap_ids = environment.network.subscribe_to_bootstrap_id();
     let context = NodeContext {
@@ -88,6 +96,7 @@ pub async fn start_controller_node(
     router.accept_upgrading_peers();
     let joined_cluster = Arc::new(OnceLock::new());
     add_map_route(&mut router, joined_cluster.clone());
+    add_metrics_route(&mut router, environment.clone(), data_directory.clone());
     start_controller(environment.clone(), controller_config, bootstrap_id.clone(), &mut router)
         .await?;
     let listener = Box::new(RelayListener::new(listener, environment.network.clone()));
@@ -97,6 +106,24 @@ pub async fn start_controller_node(
         join_cluster(&environment, descriptor, bootstrap_id, join_addresses, &data_directory)
             .await?;
     Ok(joined_cluster.get_or_init(|| cluster).clone())
+}
+
+fn add_metrics_route(router: &mut Router, environment: Environment, data_directory: PathBuf) {
+    let start_seconds = Duration::from_micros(environment.clock.get_time().0).as_secs();
+    let get_metrics = move |(environment, directory): (Environment, PathBuf), GetNodeMetrics| async move {
+        let file_system = environment.file_system.clone();
+        let free_bytes =
+            environment.run_blocking(move || file_system.get_available_bytes(&directory)).await?;
+        Ok(vec![
+            Sample::from_gauge("node_free_bytes", "Free space for the data directory", free_bytes),
+            Sample::from_gauge(
+                "node_start_timestamp_seconds",
+                "When the process started",
+                start_seconds,
+            ),
+        ])
+    };
+    router.add_route((environment, data_directory), get_metrics);
 }
 
 fn add_map_route(router: &mut Router, cluster: Arc<OnceLock<Cluster>>) {

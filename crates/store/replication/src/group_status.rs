@@ -21,6 +21,10 @@ impl<S: StateMachine> Group<S> {
         voters.sort();
         voters.dedup();
         let mut statuses = group.collect_statuses(voters.clone()).await;
+        let last_indexes = statuses.values().map(|it| it.last_log_id.map_or(0, |id| id.index));
+        let max_lag_entries = committed
+            .zip(last_indexes.min())
+            .map_or(0, |(id, index)| id.index.saturating_sub(index));
         statuses.retain(|_, status| {
             membership.get_joint_config().iter().all(|ids| ids.contains(&status.replica_id))
                 && status.trust == Trust::Verified
@@ -37,6 +41,7 @@ impl<S: StateMachine> Group<S> {
             ready_voters: statuses.into_keys().collect(),
             learners,
             required_leader,
+            max_lag_entries,
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 pub use pagefork_layers::StoreStatistics;
-use pagefork_protocol::define_request;
+use pagefork_protocol::{define_request, metrics::Sample};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
@@ -55,6 +55,29 @@ pub struct StorageStatistics {
 }
 
 impl Node {
+    pub(crate) fn list_samples(&self) -> Vec<Sample> {
+        let statistics = self.get_statistics();
+        let gauges = [
+            ("storage_disk_bytes", "Size of the data files", statistics.store.disk_bytes),
+            ("storage_segments", "Segment replicas", statistics.store.segment_count),
+            (
+                "storage_pending_jobs",
+                "Queued or running merges and scans",
+                statistics.pending_job_count,
+            ),
+        ];
+        let counters = [
+            ("storage_served_pages", "Pages in successful reads", statistics.page_read_count),
+            ("storage_disk_reads", "Disk reads for pages", statistics.store.disk_read_count),
+            ("storage_ingested_bytes", "Page bytes of applied records", statistics.ingested_bytes),
+            ("storage_written_bytes", "Bytes written to the disk", statistics.store.written_bytes),
+            ("storage_repairs", "Segments copied from a peer", statistics.repair_count),
+        ];
+        let gauges = gauges.map(|(name, help, value)| Sample::from_gauge(name, help, value));
+        let counters = counters.map(|(name, help, value)| Sample::from_counter(name, help, value));
+        gauges.into_iter().chain(counters).collect()
+    }
+
     pub(crate) fn get_statistics(&self) -> StorageStatistics {
         let counters = &self.counters;
         StorageStatistics {

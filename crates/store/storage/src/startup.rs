@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pagefork_layers::Store;
 use pagefork_membership::NodeContext;
+use pagefork_protocol::metrics::GetRoleMetrics;
 use pagefork_protocol::storage::{FenceSegments, IngestRecords};
 use pagefork_rpc::Router;
 use pagefork_types::Result;
@@ -141,6 +142,7 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
         Ok(())
     });
     router.add_route(node.clone(), async |node, GetStorageStatistics| Ok(node.get_statistics()));
+    router.add_route(node.clone(), async |node, GetRoleMetrics| Ok(node.list_samples()));
     router.add_route(node.clone(), async |node, DropCaches| {
         node.store.drop_cache();
         Ok(())

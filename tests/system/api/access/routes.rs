@@ -70,6 +70,9 @@ const ROUTES: &[(&str, Caller, &str)] = &[
         Owner,
         r#"{"prefix": "", "deleted_before": "2020-01-01T00:00:00Z"}"#,
     ),
+    ("GET /v1/tenants/{tenant}/sessions", Owner, ""),
+    ("DELETE /v1/tenants/{tenant}/sessions/{session_id}", Owner, ""),
+    ("GET /v1/usage", Admin, ""),
     ("GET /v1/top", Admin, ""),
     ("GET /v1/audit", Admin, ""),
 ];
@@ -119,6 +122,7 @@ impl Route {
         [
             ("{tenant}", tenant),
             ("{branch}", if self.method == "PUT" { "empty" } else { "target" }),
+            ("{session_id}", &format!("{}-0", self.node_id)),
             ("{page_number}", "1"),
             ("keys/{id}", "keys/2"),
             ("nodes/{id}", &format!("nodes/{}", self.node_id)),

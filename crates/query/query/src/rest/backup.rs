@@ -17,10 +17,10 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request as Message,
     backup::{
-        BeginRestore, ComparePositions, DescribePin, GetMapVersion, GetTenantStatuses,
-        HTTP_PATH_PREFIX, IsTenantDeleted, ListPinnedTimelines, ListReplicaVersions,
-        MAX_TENANTS_PER_SUMMARY, ReadBlocks, RestoreStep, SubmitRecord, SummarizeTenants,
-        TenantStatus, TenantSummary,
+        BeginRestore, ComparePositions, CompleteBackup, DescribePin, GetMapVersion,
+        GetTenantStatuses, HTTP_PATH_PREFIX, IsTenantDeleted, ListPinnedTimelines,
+        ListReplicaVersions, MAX_TENANTS_PER_SUMMARY, ReadBlocks, RestoreStep, SubmitRecord,
+        SummarizeTenants, TenantStatus, TenantSummary,
     },
     cluster::NodeState,
     directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
@@ -68,6 +68,13 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: ListPinnedTimelines| {
             cluster.query_partition(request.tenant_id.get_partition_id(), &request).await
         }))
+        .merge(create_route(
+            &cluster,
+            async |context: RequestContext, _, request: CompleteBackup| {
+                context.set_audit_detail(&format!("finish backup {}", request.backup_id));
+                Ok(())
+            },
+        ))
         .merge(create_route(&cluster, begin_restore))
         .merge(create_route(&cluster, submit_record))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: DescribePin| {
@@ -126,9 +133,14 @@ fn create_route<M: Message, F: Future<Output = Result<M::Response>> + Send>(
         context.wait_for_keys().await?;
         context.require_admin(None)?;
         let message = codec::decode(&body).map_err(|cause| error!(InvalidArgument, "{cause}"))?;
-        // The audit log gets one event for each backup and two for each restored tenant.
-        if ![SummarizeTenants::METHOD, BeginRestore::METHOD, SubmitRecord::METHOD]
-            .contains(&M::METHOD)
+        // The audit log gets the start and the end of a backup, and of each tenant's restore.
+        if ![
+            SummarizeTenants::METHOD,
+            CompleteBackup::METHOD,
+            BeginRestore::METHOD,
+            SubmitRecord::METHOD,
+        ]
+        .contains(&M::METHOD)
         {
             context.exempt_from_audit();
         }

@@ -23,6 +23,7 @@ mod paging;
 mod request;
 mod request_key;
 mod routing;
+mod sessions;
 mod tenants;
 mod time;
 mod token_id;
@@ -103,6 +104,9 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(tenants::get_tenant, tenants::update_tenant, tenants::delete_tenant))
         .routes(routes!(tenants::undelete_tenant))
         .routes(routes!(usage::get_usage))
+        .routes(routes!(sessions::list_sessions))
+        .routes(routes!(sessions::terminate_session))
+        .routes(routes!(usage::list_usage))
         .routes(routes!(usage::list_top_tenants))
         .routes(routes!(tokens::describe_token))
         .routes(routes!(tokens::create_token, token_list::list_tokens))

@@ -1,17 +1,26 @@
 use axum::Json;
-use futures_util::future::try_join_all;
-use pagefork_api::{MAX_LIST_LIMIT, QuotaUse, TenantLoad, TopOptions, TopTenants, Usage};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use pagefork_api::{
+    MAX_LIST_LIMIT, PageOptions, QuotaUse, TenantLoad, TopOptions, TopTenants, Usage, UsageList,
+    UsageSummary,
+};
 use pagefork_auth::Access;
 use pagefork_membership::fetch_segment_statuses;
-use pagefork_protocol::quota::{self, ListBusiestTenants, Rate};
-use pagefork_types::error;
+use pagefork_protocol::{
+    directory::{DirectoryEntry, ListTenants},
+    quota::{self, ListBusiestTenants, Rate},
+    tenant::Principal,
+};
+use pagefork_types::{ErrorCode, Result, TenantId, error};
 
 use super::{
     error::RestResult,
-    request::{NoFields, RestRequest},
+    paging::PageRequest,
+    request::{NoFields, RequestContext, RestRequest},
 };
 
 const DEFAULT_TOP_LIMIT: u32 = 20;
+const MAX_CONCURRENT_LOOKUPS: usize = 128;
 const MICROS_PER_MILLI: u64 = 1_000;
 
 /// Get a tenant's sizes, cumulative counters and quota
@@ -46,6 +55,53 @@ pub(super) async fn get_usage(
         quota: info.settings.quota.list_values().into(),
         retention_seconds: info.settings.retention_seconds,
         default_ttl_seconds: info.settings.default_ttl_seconds,
+    }))
+}
+
+/// List the usage of all live tenants, by name (admin)
+#[utoipa::path(get, path = "/v1/usage", params(PageOptions),
+    responses((status = 200, description = "One page", body = UsageList)))]
+pub(super) async fn list_usage(
+    RestRequest { context, query, .. }: RestRequest<(), NoFields, PageOptions>,
+) -> RestResult<Json<UsageList>> {
+    context.require_admin(None)?;
+    let page = PageRequest::new(query.limit, query.cursor.as_deref())?;
+    let after = page.after.clone().map(|(name, id)| (name, TenantId(id)));
+    let request = ListTenants { deleted: false, after, limit: page.get_fetch_limit() };
+    let mut entries = context.state.cluster.query_controller(&request).await?;
+    let next_cursor = page.truncate_to_page(&mut entries, |entry| (&entry.name, entry.id.0));
+    let lookups = stream::iter(entries).map(|entry| summarize_usage(&context, entry));
+    let summaries: Vec<_> = lookups.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
+    Ok(Json(UsageList { tenants: summaries.into_iter().flatten().collect(), next_cursor }))
+}
+
+/// Returns `None` for a tenant that was just deleted, or whose restore is incomplete.
+async fn summarize_usage(
+    context: &RequestContext,
+    DirectoryEntry { id, name, .. }: DirectoryEntry,
+) -> Result<Option<UsageSummary>> {
+    let access = Access { tenant_id: id, principal: Principal::Admin, expires_at: None };
+    let (info, _) = match context.fetch_tenant(access).await {
+        Err(error)
+            if matches!(error.code, ErrorCode::TenantNotFound | ErrorCode::InvalidArgument) =>
+        {
+            return Ok(None);
+        }
+        result => result?,
+    };
+    let (usage, used) = (&info.usage, &info.usage.counters.used);
+    Ok(Some(UsageSummary {
+        id: id.0,
+        name,
+        logical_bytes: usage.logical_bytes,
+        storage_bytes: info.storage_bytes,
+        branch_count: usage.branch_count,
+        fork_count: usage.fork_count,
+        commit_count: usage.commit_count,
+        written_bytes: usage.written_bytes,
+        read_pages: used[Rate::ReadPages],
+        branch_ops: used[Rate::BranchOps],
+        sql_cpu_millis: used[Rate::SqlCpuMicros] / MICROS_PER_MILLI,
     }))
 }
 

@@ -125,6 +125,7 @@ impl Session {
                 result = result.and(Box::pin(connection.restore_key_deferral(runner)).await);
             }
             if result.is_ok() {
+                self.publish_lock(self.has_lock());
                 runner.interrupt = interrupt;
                 result = self.perform_action(runner, sql, kind, &mut action).await;
                 runner.interrupt = Interrupt::default();
@@ -136,6 +137,7 @@ impl Session {
                 result = result.and(Box::pin(connection.restore_key_deferral(runner)).await);
             }
             let has_conflict = self.finish_statement(runner, kind).await;
+            self.publish_lock(self.has_lock());
             let can_retry = matches!(self.speculation, SpeculationState::Inactive)
                 && is_first_access
                 && !self.has_read()

@@ -12,6 +12,7 @@ impl Session {
         if let Some(connection) = &self.connection {
             connection.get_context().release_lock();
         }
+        self.publish_lock(false);
         self.apply_event(TransactionEvent::ReleaseLock);
     }
 

@@ -12,7 +12,13 @@ pub(crate) mod transaction_state;
 mod transactions;
 mod unused_state;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
+};
 
 use pagefork_protocol::tenant::{Position, Principal};
 use pagefork_store_client::BranchAddress;
@@ -68,6 +74,8 @@ pub struct Session {
     read_lsn: Option<Lsn>,
     is_cancelled: bool,
     interrupt: Interrupt,
+    /// See [`Self::observe_lock`].
+    lock_flag: Option<Arc<AtomicBool>>,
     unused_state: UnusedState,
 }
 
@@ -108,6 +116,7 @@ impl Session {
             read_lsn: None,
             is_cancelled: false,
             interrupt: Interrupt::default(),
+            lock_flag: None,
             unused_state: UnusedState::default(),
         }
     }
@@ -194,6 +203,20 @@ impl Session {
         self.transaction = std::mem::take(&mut self.transaction).apply_event(event);
     }
 
+    pub fn get_branch(&self) -> &Arc<BranchAddress> {
+        &self.branch
+    }
+
+    /// Returns a flag that shows whether the session holds the branch lock. If a transaction takes the lock
+    /// after it has read, the flag changes at the end of that statement.
+    pub fn observe_lock(&mut self) -> Arc<AtomicBool> {
+        self.lock_flag.get_or_insert_default().clone()
+    }
+
+    fn publish_lock(&self, has_lock: bool) {
+        self.lock_flag.iter().for_each(|flag| flag.store(has_lock, Ordering::Relaxed));
+    }
+
     pub fn is_cancelled(&self) -> bool {
         self.is_cancelled
     }
@@ -207,7 +230,17 @@ impl Session {
             (self.interrupt.clone(), std::mem::take(&mut self.transaction));
         let (commit_lsn, read_lsn) = (self.commit_lsn, self.read_lsn);
         let speculation = std::mem::take(&mut self.speculation);
-        *self = Self { commit_lsn, read_lsn, interrupt, transaction, speculation, ..session };
+        self.publish_lock(false);
+        let lock_flag = self.lock_flag.take();
+        *self = Self {
+            lock_flag,
+            commit_lsn,
+            read_lsn,
+            interrupt,
+            transaction,
+            speculation,
+            ..session
+        };
     }
 
     /// Returns the argument for [`Self::restore_settings`]. Unlike [`Self::export_state`], it may not

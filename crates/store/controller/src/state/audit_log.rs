@@ -5,7 +5,7 @@
 
 use imbl::{OrdMap, OrdSet, Vector};
 use pagefork_protocol::audit::{AppendAuditEvents, AuditEvent, ListAuditEvents};
-use pagefork_types::TenantId;
+use pagefork_types::{TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// About 200 bytes each.
@@ -54,6 +54,11 @@ impl AuditLog {
             .take(request.limit as usize)
             .map(|(&id, event)| (id, event.clone()))
             .collect()
+    }
+
+    pub fn find_last_success(&self, action: &str) -> Option<Timestamp> {
+        let event = self.events.values().rfind(|it| it.action == action && it.outcome == "ok");
+        event.map(|event| event.time)
     }
 
     fn evict_event(&mut self) {

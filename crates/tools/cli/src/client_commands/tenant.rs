@@ -2,7 +2,8 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{ArgGroup, Subcommand};
 use pagefork_sdk::{
-    ApiClient, CreateTenantRequest, QuotaUpdate, UndeleteTenantRequest, UpdateTenantRequest,
+    ApiClient, CreateTenantRequest, PageOptions, QuotaUpdate, UndeleteTenantRequest,
+    UpdateTenantRequest,
 };
 use serde_json::json;
 
@@ -14,7 +15,7 @@ use super::{
 };
 
 pub const EXAMPLES: &str = "\
-Every command but `usage` requires the admin token.
+Every command but `usage TENANT` and `sessions` requires the admin token.
 
 Examples:
   pagefork tenant create acme --retention 7d
@@ -25,6 +26,7 @@ Examples:
   pagefork tenant update acme --default-ttl 1h
   pagefork tenant update acme --quota max_branches=500,write_bytes_per_second=20MiB
   pagefork tenant usage acme --json
+  pagefork tenant sessions acme --slow
   pagefork tenant top --limit 5
   pagefork tenant delete acme && pagefork tenant undelete acme";
 
@@ -61,6 +63,19 @@ const USAGE_FIELDS: &[&str] = &[
     "refusal_count",
 ];
 
+const USAGE_LIST_FIELDS: &[&str] = &[
+    "name",
+    "storage_bytes",
+    "branch_count",
+    "commit_count",
+    "written_bytes",
+    "read_pages",
+    "sql_cpu_millis",
+];
+const SESSION_FIELDS: &[&str] =
+    &["id", "branch", "token_id", "state", "state_millis", "holds_write_lock", "sql"];
+const SLOW_STATEMENT_FIELDS: &[&str] =
+    &["age_seconds", "duration_millis", "branch", "token_id", "sql"];
 const TOP_FIELDS: &[&str] = &[
     "name",
     "utilization",
@@ -126,7 +141,20 @@ pub enum TenantCommand {
         quota: Vec<(String, u64)>,
     },
     /// Show a tenant's sizes and cumulative counters.
-    Usage { tenant: String },
+    Usage {
+        /// Omit it to list all tenants.
+        tenant: Option<String>,
+    },
+    /// List a SQLite tenant's open sessions, their statements, and which hold a write lock.
+    Sessions {
+        tenant: String,
+        /// List the recent statements that took at least a second instead.
+        #[arg(long)]
+        slow: bool,
+        /// Stop this session's statement, and fail its transaction.
+        #[arg(long, value_name = "ID", conflicts_with = "slow")]
+        terminate: Option<String>,
+    },
     /// List the tenants that use the largest fraction of a quota, over the last 5 to 10 seconds.
     Top {
         /// The most tenants to list, up to 1000.
@@ -216,7 +244,31 @@ impl TenantCommand {
             Self::Top { limit } => {
                 output.print_list(&client.list_top_tenants(limit).await?.tenants, TOP_FIELDS)?;
             }
-            Self::Usage { tenant } => {
+            Self::Sessions { tenant, terminate: Some(id), .. } => {
+                ensure!(client.terminate_session(&tenant, &id).await?, "session {id} is not open");
+                let message = format!("Terminated session {id}.");
+                output.print_message(&json!({ "id": id, "terminated": true }), &message)?;
+            }
+            Self::Sessions { tenant, slow, terminate: None } => {
+                let list = client.list_sessions(&tenant).await?;
+                for node_id in list.unreachable_node_ids {
+                    eprintln!("warning: query node {node_id} did not respond");
+                }
+                match slow {
+                    true => output.print_list(&list.slow_statements, SLOW_STATEMENT_FIELDS)?,
+                    false => output.print_list(&list.sessions, SESSION_FIELDS)?,
+                }
+            }
+            Self::Usage { tenant: None } => {
+                let mut list = client.list_usage(&PageOptions::default()).await?;
+                while let cursor @ Some(_) = list.next_cursor {
+                    let page = client.list_usage(&PageOptions { cursor, limit: None }).await?;
+                    list.tenants.extend(page.tenants);
+                    list.next_cursor = page.next_cursor;
+                }
+                output.print_list(&list.tenants, USAGE_LIST_FIELDS)?;
+            }
+            Self::Usage { tenant: Some(tenant) } => {
                 output.print_object(&client.get_usage(&tenant).await?, USAGE_FIELDS)?;
             }
             Self::Delete { tenant, purge, id } => {

@@ -1,0 +1,104 @@
+//! Lists and terminates a tenant's SQLite sessions on all query nodes.
+
+use axum::Json;
+use futures_util::future::join_all;
+use pagefork_api::{SessionList, SessionSummary, SlowStatement};
+use pagefork_hrana::{ListActivity, SessionPhase, SessionReport, TerminateSession};
+use pagefork_protocol::{
+    cluster::NodeRole,
+    tenant::{Engine, Principal},
+};
+use pagefork_types::{NodeId, Result, TenantId, ensure, error};
+
+use super::{
+    cluster_metrics::wait_for_response,
+    error::RestResult,
+    request::{RequestContext, RestRequest},
+    token_id::format_token_id,
+};
+
+/// Requires the tenant token or the admin token.
+async fn resolve_tenant(context: &RequestContext, name: &str) -> Result<TenantId> {
+    let (info, _) = context.run_with_access(name, |access| context.fetch_tenant(access)).await?;
+    ensure!(
+        info.engine == Engine::Sqlite,
+        InvalidArgument,
+        "this tenant's engine is postgres; use pg_stat_activity and pg_terminate_backend on its branch"
+    );
+    Ok(info.id)
+}
+
+/// List a SQLite tenant's open sessions and recent slow statements
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/sessions", params(("tenant" = String, Path)),
+    responses((status = 200, description = "The sessions", body = SessionList)))]
+pub(super) async fn list_sessions(
+    RestRequest { context, path: tenant, .. }: RestRequest<String>,
+) -> RestResult<Json<SessionList>> {
+    let (tenant_id, cluster) = (resolve_tenant(&context, &tenant).await?, &context.state.cluster);
+    let node_ids = Vec::from_iter(cluster.get_map().list_nodes(NodeRole::Query).map(|it| it.id));
+    let quota = context.state.client.get_tenant_quota(tenant_id);
+    let _permit = quota.acquire_list_permit(pagefork_api::MAX_LIST_LIMIT).await?;
+    let send_request = |&id| wait_for_response(cluster.send_to_node(id, &ListActivity(tenant_id)));
+    let responses = join_all(Vec::from_iter(node_ids.iter().map(send_request))).await;
+    let format_principal =
+        |principal: Principal| principal.get_token().map(|(id, _)| format_token_id(tenant_id, id));
+    let mut list = SessionList::default();
+    for (node_id, response) in node_ids.iter().zip(responses) {
+        let Some(activity) = response else {
+            list.unreachable_node_ids.push(node_id.0);
+            continue;
+        };
+        for SessionReport { id, phase, holds_lock, statement } in activity.sessions {
+            let state = match phase {
+                SessionPhase::Active => "active",
+                SessionPhase::Idle => "idle",
+                SessionPhase::IdleInTransaction => "idle_in_transaction",
+            };
+            list.sessions.push(SessionSummary {
+                id: format!("{node_id}-{id:016x}"),
+                branch: statement.branch,
+                token_id: format_principal(statement.principal),
+                state: state.into(),
+                state_millis: statement.duration.as_millis() as u64,
+                holds_write_lock: holds_lock,
+                sql: statement.sql,
+            });
+        }
+        for (statement, age) in activity.slow_statements.into_iter().rev() {
+            list.slow_statements.push(SlowStatement {
+                branch: statement.branch,
+                token_id: format_principal(statement.principal),
+                age_seconds: age.as_secs(),
+                duration_millis: statement.duration.as_millis() as u64,
+                sql: statement.sql,
+            });
+        }
+    }
+    list.sessions.sort_by_key(|it| std::cmp::Reverse((it.holds_write_lock, it.state_millis)));
+    list.slow_statements.sort_by_key(|statement| statement.age_seconds);
+    Ok(Json(list))
+}
+
+/// Stop a session's statement, and fail its transaction and its later statements
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/sessions/{session_id}",
+    params(("tenant" = String, Path), ("session_id" = String, Path)),
+    responses((status = 200, description = "Whether the session was open", body = bool)))]
+pub(super) async fn terminate_session(
+    RestRequest { context, path: (tenant, id), .. }: RestRequest<(String, String)>,
+) -> RestResult<Json<bool>> {
+    let (tenant_id, cluster) = (resolve_tenant(&context, &tenant).await?, &context.state.cluster);
+    let (node_id, session_id) = (id.split_once('-'))
+        .and_then(|(node, session)| {
+            Some((NodeId(node.parse().ok()?), u64::from_str_radix(session, 16).ok()?))
+        })
+        .ok_or_else(|| {
+            error!(InvalidArgument, "session_id must be an id from the list of sessions")
+        })?;
+    if cluster.get_map().get_node(node_id).is_none_or(|it| it.descriptor.role != NodeRole::Query) {
+        return Ok(Json(false));
+    }
+    let response = cluster.send_to_node(node_id, &TerminateSession { tenant_id, session_id });
+    let was_open = (wait_for_response(response).await)
+        .ok_or_else(|| error!(OutcomeUnknown, "query node {node_id} did not respond"))?;
+    Ok(Json(was_open))
+}
