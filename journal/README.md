@@ -46,6 +46,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Erasing purged tenants from the log nodes](decisions/log-erasure.md)
 - [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
 - [Admission in an overload](decisions/overload-admission.md)
+- [Metrics, alerts and sessions](decisions/monitoring.md)
 - [Group commit](decisions/group-commit.md)
 - [Home nodes](decisions/home-nodes.md)
 - [The query node's page cache](decisions/page-cache.md)

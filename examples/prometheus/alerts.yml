@@ -1,4 +1,4 @@
-# Alert rules for Pagefork. They expect two scrape jobs:
+# Alert rules for Pagefork. docs/operations/runbook.md has an entry for each. They expect two scrape jobs:
 #
 #   scrape_configs:
 #     - job_name: pagefork                  # every query node
@@ -31,18 +31,101 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} log partitions have no leader, so their tenants are not served."
+      - alert: PageforkLeaderUnreachable
+        expr: pagefork_problems{kind="no_leader"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no leader of {{ $value }} replicated groups."
       - alert: PageforkNodeUnreachable
-        expr: max by (job, role) (pagefork_nodes{state="unreachable"}) > 0
+        expr: max by (job) (pagefork_problems{kind="node_down"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} {{ $labels.role }} nodes are unreachable. Run `pagefork cluster status`."
+          summary: "{{ $value }} nodes are unreachable or lost. Run `pagefork cluster status`."
+      - alert: PageforkVotersNotReady
+        expr: max by (job) (pagefork_problems{kind="voters_not_ready"}) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicated groups lack a ready voter. Another failure may stop them."
+      - alert: PageforkPartitionMissing
+        expr: max by (job) (pagefork_problems{kind=~"no_partition|partition_not_founded"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A log partition has not started. Start or add log nodes."
+      - alert: PageforkControllersRevived
+        expr: max by (job) (pagefork_problems{kind="revived_controllers"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The controllers run on old disks and refuse the other nodes."
+      - alert: PageforkLinkCut
+        expr: max by (job) (pagefork_problems{kind="link_cut"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Query nodes have {{ $value }} links to log or storage nodes that do not work."
       - alert: PageforkSegmentsDegraded
-        expr: max by (job) (pagefork_degraded_segments) > 0
+        expr: max by (job) (pagefork_problems{kind="segments_degraded"}) > 0
         for: 30m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} segments lack a replica. Restart or add a storage node."
+          summary: "Segments of {{ $value }} partitions lack a replica. Restart or add a storage node."
+      - alert: PageforkSegmentsCritical
+        expr: max by (job) (pagefork_critical_segments) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} segments have at most one complete replica."
+      - alert: PageforkSegmentsDiverged
+        expr: max by (job) (pagefork_problems{kind="segments_diverged"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Storage replicas hold records that the log did not write."
+      - alert: PageforkDiskWriteError
+        expr: max by (job) (pagefork_problems{kind="disk_write_error"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} storage nodes cannot write to their disks."
+      - alert: PageforkDiskLow
+        expr: min by (job, node, role) (pagefork_node_free_bytes) < 2^30
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.role }} node {{ $labels.node }} has {{ $value | humanize1024 }}B free."
+      - alert: PageforkDiskFilling
+        expr: min by (job, node, role) (predict_linear(pagefork_node_free_bytes[6h], 86400)) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.role }} node {{ $labels.node }} will be full within a day."
+      - alert: PageforkNodeRestarting
+        expr: max by (job, node, role) (changes(pagefork_node_start_timestamp_seconds[30m])) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} node {{ $labels.node }} keeps restarting."
+      - alert: PageforkBackupStale
+        expr: time() - max by (job) (max_over_time(pagefork_last_backup_timestamp_seconds[26h])) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup of all tenants has succeeded for 26 hours."
+      - alert: PageforkWritesRefused
+        expr: sum by (job) (rate(pagefork_statement_errors_total{code="storage_full"}[5m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "SQL writes fail because disks are full."
+      - alert: PageforkStatementErrors
+        expr: sum by (job) (rate(pagefork_statement_errors_total{code=~"unavailable|outcome_unknown|corrupt|internal"}[5m])) / sum by (job) (rate(pagefork_statement_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of SQLite statements fail because of the cluster."
       - alert: PageforkDiskFull
         expr: max by (job) (pagefork_full_disks) > 0
         for: 10m

@@ -7,7 +7,7 @@ use pagefork_test_support::{NodeRole, TEST_TIMEOUT, assert_contains, wait_until}
 
 use crate::operations::fixture::*;
 
-async fn get_cluster_metrics(admin: &ApiClient) -> String {
+pub async fn get_cluster_metrics(admin: &ApiClient) -> String {
     let response = admin.send_raw(Method::GET, "/v1/cluster/metrics", &[], "").await.unwrap();
     String::from_utf8(response.check_status().unwrap().body.into()).unwrap()
 }

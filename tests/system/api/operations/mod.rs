@@ -9,5 +9,7 @@ mod commands;
 mod detached_copies;
 mod examples;
 mod fixture;
+mod prometheus;
 mod proxies;
+mod sessions;
 mod tutorial;
