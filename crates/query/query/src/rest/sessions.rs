@@ -82,7 +82,8 @@ pub(super) async fn list_sessions(
 /// Stop a session's statement, and fail its transaction and its later statements
 #[utoipa::path(delete, path = "/v1/tenants/{tenant}/sessions/{session_id}",
     params(("tenant" = String, Path), ("session_id" = String, Path)),
-    responses((status = 200, description = "Whether the session was open", body = bool)))]
+    responses((status = 200, description = "Whether the session was open", body = bool,
+        content_type = "application/json")))]
 pub(super) async fn terminate_session(
     RestRequest { context, path: (tenant, id), .. }: RestRequest<(String, String)>,
 ) -> RestResult<Json<bool>> {
