@@ -82,6 +82,41 @@ async fn run_branch_jobs_at_url_and_remove_tenants() {
 }
 
 #[tokio::test]
+async fn merge_shards_into_the_jobs_of_one_generator() {
+    let (cluster, directory) =
+        (TestCluster::start(BINARY_PATH).await, tempfile::tempdir().unwrap());
+    let description = cluster.get_description();
+    let run_generator = async |flags: &str| {
+        let (mut command, _directory) = create_command(&format!(
+            "{TINY_BRANCH_JOBS} --depth 2 --trial-rates 10 --trial-duration 1.5 --rate 20 --url {} {flags}",
+            description.url
+        ));
+        capture_output(command.env("PAGEFORK_TOKEN", &description.admin_token)).await.unwrap()
+    };
+    let run_shard = async |index| {
+        let path = directory.path().join(format!("{index}.json"));
+        std::fs::write(&path, run_generator(&format!("--shard {index}/2")).await).unwrap();
+        path.display().to_string()
+    };
+    let (first_path, second_path) = tokio::join!(run_shard(0), run_shard(1));
+    assert_eq!(cluster.client.list_all_tenants(false).await.unwrap(), []);
+    let merged = run_benchmark(&format!("bench merge {second_path} {first_path}")).await;
+    assert_jobs_are_verified(&merged);
+    let expected: Value = serde_json::from_str(&run_generator("").await).unwrap();
+    for pointer in ["/arrived_jobs", "/latencies/dispatch/count", "/data_bytes", "/trials/0/rate"] {
+        assert_eq!(
+            merged.pointer(pointer).unwrap(),
+            expected.pointer(pointer).unwrap(),
+            "{pointer}"
+        );
+    }
+    for paths in [first_path.clone(), format!("{first_path} {first_path}")] {
+        let output = create_command(&format!("bench merge {paths}")).0.output().await.unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("each of 2 shards"), "{output:?}");
+    }
+}
+
+#[tokio::test]
 async fn continue_branch_jobs_after_query_node_exits() {
     let cluster =
         TestCluster::start_with_config(BINARY_PATH, |config| config.query.node_count = Some(2))

@@ -3,13 +3,37 @@
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const MAX_MICROSECONDS: u64 = 3_600_000_000;
 const SIGNIFICANT_DIGITS: u8 = 3;
 
-#[derive(Clone)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Buckets", into = "Buckets")]
 pub struct LatencyHistogram(Histogram<u32>);
+
+/// The microseconds and the count of each bucket that is not empty.
+type Buckets = Vec<(u64, u32)>;
+
+impl From<Buckets> for LatencyHistogram {
+    fn from(buckets: Buckets) -> Self {
+        let mut histogram = Self::default();
+        buckets
+            .into_iter()
+            .for_each(|(value, count)| histogram.0.saturating_record_n(value, count));
+        histogram
+    }
+}
+
+impl From<LatencyHistogram> for Buckets {
+    fn from(histogram: LatencyHistogram) -> Self {
+        histogram
+            .0
+            .iter_recorded()
+            .map(|it| (it.value_iterated_to(), it.count_at_value()))
+            .collect()
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct LatencySummary {

@@ -30,6 +30,7 @@ use crate::{
         failover::{FailoverOptions, run_failover},
         overload::{OverloadOptions, run_overload},
         run_branch_jobs,
+        shards::{MergeOptions, print_merged_report},
     },
     harness::{print_json_line, run_and_print, run_benchmark},
     noisy_neighbor::{NoisyNeighborOptions, run_noisy_neighbor},
@@ -52,6 +53,8 @@ pub use demo::DemoCommand;
 pub enum BenchCommand {
     /// Run the main job: fork, read, migrate, commit, wait, read again, delete.
     BranchJobs(Box<BranchJobsOptions>),
+    /// Combine the reports of `branch-jobs --shard` into one.
+    Merge(MergeOptions),
     /// Run the main job at multiples of the cluster's capacity.
     Overload(Box<OverloadOptions>),
     /// Create and delete branches, and measure the cost of an idle one.
@@ -89,6 +92,7 @@ impl BenchCommand {
                 print_json_line(&report)?;
                 report.check_answers()
             }
+            Self::Merge(options) => print_merged_report(&options),
             Self::NoisyNeighbor(options) => {
                 let generator = options.generator.clone();
                 let run = |interrupt| run_noisy_neighbor(*options, interrupt);

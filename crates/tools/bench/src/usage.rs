@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, os::unix::fs::MetadataExt, path::PathBuf};
 
 use anyhow::{Context, Result};
 use pagefork_launcher::ResourceUsage;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::operation_counts::OperationCounts;
 
@@ -93,7 +93,7 @@ impl MaintenanceCounts {
 
 /// The query nodes' histogram of reads that reach a storage node: cumulative counts, by upper bound in
 /// nanoseconds.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PageReadHistogram(BTreeMap<u64, u64>);
 
 impl PageReadHistogram {

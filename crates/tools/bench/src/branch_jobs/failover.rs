@@ -26,6 +26,7 @@ use super::{
     options::{
         STANDARD_DEPTH, STANDARD_LATENCY_LIMIT_MS, STANDARD_RETENTION_SECONDS, size_cluster,
     },
+    shards::Shard,
     statistics::{Statistics, Step},
 };
 use crate::{
@@ -145,7 +146,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     let seed = options.generator.seed;
     let tenants = create_tenants(&options.data_set, options.depth.into(), seed);
     eprintln!("Loading {} tenants", tenants.len());
-    let data_bytes = load_tenants(&*job_backend, &tenants).await?;
+    let data_bytes = load_tenants(&*job_backend, &tenants, Shard::default()).await?;
     let home_index = if has_home_fault { backend.unlist_first_node(&tenants[0].name) } else { 0 };
     let client = ApiClient::new(&urls[(home_index + 1) % urls.len()], token)?;
     let probes = CommitProbes::create(client.clone()).await?;

@@ -3,11 +3,15 @@
 //! Invariant: arrival times depend only on the seed and the rates, never on a response. A job that
 //! cannot start because too many are active counts as a failure.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Result;
 use rand::{RngExt, distr::weighted::WeightedIndex, seq::IndexedRandom};
 use rand_distr::{Distribution, Exp1};
+use serde::{Deserialize, Serialize};
 use tokio::time::{self, Instant};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
@@ -15,6 +19,7 @@ use super::{
     backend::{BranchRef, JobError, apply_timeout},
     job::{Job, JobContext},
     job_threads::JobThreads,
+    shards::Shard,
     statistics::{SharedStatistics, Statistics, Step},
 };
 use crate::{
@@ -33,7 +38,7 @@ const PAGE_TYPES: [u8; 4] = [2, 5, 10, 13];
 /// SQLite never writes the page at 1 GiB.
 const LOCK_PAGE_NUMBER: u32 = (1 << 30) / 4096;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Phase {
     pub rate: f64,
     pub duration: Duration,
@@ -43,6 +48,7 @@ pub struct Phase {
 pub struct Window {
     pub phase: Phase,
     pub start: Instant,
+    pub start_time: SystemTime,
     pub statistics: SharedStatistics,
     pub usage_at_start: UsageSample,
     pub usage_at_end: UsageSample,
@@ -59,6 +65,7 @@ pub struct LoadGenerator {
     jobs: TaskTracker,
     threads: Arc<JobThreads>,
     all_statistics: Vec<SharedStatistics>,
+    shard: Shard,
 }
 
 impl LoadGenerator {
@@ -70,7 +77,12 @@ impl LoadGenerator {
             jobs: TaskTracker::new(),
             threads: Arc::new(JobThreads::start(options.get_thread_count()?)?),
             all_statistics: Vec::new(),
+            shard: Shard::default(),
         })
+    }
+
+    pub fn with_shard(self, shard: Shard) -> Self {
+        Self { shard, ..self }
     }
 
     /// Runs the phases without a gap, and returns when their jobs have reached their lifetimes.
@@ -87,6 +99,7 @@ impl LoadGenerator {
             seed: self.seed,
             next_job_number: self.next_job_number,
             schedule: schedule.clone(),
+            shard: self.shard,
         };
         // A thread sleeps more precisely than Tokio's timer, whose resolution is a millisecond.
         let arrival_thread = tokio::task::spawn_blocking(move || arrivals.spawn_jobs(start));
@@ -94,7 +107,8 @@ impl LoadGenerator {
         let mut windows = Vec::new();
         for (phase, statistics) in schedule {
             let random = create_random(self.seed, &[self.next_job_number, windows.len() as u64]);
-            let probes = run_page_probes(self.context.clone(), statistics.clone(), random);
+            let probes =
+                run_page_probes(self.context.clone(), self.shard, statistics.clone(), random);
             let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
             let cpu_seconds_at_start = read_own_usage()?.cpu_seconds;
             let machine_seconds_at_start = read_machine_cpu_seconds()?;
@@ -103,6 +117,7 @@ impl LoadGenerator {
             let window = Window {
                 phase,
                 start,
+                start_time: SystemTime::now() - start.elapsed(),
                 statistics,
                 usage_at_start: std::mem::replace(&mut usage, usage_at_end.clone()),
                 usage_at_end,
@@ -162,6 +177,7 @@ struct Arrivals {
     seed: u64,
     next_job_number: u64,
     schedule: Vec<(Phase, SharedStatistics)>,
+    shard: Shard,
 }
 
 impl Arrivals {
@@ -183,6 +199,10 @@ impl Arrivals {
                 if offset_seconds >= phase.duration.as_secs_f64() {
                     break;
                 }
+                let tenant_index = tenant_indexes.sample(&mut random);
+                if !self.shard.has_tenant(tenant_index) {
+                    continue;
+                }
                 let arrival = start + Duration::from_secs_f64(offset_seconds);
                 while let Some(delay) = arrival.checked_duration_since(Instant::now())
                     && !self.context.early_end.is_cancelled()
@@ -192,7 +212,6 @@ impl Arrivals {
                 if self.context.early_end.is_cancelled() {
                     return number;
                 }
-                let tenant_index = tenant_indexes.sample(&mut random);
                 self.spawn_job(tenant_index, number, arrival, statistics.clone(), random);
             }
             start += phase.duration;
@@ -225,12 +244,17 @@ impl Arrivals {
 /// latency that the query nodes report.
 async fn run_page_probes(
     context: Arc<JobContext>,
+    shard: Shard,
     statistics: SharedStatistics,
     mut random: Random,
 ) {
     for node_index in 0.. {
         time::sleep(PROBE_INTERVAL).await;
-        let tenant = context.tenants.choose(&mut random).expect("there is a tenant");
+        let tenant_index = random.random_range(0..context.tenants.len());
+        if !shard.has_tenant(tenant_index) {
+            continue;
+        }
+        let tenant = &context.tenants[tenant_index];
         let parent = tenant.parents.choose(&mut random).expect("a tenant has the parent main");
         let page_count = tenant.data.get_total_row_count() as u32 / ROWS_PER_PAGE;
         let page_number = random.random_range(1..page_count);

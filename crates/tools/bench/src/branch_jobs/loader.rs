@@ -12,6 +12,7 @@ use super::{
     backend::{Answer, Backend, BranchRef, JobError, Statement, Value, apply_timeout},
     model::{Tenant, get_level_version},
     queries::Query,
+    shards::Shard,
 };
 
 const MAX_CONCURRENT_TENANT_COUNT: usize = 12;
@@ -24,10 +25,14 @@ const MAX_STATEMENTS_PER_TRANSACTION: usize = 16;
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(120);
 const VACUUM_TIMEOUT: Duration = Duration::from_secs(1200);
 
-/// Returns the total size of the databases, in bytes.
-pub async fn load_tenants(backend: &dyn Backend, tenants: &[Tenant]) -> Result<u64, JobError> {
-    let progress = indicatif::ProgressBar::new(tenants.len() as u64);
-    let mut order: Vec<_> = (0..tenants.len()).collect();
+/// Returns the total size of the databases of `shard`, in bytes.
+pub async fn load_tenants(
+    backend: &dyn Backend,
+    tenants: &[Tenant],
+    shard: Shard,
+) -> Result<u64, JobError> {
+    let mut order: Vec<_> = (0..tenants.len()).filter(|&index| shard.has_tenant(index)).collect();
+    let progress = indicatif::ProgressBar::new(order.len() as u64);
     order.sort_by_key(|&index| std::cmp::Reverse(tenants[index].data.get_row_count(0)));
     let loads = stream::iter(order).map(|node_index| async move {
         let tenant = &tenants[node_index];

@@ -19,6 +19,7 @@ mod postgres_backend;
 mod queries;
 mod rate_search;
 mod report;
+pub mod shards;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,7 @@ use self::{
     postgres_backend::PostgresBackend,
     rate_search::RateSearch,
     report::{Measurement, Trial},
+    shards::{ShardSamples, WindowSamples},
 };
 pub use self::{
     backend::{BranchRef, JobError},
@@ -152,10 +154,14 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         tenants.len(),
         options.get_depth()
     );
+    let shard = options.shard.unwrap_or_default();
     let load_start = Instant::now();
-    let data_bytes = loader::load_tenants(&*backend, &tenants).await?;
+    let data_bytes = loader::load_tenants(&*backend, &tenants, shard).await?;
     let load_seconds = load_start.elapsed().as_secs_f64();
     eprintln!("Loaded {} MB in {load_seconds:.1} s", data_bytes / 1_000_000);
+    if let Some(shard) = options.shard {
+        shard.wait_for_other_shards(options, &*backend).await?;
+    }
 
     let early_end = CancellationToken::new();
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();
@@ -169,18 +175,21 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         accesses_parent_after_fork: false,
         early_end: early_end.clone(),
     };
-    let generator = LoadGenerator::new(Arc::new(context), &options.generator)?;
-    let mut run = Run { options, generator, trials: Vec::new() };
+    let generator = LoadGenerator::new(Arc::new(context), &options.generator)?.with_shard(shard);
+    let mut run = Run { options, generator, trials: Vec::new(), periods: Vec::new() };
     let windows = match (options.profile, options.rate) {
         (Profile::Peak, rate) => {
             let windows = run.run_peak(rate.unwrap_or(PEAK_RATE)).await?;
             early_end.cancel();
             windows
         }
-        (Profile::Steady, Some(rate)) => run.run_steady_state(rate).await?,
+        (Profile::Steady, Some(rate)) => run.run_fixed_rates(rate).await?,
         (Profile::Steady, None) => run.search_highest_rate().await?,
     };
     run.generator.wait_for_jobs().await;
+    let measure_trial =
+        |windows: &Vec<_>| Trial::from(Measurement::new(windows, options.get_limits()));
+    run.trials.extend(run.periods.iter().map(measure_trial));
 
     let mut measurement = Measurement::new(&windows, options.get_limits());
     match options.profile {
@@ -219,6 +228,11 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         data_bytes,
         load_seconds,
         trials: run.trials,
+        samples: options.shard.map(|shard| {
+            let periods = run.periods.iter().chain([&windows]);
+            let periods = periods.map(|windows| windows.iter().map(WindowSamples::new).collect());
+            ShardSamples { shard, periods: periods.collect() }
+        }),
     })
 }
 
@@ -226,6 +240,8 @@ struct Run<'a> {
     options: &'a BranchJobsOptions,
     generator: LoadGenerator,
     trials: Vec<Trial>,
+    /// The windows of each of `--trial-rates`.
+    periods: Vec<Vec<Window>>,
 }
 
 impl Run<'_> {
@@ -252,6 +268,21 @@ impl Run<'_> {
 
     async fn run_steady_state(&mut self, rate: f64) -> Result<Vec<Window>> {
         self.run_at_rate(rate, self.options.get_warm_up(), self.options.get_duration()).await
+    }
+
+    /// Returns the windows of `rate`. The trials before it leave no gap, so that shards stay simultaneous.
+    async fn run_fixed_rates(&mut self, rate: f64) -> Result<Vec<Window>> {
+        let BranchJobsOptions { trial_rates, trial_duration, .. } = self.options;
+        let periods =
+            (trial_rates.iter().map(|&rate| (rate, *trial_duration / 3, *trial_duration)))
+                .chain([(rate, self.options.get_warm_up(), self.options.get_duration())]);
+        let periods = Vec::from_iter(periods.map(|(rate, warm_up, duration)| {
+            self.list_phases(Phase { rate, duration: warm_up }, rate, duration)
+        }));
+        let mut windows = self.generator.run_phases(&periods.concat()).await?.into_iter();
+        let take_windows = |phases: &Vec<_>| windows.by_ref().take(phases.len()).skip(1).collect();
+        self.periods = periods.iter().map(take_windows).collect();
+        Ok(self.periods.pop().expect("the last period is that of rate"))
     }
 
     /// Returns the windows from the step on.
@@ -291,13 +322,13 @@ impl Run<'_> {
 
     /// Returns whether the windows have kept the limits so far.
     fn record_trial(&mut self, windows: &[Window]) -> bool {
-        let Measurement { offered_rate: rate, seconds, exceeded_limits, .. } =
-            Measurement::new(windows, self.options.get_limits());
+        let trial = Trial::from(Measurement::new(windows, self.options.get_limits()));
+        let Trial { rate, exceeded_limits, .. } = &trial;
         let has_passed = exceeded_limits.is_empty();
         let verdict =
             if has_passed { "within the limits".into() } else { exceeded_limits.join(", ") };
         eprintln!("{rate:7.1} jobs/s: {verdict}");
-        self.trials.push(Trial { rate, seconds, exceeded_limits });
+        self.trials.push(trial);
         has_passed
     }
 }

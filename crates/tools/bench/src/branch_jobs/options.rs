@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use pagefork_sdk::Engine;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use super::data_set::DataSetOptions;
+use super::{data_set::DataSetOptions, shards::Shard};
 use crate::{
     harness::{GeneratorOptions, parse_positive_number, parse_seconds},
     postgres::{PostgresOptions, local_server::TemplateStrategy},
@@ -46,7 +46,7 @@ pub enum Profile {
     Peak,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LatencyLimits {
     pub first_row_limit_ms: f64,
     /// For commits and page reads.
@@ -73,6 +73,13 @@ pub struct BranchJobsOptions {
     /// Send each HTTP request to the next query node under one host name, as a load balancer does.
     #[arg(long, conflicts_with_all = ["backend", "follow_urls"])]
     pub round_robin: bool,
+    /// Run only the jobs of every COUNT-th tenant, beside the other shards. `bench merge` combines their reports.
+    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["url", "rate"], conflicts_with = "profile")]
+    pub shard: Option<Shard>,
+    /// Measure each of these rates for --trial-duration before --rate.
+    #[arg(long, value_delimiter = ',', value_parser = parse_positive_number, value_name = "RATES")]
+    #[arg(requires = "rate", conflicts_with = "profile")]
+    pub trial_rates: Vec<f64>,
     /// The admin token for --url.
     #[arg(skip = std::env::var("PAGEFORK_TOKEN").ok())]
     pub token: Option<String>,

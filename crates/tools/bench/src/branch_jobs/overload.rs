@@ -17,6 +17,7 @@ use super::{
     load_generator::{LoadGenerator, Phase, Window},
     loader::load_tenants,
     options::{STANDARD_DEPTH, STANDARD_RETENTION_SECONDS, size_cluster},
+    shards::Shard,
     statistics::Step,
 };
 use crate::{
@@ -100,7 +101,7 @@ pub async fn run_overload(options: OverloadOptions) -> Result<TargetReport<Overl
     let backend = Arc::new(backend.with_engine(options.data_set.engine, None)).select_protocol();
     let tenants = create_tenants(&options.data_set, options.depth.into(), options.generator.seed);
     eprintln!("Loading {} tenants", tenants.len());
-    let data_bytes = load_tenants(&*backend, &tenants).await?;
+    let data_bytes = load_tenants(&*backend, &tenants, Shard::default()).await?;
 
     let early_end = CancellationToken::new();
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();

@@ -1,6 +1,6 @@
 //! Evaluates windows against the limits and the conditions of the benchmark.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::UNIX_EPOCH};
 
 use serde::Serialize;
 
@@ -8,6 +8,7 @@ use super::{
     cluster_backend::INSTANCE_ROLE,
     load_generator::Window,
     options::LatencyLimits,
+    shards::ShardSamples,
     statistics::{Statistics, Step},
 };
 use crate::{latency::LatencySummary, operation_counts::OperationCounts, usage::MaintenanceCounts};
@@ -38,6 +39,9 @@ pub struct Report {
     pub data_bytes: u64,
     pub load_seconds: f64,
     pub trials: Vec<Trial>,
+    /// With `--shard`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub samples: Option<ShardSamples>,
 }
 
 impl Report {
@@ -54,6 +58,32 @@ pub struct Trial {
     pub rate: f64,
     pub seconds: f64,
     pub exceeded_limits: Vec<String>,
+    pub start_unix_seconds: f64,
+    pub jobs_per_second: f64,
+    pub failed_jobs: u64,
+    pub refused_jobs: u64,
+    pub first_row_p99_ms: f64,
+    pub commit_p99_ms: f64,
+    pub page_read_p99_ms: Option<f64>,
+    pub page_reads: u64,
+}
+
+impl From<Measurement> for Trial {
+    fn from(measurement: Measurement) -> Self {
+        Self {
+            rate: measurement.offered_rate,
+            seconds: measurement.seconds,
+            exceeded_limits: measurement.exceeded_limits,
+            start_unix_seconds: measurement.start_unix_seconds,
+            jobs_per_second: measurement.jobs_per_second,
+            failed_jobs: measurement.failed_jobs,
+            refused_jobs: measurement.refused_jobs,
+            first_row_p99_ms: measurement.first_row_p99_ms,
+            commit_p99_ms: measurement.commit_p99_ms,
+            page_read_p99_ms: measurement.page_read_p99_ms,
+            page_reads: measurement.page_reads,
+        }
+    }
 }
 
 /// The figures of consecutive windows. A job belongs to the window in which it arrived.
@@ -63,6 +93,7 @@ pub struct Measurement {
     /// `None` if the server's processes are not visible.
     pub jobs_per_core_second: Option<f64>,
     pub offered_rate: f64,
+    pub start_unix_seconds: f64,
     pub seconds: f64,
     pub exceeded_limits: Vec<String>,
     pub arrived_jobs: u64,
@@ -146,6 +177,8 @@ impl Measurement {
             jobs_per_second,
             jobs_per_core_second: (server_cores > 0.0).then(|| jobs_per_second / server_cores),
             offered_rate: last.phase.rate,
+            start_unix_seconds: (first.start_time.duration_since(UNIX_EPOCH))
+                .map_or(0.0, |time| time.as_secs_f64()),
             seconds,
             exceeded_limits: Vec::new(),
             arrived_jobs: statistics.arrival_count,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::backend::JobError;
@@ -12,7 +12,7 @@ use crate::latency::{LatencyHistogram, LatencySummary};
 /// The number of failures, and of wrong answers, that each window prints.
 const MAX_PRINTED_ERROR_COUNT: u64 = 5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {
     /// From the scheduled arrival to the first row.
@@ -39,11 +39,12 @@ pub enum Step {
 
 pub type SharedStatistics = Arc<Mutex<Statistics>>;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Statistics {
     pub arrival_count: u64,
     /// The jobs that have reached their lifetime, or failed before it.
     pub active_end_count: u64,
+    #[serde(skip)]
     pub last_active_end: Option<Instant>,
     pub verified_count: u64,
     /// The jobs that ended with an error or a timeout.
@@ -100,7 +101,7 @@ impl Statistics {
         sum
     }
 
-    fn add_statistics(&mut self, other: &Self) {
+    pub fn add_statistics(&mut self, other: &Self) {
         self.arrival_count += other.arrival_count;
         self.active_end_count += other.active_end_count;
         self.last_active_end = self.last_active_end.max(other.last_active_end);
