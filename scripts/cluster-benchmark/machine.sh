@@ -39,11 +39,12 @@ sample_load() {
 }
 
 start_node() {
-  local flags=()
+  local flags=() listen_host=0.0.0.0
+  [[ $host != 127.* ]] || listen_host=$host
   if [[ $role == query ]]; then
-    flags=(--http-listen "$host:$HTTP_PORT" --public-url "http://$host:$HTTP_PORT" --allow-plaintext)
+    flags=(--http-listen "$listen_host:$HTTP_PORT" --public-url "http://$host:$HTTP_PORT" --allow-plaintext)
   fi
-  exec "$binary" node --role "$role" --listen "$host:$RPC_PORT" --advertise "$host:$RPC_PORT" --join "$controllers" \
+  exec "$binary" node --role "$role" --listen "$listen_host:$RPC_PORT" --advertise "$host:$RPC_PORT" --join "$controllers" \
     --failure-domain "$failure_domain" --data-dir "$data_directory" --secret-file "$secret_file" "${flags[@]}" "$@"
 }
 
