@@ -102,6 +102,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Measuring PostgreSQL beside its peers, and where its time goes](measurements/postgres-benchmarks.md)
 - [The cost of starting a PostgreSQL instance](measurements/postgres-start-time.md)
 - [The branch job on separate machines](measurements/separate-machines.md)
+- [Scaling out with home nodes and batches](measurements/scale-out.md)
 - [What a page read costs a storage node](measurements/storage-read-cost.md)
 - [The branch job on inputs that nobody tuned for](measurements/untuned-inputs.md)
 

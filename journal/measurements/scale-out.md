@@ -13,3 +13,4 @@ The generators start together by creating and polling empty tenants, so they nee
 Processes on one machine share a kernel, have equal speed, and pay little for a packet. They cannot answer these:
 
 1. On about 20 one-core machines with one partition: do batches relieve the leader, do homes balance query machines of unequal speed, and which role limits the rate? The prototype reached 23 jobs/s a machine.
+2. On the same number: do a logarithmic load level, fewer load reports and a lower floor of admission stop the slowest query machine from collecting the jobs? Does a leader with four cores shorten the lookups?

@@ -7,7 +7,7 @@ use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole};
 use pagefork_types::{NodeId, PartitionId, TenantId, mix_bits};
 use rustc_hash::FxHashMap;
 
-const MIN_NODE_COUNT: usize = 2;
+pub(crate) const MIN_NODE_COUNT: usize = 2;
 /// The load that an idle partition is assumed to have.
 const MIN_REQUEST_RATE: u32 = 100;
 /// A tenant gets one more of its partition's nodes for this much load on the partition. A node with one

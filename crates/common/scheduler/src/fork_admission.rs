@@ -30,7 +30,8 @@ const MIN_QUEUE_LENGTH: f64 = 24.0;
 const MIN_DELAY_WINDOW: Duration = Duration::from_secs(15);
 /// Any delay beyond this is queueing, also on a node that has never seen a shorter one.
 const MAX_PATH_SECONDS: f64 = 0.1;
-const MIN_NODE_FORKS_PER_SECOND: f64 = 20.0;
+/// Well below the capacity of a slow machine with one core, which is about 12 branch jobs a second.
+const MIN_NODE_FORKS_PER_SECOND: f64 = 5.0;
 const MIN_TENANT_FORKS_PER_SECOND: f64 = 5.0;
 /// A tenant's own target is this multiple of the node's, so that a shared queue is left to the node's limit.
 const TENANT_TARGET_FACTOR: f64 = 1.5;
@@ -41,7 +42,7 @@ const TYPICAL_COUNT_WEIGHT: f64 = 0.02;
 /// The time constant of [`ForkAdmission::load_level`].
 const LOAD_LEVEL_SECONDS: f64 = 0.5;
 /// Bounds each sample of that level, so that it recovers soon after a stall.
-const MAX_LOAD_LEVEL: f64 = 3.0;
+const MAX_LOAD_LEVEL: f64 = 6.0;
 
 /// The start delays of one tenant since the last update.
 struct DelaySamples {
@@ -52,7 +53,8 @@ struct DelaySamples {
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReadLoad {
-    /// The queueing delay divided by its target.
+    /// The binary logarithm of one plus the queueing delay divided by its target. A difference between two nodes
+    /// is thus a ratio of their delays, also when both wait for a busy log.
     pub level: f64,
     /// Whether a fork may be refused now or soon.
     pub may_refuse_forks: bool,
@@ -75,7 +77,7 @@ pub struct ForkAdmission {
     fork_counts: FxHashMap<TenantId, f64>,
     /// The mean, over recently admitted forks, of their tenant's entry in `fork_counts`.
     typical_fork_count: f64,
-    /// The moving average of the median tenant's queueing delay, divided by its target.
+    /// The moving average of the median tenant's [`ReadLoad::level`].
     load_level: f64,
     /// Whether the last update had a sample.
     had_samples: bool,
@@ -191,7 +193,7 @@ impl ForkAdmission {
             }
         }
         // A few slow reads on an idle node are no load.
-        let level = compute_lower_median(&mut delay_ratios).min(node_queue_length);
+        let level = (1.0 + compute_lower_median(&mut delay_ratios).min(node_queue_length)).log2();
         self.load_level +=
             (level.min(MAX_LOAD_LEVEL) - self.load_level) * (seconds / LOAD_LEVEL_SECONDS).min(1.0);
         // A single tenant's delay may come from a queue of its own, so only that tenant's limit reacts to it.
@@ -317,6 +319,25 @@ mod tests {
         for (rate, expected_rate) in admitted_rates.iter().zip([445.0, 445.0, 100.0, 10.0, 1.0]) {
             assert!((rate / expected_rate - 1.0).abs() < 0.15, "{admitted_rates:?}");
         }
+    }
+
+    #[test]
+    fn distinguish_nodes_that_all_exceed_the_target() {
+        let measure_level = |delay_ms| {
+            let start_time = Instant::now();
+            let mut admission = ForkAdmission::new(start_time);
+            admission.record_start_delay(start_time, TenantId(0), STEP * 5);
+            for step in 0..3000 {
+                admission.record_start_delay(
+                    start_time + STEP * step,
+                    TenantId(0),
+                    STEP * delay_ms,
+                );
+            }
+            admission.measure_load(start_time + STEP * 3000).level
+        };
+        let levels = [50, 100, 200].map(measure_level);
+        assert!(levels.is_sorted_by(|lower, higher| higher - lower > 0.5), "{levels:?}");
     }
 
     #[test]

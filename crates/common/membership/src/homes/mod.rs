@@ -20,12 +20,17 @@ use tokio::time::Instant;
 
 pub use self::placement::ForkHome;
 use self::{rate_window::RateWindow, reports::Peer};
-use crate::{Cluster, QueryRoutes, query_routes::hash_node};
+use crate::{
+    Cluster, QueryRoutes,
+    query_routes::{MIN_NODE_COUNT, hash_node},
+};
 
 /// In a cluster with at most this many query nodes, every node serves every tenant.
 const MAX_SMALL_CLUSTER_SIZE: usize = 3;
 /// A branch is *hot* on a node that receives this many of its writes in a [`RateWindow`]. A branch job has fewer.
 const MIN_HOT_WRITE_COUNT: u32 = 8;
+/// A node lists all of a tenant's nodes if it receives this many of its requests in a [`RateWindow`].
+const MIN_SPREAD_REQUEST_COUNT: u32 = 100;
 /// A node whose load exceeds another's by more than this loses work to it, although that costs cache misses.
 const LOAD_TOLERANCE: f32 = 0.3;
 
@@ -58,6 +63,8 @@ pub struct Homes {
     report_time: Mutex<Option<Instant>>,
     /// By tenant ID.
     forks: Mutex<RateWindow>,
+    /// By tenant ID. A small cluster counts none.
+    requests: Mutex<RateWindow>,
     /// By [`hash_branch`]. It excludes the writes that other nodes have forwarded.
     writes: Mutex<RateWindow>,
 }
@@ -106,6 +113,7 @@ impl Homes {
             peers: Mutex::default(),
             report_time: Mutex::default(),
             forks: Mutex::default(),
+            requests: Mutex::default(),
             writes: Mutex::default(),
         });
         router.add_route(homes.clone(), |homes, request| {
@@ -134,6 +142,9 @@ impl Homes {
             sort_nodes_for_branch(&mut node_ids, hash_branch(tenant_id, branch_name));
             let peers = self.peers.lock();
             node_ids.sort_by_key(|id| peers.get(id).is_some_and(Peer::has_recently_failed));
+        } else if self.requests.lock().get_count(tenant_id.0) < MIN_SPREAD_REQUEST_COUNT {
+            // The other nodes take a quiet tenant's forks only when these are loaded, so their caches are cold.
+            node_ids.truncate(MIN_NODE_COUNT);
         }
         node_ids
     }
@@ -153,6 +164,9 @@ impl Homes {
         let MapRoutes { map, routes, own_id, is_small_cluster } = &*self.get_routes();
         if *is_small_cluster && !is_hot {
             return None;
+        }
+        if !is_small_cluster {
+            self.requests.lock().add_event(tenant_id.0);
         }
         let mut node_ids = routes.list_nodes(tenant_id);
         let is_cold = !is_small_cluster && own_id.is_none_or(|id| !node_ids.contains(&id));

@@ -53,7 +53,7 @@ impl Homes {
             if Some(node_id) == *own_id {
                 return own_load.map(|load| (node_id, Some(load)));
             }
-            let load = self.poll_report(node_id).map(|report| report.load);
+            let load = self.poll_candidate_load(node_id);
             let has_failed = load.is_none() && self.has_recently_failed(node_id);
             (!has_failed).then_some((node_id, load))
         };
@@ -74,7 +74,7 @@ impl Homes {
                 admit_locally()
             } else if let Some(load) = load.filter(|load| !load.may_refuse_forks) {
                 is_within_own_limit(load).then(|| {
-                    self.peers.lock().entry(node_id).or_default().placed_forks.push(tenant_id);
+                    self.record_placed_fork(node_id, tenant_id);
                     ForkHome::Peer(node_id)
                 })
             } else if let Some(report) = self.fetch_report(node_id, Some(tenant_id)).await {

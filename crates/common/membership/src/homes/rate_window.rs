@@ -30,6 +30,11 @@ impl RateWindow {
         counts[0] + counts[1]
     }
 
+    pub fn get_count(&mut self, key: u64) -> u32 {
+        self.advance_interval();
+        self.counts.get(&key).map_or(0, |counts| counts[0] + counts[1])
+    }
+
     /// Returns the count of all keys as of the last event.
     pub fn get_total_count(&self) -> u32 {
         self.total_counts[0] + self.total_counts[1]
@@ -65,6 +70,7 @@ mod tests {
         assert_eq!([1, 1, 2].map(|key| window.add_event(key)), [1, 2, 1]);
         tokio::time::advance(INTERVAL).await;
         assert_eq!((window.add_event(1), window.get_total_count()), (3, 4));
+        assert_eq!([1, 2, 3].map(|key| window.get_count(key)), [3, 1, 0]);
         assert_eq!(Vec::from_iter(window.list_frequent_keys(2)), [1]);
         tokio::time::advance(INTERVAL * 2).await;
         assert_eq!(window.list_frequent_keys(0).count(), 0);

@@ -11,8 +11,11 @@ use tokio::time::{self, Instant};
 use super::{Homes, MIN_HOT_WRITE_COUNT, QueryLoad};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds the time for which a paused node still receives work.
+/// Bounds the time for which a paused node still receives forwarded requests.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(300);
+/// Applies to a peer that is only compared with others, because a node compares dozens for each fork.
+const CANDIDATE_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CANDIDATE_REPORT_AGE: Duration = Duration::from_millis(1300);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 /// No request waits for a peer that has failed within this time. By then the cluster map shows the failure.
 const FAILURE_DURATION: Duration = Duration::from_secs(5);
@@ -40,7 +43,7 @@ pub(super) struct Peer {
     request_time: Option<Instant>,
     /// When the last request ended, and its report unless it failed.
     result: Option<(Instant, Option<Arc<LoadReport>>)>,
-    pub placed_forks: Vec<TenantId>,
+    placed_forks: Vec<TenantId>,
 }
 
 impl Peer {
@@ -85,14 +88,37 @@ impl Homes {
 
     /// Returns the peer's report if it is recent, and refreshes it in the background.
     pub(super) fn poll_report(self: &Arc<Self>, node_id: NodeId) -> Option<Arc<LoadReport>> {
+        self.poll_report_within(node_id, REFRESH_INTERVAL, MAX_REPORT_AGE)
+    }
+
+    /// Like [`Self::poll_report`], for a candidate for a fork's home.
+    pub(super) fn poll_candidate_load(self: &Arc<Self>, node_id: NodeId) -> Option<QueryLoad> {
+        Some(
+            self.poll_report_within(node_id, CANDIDATE_REFRESH_INTERVAL, MAX_CANDIDATE_REPORT_AGE)?
+                .load,
+        )
+    }
+
+    /// Also refreshes the peer's report, so that few further forks reach it if it has failed.
+    pub(super) fn record_placed_fork(self: &Arc<Self>, node_id: NodeId, tenant_id: TenantId) {
+        self.peers.lock().entry(node_id).or_default().placed_forks.push(tenant_id);
+        self.poll_report(node_id);
+    }
+
+    fn poll_report_within(
+        self: &Arc<Self>,
+        node_id: NodeId,
+        refresh_interval: Duration,
+        max_age: Duration,
+    ) -> Option<Arc<LoadReport>> {
         let (now, mut peers) = (Instant::now(), self.peers.lock());
         let peer = peers.entry(node_id).or_default();
-        if peer.request_time.is_none_or(|time| now - time >= REFRESH_INTERVAL) {
+        if peer.request_time.is_none_or(|time| now - time >= refresh_interval) {
             peer.request_time = Some(now);
             let homes = self.clone();
             tokio::spawn(async move { homes.fetch_report(node_id, None).await });
         }
-        peer.result.as_ref().filter(|(time, _)| now - *time < MAX_REPORT_AGE)?.1.clone()
+        peer.result.as_ref().filter(|(time, _)| now - *time < max_age)?.1.clone()
     }
 
     pub(super) async fn fetch_report(
