@@ -29,9 +29,9 @@ use crate::{
     branch_jobs::{
         BranchJobsOptions,
         failover::{FailoverOptions, run_failover},
+        merge::{MergeOptions, print_merged_report},
         overload::{OverloadOptions, run_overload},
         run_branch_jobs,
-        shards::{MergeOptions, print_merged_report},
     },
     harness::{print_json_line, run_and_print, run_benchmark},
     hot_branch::{HotBranchOptions, run_hot_branch},

@@ -12,6 +12,7 @@ mod job;
 mod job_threads;
 mod load_generator;
 mod loader;
+pub mod merge;
 mod model;
 mod options;
 pub mod overload;
@@ -19,7 +20,8 @@ mod postgres_backend;
 mod queries;
 mod rate_search;
 mod report;
-pub mod shards;
+mod shard_samples;
+mod shards;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -27,6 +29,7 @@ mod tests;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use pagefork_sdk::ApiClient;
 use tokio::{sync::Semaphore, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -41,7 +44,7 @@ use self::{
     postgres_backend::PostgresBackend,
     rate_search::RateSearch,
     report::{Measurement, Trial},
-    shards::{ShardSamples, WindowSamples},
+    shard_samples::{ShardSamples, WindowSamples},
 };
 pub use self::{
     backend::{BranchRef, JobError},
@@ -160,7 +163,8 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
     let load_seconds = load_start.elapsed().as_secs_f64();
     eprintln!("Loaded {} MB in {load_seconds:.1} s", data_bytes / 1_000_000);
     if let Some(shard) = options.shard {
-        shard.wait_for_other_shards(options, &*backend).await?;
+        let client = ApiClient::new(&options.url[0], options.token.as_deref().unwrap_or_default())?;
+        shard.wait_for_other_shards(options.generator.seed, &client, &*backend).await?;
     }
 
     let early_end = CancellationToken::new();

@@ -8,7 +8,7 @@ use super::{
     cluster_backend::INSTANCE_ROLE,
     load_generator::Window,
     options::LatencyLimits,
-    shards::ShardSamples,
+    shard_samples::ShardSamples,
     statistics::{Statistics, Step},
 };
 use crate::{latency::LatencySummary, operation_counts::OperationCounts, usage::MaintenanceCounts};
