@@ -29,6 +29,7 @@ use crate::{
     branch_jobs::{
         BranchJobsOptions,
         failover::{FailoverOptions, run_failover},
+        merge::{MergeOptions, print_merged_report},
         overload::{OverloadOptions, run_overload},
         run_branch_jobs,
     },
@@ -54,6 +55,8 @@ pub use demo::DemoCommand;
 pub enum BenchCommand {
     /// Run the main job: fork, read, migrate, commit, wait, read again, delete.
     BranchJobs(Box<BranchJobsOptions>),
+    /// Combine the reports of `branch-jobs --shard` into one.
+    Merge(MergeOptions),
     /// Run the main job at multiples of the cluster's capacity.
     Overload(Box<OverloadOptions>),
     /// Commit to one branch from many clients, through one and several query nodes.
@@ -93,6 +96,7 @@ impl BenchCommand {
                 print_json_line(&report)?;
                 report.check_answers()
             }
+            Self::Merge(options) => print_merged_report(&options),
             Self::NoisyNeighbor(options) => {
                 let generator = options.generator.clone();
                 let run = |interrupt| run_noisy_neighbor(*options, interrupt);
