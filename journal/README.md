@@ -47,6 +47,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Erasing purged tenants from the log nodes](decisions/log-erasure.md)
 - [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
 - [Admission in an overload](decisions/overload-admission.md)
+- [Metrics, alerts and sessions](decisions/monitoring.md)
 - [Group commit](decisions/group-commit.md)
 - [Home nodes](decisions/home-nodes.md)
 - [The query node's page cache](decisions/page-cache.md)
@@ -104,6 +105,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Measuring PostgreSQL beside its peers, and where its time goes](measurements/postgres-benchmarks.md)
 - [The cost of starting a PostgreSQL instance](measurements/postgres-start-time.md)
 - [The branch job on separate machines](measurements/separate-machines.md)
+- [Scaling out with home nodes and batches](measurements/scale-out.md)
 - [What a page read costs a storage node](measurements/storage-read-cost.md)
 - [The branch job on inputs that nobody tuned for](measurements/untuned-inputs.md)
 
