@@ -215,10 +215,10 @@ pub async fn name_unsupported_formats(major_version: u8) -> TestResult {
     let path = directory.path().join("input").to_str().unwrap().to_owned();
     for (prefix, expected_text) in [
         (&b"\xff\xfeS\0"[..], "UTF-16"),
-        (b"\x1f\x8b\x08", "gzip"),
-        (b"BZh91AY&SY", "bzip2"),
-        (b"\xfd7zXZ\0", "xz"),
-        (b"\x28\xb5\x2f\xfd", "zstd"),
+        (b"\x1f\x8b\x08", "cannot decompress"),
+        (b"BZh91AY&SY", "cannot decompress"),
+        (b"\xfd7zXZ\0", "cannot decompress"),
+        (b"\x28\xb5\x2f\xfd", "cannot decompress"),
         (b"PK\x03\x04", "ZIP"),
     ] {
         fs::write(&path, prefix).unwrap();

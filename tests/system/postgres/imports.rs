@@ -28,7 +28,7 @@ const DATA_SECTION: &str =
     "INSERT INTO users VALUES ('alice', 'bob'); INSERT INTO users VALUES ('bob', 'alice');";
 
 /// Returns the schema with its owners, grants and policies, the sequences' values and the rows.
-async fn dump_database(fixture: &Fixture, url: &str) -> String {
+pub async fn dump_database(fixture: &Fixture, url: &str) -> String {
     let dump = run_command(fixture.create_command("pg_dump").arg(url)).await;
     // These lines have a random key.
     let is_random =
@@ -37,7 +37,7 @@ async fn dump_database(fixture: &Fixture, url: &str) -> String {
 }
 
 #[track_caller]
-fn assert_same_dump(dump: &str, expected_dump: &str, description: &str) {
+pub fn assert_same_dump(dump: &str, expected_dump: &str, description: &str) {
     let difference = dump.lines().zip(expected_dump.lines()).find(|(line, other)| line != other);
     assert!(dump == expected_dump, "{description}: first difference {difference:?} in:\n{dump}");
 }

@@ -11,6 +11,7 @@ mod commands;
 mod cut_link;
 mod database_copies;
 mod directories;
+mod dumps;
 mod extensions;
 mod failover;
 mod fixture;
@@ -131,6 +132,8 @@ fn main() -> ExitCode {
         database_copies::keep_file_copies_in_repeated_recoveries: [15, 18],
         database_copies::disconnect_from_the_template_during_a_slow_checkpoint: [15, 18],
         directories::list_all_files_beside_other_scans: [15],
+        dumps::import_roles_and_a_created_database: [15, 18],
+        dumps::list_every_obstacle: [18],
         extensions::install_and_use_the_default_extensions: [15, 18],
         extensions::gain_no_privilege_from_a_script: [15],
         failover::keep_commits_of_killed_owner: [15, 18],

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{
     export::create_tool_command,
-    properties::DatabaseLocale,
+    properties::{DatabaseLocale, escape_identifier},
     splitter::{EncodedStatement, PostgresSplitter},
 };
 
@@ -75,10 +75,8 @@ impl StoredSetting {
         String::from_utf8_lossy(name).replace('"', "")
     }
 
-    /// Escapes each character of `database_name`, so that the name is valid in every encoding.
     pub fn format_statement(&self, database_name: &str) -> Vec<u8> {
-        let escapes = database_name.chars().map(|it| format!("\\+{:06X}", u32::from(it)));
-        let target = format!(" DATABASE U&\"{}\" SET ", String::from_iter(escapes));
+        let target = format!(" DATABASE {} SET ", escape_identifier(database_name));
         [&self.command, target.as_bytes(), &self.assignment, b"\n"].concat()
     }
 }

@@ -5,25 +5,28 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use async_compression::tokio::bufread::{BzDecoder, GzipDecoder, XzDecoder, ZstdDecoder};
 use pagefork_sqlite_format::header::{MAGIC, describe_foreign_format};
-use pagefork_sqlite_transfer::sql_splitter::BYTE_ORDER_MARK;
+use pagefork_sqlite_transfer::sql_splitter::{BYTE_ORDER_MARK, INPUT_CHUNK_BYTES};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::{
     fs::File,
-    io::{self, AsyncRead, AsyncReadExt},
+    io::{self, AsyncRead, AsyncReadExt, BufReader},
 };
 
-use super::archive_definition::ArchiveDefinition;
+use super::{archive_definition::ArchiveDefinition, script_database::ScriptDatabase};
 use crate::properties::{ARCHIVE_MAGIC, DatabaseLocale, EXPORT_HEADER};
 
 const PREFIX_BYTES: u64 = 512;
-/// Bounds the line of a plain export that has its locale.
+/// Bounds the part of a script that defines its database.
 const MAX_LOCALE_BYTES: u64 = 1 << 20;
 const TAR_MAGIC_OFFSET: usize = 257;
 
+type Input = Box<dyn AsyncRead + Unpin>;
+
 pub enum DumpSource {
-    Script { input: Box<dyn AsyncRead + Unpin>, locale: Option<DatabaseLocale> },
+    Script { input: Input, locale: Option<DatabaseLocale>, database: Option<ScriptDatabase> },
     Archive(Archive),
 }
 
@@ -36,14 +39,23 @@ pub struct Archive {
 
 impl DumpSource {
     /// `path` is `None` for standard input.
-    pub async fn open_path(path: Option<&Path>) -> Result<Self> {
-        let mut input: Box<dyn AsyncRead + Unpin> = match path {
+    pub async fn open_path(mut path: Option<&Path>) -> Result<Self> {
+        let mut input: Input = match path {
             Some(path) if path.is_dir() => return Self::open_archive(path.into(), None).await,
             Some(path) => Box::new(File::open(path).await?),
             None => Box::new(io::stdin()),
         };
         let mut prefix = Vec::new();
         (&mut input).take(PREFIX_BYTES).read_to_end(&mut prefix).await?;
+        if let Some(create_decoder) = find_decoder(&prefix) {
+            let compressed_input = Cursor::new(std::mem::take(&mut prefix)).chain(input);
+            (input, path) = (create_decoder(Box::new(compressed_input)), None);
+            (&mut input)
+                .take(PREFIX_BYTES)
+                .read_to_end(&mut prefix)
+                .await
+                .context("cannot decompress it")?;
+        }
         let is_tar = prefix.get(TAR_MAGIC_OFFSET..).is_some_and(|it| it.starts_with(b"ustar"));
         if !is_tar && !prefix.starts_with(ARCHIVE_MAGIC) {
             return Self::open_script(prefix, input).await;
@@ -62,10 +74,7 @@ impl DumpSource {
         Ok(Self::Archive(Archive { path, definition, _temporary_path: temporary_path }))
     }
 
-    async fn open_script(
-        mut prefix: Vec<u8>,
-        mut input: Box<dyn AsyncRead + Unpin>,
-    ) -> Result<Self> {
+    async fn open_script(mut prefix: Vec<u8>, mut input: Input) -> Result<Self> {
         ensure!(!prefix.is_empty(), "it is empty");
         ensure!(!prefix.starts_with(MAGIC), "it is a SQLite database, not a dump");
         if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = prefix[..] {
@@ -80,14 +89,40 @@ impl DumpSource {
             let second_line = prefix.split(|&byte| byte == b'\n').nth(1);
             locale = DatabaseLocale::parse_comment(second_line.unwrap_or_default())?;
         }
-        Ok(Self::Script { input: Box::new(Cursor::new(prefix).chain(input)), locale })
+        let mut input = BufReader::new(Cursor::new(prefix).chain(input));
+        let mut prefix = Vec::new();
+        let database =
+            ScriptDatabase::read_prefix(&mut (&mut input).take(MAX_LOCALE_BYTES), &mut prefix)
+                .await?;
+        Ok(Self::Script { input: Box::new(Cursor::new(prefix).chain(input)), locale, database })
     }
 
-    /// Returns `None` for a script that is not an export.
+    /// Returns `None` for a script that is not an export and creates no database.
     pub fn get_locale(&self) -> Option<&DatabaseLocale> {
         match self {
-            Self::Script { locale, .. } => locale.as_ref(),
+            Self::Script { locale, database, .. } => {
+                locale.as_ref().or_else(|| database.as_ref()?.locale.as_ref())
+            }
             Self::Archive(archive) => archive.definition.locale.as_ref(),
         }
+    }
+}
+
+fn find_decoder(prefix: &[u8]) -> Option<fn(Input) -> Input> {
+    macro_rules! create_decoder {
+        ($decoder:ident) => {
+            Some(|input| {
+                let mut decoder = $decoder::new(BufReader::with_capacity(INPUT_CHUNK_BYTES, input));
+                decoder.multiple_members(true);
+                Box::new(decoder)
+            })
+        };
+    }
+    match prefix {
+        [0x1f, 0x8b, ..] => create_decoder!(GzipDecoder),
+        [0x28, 0xb5, 0x2f, 0xfd, ..] => create_decoder!(ZstdDecoder),
+        [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => create_decoder!(XzDecoder),
+        [b'B', b'Z', b'h', ..] => create_decoder!(BzDecoder),
+        _ => None,
     }
 }

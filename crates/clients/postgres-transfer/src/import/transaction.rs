@@ -55,6 +55,8 @@ pub struct ImportTransaction<'a> {
     /// Whether that block has had no query or savepoint, so that it can still become read-write.
     is_at_block_start: bool,
     series: Option<DataSeries>,
+    /// Present for `--check`, which loads no rows, commits each statement and continues after an error.
+    pub obstacles: Option<Vec<String>>,
 }
 
 /// Consecutive `INSERT`, `COPY` and `SET` statements outside a block. Their deferred keys are checked
@@ -83,6 +85,7 @@ impl<'a> ImportTransaction<'a> {
             is_in_block: false,
             is_at_block_start: false,
             series: None,
+            obstacles: None,
         })
     }
 
@@ -101,6 +104,22 @@ impl<'a> ImportTransaction<'a> {
         };
         let lsn: i64 = read_lsn.await.map_err(convert_error).context("the import was committed")?;
         Ok(lsn.try_into()?)
+    }
+
+    /// Returns `result`, except during a check.
+    pub async fn handle_result(&mut self, result: Result<()>) -> Result<()> {
+        let Some(obstacles) = self.obstacles.as_mut().filter(|_| !self.client.is_closed()) else {
+            return result;
+        };
+        if let Err(error) = result {
+            obstacles.push(format!("{error:#}"));
+            self.is_in_block &= self.client.batch_execute("SELECT").await.is_ok();
+        }
+        if !self.is_in_block {
+            // It rolls a failed transaction back.
+            self.client.batch_execute("COMMIT; BEGIN").await.map_err(convert_error)?;
+        }
+        Ok(())
     }
 
     pub async fn run_statement(&mut self, sql: &str) -> Result<()> {

@@ -42,6 +42,15 @@ pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// Returns an identifier that is valid in every encoding.
+pub fn escape_identifier(name: &str) -> String {
+    if name.is_ascii() {
+        return quote_identifier(name);
+    }
+    let escapes = name.chars().map(|character| format!("\\+{:06X}", u32::from(character)));
+    format!("U&\"{}\"", String::from_iter(escapes))
+}
+
 /// `client` must come from [`connect_for_catalog_queries`].
 pub async fn list_property_statements(client: &Client) -> Result<String> {
     query_script(client, include_str!("list_statements.sql")).await

@@ -8,7 +8,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use pagefork_postgres_transfer::{ExportSource, PostgresImportOptions, export_dump, import_dump};
+use pagefork_postgres_transfer::{
+    ExportSource, PostgresImportOptions, check_dump, export_dump, import_dump,
+};
 use pagefork_sdk::{ApiClient, Branch, ExportOptions, is_postgres_url};
 use pagefork_sqlite::{SqliteEngine, provide_math_functions};
 use pagefork_sqlite_transfer::{
@@ -21,7 +23,7 @@ use super::{
     directory_import::import_directory,
     output::{Output, escape_text},
     position::PositionOptions,
-    temporary_branch::run_at_position,
+    temporary_branch::{run_at_position, run_on_temporary_branch},
 };
 
 pub const IMPORT_EXAMPLES: &str = "\
@@ -32,6 +34,7 @@ Examples:
   pagefork import acme main dump.sql
   pagefork import acme main - < dump.sql
   pagefork import shop main shop.dump      # PostgreSQL: any format of pg_dump
+  pagefork import shop main shop.sql.gz --check
   pagefork import --directory /srv/customers";
 
 pub const EXPORT_EXAMPLES: &str = "\
@@ -60,6 +63,10 @@ pub struct ImportCommand {
     /// Do not run SQLite's integrity_check on the file first.
     #[arg(long)]
     skip_integrity_check: bool,
+    /// PostgreSQL: change nothing, and list every statement that would fail. It runs the dump without
+    /// its rows on a temporary fork.
+    #[arg(long, conflicts_with = "directory")]
+    check: bool,
     #[command(flatten)]
     postgres_options: PostgresImportOptions,
 }
@@ -98,6 +105,26 @@ impl ImportCommand {
         let Branch { url, logical_bytes, .. } = client.get_branch(&tenant, &branch).await?;
         if is_postgres_url(&url) {
             let path = (!is_standard_stream(&file)).then_some(file.as_path());
+            if self.check {
+                let request = pagefork_sdk::CreateBranchRequest {
+                    parent: Some(branch),
+                    ..Default::default()
+                };
+                let check_fork = async |fork: &Branch| {
+                    run_until_signal(Box::pin(check_dump(
+                        client,
+                        &fork.url,
+                        path,
+                        &self.postgres_options,
+                    )))
+                    .await
+                };
+                let result = run_on_temporary_branch(client, &tenant, request, check_fork).await;
+                return print_obstacles(
+                    &result.with_context(|| format!("cannot check {file:?}"))?,
+                    output,
+                );
+            }
             let import = import_dump(client, &url, path, &self.postgres_options);
             let lsn = import.await.with_context(|| format!("cannot import {file:?}"))?;
             return Ok(
@@ -105,8 +132,8 @@ impl ImportCommand {
             );
         }
         ensure!(
-            self.postgres_options == PostgresImportOptions::default(),
-            "--database, --skip-locale and --skip-setting apply only to a PostgreSQL tenant"
+            self.postgres_options == PostgresImportOptions::default() && !self.check,
+            "--check, --database, --skip-locale and --skip-setting apply only to a PostgreSQL tenant"
         );
 
         // The server refuses this too, but only after the source has been read, which can take long.
@@ -136,6 +163,13 @@ impl ImportCommand {
         );
         print_summary("Imported", &summary, output)
     }
+}
+
+fn print_obstacles(obstacles: &[String], output: &mut Output) -> Result<()> {
+    let text = if obstacles.is_empty() { "No obstacles.".into() } else { obstacles.join("\n") };
+    output.print_message(&json!({ "obstacles": obstacles }), &text)?;
+    ensure!(obstacles.is_empty(), "the import would fail: obstacle_count={}", obstacles.len());
+    Ok(())
 }
 
 impl ExportCommand {
