@@ -22,7 +22,7 @@ the parent's passwords, so only the tenant token reads them. Encrypting them was
 
 | Finding | Fix | Option that lost |
 |---|---|---|
-| A write token's trigger copied the verifiers when the tenant token inserted a row | Only `pg_dumpall`, which runs none of a tenant's code, reads them | Permitting top-level queries: a view or a policy becomes part of one |
+| A write token's trigger copied the verifiers when the tenant token inserted a row | Only `pg_dumpall`, which runs none of a tenant's code, reads them, and a session that asks for it | Permitting top-level queries: a view or a policy becomes part of one |
 | Statistics of an earlier release kept verifiers until a role's first login, and at every earlier position. The planner also passed them to a tenant's operator | The library refuses `pg_statistic` while it has them, and gives the planner none | Deleting them at each start: it writes to every fork, and a later copy of `template0` samples them again |
 | A role that set `pagefork.read_only` read every large object | The proxy always sets it | |
 | A token could test guesses for the password of `postgres` through `pagefork.login_verifier` | The proxy refuses that name | |

@@ -27,7 +27,8 @@ async fn run_suite(
 ) -> PathBuf {
     let create_command = |program: &Path| -> Command {
         let mut command = fixture.create_command(program);
-        command.envs(target);
+        // Two of the tests read `pg_authid.rolpassword`.
+        command.envs(target).env("PGOPTIONS", "-cpagefork.can_read_verifiers=on");
         command
     };
     let arguments = ["--template=template0", "--maintenance-db=postgres", "regression"];

@@ -23,12 +23,14 @@ const TEXT_FILES: [(&str, &str); 5] = [
 const SEARCH_PATTERNS: [&str; 3] =
     ["/usr/lib/postgresql/*/bin", "/usr/pgsql-*/bin", "/opt/postgresql-*/bin"];
 /// What PostgreSQL needs besides its own files. `initdb` runs the shell.
-const SYSTEM_PATHS: [&str; 10] = [
+const SYSTEM_PATHS: [&str; 11] = [
     "/lib",
     "/lib64",
     "/usr/lib",
     "/usr/lib64",
     "/usr/share/zoneinfo",
+    // Debian links control files and libraries through it.
+    "/etc/alternatives",
     "/etc/ld.so.cache",
     "/bin/sh",
     "/dev/null",

@@ -87,11 +87,12 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
         role_name = &login.role_name;
         settings.push(("pagefork.login_verifier".into(), login.verifier.clone()));
     }
-    // Any other session can run a trigger or a view with which a write token copies the verifiers.
+    // Any other client must enable it, because its queries can run a trigger that copies the verifiers.
     let is_dump = settings.iter().any(|it| it.0 == "application_name" && it.1 == "pg_dumpall");
-    let can_read =
-        is_dump && request.role_login.is_none() && can_read_verifiers(request.branch.principal);
-    settings.push(("pagefork.can_read_verifiers".into(), can_read.to_string().into()));
+    let can_read = request.role_login.is_none() && can_read_verifiers(request.branch.principal);
+    if is_dump || !can_read {
+        settings.push(("pagefork.can_read_verifiers".into(), can_read.to_string().into()));
+    }
     // It also permits reading every large object, so no client may enable it.
     settings.push(("pagefork.read_only".into(), (token_role == Role::Reader).to_string().into()));
     if token_role == Role::Reader {

@@ -45,7 +45,8 @@ pub unsafe fn define_settings() {
     );
     DefineCustomBoolVariable(
         c"pagefork.can_read_verifiers".as_ptr(),
-        c"Whether the session is pg_dumpall with the tenant token or the admin token.".as_ptr(),
+        c"Whether queries can read passwords. It requires the tenant token or the admin token."
+            .as_ptr(),
         ptr::null(),
         CAN_READ_VERIFIERS.as_ptr(),
         false,
