@@ -58,7 +58,8 @@ pub async fn import_roles_and_a_created_database(major_version: u8) -> TestResul
     import_file("shop", "shop.gz").await.unwrap();
     assert_contains(&import_file("shop", "shop.gz").await.unwrap_err(), "is not empty");
     assert_same_dump(
-        &dump_database(&fixture, &url).await,
+        // A comment names the superuser that owns the tables of an extension.
+        &dump_database(&fixture, &url).await.replace("Owner: pagefork_admin", "Owner: postgres"),
         &dump_database(&fixture, source_url).await,
         name,
     );

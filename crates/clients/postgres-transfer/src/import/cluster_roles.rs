@@ -18,6 +18,7 @@ pub fn adapt_role_statement(sql: &str) -> Option<String> {
         ["create", "role", name]
         | ["alter", "role", name, "with", ..]
         | ["grant", _, "to", name, ..]
+        | ["grant", _, "on", "parameter", _, "to", name, ..]
             if is_built_in_role(name) =>
         {
             Some(String::new())
