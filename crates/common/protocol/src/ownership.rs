@@ -41,6 +41,7 @@ define_request!(270, FindOwner => OwnerInfo);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OwnerInfo {
+    pub branch_name: String,
     /// The branch's head.
     pub snapshot: SnapshotInfo,
     pub owner: Option<BranchOwner>,
@@ -65,14 +66,6 @@ pub struct OwnershipClaim {
     pub timeline_id: TimelineId,
     pub epoch: Lsn,
 }
-
-/// Returns for each claim whether its timeline is a live branch that is owned with its epoch.
-/// Linearizable. The tenants must be in one partition.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckOwnership {
-    pub claims: Vec<OwnershipClaim>,
-}
-define_request!(271, CheckOwnership => Vec<bool>);
 
 /// Appends a `Record::AcquireOwnership`. Fails with `HeadMoved` if another node owns the branch, and its lease
 /// has not expired.

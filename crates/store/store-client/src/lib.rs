@@ -3,6 +3,7 @@
 //! Invariant: a cache key names an immutable position, so the cache is never invalidated, and a
 //! missed change notification costs a cache miss but never a stale page.
 
+mod batch_timing;
 mod branch_identity;
 mod bulk_tasks;
 mod chain_position;
@@ -13,6 +14,7 @@ mod hedge_policy;
 mod leader_confirmation;
 mod metrics;
 mod moved_replicas;
+mod owner_writer;
 mod ownership;
 mod page_cache;
 mod quota;
@@ -26,4 +28,5 @@ pub use client::node_lease::NodeLease;
 pub use client::snapshot::Snapshot;
 pub use client::{BranchAddress, Client};
 pub use commit::CommitBuilder;
+pub use owner_writer::OwnerWriter;
 pub use quota::{ConnectionPermit, ListPermit, TenantQuota};
