@@ -72,6 +72,8 @@ impl Backend for FaultyBackend {
                     if self.fault == Fault::StaleData { get_head().await? } else { stale_position };
                 Ok(ForkAnswer { position, ..fork })
             }
+            // A fork that expires during a disk stall would never reach its deletion.
+            Fault::IgnoredDeletion => self.inner.fork_branch(branch, parent, None).await,
             Fault::MissingLevel if branch.name == "level-2" => {
                 self.inner.fork_branch(branch, "main", ttl).await
             }
