@@ -5,12 +5,14 @@
 
 pub mod audit;
 pub mod backup;
+pub mod batch;
 pub mod cluster;
 pub mod confirmation;
 pub mod directory;
 pub mod history;
 pub mod keys;
 pub mod lookup;
+pub mod metrics;
 pub mod ownership;
 pub mod policy;
 pub mod quota;

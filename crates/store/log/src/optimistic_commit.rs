@@ -1,7 +1,5 @@
 //! Commits that a query node built on the head that it remembered, without a lookup.
 
-use std::sync::Arc;
-
 use pagefork_protocol::{
     lookup::LockAndAppend,
     record::{AppendResponse, Record},
@@ -9,14 +7,16 @@ use pagefork_protocol::{
 use pagefork_types::{Lsn, Result, error};
 
 use crate::{
-    handlers::{append_record, find_led_partition},
+    admission::AdmissionMode,
+    handlers::{admit_and_append, find_led_partition},
     node::LogNode,
 };
 
 /// Needs no confirmation of leadership: a deposed leader cannot commit the record.
 pub(crate) async fn lock_and_append(
-    node: Arc<LogNode>,
+    node: &LogNode,
     request: LockAndAppend,
+    mode: AdmissionMode,
 ) -> Result<AppendResponse> {
     let LockAndAppend { branch, mut append } = request;
     let first_commit = match &mut append.record {
@@ -27,7 +27,7 @@ pub(crate) async fn lock_and_append(
     let (Some(commit), Some(owner)) = (first_commit, append.release_lock) else {
         return Err(error!(InvalidArgument, "LockAndAppend requires a commit and a lock owner"));
     };
-    let partition = find_led_partition(&node, append.tenant_id)?;
+    let partition = find_led_partition(node, append.tenant_id)?;
     let is_named = (partition.machine.0.read().catalog.get_tenant(append.tenant_id))
         .is_some_and(|tenant| tenant.get_timeline_id(&branch) == Some(commit.timeline_id));
     if !is_named || partition.locks.try_lock((append.tenant_id, commit.timeline_id), owner).is_err()
@@ -35,5 +35,5 @@ pub(crate) async fn lock_and_append(
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);
     }
-    append_record(node, append).await.inspect_err(|_| partition.locks.release_lock(owner))
+    admit_and_append(node, append, mode).await.inspect_err(|_| partition.locks.release_lock(owner))
 }
