@@ -17,6 +17,7 @@ mod full_disks;
 mod import_properties;
 mod imports;
 mod local_server;
+mod page_index;
 mod regression;
 mod roles;
 mod sandbox;
@@ -144,6 +145,7 @@ fn main() -> ExitCode {
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
+        page_index::read_no_outdated_page_or_size: [15, 18],
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],

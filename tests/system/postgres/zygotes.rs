@@ -9,7 +9,7 @@ use tokio_postgres::Client;
 use crate::{fixture::*, sessions::read_status_field};
 
 /// Returns a session on a new fork of `main`, and that fork's postmaster.
-async fn start_fork(fixture: &Fixture, name: &str) -> (Client, Pid) {
+pub async fn start_fork(fixture: &Fixture, name: &str) -> (Client, Pid) {
     let list_postmasters = || {
         let is_postmaster = |&pid: &Pid| read_status_field(pid, "Name:").unwrap() == "postgres";
         Vec::from_iter(fixture.list_sandboxes().into_iter().filter(is_postmaster))

@@ -18,6 +18,7 @@ mod global;
 mod hooks;
 mod libc;
 mod node_calls;
+mod relation_files;
 mod server;
 mod zygote;
 

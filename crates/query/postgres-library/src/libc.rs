@@ -1,12 +1,34 @@
 //! The C library's declarations that `std` lacks. They are equal on x86-64 and AArch64 Linux.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::{
+    ffi::{c_char, c_int, c_void},
+    io,
+    os::fd::RawFd,
+    ptr,
+};
 
 pub const EEXIST: c_int = 17;
+pub const EMFILE: c_int = 24;
 pub const ENOSPC: c_int = 28;
 pub const EDQUOT: c_int = 122;
 pub const EOF: c_int = -1;
 pub const F_OK: c_int = 0;
+pub const AT_FDCWD: RawFd = -100;
+pub const O_RDONLY: c_int = 0;
+pub const O_RDWR: c_int = 2;
+pub const O_CREAT: c_int = 0o100;
+pub const O_EXCL: c_int = 0o200;
+pub const O_CLOEXEC: c_int = 0o2_000_000;
+pub const O_PATH: c_int = 0o10_000_000;
+pub const SEEK_END: c_int = 2;
+pub const PROT_NONE: c_int = 0;
+pub const PROT_READ: c_int = 1;
+pub const PROT_WRITE: c_int = 2;
+pub const MAP_SHARED: c_int = 1;
+pub const MAP_PRIVATE: c_int = 2;
+pub const MAP_FIXED: c_int = 0x10;
+pub const MAP_ANONYMOUS: c_int = 0x20;
+pub const RTLD_NEXT: isize = -1;
 pub const RLIMIT_DATA: c_int = 2;
 
 #[repr(C)]
@@ -27,12 +49,75 @@ type ForkHandler = Option<unsafe extern "C" fn()>;
 type ObjectVisitor = unsafe extern "C" fn(&LoadedObject, usize, *mut c_void) -> c_int;
 
 unsafe extern "C" {
+    pub fn __close(descriptor: RawFd) -> c_int;
     pub fn __errno_location() -> *mut c_int;
     pub fn access(path: *const c_char, mode: c_int) -> c_int;
     pub fn dl_iterate_phdr(visit: ObjectVisitor, argument: *mut c_void) -> c_int;
+    pub fn dlsym(handle: isize, name: *const c_char) -> *mut c_void;
+    pub fn dup3(source: RawFd, target: RawFd, flags: c_int) -> c_int;
     pub fn fnmatch(pattern: *const c_char, name: *const c_char, flags: c_int) -> c_int;
     pub fn getrlimit(resource: c_int, limit: &mut ResourceLimit) -> c_int;
     pub fn gnu_get_libc_version() -> *const c_char;
     pub fn pthread_atfork(prepare: ForkHandler, parent: ForkHandler, child: ForkHandler) -> c_int;
     pub fn setrlimit(resource: c_int, limit: &ResourceLimit) -> c_int;
+}
+
+// The second names of functions that this library replaces.
+unsafe extern "C" {
+    pub fn ftruncate64(descriptor: RawFd, size: u64) -> c_int;
+    pub fn lseek64(descriptor: RawFd, offset: i64, origin: c_int) -> i64;
+    pub fn mmap64(
+        address: *mut c_void,
+        size_bytes: usize,
+        protection: c_int,
+        flags: c_int,
+        descriptor: RawFd,
+        offset: i64,
+    ) -> isize;
+    pub fn open64(path: *const c_char, flags: c_int, ...) -> RawFd;
+    pub fn posix_fadvise64(descriptor: RawFd, offset: u64, length: u64, advice: c_int) -> c_int;
+    pub fn posix_fallocate64(descriptor: RawFd, offset: u64, length: u64) -> c_int;
+    pub fn pread64(descriptor: RawFd, buffer: *mut u8, length: usize, offset: u64) -> isize;
+    pub fn preadv64(descriptor: RawFd, buffers: *mut c_void, count: c_int, offset: u64) -> isize;
+    pub fn pwrite64(descriptor: RawFd, data: *const u8, length: usize, offset: u64) -> isize;
+    pub fn pwritev64(descriptor: RawFd, buffers: *const c_void, count: c_int, offset: u64)
+    -> isize;
+    pub fn truncate64(path: *const c_char, size: u64) -> c_int;
+    pub fn unlinkat(directory: RawFd, path: *const c_char, flags: c_int) -> c_int;
+}
+
+/// Returns the definition that this library hides.
+macro_rules! find_original {
+    ($name:literal, $signature:ty) => {{
+        use std::{ffi::c_void, mem, ptr};
+
+        use $crate::{global::Global, libc};
+        static ADDRESS: Global<*mut c_void> = Global::new(ptr::null_mut());
+        if ADDRESS.get().is_null() {
+            ADDRESS.set(libc::dlsym(libc::RTLD_NEXT, $name.as_ptr()));
+        }
+        mem::transmute::<*mut c_void, $signature>(ADDRESS.get())
+    }};
+}
+pub(crate) use find_original;
+
+pub unsafe fn fail_with_errno(errno: c_int) -> c_int {
+    *__errno_location() = errno;
+    -1
+}
+
+/// Maps the start of `file`, or else zeros. Child processes share the result.
+pub unsafe fn map_shared_memory<T>(file: Option<RawFd>) -> io::Result<&'static T> {
+    let flags = MAP_SHARED | if file.is_some() { 0 } else { MAP_ANONYMOUS };
+    match mmap64(
+        ptr::null_mut(),
+        size_of::<T>(),
+        PROT_READ | PROT_WRITE,
+        flags,
+        file.unwrap_or(-1),
+        0,
+    ) {
+        -1 => Err(io::Error::last_os_error()),
+        address => Ok(&*(address as *const T)),
+    }
 }

@@ -102,7 +102,11 @@ async fn try_run_instance(
                 .await?;
         }
         let program = create_program(service, installation, &volume, info);
-        let mut log = ServerLog::new(sandbox.start_program(&program, cgroup).await?);
+        let shared_files = match sandbox.is_clone() {
+            true => Box::pin(volume.create_shared_files()).await?,
+            false => Vec::new(),
+        };
+        let mut log = ServerLog::new(sandbox.start_program(&program, cgroup, shared_files).await?);
         let read_start = async {
             let collation_versions =
                 add_char_signedness(log.read_until(VERSIONS_LINE_PREFIX).await?);

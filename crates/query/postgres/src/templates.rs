@@ -42,7 +42,9 @@ async fn create_template(installation: &Installation, mut sandbox: Sandbox) -> R
         nice_increment: 0,
     };
     let (temporary_directory, mut output) = (sandbox.take_temporary_directory(), Vec::new());
-    let run = async { sandbox.start_program(&program, None).await?.read_to_end(&mut output).await };
+    let run = async {
+        sandbox.start_program(&program, None, Vec::new()).await?.read_to_end(&mut output).await
+    };
     let result = time::timeout(INITDB_TIMEOUT, run).await;
     sandbox.destroy().await;
     result.map_err(|_| error!(Unavailable, "initdb did not exit within {INITDB_TIMEOUT:?}"))??;

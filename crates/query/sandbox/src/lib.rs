@@ -212,13 +212,19 @@ impl Sandbox {
         self.slot.get_owner_ids()
     }
 
-    /// Returns the program's standard output and error, which the caller must keep reading.
+    pub fn is_clone(&self) -> bool {
+        self.is_clone
+    }
+
+    /// Returns the program's standard output and error, which the caller must keep reading. Only a clone
+    /// takes `shared_files`.
     pub async fn start_program(
         &mut self,
         program: &Program,
         tenant_cgroup: Option<Arc<TenantCgroup>>,
+        shared_files: Vec<OwnedFd>,
     ) -> io::Result<pipe::Receiver> {
-        self.send_program(program, tenant_cgroup).await?;
+        self.send_program(program, tenant_cgroup, shared_files).await?;
         Ok(self.launcher.take().expect("a sandbox runs one program").1)
     }
 
@@ -226,6 +232,7 @@ impl Sandbox {
         &mut self,
         program: &Program,
         tenant_cgroup: Option<Arc<TenantCgroup>>,
+        shared_files: Vec<OwnedFd>,
     ) -> io::Result<()> {
         let (channel, _) = self.launcher.as_ref().expect("a sandbox runs one program");
         let mut member_files = Vec::new();
@@ -241,7 +248,9 @@ impl Sandbox {
             true => zygote::encode_clone_program(program),
             false => codec::encode(program),
         };
-        channel.send_bytes(&message, &Vec::from_iter(member_files.iter().map(AsFd::as_fd))).await
+        let files =
+            member_files.iter().map(AsFd::as_fd).chain(shared_files.iter().map(AsFd::as_fd));
+        channel.send_bytes(&message, &Vec::from_iter(files)).await
     }
 
     /// Removes [`EXTRA_RECOVERY_BYTES`] from its cgroup's limit.

@@ -6,6 +6,7 @@
 //! - To the zygote, in place of `CreateSandbox`: the user ID and group ID (`u32`), and the size of
 //!   `/tmp` (`u64`).
 //! - To the clone, in place of `Program`: `nice_increment` (`i32`), and the bytes of `volume_name`.
+//!   Its descriptors are those of the cgroups, and then the files that it shares with the node.
 
 use std::{fs, io, os::unix::ffi::OsStrExt, sync::Arc};
 
@@ -43,7 +44,7 @@ impl Zygote {
         if process::geteuid().is_root() {
             map_sandbox_users(process)?;
         }
-        process.send_program(program, tenant_cgroup).await?;
+        process.send_program(program, tenant_cgroup, Vec::new()).await?;
         let (channel, output) = process.launcher.as_mut().expect("a zygote keeps its channel");
         if let Err(cause) = channel.receive_status().await {
             let mut text = String::new();

@@ -243,6 +243,39 @@ impl Branch {
             .await
     }
 
+    /// Returns the items for which `read` succeeds, in any order. The pages that they lack are fetched
+    /// together. A failed fetch is not repeated, and does not fence the branch.
+    pub async fn read_in_batches<I, T>(
+        &self,
+        mut items: Vec<I>,
+        read: impl Fn(&Transaction<'_>, &I) -> FileResult<T>,
+    ) -> Result<Vec<(I, T)>> {
+        let (mut fetched, mut outputs) = (FetchedPages::default(), Vec::new());
+        loop {
+            let mut page_numbers = Vec::new();
+            for item in std::mem::take(&mut items) {
+                let result = self.try_operation(&fetched, |file_system, _, source| {
+                    file_system.run_transaction(source, |files| read(files, &item))
+                });
+                match result? {
+                    Ok(output) => outputs.push((item, output)),
+                    Err(FileError::MissingPages(numbers)) => {
+                        page_numbers.extend(numbers);
+                        items.push(item);
+                    }
+                    Err(_) => {}
+                }
+            }
+            if items.is_empty() {
+                return Ok(outputs);
+            }
+            page_numbers.sort_unstable();
+            page_numbers.dedup();
+            let (snapshot, pages) = self.fetch_pages(&page_numbers).await?;
+            fetched.add_pages(&snapshot, &page_numbers, pages);
+        }
+    }
+
     pub fn get_snapshot(&self) -> Snapshot {
         self.state.lock().head.snapshot.clone()
     }

@@ -17,6 +17,7 @@ mod encoding;
 mod fuse;
 mod mount;
 mod ownership;
+mod page_index;
 mod policy;
 mod prefetch;
 mod storage_quota;

@@ -1,6 +1,7 @@
 //! The handle of an attached branch.
 
 use std::{
+    os::fd::OwnedFd,
     path::{Path, PathBuf},
     sync::Arc,
     time::Instant,
@@ -57,6 +58,11 @@ impl Volume {
     /// Fills an empty volume before any process has accessed it. Nothing is committed.
     pub async fn copy_template(&self, template: &Template, system_identifier: u64) -> Result<()> {
         self.0.branch.copy_template(template, system_identifier).await
+    }
+
+    /// Returns the page index. No process may have accessed the volume, and all that do must use the index.
+    pub async fn create_shared_files(&self) -> Result<Vec<OwnedFd>> {
+        Ok(vec![self.0.mount.get_access_histories().create_index(&self.0.branch).await?])
     }
 
     /// Returns up to one page of a file in the data directory.

@@ -4,12 +4,11 @@
 
 use std::{
     ffi::c_int,
-    io, ptr,
+    io,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use super::{shared_memory::mmap64, system::*};
-use crate::{bindings::*, global::Global};
+use crate::{bindings::*, global::Global, libc};
 
 const DEFERRAL_MICROS: i64 = 30_000_000;
 /// The postmaster first starts the checkpointer, the background writer and the startup process.
@@ -24,9 +23,7 @@ static HAS_REFUSED_FORK: Global<bool> = Global::new(false);
 pub static HAS_ACCEPTED_CONNECTION: Global<bool> = Global::new(false);
 
 pub unsafe fn enable_deferral() -> io::Result<()> {
-    let (protection, flags) = (PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS);
-    let address = check_result("mmap", mmap64(ptr::null_mut(), 1, protection, flags, -1, 0))?;
-    HAS_REQUESTED_PROCESS.set(Some(AtomicBool::from_ptr(address as *mut bool)));
+    HAS_REQUESTED_PROCESS.set(Some(libc::map_shared_memory(None)?));
     emit_log_hook = Some(hide_refusal);
     Ok(())
 }

@@ -11,6 +11,7 @@ use std::{
 };
 
 use super::system::*;
+use crate::relation_files::attach_page_index;
 
 pub const DATA_DIRECTORY: &str = "/data";
 
@@ -36,8 +37,10 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     let pidfd = File::from_raw_fd(check_result("pidfd_open", pidfd)? as RawFd);
     send_success(channel, [pidfd.as_raw_fd(), File::open("/tmp")?.as_raw_fd()])?;
 
-    let Some((message, cgroup_files)) = receive_message(channel)? else { _exit(0) };
-    for mut file in cgroup_files {
+    let Some((message, mut files)) = receive_message(channel)? else { _exit(0) };
+    attach_page_index(files.pop().ok_or(io::ErrorKind::InvalidData)?)?;
+    // The other files are those of its cgroups.
+    for mut file in files {
         io::Write::write_all(&mut file, b"0")?;
     }
     let mut message = &message[..];

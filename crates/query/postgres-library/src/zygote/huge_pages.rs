@@ -6,7 +6,8 @@ use std::{
     io, ptr, slice,
 };
 
-use super::{shared_memory::mmap64, system::*};
+use super::system::*;
+use crate::libc::*;
 use crate::libc::{self, LoadedObject};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;

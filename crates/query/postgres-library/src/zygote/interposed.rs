@@ -3,7 +3,6 @@
 use std::{
     ffi::{CStr, c_char, c_int, c_uint, c_void},
     fs::File,
-    mem,
     os::fd::{AsRawFd, BorrowedFd, RawFd},
     ptr, slice,
 };
@@ -11,24 +10,16 @@ use std::{
 use super::{
     LOCK_FILE_PATH, PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error,
     serve_clone_requests,
-    shared_memory::{self, Mapping, mmap64},
+    shared_memory::{self, Mapping},
     system::*,
 };
-use crate::{global::Global, libc};
+use crate::{
+    libc::{self, *},
+    relation_files,
+};
 
 /// The limit of `getentropy`.
 const MAX_ENTROPY_BYTES: usize = 256;
-
-/// Returns the definition that this library hides.
-macro_rules! find_original {
-    ($name:literal, $signature:ty) => {{
-        static ADDRESS: Global<*mut c_void> = Global::new(ptr::null_mut());
-        if ADDRESS.get().is_null() {
-            ADDRESS.set(dlsym(RTLD_NEXT, $name.as_ptr()));
-        }
-        mem::transmute::<*mut c_void, $signature>(ADDRESS.get())
-    }};
-}
 
 fn is_zygote() -> bool {
     PROCESS_ROLE.get() == ProcessRole::Zygote
@@ -114,6 +105,9 @@ unsafe extern "C" fn signalfd(descriptor: RawFd, mask: &SignalSet, flags: c_int)
 #[unsafe(no_mangle)]
 unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_uint) -> RawFd {
     type Signature = unsafe extern "C" fn(*const c_char, c_int, ...) -> RawFd;
+    if let Some(result) = relation_files::open_relation(path, flags, mode) {
+        return result;
+    }
     let is_lock_file = CStr::from_ptr(path) == c"postmaster.pid";
     let path = if is_lock_file { LOCK_FILE_PATH.as_ptr() } else { path };
     find_original!(c"open", Signature)(path, flags, mode)

@@ -3,7 +3,7 @@
 //! Invariant: the image is in private memory, so no clone can change what a later clone starts from.
 
 use std::{
-    ffi::{c_int, c_void},
+    ffi::c_int,
     fs::File,
     io,
     ops::Range,
@@ -15,24 +15,12 @@ use std::{
 };
 
 use super::system::*;
-use crate::{bindings::*, global::Global};
+use crate::{bindings::*, global::Global, libc::*};
 
 const BLOCK_BYTES: usize = 4096;
 
 /// The zygote's shared mappings: the main segment and the control segment of dynamic shared memory.
 static MAPPINGS: Global<Vec<(Mapping, File)>> = Global::new(Vec::new());
-
-unsafe extern "C" {
-    /// The same function as `mmap`, under a name that is not interposed.
-    pub fn mmap64(
-        address: *mut c_void,
-        size_bytes: usize,
-        protection: c_int,
-        flags: c_int,
-        descriptor: RawFd,
-        offset: i64,
-    ) -> isize;
-}
 
 #[derive(Clone, Copy)]
 pub struct Mapping {

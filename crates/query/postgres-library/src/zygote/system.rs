@@ -30,13 +30,6 @@ pub const MNT_DETACH: c_int = 2;
 pub const PR_SET_DUMPABLE: c_int = 4;
 pub const PR_SET_NAME: c_int = 15;
 pub const CAPABILITY_VERSION_3: u32 = 0x2008_0522;
-pub const PROT_NONE: c_int = 0;
-pub const PROT_READ: c_int = 1;
-pub const PROT_WRITE: c_int = 2;
-pub const MAP_SHARED: c_int = 1;
-pub const MAP_PRIVATE: c_int = 2;
-pub const MAP_FIXED: c_int = 0x10;
-pub const MAP_ANONYMOUS: c_int = 0x20;
 pub const IPC_PRIVATE: c_int = 0;
 pub const SHM_REMAP: c_int = 0o40000;
 pub const SEEK_DATA: c_int = 3;
@@ -47,12 +40,11 @@ pub const F_GETFD: c_int = 1;
 pub const F_SETFD: c_int = 2;
 pub const F_GETFL: c_int = 3;
 pub const F_SETFL: c_int = 4;
-pub const RTLD_NEXT: isize = -1;
 const SOL_SOCKET: c_int = 1;
 const SCM_RIGHTS: c_int = 1;
 const MSG_CTRUNC: c_int = 8;
 const MSG_TRUNC: c_int = 0x20;
-const MAX_DESCRIPTORS: usize = 4;
+const MAX_DESCRIPTORS: usize = 8;
 const MAX_MESSAGE_BYTES: usize = 8192;
 
 pub type SignalSet = [u64; 16];
@@ -84,7 +76,6 @@ const CONTROL_HEADER_BYTES: usize = mem::offset_of!(ControlMessage, descriptors)
 unsafe extern "C" {
     pub fn _exit(status: c_int) -> !;
     pub fn capset(header: &[u32; 2], sets: &[u32; 6]) -> c_int;
-    pub fn dlsym(handle: isize, name: *const c_char) -> *mut c_void;
     pub fn dup2(source: RawFd, target: RawFd) -> c_int;
     pub fn fcntl(descriptor: RawFd, command: c_int, ...) -> c_int;
     pub fn fflush(stream: *mut c_void) -> c_int;

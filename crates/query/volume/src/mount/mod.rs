@@ -18,7 +18,9 @@ use pagefork_store_client::Client;
 use pagefork_types::{Result, error};
 use tokio::runtime::Handle;
 
-use crate::{branch::Branch, branch_table::BranchTable, fuse::FuseAdapter};
+use crate::{
+    branch::Branch, branch_table::BranchTable, fuse::FuseAdapter, page_index::AccessHistories,
+};
 
 /// A wake-up costs more than a request, and a few busy threads need fewer than many idle ones.
 const CORES_PER_THREAD: usize = 8;
@@ -47,6 +49,7 @@ struct MountState {
     budget: Arc<MemoryBudget>,
     table: Arc<BranchTable>,
     last_volume_id: AtomicU64,
+    access_histories: AccessHistories,
     notifier: Notifier,
     runtime: Handle,
     _unmounter: Unmounter,
@@ -125,6 +128,7 @@ impl Mount {
             budget: Arc::new(MemoryBudget::new(memory_budget_bytes, spill_directory)),
             table,
             last_volume_id: AtomicU64::new(0),
+            access_histories: AccessHistories::default(),
             notifier,
             runtime,
             _unmounter: unmounter,
@@ -134,6 +138,10 @@ impl Mount {
     /// Returns the mount point. Each volume is a directory directly under it.
     pub fn get_directory(&self) -> &Path {
         &self.0.directory
+    }
+
+    pub(crate) fn get_access_histories(&self) -> &AccessHistories {
+        &self.0.access_histories
     }
 
     pub(crate) fn get_runtime(&self) -> &Handle {

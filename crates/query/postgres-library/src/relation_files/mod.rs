@@ -1,0 +1,208 @@
+//! Replaces the system calls with which a clone accesses relation files, so that most of them need no
+//! FUSE request. `page_index` of `pagefork-volume` has the node's side. Each replacement calls the
+//! original under its second name, such as `pread64`.
+
+mod file_key;
+#[path = "../../../volume/src/page_index/layout.rs"]
+mod layout;
+mod open_files;
+mod page_index;
+
+use std::{
+    ffi::{CStr, c_char, c_int, c_uint},
+    io::{IoSlice, IoSliceMut},
+    os::fd::RawFd,
+    slice,
+};
+
+pub use self::page_index::attach_page_index;
+use self::{
+    file_key::FileKey,
+    open_files::{complete_open, find_file_key},
+    page_index::{PAGE_INDEX, PageIndex},
+};
+use crate::libc::{self, find_original};
+
+fn find_by_descriptor(descriptor: RawFd) -> Option<(&'static PageIndex, FileKey)> {
+    Some((PAGE_INDEX.get()?, find_file_key(descriptor)?))
+}
+
+unsafe fn find_by_path(path: *const c_char) -> Option<(&'static PageIndex, FileKey)> {
+    Some((PAGE_INDEX.get()?, FileKey::parse_path(CStr::from_ptr(path))?))
+}
+
+unsafe fn call_on_volume<T: From<i8>>(descriptor: RawFd, call: impl FnOnce() -> T) -> T {
+    if complete_open(descriptor) { call() } else { T::from(-1) }
+}
+
+/// Returns the result of `open`, or `None` if `path` is not that of a relation file.
+pub unsafe fn open_relation(path: *const c_char, flags: c_int, mode: c_uint) -> Option<RawFd> {
+    let (index, key) = find_by_path(path)?;
+    const CREATION_FLAGS: c_int = libc::O_RDWR | libc::O_CREAT | libc::O_EXCL;
+    match flags & !libc::O_CLOEXEC {
+        libc::O_RDONLY => {}
+        libc::O_RDWR => {
+            index.record_open(key);
+            if index.has_file(key) {
+                return Some(open_files::open_lazily(key, flags));
+            }
+        }
+        // Recovery tries to create each file before it opens it.
+        CREATION_FLAGS if index.has_file(key) => return Some(libc::fail_with_errno(libc::EEXIST)),
+        _ => index.invalidate_file(key),
+    }
+    Some(open_files::add_opened_file(libc::open64(path, flags, mode), key))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn close(descriptor: RawFd) -> c_int {
+    open_files::remove_descriptor(descriptor);
+    libc::__close(descriptor)
+}
+
+/// The server never uses a relation file's position after it has asked for the size.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn lseek(descriptor: RawFd, offset: i64, origin: c_int) -> i64 {
+    if (offset, origin) == (0, libc::SEEK_END)
+        && let Some((index, key)) = find_by_descriptor(descriptor)
+        && let Some(size) = index.find_size(key)
+    {
+        return size as i64;
+    }
+    call_on_volume(descriptor, || libc::lseek64(descriptor, offset, origin))
+}
+
+/// Returns the length of `buffers` if the index has filled all of them.
+fn read_from_index(
+    descriptor: RawFd,
+    buffers: &mut [IoSliceMut],
+    mut offset: u64,
+) -> Option<isize> {
+    let (index, key) = find_by_descriptor(descriptor)?;
+    let length: usize = buffers.iter().map(|buffer| buffer.len()).sum();
+    index.record_read(key, offset, length as u64);
+    for buffer in buffers {
+        index.read_blocks(key, offset, buffer).then_some(())?;
+        offset += buffer.len() as u64;
+    }
+    Some(length as isize)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread(
+    descriptor: RawFd,
+    buffer: *mut u8,
+    length: usize,
+    offset: u64,
+) -> isize {
+    let buffers = &mut [IoSliceMut::new(slice::from_raw_parts_mut(buffer, length))];
+    read_from_index(descriptor, buffers, offset).unwrap_or_else(|| {
+        call_on_volume(descriptor, || libc::pread64(descriptor, buffer, length, offset))
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn preadv(
+    descriptor: RawFd,
+    buffers: *mut IoSliceMut,
+    count: c_int,
+    offset: u64,
+) -> isize {
+    let result =
+        read_from_index(descriptor, slice::from_raw_parts_mut(buffers, count as _), offset);
+    result.unwrap_or_else(|| {
+        call_on_volume(descriptor, || libc::preadv64(descriptor, buffers.cast(), count, offset))
+    })
+}
+
+fn invalidate_range(descriptor: RawFd, offset: u64, length: usize) {
+    if let Some((index, key)) = find_by_descriptor(descriptor) {
+        index.invalidate_range(key, offset, length as u64);
+    }
+}
+
+fn invalidate_file(file: Option<(&PageIndex, FileKey)>) {
+    if let Some((index, key)) = file {
+        index.invalidate_file(key);
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite(
+    descriptor: RawFd,
+    data: *const u8,
+    length: usize,
+    offset: u64,
+) -> isize {
+    invalidate_range(descriptor, offset, length);
+    call_on_volume(descriptor, || libc::pwrite64(descriptor, data, length, offset))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwritev(
+    descriptor: RawFd,
+    buffers: *const IoSlice,
+    count: c_int,
+    offset: u64,
+) -> isize {
+    let length = slice::from_raw_parts(buffers, count as _).iter().map(|it| it.len()).sum();
+    invalidate_range(descriptor, offset, length);
+    call_on_volume(descriptor, || libc::pwritev64(descriptor, buffers.cast(), count, offset))
+}
+
+/// Returns the error number instead of -1.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn posix_fallocate(descriptor: RawFd, offset: u64, length: u64) -> c_int {
+    invalidate_range(descriptor, offset, length as usize);
+    match complete_open(descriptor) {
+        true => libc::posix_fallocate64(descriptor, offset, length),
+        false => *libc::__errno_location(),
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn posix_fadvise(
+    descriptor: RawFd,
+    offset: u64,
+    length: u64,
+    advice: c_int,
+) -> c_int {
+    match find_by_descriptor(descriptor) {
+        Some((index, key)) if index.has_blocks(key, offset, length) => 0,
+        _ if complete_open(descriptor) => libc::posix_fadvise64(descriptor, offset, length, advice),
+        _ => *libc::__errno_location(),
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn ftruncate(descriptor: RawFd, size: u64) -> c_int {
+    invalidate_file(find_by_descriptor(descriptor));
+    call_on_volume(descriptor, || libc::ftruncate64(descriptor, size))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn truncate(path: *const c_char, size: u64) -> c_int {
+    invalidate_file(find_by_path(path));
+    libc::truncate64(path, size)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
+    invalidate_file(find_by_path(path));
+    libc::unlinkat(libc::AT_FDCWD, path, 0)
+}
+
+/// The page file system recovers a relation from WAL, and ignores its `fsync`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fsync(descriptor: RawFd) -> c_int {
+    match find_file_key(descriptor) {
+        Some(_) => 0,
+        None => find_original!(c"fsync", unsafe extern "C" fn(RawFd) -> c_int)(descriptor),
+    }
+}
+
+/// This call only starts the kernel's writeback, and no file of a sandbox has any.
+#[unsafe(no_mangle)]
+extern "C" fn sync_file_range(_: RawFd, _: u64, _: u64, _: c_uint) -> c_int {
+    0
+}
