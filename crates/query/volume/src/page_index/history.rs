@@ -8,7 +8,7 @@ use super::layout::{BlockKey, MAX_ENTRY_COUNT};
 
 /// A key is predicted if this many of the last 16 instances have used it. A copy that is not used costs
 /// about a tenth of a FUSE request.
-const MIN_USE_COUNT: u32 = 3;
+const MIN_USE_COUNT: u32 = 4;
 const MAX_KEY_COUNT: usize = 3072;
 
 /// Each key has one bit for each recent instance.
@@ -51,7 +51,7 @@ mod tests {
             keys.extend((index < 20).then_some(common_key));
             history.record_instance(keys.into_iter());
             assert!(history.0.len() <= MAX_KEY_COUNT);
-            let expected_keys = Vec::from_iter((2..33).contains(&index).then_some(common_key));
+            let expected_keys = Vec::from_iter((3..32).contains(&index).then_some(common_key));
             assert_eq!(history.predict_keys(), expected_keys, "index={index}");
         }
     }

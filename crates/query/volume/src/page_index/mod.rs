@@ -118,6 +118,8 @@ async fn read_content(branch: &Branch, keys: &[BlockKey]) -> Result<IndexContent
             keys.iter().filter(|key| key[3] < block_count).map(|&key| (key, file.inode_id)),
         );
     }
+    // A file needs an entry even if only its blocks are among `keys`.
+    blocks.truncate(MAX_ENTRY_COUNT - content.entries.len());
     let pages = branch.read_in_batches(blocks, |files, (key, inode_id)| {
         files.read_file(*inode_id, u64::from(key[3]) * PAGE_BYTES, PAGE_SIZE as u32)
     });
