@@ -30,6 +30,7 @@ mod templates;
 mod throwaways;
 mod unlogged;
 mod workflow;
+mod write_batches;
 mod zygotes;
 
 use std::process::ExitCode;
@@ -210,6 +211,8 @@ fn main() -> ExitCode {
         workflow::copy_without_original_values: [15, 18],
         workflow::diff_branches_and_run_the_example_pipeline: [15, 18],
         workflow::run_migration_tools: [18],
+        write_batches::flush_unlogged_rows_at_a_clean_stop: [15, 18],
+        write_batches::show_batches_to_other_sessions_and_forks: [15, 18],
         zygotes::share_no_state_between_clones: [15, 18],
         zygotes::replace_zygote_after_an_upgrade: [15],
     ];

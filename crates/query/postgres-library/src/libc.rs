@@ -1,7 +1,8 @@
 //! The C library's declarations that `std` lacks. They are equal on x86-64 and AArch64 Linux.
 
 use std::{
-    ffi::{c_char, c_int, c_void},
+    cell::UnsafeCell,
+    ffi::{c_char, c_int, c_long, c_void},
     io,
     os::fd::RawFd,
     ptr,
@@ -28,6 +29,12 @@ pub const MAP_SHARED: c_int = 1;
 pub const MAP_PRIVATE: c_int = 2;
 pub const MAP_FIXED: c_int = 0x10;
 pub const MAP_ANONYMOUS: c_int = 0x20;
+pub const MADV_REMOVE: c_int = 9;
+pub const SYS_NEWFSTATAT: c_long = cfg_select! {
+    target_arch = "x86_64" => 262,
+    any(target_arch = "aarch64", target_arch = "riscv64") => 79,
+};
+const PTHREAD_PROCESS_SHARED: c_int = 1;
 pub const RTLD_NEXT: isize = -1;
 pub const RLIMIT_DATA: c_int = 2;
 
@@ -45,6 +52,19 @@ pub struct LoadedObject {
     pub path: *const c_char,
 }
 
+/// A `pthread_mutex_t` in shared memory.
+#[repr(C)]
+pub struct ProcessMutex(UnsafeCell<[u64; 6]>);
+
+impl ProcessMutex {
+    pub unsafe fn initialize(&self) {
+        let mut attributes = 0;
+        pthread_mutexattr_init(&mut attributes);
+        pthread_mutexattr_setpshared(&mut attributes, PTHREAD_PROCESS_SHARED);
+        pthread_mutex_init(self, &attributes);
+    }
+}
+
 type ForkHandler = Option<unsafe extern "C" fn()>;
 type ObjectVisitor = unsafe extern "C" fn(&LoadedObject, usize, *mut c_void) -> c_int;
 
@@ -58,7 +78,15 @@ unsafe extern "C" {
     pub fn fnmatch(pattern: *const c_char, name: *const c_char, flags: c_int) -> c_int;
     pub fn getrlimit(resource: c_int, limit: &mut ResourceLimit) -> c_int;
     pub fn gnu_get_libc_version() -> *const c_char;
+    pub fn madvise(address: *mut c_void, size_bytes: usize, advice: c_int) -> c_int;
     pub fn pthread_atfork(prepare: ForkHandler, parent: ForkHandler, child: ForkHandler) -> c_int;
+    pub fn pthread_mutex_lock(mutex: &ProcessMutex) -> c_int;
+    pub fn pthread_mutex_trylock(mutex: &ProcessMutex) -> c_int;
+    pub fn pthread_mutex_unlock(mutex: &ProcessMutex) -> c_int;
+    fn pthread_mutex_init(mutex: &ProcessMutex, attributes: &u64) -> c_int;
+    fn pthread_mutexattr_init(attributes: &mut u64) -> c_int;
+    fn pthread_mutexattr_setpshared(attributes: &mut u64, value: c_int) -> c_int;
+    pub fn syscall(number: c_long, ...) -> c_long;
     pub fn setrlimit(resource: c_int, limit: &ResourceLimit) -> c_int;
 }
 

@@ -1,10 +1,13 @@
 //! Identifies a file of a permanent or unlogged relation.
 
-use std::ffi::{CStr, CString};
+use std::{
+    ffi::{CStr, CString},
+    hash::{DefaultHasher, Hash, Hasher},
+};
 
 use super::layout::{BlockKey, FORK_COUNT, FORK_SUFFIXES};
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 pub struct FileKey {
     /// 0 for a shared catalog.
     database_id: u32,
@@ -41,6 +44,17 @@ impl FileKey {
             path += &format!(".{}", self.segment_number);
         }
         CString::new(path).expect("the path has no zero byte")
+    }
+
+    pub fn is_init_fork(self) -> bool {
+        FORK_SUFFIXES[self.fork_number as usize] == "_init"
+    }
+
+    /// Never returns 0.
+    pub fn compute_hash(self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.hash(&mut hasher);
+        hasher.finish() | 1
     }
 
     pub fn get_block_key(self, block_number: u32) -> BlockKey {

@@ -7,21 +7,34 @@ mod file_key;
 mod layout;
 mod open_files;
 mod page_index;
+mod write_batches;
 
 use std::{
     ffi::{CStr, c_char, c_int, c_uint},
-    io::{IoSlice, IoSliceMut},
+    fs::File,
+    io::{self, IoSlice, IoSliceMut},
     os::fd::RawFd,
     slice,
 };
 
-pub use self::page_index::attach_page_index;
 use self::{
     file_key::FileKey,
     open_files::{complete_open, find_file_key},
-    page_index::{PAGE_INDEX, PageIndex},
+    page_index::{BLOCK_BYTES, PAGE_INDEX, PageIndex},
 };
-use crate::libc::{self, find_original};
+use crate::{
+    global::Global,
+    libc::{self, find_original},
+};
+
+/// Where this process's last write of a page ended, and its last write of a page of zeros.
+static WRITE_ENDS: [Global<Option<(FileKey, u64)>>; 2] = [const { Global::new(None) }; _];
+
+/// Runs in a clone's postmaster, before it has a child.
+pub unsafe fn enable_replacements(page_index: File) -> io::Result<()> {
+    page_index::attach_page_index(page_index)?;
+    write_batches::create_slots()
+}
 
 fn find_by_descriptor(descriptor: RawFd) -> Option<(&'static PageIndex, FileKey)> {
     Some((PAGE_INDEX.get()?, find_file_key(descriptor)?))
@@ -32,12 +45,35 @@ unsafe fn find_by_path(path: *const c_char) -> Option<(&'static PageIndex, FileK
 }
 
 unsafe fn call_on_volume<T: From<i8>>(descriptor: RawFd, call: impl FnOnce() -> T) -> T {
-    if complete_open(descriptor) { call() } else { T::from(-1) }
+    match complete_open(descriptor) {
+        true => call_without_batch(find_file_key(descriptor), call),
+        false => T::from(-1),
+    }
+}
+
+unsafe fn call_on_path(path: *const c_char, call: impl FnOnce() -> c_int) -> c_int {
+    call_without_batch(find_by_path(path).map(|(_, key)| key), call)
+}
+
+/// Returns -1 and sets `errno` if a flush fails. A batch that begins during `call` can have an outdated size.
+unsafe fn call_without_batch<T: From<i8>>(key: Option<FileKey>, call: impl FnOnce() -> T) -> T {
+    let Some(key) = key else { return call() };
+    let result = write_batches::flush_file(key).map(|()| call());
+    result.and_then(|output| write_batches::flush_file(key).and(Ok(output))).unwrap_or(T::from(-1))
 }
 
 /// Returns the result of `open`, or `None` if `path` is not that of a relation file.
 pub unsafe fn open_relation(path: *const c_char, flags: c_int, mode: c_uint) -> Option<RawFd> {
+    if flags & libc::O_RDWR != 0
+        && CStr::from_ptr(path).to_bytes().ends_with(b"global/pg_control")
+        && write_batches::flush_all_files().is_err()
+    {
+        return Some(-1);
+    }
     let (index, key) = find_by_path(path)?;
+    if write_batches::flush_file(key).is_err() {
+        return Some(-1);
+    }
     const CREATION_FLAGS: c_int = libc::O_RDWR | libc::O_CREAT | libc::O_EXCL;
     match flags & !libc::O_CLOEXEC {
         libc::O_RDONLY => {}
@@ -65,11 +101,11 @@ unsafe extern "C" fn close(descriptor: RawFd) -> c_int {
 unsafe extern "C" fn lseek(descriptor: RawFd, offset: i64, origin: c_int) -> i64 {
     if (offset, origin) == (0, libc::SEEK_END)
         && let Some((index, key)) = find_by_descriptor(descriptor)
-        && let Some(size) = index.find_size(key)
+        && let Some(size) = index.find_size(key).or_else(|| write_batches::find_size(key))
     {
         return size as i64;
     }
-    call_on_volume(descriptor, || libc::lseek64(descriptor, offset, origin))
+    if complete_open(descriptor) { libc::lseek64(descriptor, offset, origin) } else { -1 }
 }
 
 /// Returns the length of `buffers` if the index has filled all of them.
@@ -121,6 +157,19 @@ fn invalidate_range(descriptor: RawFd, offset: u64, length: usize) {
     }
 }
 
+/// Returns false if the caller must write `data` itself. The node must see an init fork at once.
+unsafe fn defer_write(descriptor: RawFd, data: &[u8], offset: u64) -> bool {
+    let is_page = data.len() as u64 == BLOCK_BYTES && offset.is_multiple_of(BLOCK_BYTES);
+    find_file_key(descriptor).filter(|key| is_page && !key.is_init_fork()).is_some_and(|key| {
+        let is_zero = data == [0; BLOCK_BYTES as usize];
+        let previous_end =
+            WRITE_ENDS[usize::from(is_zero)].replace(Some((key, offset + BLOCK_BYTES)));
+        previous_end == Some((key, offset))
+            && complete_open(descriptor)
+            && write_batches::defer_write(descriptor, key, offset, data, is_zero)
+    })
+}
+
 fn invalidate_file(file: Option<(&PageIndex, FileKey)>) {
     if let Some((index, key)) = file {
         index.invalidate_file(key);
@@ -135,6 +184,9 @@ unsafe extern "C" fn pwrite(
     offset: u64,
 ) -> isize {
     invalidate_range(descriptor, offset, length);
+    if defer_write(descriptor, slice::from_raw_parts(data, length), offset) {
+        return length as isize;
+    }
     call_on_volume(descriptor, || libc::pwrite64(descriptor, data, length, offset))
 }
 
@@ -154,9 +206,9 @@ unsafe extern "C" fn pwritev(
 #[unsafe(no_mangle)]
 unsafe extern "C" fn posix_fallocate(descriptor: RawFd, offset: u64, length: u64) -> c_int {
     invalidate_range(descriptor, offset, length as usize);
-    match complete_open(descriptor) {
-        true => libc::posix_fallocate64(descriptor, offset, length),
-        false => *libc::__errno_location(),
+    match call_on_volume(descriptor, || libc::posix_fallocate64(descriptor, offset, length)) {
+        -1 => *libc::__errno_location(),
+        result => result,
     }
 }
 
@@ -183,13 +235,26 @@ unsafe extern "C" fn ftruncate(descriptor: RawFd, size: u64) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn truncate(path: *const c_char, size: u64) -> c_int {
     invalidate_file(find_by_path(path));
-    libc::truncate64(path, size)
+    call_on_path(path, || libc::truncate64(path, size))
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
     invalidate_file(find_by_path(path));
-    libc::unlinkat(libc::AT_FDCWD, path, 0)
+    call_on_path(path, || libc::unlinkat(libc::AT_FDCWD, path, 0))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn stat(path: *const c_char, result: *mut u8) -> c_int {
+    call_on_path(path, || {
+        libc::syscall(libc::SYS_NEWFSTATAT, libc::AT_FDCWD, path, result, 0) as c_int
+    })
+}
+
+/// `stat` in a server that was built with a glibc before 2.33.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __xstat(_: c_int, path: *const c_char, result: *mut u8) -> c_int {
+    stat(path, result)
 }
 
 /// The page file system recovers a relation from WAL, and ignores its `fsync`.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use super::system::*;
-use crate::relation_files::attach_page_index;
+use crate::relation_files::enable_replacements;
 
 pub const DATA_DIRECTORY: &str = "/data";
 
@@ -38,7 +38,7 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     send_success(channel, [pidfd.as_raw_fd(), File::open("/tmp")?.as_raw_fd()])?;
 
     let Some((message, mut files)) = receive_message(channel)? else { _exit(0) };
-    attach_page_index(files.pop().ok_or(io::ErrorKind::InvalidData)?)?;
+    enable_replacements(files.pop().ok_or(io::ErrorKind::InvalidData)?)?;
     // The other files are those of its cgroups.
     for mut file in files {
         io::Write::write_all(&mut file, b"0")?;

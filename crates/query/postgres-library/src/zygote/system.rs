@@ -8,6 +8,8 @@ use std::{
     ptr,
 };
 
+pub use crate::libc::syscall;
+
 pub const STANDARD_INPUT: RawFd = 0;
 pub const SYS_CLONE: c_long = cfg_select! {
     target_arch = "x86_64" => 56,
@@ -95,7 +97,6 @@ unsafe extern "C" {
     pub fn setresuid(real_id: u32, effective_id: u32, saved_id: u32) -> c_int;
     pub fn shmat(id: c_int, address: *mut c_void, flags: c_int) -> isize;
     pub fn shmget(key: c_int, size_bytes: usize, flags: c_int) -> c_int;
-    pub fn syscall(number: c_long, ...) -> c_long;
     pub fn umount2(target: *const c_char, flags: c_int) -> c_int;
     fn recvmsg(socket: RawFd, header: *mut c_void, flags: c_int) -> isize;
     fn sendmsg(socket: RawFd, header: *const c_void, flags: c_int) -> isize;

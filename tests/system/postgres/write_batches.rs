@@ -1,0 +1,58 @@
+//! Consecutive writes to a relation wait in the instance's shared memory.
+
+use futures_util::future::join_all;
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+
+use crate::fixture::*;
+
+const SMALL_BUFFERS: &str = "--postgres-memory-limit=128MiB";
+const CREATE_TABLE: &str = "TABLE items (id serial PRIMARY KEY, body text) WITH (fillfactor = 10)";
+/// Each row takes one page.
+const INSERT_ROWS: &str =
+    "INSERT INTO items (body) SELECT repeat('x', 800) FROM generate_series(1, 333)";
+const CHECK_ROWS: &str = "SET enable_seqscan = off; SELECT concat_ws(' ', count(*), bool_and(
+    (ctid::text::point)[0] * 8192 < (SELECT pg_relation_size('items'))
+    AND body = (SELECT body FROM items WHERE id = outer_items.id))) FROM items AS outer_items";
+
+pub async fn show_batches_to_other_sessions_and_forks(major_version: u8) -> TestResult {
+    let fixture = &Fixture::start_with_arguments(major_version, &[SMALL_BUFFERS]).await?;
+    fixture.fork_branch("main", "dev", None).await;
+    let session = fixture.connect(0, "dev").await;
+    let sql = "CREATE TABLE sized WITH (fillfactor = 10) AS SELECT repeat('x', 800) FROM generate_series(1, 50);
+        SELECT pg_relation_size('sized') >= 50 * 8192";
+    assert_eq!(run_query(&session, sql).await, "t");
+    run_query(&session, &format!("CREATE {CREATE_TABLE}")).await;
+    let write_rows = async |writer_index| {
+        let session = fixture.connect(0, "dev").await;
+        for round in 0..3 {
+            run_query(&session, INSERT_ROWS).await;
+            let min_count = run_query(&session, "SELECT count(*) FROM items").await;
+            // A fork at the head takes a checkpoint during the other writers' statements.
+            let name = format!("fork-{writer_index}-{round}");
+            fixture.fork_branch("dev", &name, None).await;
+            let result = run_query(&fixture.connect(1, &name).await, CHECK_ROWS).await;
+            let count: u32 = result.strip_suffix(" t").unwrap().parse().unwrap();
+            assert!(
+                count.is_multiple_of(333) && count >= min_count.parse().unwrap(),
+                "count={count}"
+            );
+        }
+    };
+    join_all((0..3).map(write_rows)).await;
+    run_query(&session, &format!("CHECKPOINT; {INSERT_ROWS}; REINDEX TABLE items")).await;
+    fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+    assert_eq!(run_query(&fixture.connect(1, "dev").await, CHECK_ROWS).await, "3330 t");
+    Ok(())
+}
+
+/// No WAL restores these pages.
+pub async fn flush_unlogged_rows_at_a_clean_stop(major_version: u8) -> TestResult {
+    let arguments = [SMALL_BUFFERS, "--postgres-idle-timeout-seconds=1"];
+    let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
+    let sql = format!("CREATE UNLOGGED {CREATE_TABLE}; {INSERT_ROWS}");
+    run_query(&fixture.connect(0, "main").await, &sql).await;
+    let has_stopped = async || fixture.read_metric("instances").await == 0.0;
+    wait_until(has_stopped, TEST_TIMEOUT).await;
+    assert_eq!(run_query(&fixture.connect(1, "main").await, CHECK_ROWS).await, "333 t");
+    Ok(())
+}
