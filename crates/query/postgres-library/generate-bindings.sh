@@ -14,15 +14,15 @@ headers=(
   miscadmin parser/analyze postmaster/bgwriter storage/bufmgr storage/ipc storage/large_object
   storage/md storage/procsignal tcop/pquery tcop/utility utils/fmgroids utils/fmgrprotos utils/guc
   utils/lsyscache utils/memutils utils/plancache utils/relfilenodemap utils/relfilenumbermap
-  access/genam access/sysattr catalog/pg_authid executor/spi libpq/crypt storage/lmgr utils/acl
-  utils/builtins
   utils/timestamp catalog/catversion catalog/pg_control postmaster/postmaster storage/pg_shmem
+  access/genam access/sysattr catalog/pg_authid executor/spi libpq/crypt storage/lmgr utils/acl
+  utils/builtins catalog/pg_namespace catalog/pg_statistic utils/selfuncs utils/syscache
 )
 # The library only passes pointers to these, and their fields would add most of the server's types.
 opaque_types=(
   _DestReceiver Alias Bitmapset CachedPlan FunctionCallInfoBaseData FromExpr JumbleState
   MemoryContextData OnConflictExpr ParamListInfoData ParseState Plan QueryDesc RelationData
-  SnapshotData SysScanDescData TableFunc TableSampleClause TupleDescData
+  SnapshotData SysScanDescData TableFunc TableSampleClause TupleDescData PlannerInfo VariableStatData
 )
 
 opaque_pattern=$(tr " " "|" <<<"${opaque_types[*]}")

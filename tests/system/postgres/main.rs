@@ -150,6 +150,8 @@ fn main() -> ExitCode {
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],
+        roles::hide_the_statistics_of_an_earlier_release: [15, 18],
+        roles::match_the_password_after_a_killed_owner: [18],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::create_no_tenant_if_initdb_fails: [15],
@@ -215,6 +217,7 @@ fn main() -> ExitCode {
         write_batches::show_batches_to_other_sessions_and_forks: [15, 18],
         zygotes::share_no_state_between_clones: [15, 18],
         zygotes::replace_zygote_after_an_upgrade: [15],
+        zygotes::start_background_processes_on_demand: [15, 18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
 }

@@ -78,7 +78,7 @@ unsafe extern "C" {
     pub fn fnmatch(pattern: *const c_char, name: *const c_char, flags: c_int) -> c_int;
     pub fn getrlimit(resource: c_int, limit: &mut ResourceLimit) -> c_int;
     pub fn gnu_get_libc_version() -> *const c_char;
-    pub fn madvise(address: *mut c_void, size_bytes: usize, advice: c_int) -> c_int;
+    pub fn madvise(address: usize, size_bytes: usize, advice: c_int) -> c_int;
     pub fn pthread_atfork(prepare: ForkHandler, parent: ForkHandler, child: ForkHandler) -> c_int;
     pub fn pthread_mutex_lock(mutex: &ProcessMutex) -> c_int;
     pub fn pthread_mutex_trylock(mutex: &ProcessMutex) -> c_int;

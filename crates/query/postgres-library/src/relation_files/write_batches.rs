@@ -85,7 +85,7 @@ pub unsafe fn flush_all_files() -> io::Result<()> {
     SLOTS.get().iter().try_for_each(|slot| {
         let mut locked_slot = LockedSlot::acquire_lock(slot);
         locked_slot.flush_batch()?;
-        libc::madvise(slot.buffer.get().cast(), size_of::<Buffer>(), libc::MADV_REMOVE);
+        libc::madvise(slot.buffer.get().addr(), size_of::<Buffer>(), libc::MADV_REMOVE);
         Ok(())
     })
 }

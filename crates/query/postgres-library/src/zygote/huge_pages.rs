@@ -35,7 +35,6 @@ struct ProgramHeader {
 
 unsafe extern "C" {
     fn getauxval(name: c_ulong) -> usize;
-    fn madvise(address: usize, size_bytes: usize, advice: c_int) -> c_int;
     fn mprotect(address: usize, size_bytes: usize, protection: c_int) -> c_int;
     fn mremap(address: usize, size_bytes: usize, new_size_bytes: usize, flags: c_int, ...)
     -> isize;
