@@ -14,6 +14,7 @@ pub const ENOSPC: c_int = 28;
 pub const EDQUOT: c_int = 122;
 pub const EOF: c_int = -1;
 pub const F_OK: c_int = 0;
+pub const STANDARD_INPUT: RawFd = 0;
 pub const AT_FDCWD: RawFd = -100;
 pub const O_RDONLY: c_int = 0;
 pub const O_RDWR: c_int = 2;
@@ -34,6 +35,7 @@ pub const SYS_NEWFSTATAT: c_long = cfg_select! {
     target_arch = "x86_64" => 262,
     any(target_arch = "aarch64", target_arch = "riscv64") => 79,
 };
+const CLOCK_MONOTONIC: c_int = 1;
 const PTHREAD_PROCESS_SHARED: c_int = 1;
 pub const RTLD_NEXT: isize = -1;
 pub const RLIMIT_DATA: c_int = 2;
@@ -72,6 +74,7 @@ unsafe extern "C" {
     pub fn __close(descriptor: RawFd) -> c_int;
     pub fn __errno_location() -> *mut c_int;
     pub fn access(path: *const c_char, mode: c_int) -> c_int;
+    fn clock_gettime(clock_id: c_int, time: &mut [u64; 2]) -> c_int;
     pub fn dl_iterate_phdr(visit: ObjectVisitor, argument: *mut c_void) -> c_int;
     pub fn dlsym(handle: isize, name: *const c_char) -> *mut c_void;
     pub fn dup3(source: RawFd, target: RawFd, flags: c_int) -> c_int;
@@ -128,6 +131,12 @@ macro_rules! find_original {
     }};
 }
 pub(crate) use find_original;
+
+pub unsafe fn read_monotonic_nanos() -> u64 {
+    let mut time = [0; 2];
+    clock_gettime(CLOCK_MONOTONIC, &mut time);
+    time[0] * 1_000_000_000 + time[1]
+}
 
 pub unsafe fn fail_with_errno(errno: c_int) -> c_int {
     *__errno_location() = errno;

@@ -1,14 +1,14 @@
 //! Calls from a backend to its query node. A call is the lookup of a name in the data directory, and
 //! its result is the lookup's errno. `fuse/target.rs` of `pagefork-volume` has the other side.
 
-use std::{ffi::c_int, process};
+use std::{ffi::c_int, fmt::Display, process};
 
 use crate::libc;
 
 /// The kernel would cache ENOENT.
 pub const CALL_SUCCEEDED: c_int = libc::EEXIST;
 
-pub unsafe fn call_node(method: &str) -> c_int {
+pub unsafe fn call_node(method: impl Display) -> c_int {
     // The kernel serializes the lookups of one name.
     let name = format!("pagefork.call.{method}.{}\0", process::id());
     libc::access(name.as_ptr().cast(), libc::F_OK);

@@ -168,6 +168,7 @@ impl Drop for Backend {
             if time::timeout(EXIT_TIMEOUT, &mut wait_for_exit).await.is_err() {
                 process.send_signal(Signal::TERM);
                 is_terminated.send_replace(true);
+                registration.iter().for_each(|backend| backend.revoke_permit());
                 // An error also means that the process has exited.
                 let _ = wait_for_exit.await;
             }

@@ -102,10 +102,7 @@ async fn try_run_instance(
                 .await?;
         }
         let program = create_program(service, installation, &volume, info);
-        let shared_files = match sandbox.is_clone() {
-            true => Box::pin(volume.create_shared_files()).await?,
-            false => Vec::new(),
-        };
+        let shared_files = Box::pin(volume.create_shared_files(sandbox.is_clone())).await?;
         let mut log = ServerLog::new(sandbox.start_program(&program, cgroup, shared_files).await?);
         let read_start = async {
             let collation_versions =

@@ -216,8 +216,8 @@ impl Sandbox {
         self.is_clone
     }
 
-    /// Returns the program's standard output and error, which the caller must keep reading. Only a clone
-    /// takes `shared_files`.
+    /// Returns the program's standard output and error, which the caller must keep reading. The first of
+    /// `shared_files` is its standard input. Only a clone takes a second one.
     pub async fn start_program(
         &mut self,
         program: &Program,
@@ -232,8 +232,11 @@ impl Sandbox {
         &mut self,
         program: &Program,
         tenant_cgroup: Option<Arc<TenantCgroup>>,
-        shared_files: Vec<OwnedFd>,
+        mut shared_files: Vec<OwnedFd>,
     ) -> io::Result<()> {
+        if shared_files.is_empty() {
+            shared_files.push(std::fs::File::open("/dev/null")?.into());
+        }
         let (channel, _) = self.launcher.as_ref().expect("a sandbox runs one program");
         let mut member_files = Vec::new();
         if let Some(parent) = tenant_cgroup {

@@ -160,7 +160,8 @@ fn run_sandbox(
     let directory = rustix::fs::open("/tmp", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     send_message(channel, &Status::Ok(()), &[pidfd.as_fd(), directory.as_fd()])?;
 
-    let (program, cgroup_files) = receive_message::<Program>(channel)?;
+    let (program, mut cgroup_files) = receive_message::<Program>(channel)?;
+    stdio::dup2_stdin(cgroup_files.pop().context("the program has no standard input")?)?;
     for file in cgroup_files {
         rustix::io::write(file, b"0").context("cannot join a cgroup")?;
     }

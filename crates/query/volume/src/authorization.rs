@@ -3,37 +3,75 @@
 //! Invariant: WAL that can contain a backend's commit record is sent to the log only before the deadline
 //! of a confirmation that the backend's token is not revoked. The token may expire once the commit has begun.
 
-use std::{future, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{
+    future,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    task::Poll,
+    time::Duration,
+};
 
 use pagefork_types::{Result, ensure};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{self, Instant};
 
-use crate::{ClientBackend, backends::PendingCommit, branch::Branch};
+use crate::{
+    ClientBackend,
+    backends::{CommitPermit, PendingCommit},
+    branch::Branch,
+};
 
+/// It is short because a commit can begin this long after its token has expired or was found revoked.
+const PERMIT_DURATION: Duration = Duration::from_millis(100);
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The time in which a backend without a valid token can show that it has no commit record in flight.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Branch {
-    /// Returns whether the process may write a commit record. With `has_changes`, its transaction
-    /// becomes the last one of the branch's history.
-    pub async fn begin_backend_commit(&self, pid: u32, has_changes: bool) -> bool {
-        let Some(backend) = self.backends.find_backend(pid) else { return true };
-        let authorization = self.fenced.run_until_cancelled(backend.authorizer.authorize_commit());
-        let Some(deadline) = authorization.await.flatten() else { return false };
-        let state = &mut *self.state.lock();
-        let first_commit_number = self.commits.get_frozen_wal_count(state) + 1;
-        *backend.pending_commit.lock() = Some(PendingCommit { first_commit_number, deadline });
-        if has_changes {
-            state.transaction_commit_number = first_commit_number;
+    /// Returns whether the process may begin a commit. It may then begin others for [`PERMIT_DURATION`].
+    pub async fn permit_commits(&self, pid: u32, slot_index: usize) -> bool {
+        let table = self.backends.commit_table.get();
+        let Some(table) = table.filter(|it| slot_index < it.slots.len()) else { return false };
+        let clock_reading =
+            Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+        let mut duration = PERMIT_DURATION;
+        if let Some(backend) = self.backends.find_backend(pid) {
+            let authorization =
+                self.fenced.run_until_cancelled(backend.authorizer.authorize_commit());
+            let Some(deadline) = authorization.await.flatten() else { return false };
+            duration = duration.min(deadline.saturating_duration_since(Instant::now()) / 2);
+            *backend.permit.lock() =
+                Some(CommitPermit { table: table.clone(), slot_index, deadline });
         }
+        table.slots[slot_index]
+            .permit_end_nanos
+            .store((clock_reading + duration).as_nanos() as u64, SeqCst);
         true
     }
 
-    /// The process has flushed its commit record, or has aborted without writing one.
-    pub fn end_backend_commit(&self, pid: u32) {
-        if let Some(backend) = self.backends.find_backend(pid) {
-            *backend.pending_commit.lock() = None;
+    /// Reads which backends are committing. A new one can have its record in the WAL of `commit_number` or
+    /// a later one.
+    fn read_announcements(&self, commit_number: u64) {
+        for backend in self.backends.list_backends() {
+            let Some(permit) = &*backend.permit.lock() else { continue };
+            let sequence_number = permit.get_slot().sequence_number.load(SeqCst);
+            let mut pending_commit = backend.pending_commit.lock();
+            if pending_commit.is_none_or(|commit| commit.sequence_number != sequence_number) {
+                *pending_commit = (sequence_number % 2 == 1).then_some(PendingCommit {
+                    first_commit_number: commit_number,
+                    deadline: permit.deadline,
+                    sequence_number,
+                });
+            }
+        }
+    }
+
+    /// Follows the freezing of the WAL of `commit_number`. A backend that has its commit record in that WAL
+    /// has announced it before, and waits for it.
+    pub fn find_committers(&self, commit_number: u64) {
+        self.read_announcements(commit_number);
+        if self.backends.commit_table.get().is_some_and(|it| it.has_changes.swap(0, SeqCst) != 0) {
+            self.state.lock().transaction_commit_number = commit_number;
         }
     }
 
@@ -57,6 +95,9 @@ impl Branch {
             if let Ok(result) = time::timeout(CONFIRMATION_INTERVAL, poll_commit).await {
                 self.commits.is_urgent.send_if_modified(std::mem::take);
                 return result;
+            }
+            if commit_number > 0 {
+                self.read_announcements(commit_number + 1);
             }
             self.confirm_queued_commits(commit_number).await;
             let mut has_expired_commit = false;

@@ -1,16 +1,20 @@
 //! The processes that serve clients. Other processes, such as autovacuum workers, have no restrictions.
 
 use std::{
+    io,
+    os::fd::OwnedFd,
     pin::Pin,
     sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicU64},
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
+
+use crate::commit_memory::{CommitMemory, CommitSlot};
 
 pub trait CommitAuthorizer: Send + Sync {
     /// Returns until when the backend's token counts as not revoked, or `None` if it is revoked.
@@ -25,21 +29,54 @@ pub(crate) struct PendingCommit {
     /// The number of the first commit of WAL that can contain the commit record.
     pub first_commit_number: u64,
     pub deadline: Instant,
+    pub sequence_number: u64,
+}
+
+/// The last authorization of a backend's commits.
+pub(crate) struct CommitPermit {
+    pub table: Arc<CommitMemory>,
+    pub slot_index: usize,
+    pub deadline: Instant,
+}
+
+impl CommitPermit {
+    pub fn get_slot(&self) -> &CommitSlot {
+        &self.table.slots[self.slot_index]
+    }
 }
 
 pub struct ClientBackend {
     pub(crate) authorizer: Box<dyn CommitAuthorizer>,
+    pub(crate) permit: Mutex<Option<CommitPermit>>,
     pub(crate) pending_commit: Mutex<Option<PendingCommit>>,
     /// Whether its last writing statement is one that may extend relations at the storage quota.
     pub(crate) is_freeing_space: AtomicBool,
     pub(crate) excess_wal_bytes: AtomicU64,
 }
 
-/// The keys are process IDs in the node's namespace.
+impl ClientBackend {
+    /// Makes the backend's next commit ask its authorizer.
+    pub fn revoke_permit(&self) {
+        if let Some(permit) = &*self.permit.lock() {
+            permit.get_slot().permit_end_nanos.store(0, SeqCst);
+        }
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct ClientBackends(Mutex<FxHashMap<u32, Weak<ClientBackend>>>);
+pub(crate) struct ClientBackends {
+    /// The keys are process IDs in the node's namespace.
+    by_pid: Mutex<FxHashMap<u32, Weak<ClientBackend>>>,
+    pub commit_table: OnceLock<Arc<CommitMemory>>,
+}
 
 impl ClientBackends {
+    pub fn create_commit_table(&self) -> io::Result<OwnedFd> {
+        let (table, file) = CommitMemory::create_mapping()?;
+        assert!(self.commit_table.set(table.into()).is_ok(), "a volume has one instance");
+        Ok(file)
+    }
+
     pub fn add_backend(
         &self,
         pid: u32,
@@ -47,21 +84,22 @@ impl ClientBackends {
     ) -> Arc<ClientBackend> {
         let backend = Arc::new(ClientBackend {
             authorizer,
+            permit: Mutex::default(),
             pending_commit: Mutex::default(),
             is_freeing_space: false.into(),
             excess_wal_bytes: 0.into(),
         });
-        let mut backends = self.0.lock();
+        let mut backends = self.by_pid.lock();
         backends.retain(|_, backend| backend.strong_count() > 0);
         backends.insert(pid, Arc::downgrade(&backend));
         backend
     }
 
     pub fn list_backends(&self) -> Vec<Arc<ClientBackend>> {
-        self.0.lock().values().filter_map(Weak::upgrade).collect()
+        self.by_pid.lock().values().filter_map(Weak::upgrade).collect()
     }
 
     pub fn find_backend(&self, pid: u32) -> Option<Arc<ClientBackend>> {
-        self.0.lock().get(&pid)?.upgrade()
+        self.by_pid.lock().get(&pid)?.upgrade()
     }
 }

@@ -141,6 +141,8 @@ impl Branch {
             let (changes, count) = freeze.await?.map_err(convert_file_error)?;
             if domain == Domain::Data {
                 self.commit_domain(Domain::Wal).await?;
+            } else if !changes.pages.is_empty() {
+                self.find_committers(count);
             }
             if changes.pages.is_empty() {
                 self.state.lock().file_system.release_changes(domain);

@@ -9,6 +9,7 @@ mod backends;
 mod branch;
 mod branch_state;
 mod branch_table;
+mod commit_memory;
 mod commit_queues;
 mod commits;
 mod committed_files;

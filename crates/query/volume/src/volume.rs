@@ -60,9 +60,15 @@ impl Volume {
         self.0.branch.copy_template(template, system_identifier).await
     }
 
-    /// Returns the page index. No process may have accessed the volume, and all that do must use the index.
-    pub async fn create_shared_files(&self) -> Result<Vec<OwnedFd>> {
-        Ok(vec![self.0.mount.get_access_histories().create_index(&self.0.branch).await?])
+    /// Returns the table of commits and, with `has_page_index`, that index. Call it once, before any
+    /// process has accessed the volume.
+    pub async fn create_shared_files(&self, has_page_index: bool) -> Result<Vec<OwnedFd>> {
+        let Attachment { mount, branch, .. } = &*self.0;
+        let mut files = vec![branch.backends.create_commit_table()?];
+        if has_page_index {
+            files.push(mount.get_access_histories().create_index(branch).await?);
+        }
+        Ok(files)
     }
 
     /// Returns up to one page of a file in the data directory.

@@ -1,18 +1,12 @@
 //! A commit begins only after the node has confirmed the session's token. It waits for its WAL flush,
 //! also with `synchronous_commit=off`, and for that of the sequence values that it has taken.
 
-use super::{read_only, schema_changes};
-use crate::{
-    bindings::*,
-    global::Global,
-    node_calls::{CALL_SUCCEEDED, call_node},
-    server::{INSUFFICIENT_PRIVILEGE, raise_error},
-};
+use super::{commit_permits, read_only, schema_changes};
+use crate::{bindings::*, global::Global};
 
 pub static HAS_CALLED_NEXTVAL: Global<bool> = Global::new(false);
 /// A statement may have changed a permanent table's rows, a large object or a sequence.
 pub static HAS_CHANGED_DATA: Global<bool> = Global::new(false);
-static IS_COMMIT_AUTHORIZED: Global<bool> = Global::new(false);
 
 /// Precedes the WAL record of `COMMIT` and of `PREPARE TRANSACTION`.
 pub unsafe fn prepare_commit() {
@@ -27,7 +21,10 @@ pub unsafe fn prepare_commit() {
         schema_changes::report_pending_change();
         // An exiting backend only drops its temporary tables.
         if !proc_exit_inprogress {
-            authorize_commit();
+            // Row locks, ANALYZE and temporary tables also take a transaction ID, and leave nothing to undo.
+            commit_permits::announce_commit(
+                HAS_CHANGED_DATA.get() || schema_changes::has_changed_schema(),
+            );
         }
     } else if HAS_CALLED_NEXTVAL.get() {
         // One WAL record covers 32 values, and the transaction that wrote it may never commit.
@@ -37,9 +34,7 @@ pub unsafe fn prepare_commit() {
 }
 
 pub unsafe fn end_transaction(is_committed: bool) {
-    if IS_COMMIT_AUTHORIZED.take() {
-        call_node("end_commit");
-    }
+    commit_permits::end_commit();
     if !is_committed {
         schema_changes::IS_DEFINITION_UNCOMMITTED.set(false);
         reset_changes();
@@ -50,17 +45,6 @@ fn reset_changes() {
     schema_changes::reset_state();
     HAS_CALLED_NEXTVAL.set(false);
     HAS_CHANGED_DATA.set(false);
-}
-
-unsafe fn authorize_commit() {
-    // Row locks, ANALYZE and temporary tables also take a transaction ID, and leave nothing to undo.
-    let has_changes = HAS_CHANGED_DATA.get() || schema_changes::has_changed_schema();
-    let method = if has_changes { "begin_commit" } else { "begin_empty_commit" };
-    if call_node(method) != CALL_SUCCEEDED {
-        let message = "cannot execute COMMIT: the session or its token has ended";
-        raise_error(INSUFFICIENT_PRIVILEGE, message);
-    }
-    IS_COMMIT_AUTHORIZED.set(true);
 }
 
 unsafe fn flush_inserted_wal() {

@@ -3,6 +3,7 @@
 //!
 //! Invariant: each hook is assigned once, so a library that is loaded later can wrap it.
 
+mod commit_permits;
 mod commits;
 mod copied_pages;
 mod custom_settings;

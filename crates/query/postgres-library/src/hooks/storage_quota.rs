@@ -9,12 +9,18 @@ use std::{
 };
 
 use super::import_commands;
-use crate::{bindings::*, global::Global, libc, node_calls::call_node, server::*};
+use crate::{
+    bindings::*,
+    global::Global,
+    libc,
+    node_calls::{CALL_SUCCEEDED, call_node},
+    server::*,
+};
 
 /// The node's results.
 const QUOTA_REACHED: c_int = libc::EDQUOT;
 const RESERVE_EXHAUSTED: c_int = libc::ENOSPC;
-const STORAGE_STATE_TTL_MICROS: i64 = 10_000;
+const STORAGE_STATE_TTL_MICROS: i64 = 100_000;
 
 /// These extend relations in order to free space: with metapages, maps, catalog rows or a compact copy.
 const FREEING_COMMANDS: &[&CStr] = &[c"DROP *", c"TRUNCATE TABLE", c"VACUUM"];
@@ -35,9 +41,11 @@ unsafe fn fetch_storage_state() -> c_int {
     static FETCH_TIME: Global<TimestampTz> = Global::new(0);
     static WAS_FREEING_SPACE: Global<bool> = Global::new(false);
     let is_freeing_space = IS_FREEING_SPACE.get();
-    // A function or a foreign key can run a nested statement for each row.
+    // A function or a foreign key can run a nested statement for each row. A refusal is not reused
+    // by the next statement, because this one may free space.
     if WAS_FREEING_SPACE.replace(is_freeing_space) != is_freeing_space
-        || FETCH_TIME.get() <= GetCurrentStatementStartTimestamp()
+        || (STATE.get() != CALL_SUCCEEDED
+            && FETCH_TIME.get() <= GetCurrentStatementStartTimestamp())
         || !(0..=STORAGE_STATE_TTL_MICROS).contains(&(GetCurrentTimestamp() - FETCH_TIME.get()))
     {
         STATE.set(call_node(if is_freeing_space { "begin_freeing" } else { "begin_write" }));

@@ -38,7 +38,9 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     send_success(channel, [pidfd.as_raw_fd(), File::open("/tmp")?.as_raw_fd()])?;
 
     let Some((message, mut files)) = receive_message(channel)? else { _exit(0) };
-    enable_replacements(files.pop().ok_or(io::ErrorKind::InvalidData)?)?;
+    let (page_index, input) = files.pop().zip(files.pop()).ok_or(io::ErrorKind::InvalidData)?;
+    check_result("dup2", dup2(input.as_raw_fd(), STANDARD_INPUT))?;
+    enable_replacements(page_index)?;
     // The other files are those of its cgroups.
     for mut file in files {
         io::Write::write_all(&mut file, b"0")?;

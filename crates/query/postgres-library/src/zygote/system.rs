@@ -8,9 +8,8 @@ use std::{
     ptr,
 };
 
-pub use crate::libc::syscall;
+pub use crate::libc::{STANDARD_INPUT, syscall};
 
-pub const STANDARD_INPUT: RawFd = 0;
 pub const SYS_CLONE: c_long = cfg_select! {
     target_arch = "x86_64" => 56,
     any(target_arch = "aarch64", target_arch = "riscv64") => 220,

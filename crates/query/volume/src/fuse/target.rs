@@ -16,7 +16,7 @@ use crate::branch::{Branch, OperationResult};
 /// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
 /// is the resulting LSN in decimal.
 const LSN_FILE_NAME: &str = "pagefork.lsn";
-/// The lookup of `pagefork.call.METHOD.PID` is a call from `node_calls.rs` of `pagefork-postgres-library`.
+/// The lookup of `pagefork.call.METHOD[.ARGUMENT].PID` is a call from `node_calls.rs` of `pagefork-postgres-library`.
 const CALL_PREFIX: &[u8] = b"pagefork.call.";
 const CALL_SUCCEEDED: Errno = Errno::EEXIST;
 pub const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
@@ -114,8 +114,9 @@ impl Target {
         if parent == InodeId::ROOT
             && let Some(suffix) = name.strip_prefix(CALL_PREFIX)
         {
-            let method = suffix.split(|&byte| byte == b'.').next().unwrap_or_default();
-            return Err(self.handle_call(method, pid).await);
+            let mut parts = suffix.split(|&byte| byte == b'.');
+            let [method, argument] = [(); 2].map(|()| parts.next().unwrap_or_default());
+            return Err(self.handle_call(method, argument, pid).await);
         }
         let lookup = self.branch.run_transaction(|files| {
             Ok(files.find_file(parent, name)?.inspect(|file| files.add_reference(file.inode_id)))
@@ -124,23 +125,20 @@ impl Target {
         Ok((metadata.map_or(ABSENT_ATTRIBUTES, |file| self.convert_metadata(file)), CACHE_TTL))
     }
 
-    async fn handle_call(&self, method: &[u8], pid: u32) -> Errno {
+    async fn handle_call(&self, method: &[u8], argument: &[u8], pid: u32) -> Errno {
         match method {
             b"report_schema_change" => {
                 let count = &mut self.branch.state.lock().schema_change_count;
                 *count = count.wrapping_add(1);
                 CALL_SUCCEEDED
             }
-            name @ (b"begin_commit" | b"begin_empty_commit") => {
-                match self.branch.begin_backend_commit(pid, name == b"begin_commit").await {
-                    true => CALL_SUCCEEDED,
-                    false => Errno::EACCES,
+            b"permit_commits" => match str::from_utf8(argument).ok().and_then(|it| it.parse().ok())
+            {
+                Some(slot_index) if self.branch.permit_commits(pid, slot_index).await => {
+                    CALL_SUCCEEDED
                 }
-            }
-            b"end_commit" => {
-                self.branch.end_backend_commit(pid);
-                CALL_SUCCEEDED
-            }
+                _ => Errno::EACCES,
+            },
             b"persist_data" => {
                 self.branch.commit_domain(Domain::Data).await.map_or(Errno::EIO, |_| CALL_SUCCEEDED)
             }
