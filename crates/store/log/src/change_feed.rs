@@ -20,8 +20,11 @@ const MAX_CURSOR_COUNT: usize = 50_000;
 #[derive(Clone, Copy)]
 pub(crate) enum EventFilter {
     All,
-    Commit(Lsn),
-    /// See `OpenHeads::feed_reader_id`.
+    Commits {
+        first_lsn: Lsn,
+        last_lsn: Lsn,
+    },
+    /// See `BatchReads::omits_sent_events`.
     UnsentToReader(u64),
 }
 

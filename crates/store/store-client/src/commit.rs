@@ -1,7 +1,5 @@
 //! Encodes a transaction's pages and commits them, in one record or staged in chunks.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use pagefork_protocol::{
     lookup::SnapshotInfo,
@@ -11,19 +9,16 @@ use pagefork_protocol::{
     tenant::{Principal, TimelineAttributes},
 };
 use pagefork_types::{
-    Error, ErrorCode, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
+    Error, ErrorCode, Lsn, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
     TenantId, TenantLayout, ensure, error,
 };
-use tokio::{
-    sync::watch,
-    task::JoinSet,
-    time::{self, Instant},
-};
+use rustc_hash::FxHashSet;
+use tokio::{sync::watch, task::JoinSet, time::Instant};
 
 use crate::{
     BranchLock, Client, Snapshot,
     change_index::PagePosition,
-    client::{renewal::renew_stage, snapshot::SnapshotState},
+    client::{appends::RetryPolicy, renewal::renew_stage, snapshot::SnapshotState},
 };
 
 /// A batch of this size is complete: one more page still fits `MAX_RECORD_PAGE_BYTES`.
@@ -33,11 +28,6 @@ const FULL_CHUNK_BYTES: usize = 256 * 1024;
 const MAX_CHUNKS_IN_FLIGHT: usize = 12;
 /// The first pages of a commit enter the cache; those of a bulk load would only evict others.
 const MAX_CACHED_PAGES: usize = 2048;
-/// How long a record is retried while the log refuses it because of the tenant's backlog.
-const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
-const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// An engine without `tolerates_io_errors` cannot continue after a commit whose outcome it does not know.
-const EXTENDED_RESEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One atomic change on top of a snapshot. Its memory use does not depend on the number of pages.
 ///
@@ -145,7 +135,7 @@ impl CommitBuilder {
     pub async fn commit(
         mut self,
         attributes: TimelineAttributes,
-        lock: Option<BranchLock>,
+        mut lock: Option<BranchLock>,
     ) -> Result<Snapshot> {
         if self.chunk_pages.get_size_bytes() > 0 {
             self.send_chunk().await?;
@@ -155,9 +145,8 @@ impl CommitBuilder {
 
         let base = self.base.clone();
         let SnapshotState { client, tenant_id, view, info } = &*base.0;
-        let (tenant_id, timeline_id) = (*tenant_id, info.timeline.id);
-        let commit = Commit {
-            timeline_id,
+        let record = Commit {
+            timeline_id: info.timeline.id,
             base_lsn: info.lsn,
             attributes,
             discards: std::mem::take(&mut self.discards),
@@ -165,49 +154,28 @@ impl CommitBuilder {
             pages: self.inline_pages.take_batch(),
             may_use_storage_reserve: self.may_use_storage_reserve,
         };
-        let commit_time = Instant::now();
-        let resend_deadline = (!info.engine.get_policy().tolerates_io_errors)
-            .then(|| commit_time + EXTENDED_RESEND_TIMEOUT);
-        let response = retry_under_backpressure(|| {
-            let request = AppendRecord {
-                tenant_id,
-                principal: self.principal,
-                request_id: None,
-                idempotency_key: self.idempotency_key,
-                record: Record::Commit(commit.clone()),
-                undelete_lsn: info.undelete_lsn,
-                release_lock: lock.as_ref().map(|lock| lock.0.owner),
-                known_lsn: Some(view.read().segment_lsn),
-            };
-            let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
-            client.send_append_until(request, deferred_lock, resend_deadline)
-        })
-        .await
-        .map_err(|error| self.convert_stage_error(error))?;
-        self.stage_id = None;
-        lock.iter().for_each(BranchLock::mark_released);
-
-        let (RecordOutcome::Committed(lsn), Some(update)) = (response.outcome, response.update)
-        else {
-            return Err(error!(
-                OutcomeUnknown,
-                "the response to a commit has no LSN or no tenant update"
-            ));
+        // A record has one idempotency key, so a commit with a key joins no group.
+        let turn =
+            lock.as_mut().and_then(|lock| lock.1.take()).filter(|_| self.idempotency_key.is_none());
+        let commit = EncodedCommit {
+            base: base.clone(),
+            principal: self.principal,
+            idempotency_key: self.idempotency_key,
+            record,
+            images: std::mem::take(&mut self.cached_pages),
+            lock,
         };
-        for (page_number, page) in self.cached_pages.drain(..) {
-            client
-                .0
-                .cache
-                .insert((tenant_id, PagePosition { timeline_id, lsn, page_number }), page);
-        }
-        client.0.views.apply_commit_update(view, update);
-        let info = SnapshotInfo { lsn, attributes, ..*info };
-        lock.inspect(|lock| client.0.recent_heads.add_head(lock, info, commit_time));
+        let result = match turn {
+            Some(turn) => turn.submit_commit(commit).await,
+            None => commit.append_alone().await,
+        };
+        let lsn = result.map_err(|error| self.convert_stage_error(error))?;
+        self.stage_id = None;
         Ok(Snapshot::new(SnapshotState {
             client: client.clone(),
-            tenant_id,
+            tenant_id: *tenant_id,
             view: view.clone(),
-            info,
+            info: SnapshotInfo { lsn, attributes, ..*info },
         }))
     }
 
@@ -298,60 +266,122 @@ impl Drop for CommitBuilder {
     }
 }
 
+/// A commit whose chunks are staged and whose quota is charged.
+pub(crate) struct EncodedCommit {
+    pub base: Snapshot,
+    pub principal: Principal,
+    idempotency_key: Option<IdempotencyKey>,
+    pub record: Commit,
+    /// The first `MAX_CACHED_PAGES` pages of `record`, decoded.
+    pub images: Vec<(PageNumber, Bytes)>,
+    lock: Option<BranchLock>,
+}
+
+impl EncodedCommit {
+    /// Returns whether `images` are the whole difference from the base.
+    pub fn has_all_images(&self) -> bool {
+        self.record.stage_id.is_none()
+            && self.record.discards.is_empty()
+            && self.record.attributes.page_count >= self.base.get_info().attributes.page_count
+            && self.images.len() < MAX_CACHED_PAGES
+    }
+
+    pub fn get_image_bytes(&self) -> usize {
+        self.images.len() * self.base.get_info().layout.page_size as usize
+    }
+
+    async fn append_alone(self) -> Result<Lsn> {
+        ensure!(
+            !self.base.is_speculative(),
+            HeadMoved,
+            "a commit on a speculative snapshot has lost its turn"
+        );
+        let commit_time = Instant::now();
+        let (lsns, error) = append_commits(std::slice::from_ref(&self)).await;
+        let lsn = error.map_or_else(|| Ok(lsns[0]), Err)?;
+        if let Some(lock) = &self.lock {
+            let head =
+                SnapshotInfo { lsn, attributes: self.record.attributes, ..*self.base.get_info() };
+            lock.0.client.0.write_queues.record_head(&lock.0.branch, head, commit_time);
+        }
+        Ok(lsn)
+    }
+}
+
+/// Appends one record with `commits`, each of which builds on the previous one, under the lock of the first.
+/// Returns the LSNs of those that were applied, and the error of the next one.
+pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Option<Error>) {
+    let EncodedCommit { base, principal, idempotency_key, lock, .. } = &commits[0];
+    let SnapshotState { client, tenant_id, view, info } = &*base.0;
+    let policy = match info.engine.get_policy().tolerates_io_errors {
+        true => RetryPolicy::Backpressure,
+        false => RetryPolicy::UnknownOutcome,
+    };
+    let record = match commits {
+        [commit] => Record::Commit(commit.record.clone()),
+        _ => Record::CommitGroup(
+            commits.iter().map(|it| (it.principal, it.record.clone())).collect(),
+        ),
+    };
+    let request = AppendRecord {
+        tenant_id: *tenant_id,
+        principal: *principal,
+        request_id: None,
+        idempotency_key: *idempotency_key,
+        record,
+        undelete_lsn: info.undelete_lsn,
+        release_lock: lock.as_ref().map(|lock| lock.0.owner),
+        known_lsn: Some(view.read().segment_lsn),
+    };
+    let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
+    let response = client.send_append(request, deferred_lock, policy);
+    let (lsns, rejection, update) = match response.await.map(|it| (it.outcome, it.update)) {
+        Ok((RecordOutcome::Committed(lsn), Some(update))) => (vec![lsn], None, update),
+        Ok((RecordOutcome::GroupCommitted { lsns, rejection }, Some(update))) => {
+            (lsns, rejection, update)
+        }
+        Ok(_) => {
+            let error =
+                error!(OutcomeUnknown, "the response to a commit has no LSN or no tenant update");
+            return (Vec::new(), Some(error));
+        }
+        Err(error) => return (Vec::new(), Some(error)),
+    };
+    lock.iter().for_each(BranchLock::mark_released);
+    // No lookup of the head finds a position inside a group, so only the last version of a page is cached.
+    let mut later_page_numbers = FxHashSet::default();
+    for (commit, &lsn) in commits.iter().zip(&lsns).rev() {
+        for &(page_number, ref page) in &commit.images {
+            if lsns.len() == 1 || later_page_numbers.insert(page_number) {
+                let position = PagePosition { timeline_id: info.timeline.id, lsn, page_number };
+                client.0.cache.insert((*tenant_id, position), page.clone());
+            }
+        }
+    }
+    client.0.views.apply_commit_update(view, update);
+    (lsns, rejection.map(|error| *error))
+}
+
 async fn append_stage_record(
     client: Client,
     tenant_id: TenantId,
     principal: Principal,
     record: Record,
 ) -> Result<RecordOutcome> {
-    let append = || client.append_record(tenant_id, principal, record.clone(), None);
-    retry_under_backpressure(append).await.map_err(|error| match error.code {
+    let request = AppendRecord {
+        tenant_id,
+        principal,
+        request_id: None,
+        idempotency_key: None,
+        record,
+        undelete_lsn: None,
+        release_lock: None,
+        known_lsn: None,
+    };
+    let response = client.send_append(request, None, RetryPolicy::Backpressure).await;
+    response.map(|response| response.outcome).map_err(|error| match error.code {
         // Nothing is visible without the commit record, which will not be sent.
         ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
         _ => error,
     })
-}
-
-/// After an unknown outcome, a refusal that precedes the log's deduplication says nothing about it.
-pub(crate) async fn resend_until_outcome_is_known<
-    T,
-    F: Future<Output = Result<T>>,
-    G: Future<Output = bool>,
->(
-    submit: impl Fn() -> F,
-    is_last_attempt: impl Fn() -> G,
-) -> Result<T> {
-    use ErrorCode::{OutcomeUnknown, QuotaExceeded, StorageFull, Unavailable};
-    let first_error = match submit().await {
-        Err(error) if error.code == OutcomeUnknown => error,
-        result => return result,
-    };
-    let mut has_sent_last_attempt = false;
-    while !has_sent_last_attempt {
-        time::sleep(BACKPRESSURE_RETRY_DELAY).await;
-        has_sent_last_attempt = is_last_attempt().await;
-        match submit().await {
-            Err(error)
-                if matches!(
-                    error.code,
-                    OutcomeUnknown | QuotaExceeded | StorageFull | Unavailable
-                ) => {}
-            result => return result,
-        }
-    }
-    Err(first_error)
-}
-
-async fn retry_under_backpressure<T, F: Future<Output = Result<T>>>(
-    append: impl Fn() -> F,
-) -> Result<T> {
-    let deadline = Instant::now() + BACKPRESSURE_TIMEOUT;
-    loop {
-        match append().await {
-            Err(error) if error.code == ErrorCode::QuotaExceeded && Instant::now() < deadline => {
-                time::sleep(BACKPRESSURE_RETRY_DELAY).await;
-            }
-            result => return result,
-        }
-    }
 }
