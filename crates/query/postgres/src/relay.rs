@@ -6,16 +6,18 @@
 
 use std::{
     convert::Infallible,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use pagefork_platform::Stream;
+use pagefork_rpc::absorb_self_wakes;
 use pagefork_types::Result;
 use parking_lot::Mutex;
 use tokio::{
     io::{self, AsyncRead, AsyncReadExt, AsyncWrite},
     net::UnixStream,
-    sync::Notify,
+    sync::{Notify, watch},
     time,
 };
 
@@ -40,7 +42,12 @@ struct Relay<'a> {
     protocol: &'a ProtocolState,
     /// The ownership must be confirmed after this time before the next response.
     required_time: Mutex<Option<Instant>>,
+    /// The last `required_time` that this session has confirmed.
+    confirmed_time: watch::Sender<Option<Instant>>,
     new_request: Notify,
+    /// The last response was that to `BEGIN`, so nothing waits for the running confirmation.
+    is_confirmation_unused: AtomicBool,
+    confirmation_restart: Notify,
     probe_request: Notify,
 }
 
@@ -52,16 +59,28 @@ pub async fn relay_session(
     token: &TokenLease,
     protocol: &ProtocolState,
 ) -> Result<()> {
-    let (required_time, new_request, probe_request) = Default::default();
-    let relay = Relay { instance, token, protocol, required_time, new_request, probe_request };
+    let relay = Relay {
+        instance,
+        token,
+        protocol,
+        required_time: Mutex::default(),
+        confirmed_time: watch::Sender::default(),
+        new_request: Notify::new(),
+        is_confirmation_unused: false.into(),
+        confirmation_restart: Notify::new(),
+        probe_request: Notify::new(),
+    };
     let (client_reader, client_writer) = io::split(client);
     let (backend_reader, backend_writer) = backend.split();
-    tokio::select! {
-        biased;
-        result = relay.relay_requests(client_reader, backend_writer) => result,
-        Err(error) = relay.confirm_requests() => Err(error),
-        result = relay.relay_responses(backend_reader, client_writer) => result,
-    }
+    absorb_self_wakes(async {
+        tokio::select! {
+            biased;
+            result = relay.relay_requests(client_reader, backend_writer) => result,
+            Err(error) = relay.confirm_requests() => Err(error),
+            result = relay.relay_responses(backend_reader, client_writer) => result,
+        }
+    })
+    .await
 }
 
 impl Relay<'_> {
@@ -91,6 +110,9 @@ impl Relay<'_> {
         self.protocol.record_request(bytes);
         *self.required_time.lock() = Some(Instant::now());
         self.new_request.notify_one();
+        if self.is_confirmation_unused.swap(false, Relaxed) {
+            self.confirmation_restart.notify_waiters();
+        }
         // A backend that has exited may have left an error for the client.
         let _ = send_bytes(backend, bytes).await;
         Ok(())
@@ -121,8 +143,10 @@ impl Relay<'_> {
         client: &mut (impl AsyncWrite + Unpin),
         bytes: &[u8],
     ) -> Result<()> {
-        if !self.protocol.is_begin_response(bytes) {
-            self.confirm_ownership().await?;
+        let is_begin_response = self.protocol.is_begin_response(bytes);
+        self.is_confirmation_unused.store(is_begin_response, Relaxed);
+        if !is_begin_response {
+            self.wait_for_confirmation().await?;
         }
         self.token.confirm_token().await?;
         self.protocol.send_response(client, bytes).await
@@ -156,13 +180,23 @@ impl Relay<'_> {
     async fn confirm_requests(&self) -> Result<Infallible> {
         loop {
             self.new_request.notified().await;
-            self.confirm_ownership().await?;
+            let time = self.required_time.lock().expect("a request has arrived");
+            tokio::select! {
+                biased;
+                () = self.confirmation_restart.notified() => continue,
+                result = self.instance.server.volume.confirm_ownership(time) => result?,
+            }
+            self.confirmed_time.send_replace(Some(time));
         }
     }
 
-    async fn confirm_ownership(&self) -> Result<()> {
-        let Some(time) = *self.required_time.lock() else { return Ok(()) };
-        self.instance.server.volume.confirm_ownership(time).await
+    async fn wait_for_confirmation(&self) -> Result<()> {
+        let (volume, required_time) = (&self.instance.server.volume, *self.required_time.lock());
+        if required_time.is_some_and(|time| !volume.is_confirmed_after(time)) {
+            let mut times = self.confirmed_time.subscribe();
+            times.wait_for(|&time| time >= required_time).await.expect("`self` has the sender");
+        }
+        volume.check_is_unfenced()
     }
 }
 

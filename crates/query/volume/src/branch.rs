@@ -40,8 +40,6 @@ pub(crate) struct Branch {
     pub state: Mutex<BranchState>,
     pub commits: Commits,
     pub backends: ClientBackends,
-    /// Held during an ownership check, so that concurrent callers share the next one.
-    pub check_lock: tokio::sync::Mutex<()>,
     pub fenced: CancellationToken,
     fence_cause: OnceLock<Error>,
     scans: Mutex<ScanDetector>,
@@ -116,7 +114,6 @@ impl Branch {
             state: Mutex::new(state),
             commits: Commits::default(),
             backends: ClientBackends::default(),
-            check_lock: tokio::sync::Mutex::new(()),
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),
             scans: Mutex::default(),

@@ -33,19 +33,14 @@ impl Branch {
         if self.is_confirmed_after(since) {
             return self.check_is_unfenced();
         }
-        self.retry_request(|| self.check_ownership(since), &[]).await
+        self.retry_request(|| self.check_ownership(), &[]).await
     }
 
-    fn is_confirmed_after(&self, time: Instant) -> bool {
+    pub fn is_confirmed_after(&self, time: Instant) -> bool {
         self.state.lock().confirmed_time > time
     }
 
-    async fn check_ownership(&self, since: Instant) -> Result<()> {
-        let _guard = self.check_lock.lock().await;
-        self.check_is_unfenced()?;
-        if self.is_confirmed_after(since) {
-            return Ok(());
-        }
+    async fn check_ownership(&self) -> Result<()> {
         let start_time = Instant::now();
         let results = self.client.check_ownership(vec![self.claim]).await?;
         self.record_check(start_time, results[0]);

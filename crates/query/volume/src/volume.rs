@@ -144,6 +144,11 @@ impl Volume {
         self.0.branch.confirm_ownership(since).await
     }
 
+    /// Returns whether [`Self::confirm_ownership`] needs no request.
+    pub fn is_confirmed_after(&self, time: Instant) -> bool {
+        self.0.branch.is_confirmed_after(time)
+    }
+
     /// Marks a process as a client's backend. The caller keeps the result until the process has exited.
     pub fn add_client_backend(
         &self,
