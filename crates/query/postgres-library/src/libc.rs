@@ -35,6 +35,10 @@ pub const SYS_NEWFSTATAT: c_long = cfg_select! {
     target_arch = "x86_64" => 262,
     any(target_arch = "aarch64", target_arch = "riscv64") => 79,
 };
+const SYS_MMAP: c_long = cfg_select! {
+    target_arch = "x86_64" => 9,
+    any(target_arch = "aarch64", target_arch = "riscv64") => 222,
+};
 const CLOCK_MONOTONIC: c_int = 1;
 const PTHREAD_PROCESS_SHARED: c_int = 1;
 pub const RTLD_NEXT: isize = -1;
@@ -97,14 +101,6 @@ unsafe extern "C" {
 unsafe extern "C" {
     pub fn ftruncate64(descriptor: RawFd, size: u64) -> c_int;
     pub fn lseek64(descriptor: RawFd, offset: i64, origin: c_int) -> i64;
-    pub fn mmap64(
-        address: *mut c_void,
-        size_bytes: usize,
-        protection: c_int,
-        flags: c_int,
-        descriptor: RawFd,
-        offset: i64,
-    ) -> isize;
     pub fn open64(path: *const c_char, flags: c_int, ...) -> RawFd;
     pub fn posix_fadvise64(descriptor: RawFd, offset: u64, length: u64, advice: c_int) -> c_int;
     pub fn posix_fallocate64(descriptor: RawFd, offset: u64, length: u64) -> c_int;
@@ -143,10 +139,23 @@ pub unsafe fn fail_with_errno(errno: c_int) -> c_int {
     -1
 }
 
+/// The original `mmap`, which the library interposes.
+pub unsafe fn map_memory(
+    address: *mut c_void,
+    size_bytes: usize,
+    protection: c_int,
+    flags: c_int,
+    descriptor: RawFd,
+    offset: i64,
+) -> isize {
+    let [protection, flags, descriptor] = [protection, flags, descriptor].map(c_long::from);
+    syscall(SYS_MMAP, address, size_bytes, protection, flags, descriptor, offset) as isize
+}
+
 /// Maps the start of `file`, or else zeros. Child processes share the result.
 pub unsafe fn map_shared_memory<T>(file: Option<RawFd>) -> io::Result<&'static T> {
     let flags = MAP_SHARED | if file.is_some() { 0 } else { MAP_ANONYMOUS };
-    match mmap64(
+    match map_memory(
         ptr::null_mut(),
         size_of::<T>(),
         PROT_READ | PROT_WRITE,

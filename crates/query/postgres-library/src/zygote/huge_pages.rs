@@ -7,8 +7,7 @@ use std::{
 };
 
 use super::system::*;
-use crate::libc::*;
-use crate::libc::{self, LoadedObject};
+use crate::libc::{self, *};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const AT_PHDR: c_ulong = 3;
@@ -35,6 +34,7 @@ struct ProgramHeader {
 
 unsafe extern "C" {
     fn getauxval(name: c_ulong) -> usize;
+    fn madvise(address: usize, size_bytes: usize, advice: c_int) -> c_int;
     fn mprotect(address: usize, size_bytes: usize, protection: c_int) -> c_int;
     fn mremap(address: usize, size_bytes: usize, new_size_bytes: usize, flags: c_int, ...)
     -> isize;
@@ -70,7 +70,8 @@ pub unsafe fn remap_server_code() -> io::Result<()> {
 
 unsafe fn remap_code(start: usize, size_bytes: usize) -> io::Result<()> {
     let (area_bytes, flags) = (size_bytes + HUGE_PAGE_BYTES, MAP_PRIVATE | MAP_ANONYMOUS);
-    let area = check_result("mmap", mmap64(ptr::null_mut(), area_bytes, PROT_NONE, flags, -1, 0))?;
+    let area =
+        check_result("mmap", map_memory(ptr::null_mut(), area_bytes, PROT_NONE, flags, -1, 0))?;
     // The copy has the same offset within a huge page as the original.
     let copy = area as usize + start.wrapping_sub(area as usize) % HUGE_PAGE_BYTES;
     check_result("mprotect", mprotect(copy, size_bytes, PROT_READ | PROT_WRITE))?;

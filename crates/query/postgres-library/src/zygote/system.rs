@@ -20,8 +20,10 @@ pub const SYS_KILL: c_long = cfg_select! {
 };
 pub const SYS_PIDFD_OPEN: c_long = 434;
 pub const CLONE_PARENT: c_long = 0x8000;
-pub const CLONE_NEWNS: c_long = 0x2_0000;
-pub const CLONE_NEWIPC: c_long = 0x800_0000;
+pub const CLONE_NEWNS: c_int = 0x2_0000;
+pub const CLONE_NEWUTS: c_int = 0x400_0000;
+pub const CLONE_NEWIPC: c_int = 0x800_0000;
+pub const CLONE_NEWNET: c_int = 0x4000_0000;
 pub const CLONE_NEWPID: c_long = 0x2000_0000;
 pub const SIGCHLD: c_long = 17;
 pub const MS_NOSUID: c_ulong = 2;
@@ -97,6 +99,7 @@ unsafe extern "C" {
     pub fn shmat(id: c_int, address: *mut c_void, flags: c_int) -> isize;
     pub fn shmget(key: c_int, size_bytes: usize, flags: c_int) -> c_int;
     pub fn umount2(target: *const c_char, flags: c_int) -> c_int;
+    pub fn unshare(flags: c_int) -> c_int;
     fn recvmsg(socket: RawFd, header: *mut c_void, flags: c_int) -> isize;
     fn sendmsg(socket: RawFd, header: *const c_void, flags: c_int) -> isize;
 }

@@ -31,8 +31,9 @@ use crate::branch::Branch;
 const MAX_TENANT_COUNT: usize = 512;
 /// An instance starts with an empty index if storage nodes or the read quota delay it for longer.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
-/// By then, PostgreSQL has the pages that it needs in its own buffers.
-const PAGE_LIFETIME: Duration = Duration::from_secs(2);
+/// The pages are freed after an interval without a new access, and at the latest after this many intervals.
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_INTERVAL_COUNT: usize = 20;
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 
 pub(crate) struct AccessHistories(Cache<TenantId, Arc<Mutex<AccessHistory>>>);
@@ -61,13 +62,26 @@ impl AccessHistories {
         let file = write.await.map_err(io::Error::from)??;
         let (descriptor, fenced) = (file.try_clone()?.into(), branch.fenced.clone());
         tokio::spawn(async move {
-            fenced.run_until_cancelled(time::sleep(PAGE_LIFETIME)).await;
+            fenced.run_until_cancelled(wait_until_idle(&file)).await;
             if let Err(error) = record_accesses(&file, &history).and(file.set_len(PAGES_OFFSET)) {
                 tracing::warn!(%error, "cannot release a page index");
             }
         });
         Ok(descriptor)
     }
+}
+
+async fn wait_until_idle(file: &File) -> io::Result<()> {
+    let mut access_count = [0; 4];
+    for _ in 0..MAX_INTERVAL_COUNT {
+        let previous_count = access_count;
+        time::sleep(IDLE_INTERVAL).await;
+        file.read_exact_at(&mut access_count, offset_of!(Header, access_count) as u64)?;
+        if access_count == previous_count && access_count != [0; 4] {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn record_accesses(file: &File, history: &Mutex<AccessHistory>) -> io::Result<()> {
