@@ -1,11 +1,17 @@
 //! Starts forks while their zygotes fail.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use futures_util::future::join_all;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::*;
+
+/// A clone has its zygote's name until it gets a volume. It is process 1 of its namespace.
+fn is_clone(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    status.lines().any(|line| line.starts_with("NSpid:") && line.ends_with("\t1"))
+}
 
 pub async fn start_forks_while_zygotes_are_killed_and_paused(major_version: u8) -> TestResult {
     let fixture = &Fixture::start(major_version).await?;
@@ -36,7 +42,11 @@ pub async fn start_forks_while_zygotes_are_killed_and_paused(major_version: u8) 
     let inject_faults = async {
         for signal in [Signal::KILL, Signal::STOP, Signal::CONT, Signal::STOP].iter().cycle() {
             tokio::time::sleep(Duration::from_millis(137)).await;
-            fixture.list_zygotes().into_iter().for_each(|pid| _ = kill_process(pid, *signal));
+            fixture
+                .list_zygotes()
+                .into_iter()
+                .filter(|&pid| !is_clone(pid))
+                .for_each(|pid| _ = kill_process(pid, *signal));
         }
     };
     let mut ids = tokio::select! {
