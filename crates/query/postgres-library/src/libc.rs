@@ -30,6 +30,7 @@ pub const MAP_SHARED: c_int = 1;
 pub const MAP_PRIVATE: c_int = 2;
 pub const MAP_FIXED: c_int = 0x10;
 pub const MAP_ANONYMOUS: c_int = 0x20;
+pub const FALLOC_FL_ZERO_RANGE: c_int = 0x10;
 pub const MADV_REMOVE: c_int = 9;
 pub const SYS_NEWFSTATAT: c_long = cfg_select! {
     target_arch = "x86_64" => 262,
@@ -82,6 +83,7 @@ unsafe extern "C" {
     pub fn dl_iterate_phdr(visit: ObjectVisitor, argument: *mut c_void) -> c_int;
     pub fn dlsym(handle: isize, name: *const c_char) -> *mut c_void;
     pub fn dup3(source: RawFd, target: RawFd, flags: c_int) -> c_int;
+    pub fn fallocate64(descriptor: RawFd, mode: c_int, offset: u64, length: u64) -> c_int;
     pub fn fnmatch(pattern: *const c_char, name: *const c_char, flags: c_int) -> c_int;
     pub fn getrlimit(resource: c_int, limit: &mut ResourceLimit) -> c_int;
     pub fn gnu_get_libc_version() -> *const c_char;

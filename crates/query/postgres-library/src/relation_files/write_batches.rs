@@ -12,7 +12,7 @@ use std::{
     io, mem,
     ops::Range,
     os::{
-        fd::RawFd,
+        fd::{AsRawFd, RawFd},
         unix::{ffi::OsStrExt, fs::FileExt},
     },
     sync::atomic::{AtomicU64, Ordering::SeqCst},
@@ -152,8 +152,16 @@ impl LockedSlot {
             let file = File::options()
                 .write(true)
                 .open(OsStr::from_bytes(file.format_path().as_bytes()))?;
-            // The storage quota refuses only growth through a write.
-            if size > stored_size {
+            // The storage quota refuses neither call. The second drops the kernel's cached pages of the
+            // file, but FUSE has the first only since Linux 5.14.
+            if size > stored_size
+                && libc::fallocate64(
+                    file.as_raw_fd(),
+                    libc::FALLOC_FL_ZERO_RANGE,
+                    *stored_size,
+                    *size - *stored_size,
+                ) != 0
+            {
                 file.set_len(*size)?;
             }
             file.write_all_at(&buffer[..(range.end - range.start) as usize], range.start)?;

@@ -355,12 +355,17 @@ impl Filesystem for FuseAdapter {
         reply: ReplyEmpty,
     ) {
         let (Target { branch, .. }, id) = unwrap_or_reply!(reply, self.find_file(number));
-        if !flags.is_empty() {
+        // With this flag, a write batch adds the pages that PostgreSQL has already counted.
+        let is_batch = flags == FallocateFlags::FALLOC_FL_ZERO_RANGE;
+        if !flags.is_empty() && !is_batch {
             return reply.error(Errno::EOPNOTSUPP);
         }
-        let is_growth_refused = branch.is_growth_refused(request.pid());
+        let is_growth_refused = !is_batch && branch.is_growth_refused(request.pid());
         self.run_request(async move {
             let extend = branch.run_transaction(|files| {
+                if is_batch && offset < files.get_metadata(id)?.size {
+                    return Err(FileError::NotPermitted);
+                }
                 files.set_is_storage_full(is_growth_refused);
                 files.extend_file(id, offset, length)
             });
