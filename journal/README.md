@@ -58,9 +58,11 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Atomic PostgreSQL imports that keep a dump's meaning](decisions/postgres-import.md)
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)
 - [Passwords of PostgreSQL roles](decisions/postgres-role-logins.md)
+- [PostgreSQL extensions](decisions/postgres-extensions.md)
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
+- [Cloning PostgreSQL instances from a zygote](decisions/postgres-zygotes.md)
 - [Quotas and fairness on the log](decisions/quotas.md)
 - [Moving segments and partitions](decisions/rebalancing.md)
 - [Forced recovery together with backups and quotas](decisions/recovery-with-backups-and-quotas.md)
