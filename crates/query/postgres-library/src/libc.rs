@@ -106,7 +106,6 @@ unsafe extern "C" {
     pub fn open64(path: *const c_char, flags: c_int, ...) -> RawFd;
     pub fn posix_fadvise64(descriptor: RawFd, offset: u64, length: u64, advice: c_int) -> c_int;
     pub fn posix_fallocate64(descriptor: RawFd, offset: u64, length: u64) -> c_int;
-    pub fn pread64(descriptor: RawFd, buffer: *mut u8, length: usize, offset: u64) -> isize;
     pub fn preadv64(descriptor: RawFd, buffers: *mut c_void, count: c_int, offset: u64) -> isize;
     pub fn pwrite64(descriptor: RawFd, data: *const u8, length: usize, offset: u64) -> isize;
     pub fn pwritev64(descriptor: RawFd, buffers: *const c_void, count: c_int, offset: u64)

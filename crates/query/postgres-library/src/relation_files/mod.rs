@@ -108,20 +108,25 @@ unsafe extern "C" fn lseek(descriptor: RawFd, offset: i64, origin: c_int) -> i64
     if complete_open(descriptor) { libc::lseek64(descriptor, offset, origin) } else { -1 }
 }
 
-/// Returns the length of `buffers` if the index has filled all of them.
-fn read_from_index(
-    descriptor: RawFd,
-    buffers: &mut [IoSliceMut],
-    mut offset: u64,
-) -> Option<isize> {
-    let (index, key) = find_by_descriptor(descriptor)?;
-    let length: usize = buffers.iter().map(|buffer| buffer.len()).sum();
-    index.record_read(key, offset, length as u64);
-    for buffer in buffers {
-        index.read_blocks(key, offset, buffer).then_some(())?;
-        offset += buffer.len() as u64;
+unsafe fn read_file(descriptor: RawFd, buffers: &mut [IoSliceMut], offset: u64) -> isize {
+    if let Some((index, key)) = find_by_descriptor(descriptor) {
+        let length: u64 = buffers.iter().map(|buffer| buffer.len() as u64).sum();
+        index.record_read(key, offset, length);
+        let mut end = offset;
+        let is_in_index = buffers.iter_mut().all(|buffer| {
+            end += buffer.len() as u64;
+            index.read_blocks(key, end - buffer.len() as u64, buffer)
+        });
+        if is_in_index {
+            return length as isize;
+        }
+        if !complete_open(descriptor)
+            || write_batches::flush_range(key, offset..offset + length).is_err()
+        {
+            return -1;
+        }
     }
-    Some(length as isize)
+    libc::preadv64(descriptor, buffers.as_mut_ptr().cast(), buffers.len() as c_int, offset)
 }
 
 #[unsafe(no_mangle)]
@@ -131,10 +136,7 @@ unsafe extern "C" fn pread(
     length: usize,
     offset: u64,
 ) -> isize {
-    let buffers = &mut [IoSliceMut::new(slice::from_raw_parts_mut(buffer, length))];
-    read_from_index(descriptor, buffers, offset).unwrap_or_else(|| {
-        call_on_volume(descriptor, || libc::pread64(descriptor, buffer, length, offset))
-    })
+    read_file(descriptor, &mut [IoSliceMut::new(slice::from_raw_parts_mut(buffer, length))], offset)
 }
 
 #[unsafe(no_mangle)]
@@ -144,11 +146,7 @@ unsafe extern "C" fn preadv(
     count: c_int,
     offset: u64,
 ) -> isize {
-    let result =
-        read_from_index(descriptor, slice::from_raw_parts_mut(buffers, count as _), offset);
-    result.unwrap_or_else(|| {
-        call_on_volume(descriptor, || libc::preadv64(descriptor, buffers.cast(), count, offset))
-    })
+    read_file(descriptor, slice::from_raw_parts_mut(buffers, count as _), offset)
 }
 
 fn invalidate_range(descriptor: RawFd, offset: u64, length: usize) {

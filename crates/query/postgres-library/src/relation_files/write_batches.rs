@@ -2,7 +2,8 @@
 //! request each. A batch is in shared memory, so that any process can flush it.
 //!
 //! Invariants:
-//! - A file's batch is flushed before any other access to the file, except a query of its size.
+//! - A file's batch is flushed before any other access to the file, except a query of its size and a read
+//!   of other pages.
 //! - All batches are flushed before `pg_control` is written. A crash thus loses only what WAL restores.
 
 use std::{
@@ -78,6 +79,16 @@ pub unsafe fn find_size(file: FileKey) -> Option<u64> {
 
 pub unsafe fn flush_file(file: FileKey) -> io::Result<()> {
     lock_batch(file).map_or(Ok(()), |mut slot| slot.flush_batch())
+}
+
+/// Flushes the file's batch unless the volume has the current content of `range`.
+pub unsafe fn flush_range(file: FileKey, range: Range<u64>) -> io::Result<()> {
+    let Some(mut slot) = lock_batch(file) else { return Ok(()) };
+    let has_overlap = slot.get_batch().as_ref().is_some_and(|batch| {
+        range.end > batch.stored_size
+            || (range.start < batch.range.end && batch.range.start < range.end)
+    });
+    if has_overlap { slot.flush_batch() } else { Ok(()) }
 }
 
 /// Also frees the buffers' memory.
