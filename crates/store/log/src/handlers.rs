@@ -11,6 +11,7 @@ use pagefork_protocol::{
         GetBranch, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants, ReleaseLock,
         RenewLock,
     },
+    metrics::GetRoleMetrics,
     record::{
         AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
         Record, RecordOutcome,
@@ -51,6 +52,9 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
             leader.delivery.request_delivery(request.node_id);
         }
         Ok(())
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, GetRoleMetrics| {
+        Ok(node.list_samples())
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetWrittenPages| {
         let partition = find_led_partition(&node, request.tenant_id)?;
