@@ -7,7 +7,7 @@ use std::{
 };
 
 use super::system::*;
-use crate::libc::{self, LoadedObject};
+use crate::libc::{self, *};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const AT_PHDR: c_ulong = 3;

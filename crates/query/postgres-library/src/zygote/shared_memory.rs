@@ -15,7 +15,7 @@ use std::{
 };
 
 use super::system::*;
-use crate::{bindings::*, global::Global};
+use crate::{bindings::*, global::Global, libc::*};
 
 const BLOCK_BYTES: usize = 4096;
 /// The main segment, and the control segment of dynamic shared memory.
