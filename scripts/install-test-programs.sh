@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 # The PostgreSQL tests need both major versions, and must not be skipped. 15 is upgraded, because only
 # the current package's regression suite can be downloaded.
 apt-get update -qq
-DEBIAN_FRONTEND=noninteractive apt-get install -y -qq postgresql-15 binutils bzip2 curl jq shellcheck \
+DEBIAN_FRONTEND=noninteractive apt-get install -y -qq postgresql-15 binutils bzip2 curl jq shellcheck strace \
   chromium g++ make python3 ruby-activerecord ruby-bundler ruby-pg ruby-railties ruby-sqlite3 sqlite3 \
   postgresql-15-postgis-3
 DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends prometheus

@@ -5,6 +5,7 @@ mod autovacuum;
 mod backup;
 mod benchmarks;
 mod branches;
+mod bulk_writes;
 mod clients;
 mod collations;
 mod commands;
@@ -106,6 +107,7 @@ fn main() -> ExitCode {
         branches::stop_idle_instances: [15],
         branches::bound_instances_and_connections: [15],
         branches::explain_missing_installation: [15],
+        bulk_writes::keep_pages_that_are_written_after_a_checkpoint: [15, 18],
         clients::run_stock_tools: [15, 18],
         clients::run_psycopg: [15, 18],
         clients::run_neon_driver: [15],

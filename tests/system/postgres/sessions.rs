@@ -43,7 +43,7 @@ pub fn read_status_field(pid: Pid, name: &str) -> Option<String> {
 }
 
 /// Returns the process IDs of the session's postmaster and backend.
-async fn find_processes(fixture: &Fixture, session: &Client) -> [Pid; 2] {
+pub async fn find_processes(fixture: &Fixture, session: &Client) -> [Pid; 2] {
     let inner_pid = Some(run_query(session, "SELECT pg_backend_pid()").await);
     let list_backends =
         |parent| list_children(parent).into_iter().map(move |child| [parent, child]);

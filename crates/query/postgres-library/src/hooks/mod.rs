@@ -3,6 +3,7 @@
 //!
 //! Invariant: each hook is assigned once, so a library that is loaded later can wrap it.
 
+mod bulk_writes;
 mod commit_permits;
 mod commits;
 mod copied_pages;
@@ -59,6 +60,7 @@ unsafe extern "C" fn raise_recovery_memory_limit() {
 unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) {
     match event {
         XACT_EVENT_PRE_COMMIT | XACT_EVENT_PRE_PREPARE => {
+            bulk_writes::persist_after_checkpoint();
             passwords::prepare_commit();
             commits::prepare_commit();
         }
@@ -147,6 +149,7 @@ unsafe extern "C" fn process_utility(
     }
     custom_settings::grant_stored_settings((*statement).utilityStmt);
     let execute = || extensions::run_command((*statement).utilityStmt, execute);
+    let execute = || bulk_writes::run_command(command, execute);
     schema_changes::run_command(statement, context, || {
         copied_pages::run_command(command, || storage_quota::run_command(command, context, execute))
     });

@@ -17,6 +17,7 @@ use std::{
     slice,
 };
 
+pub use self::write_batches::flush_all_files;
 use self::{
     file_key::FileKey,
     open_files::{complete_open, find_file_key},

@@ -1,0 +1,57 @@
+//! Makes the pages durable that a command writes outside shared buffers, as an index build does.
+//!
+//! The server logs such a page before it writes it. A checkpoint between the two has neither the page
+//! nor its WAL record, so the server relies on `fsync`, which the page file system ignores.
+//!
+//! Invariant: if a checkpoint begins during such a command, the files are persisted before its commit.
+
+use std::ffi::CStr;
+
+use crate::{
+    bindings::*,
+    global::Global,
+    node_calls::{CALL_SUCCEEDED, call_node},
+    relation_files::flush_all_files,
+    server::{IO_ERROR, matches_any_pattern, raise_error, run_with_error_handler},
+};
+
+/// These can span a checkpoint, and write such pages only in nested commands. `copied_pages` persists
+/// a new database.
+const EXEMPT_COMMANDS: &[&CStr] = &[
+    c"CALL",
+    c"CHECKPOINT",
+    c"COPY",
+    c"CREATE DATABASE",
+    c"DO",
+    c"DROP *",
+    c"FETCH",
+    c"LOCK TABLE",
+];
+
+/// During a command: the redo position at its start, or at its last persist.
+static REDO_POSITION: Global<Option<XLogRecPtr>> = Global::new(None);
+
+pub unsafe fn run_command(command: &CStr, execute: impl Fn() + Copy) {
+    if REDO_POSITION.get().is_some() || matches_any_pattern(command, EXEMPT_COMMANDS) {
+        return execute();
+    }
+    REDO_POSITION.set(Some(GetRedoRecPtr()));
+    let execute_and_persist = || {
+        execute();
+        persist_after_checkpoint();
+    };
+    run_with_error_handler(execute_and_persist, || REDO_POSITION.set(None));
+    REDO_POSITION.set(None);
+}
+
+/// Also precedes each commit, because commands such as `VACUUM FULL` commit before they return.
+pub unsafe fn persist_after_checkpoint() {
+    let Some(previous_position) = REDO_POSITION.get() else { return };
+    let position = GetRedoRecPtr();
+    if position != previous_position {
+        REDO_POSITION.set(Some(position));
+        if flush_all_files().is_err() || call_node("persist_data") != CALL_SUCCEEDED {
+            raise_error(IO_ERROR, "cannot persist the files that the command has written");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Commands that write pages outside shared buffers.
+
+use std::process::Stdio;
+
+use rustix::process::{Signal, kill_process};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
+
+use crate::{fixture::*, sessions::find_processes};
+
+/// The server repeats a write that has failed with `EINTR`.
+const PAUSE_AT_FIRST_WRITE: [&str; 2] =
+    ["--trace=pwrite64", "--inject=pwrite64:error=EINTR:signal=STOP:when=1"];
+
+pub async fn keep_pages_that_are_written_after_a_checkpoint(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    for (name, command) in [("indexed", "REINDEX TABLE"), ("rewritten", "VACUUM FULL")] {
+        let (session, observer) =
+            (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+        let create_table = format!(
+            "CREATE TABLE {name} (id int PRIMARY KEY); INSERT INTO {name} SELECT generate_series(1, 300)"
+        );
+        let sql = format!("{command} {name}");
+        // The first run leaves free space in the catalogs, so that the second does not extend one.
+        for statement in [&create_table, &sql, "VACUUM", "CHECKPOINT"] {
+            run_query(&session, statement).await;
+        }
+
+        let [_, backend] = find_processes(&fixture, &session).await;
+        let mut tracer = Command::new("strace");
+        tracer.args(PAUSE_AT_FIRST_WRITE).arg(format!("--attach={backend}"));
+        let mut tracer = (tracer.stderr(Stdio::piped()).kill_on_drop(true).spawn())
+            .map_err(|cause| MissingRequirement(format!("cannot run strace: {cause}")))?;
+        let mut lines = BufReader::new(tracer.stderr.take().unwrap()).lines();
+        while !lines.next_line().await.unwrap().unwrap().contains("attached") {}
+        let take_checkpoint = async {
+            while !lines.next_line().await.unwrap().unwrap().contains("stopped by SIGSTOP") {}
+            run_query(&observer, "CHECKPOINT; SELECT pagefork_lsn()").await;
+            kill_process(backend, Signal::CONT).unwrap();
+        };
+        tokio::join!(run_query(&session, &sql), take_checkpoint);
+
+        let lsn = run_query(&session, "SELECT pagefork_lsn()").await.parse().unwrap();
+        fixture.fork_branch("main", name, Some(lsn)).await;
+        let sql = format!("SET enable_seqscan = off; SELECT count(*) FROM {name} WHERE id > 0");
+        assert_eq!(run_query(&fixture.connect(0, name).await, &sql).await, "300", "{command}");
+    }
+    Ok(())
+}
