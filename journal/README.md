@@ -47,6 +47,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
 - [Admission in an overload](decisions/overload-admission.md)
 - [Metrics, alerts and sessions](decisions/monitoring.md)
+- [Named admin tokens and audited reads](decisions/admin-tokens.md)
 - [Group commit](decisions/group-commit.md)
 - [Home nodes](decisions/home-nodes.md)
 - [The query node's page cache](decisions/page-cache.md)

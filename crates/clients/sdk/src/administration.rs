@@ -31,6 +31,21 @@ impl ApiClient {
         self.send_json(Method::POST, "/v1/keys", request).await
     }
 
+    pub async fn create_admin_token(
+        &self,
+        request: &CreateAdminTokenRequest,
+    ) -> Result<AdminToken> {
+        self.send_json(Method::POST, "/v1/admin-tokens", request).await
+    }
+
+    pub async fn list_admin_tokens(&self) -> Result<Vec<AdminToken>> {
+        Ok(self.get_json::<AdminTokenList>("/v1/admin-tokens").await?.tokens)
+    }
+
+    pub async fn revoke_admin_token(&self, id: u64) -> Result<()> {
+        self.send_delete(&format!("/v1/admin-tokens/{id}")).await
+    }
+
     pub async fn retire_key(&self, key_id: u64) -> Result<()> {
         self.send_delete(&format!("/v1/keys/{key_id}")).await
     }

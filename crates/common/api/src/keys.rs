@@ -48,3 +48,39 @@ pub struct RotatedKey {
 pub struct KeyList {
     pub keys: Vec<Key>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum AdminRole {
+    Metrics,
+    Backup,
+    Provisioning,
+    Full,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateAdminTokenRequest {
+    /// Identifies its holder in the audit log.
+    pub name: String,
+    pub role: AdminRole,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AdminToken {
+    pub id: u64,
+    pub name: String,
+    pub role: AdminRole,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub created_at: Option<Timestamp>,
+    /// Set by a rotation of the unnamed admin token.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+    /// `null` except in the response to its creation.
+    pub token: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AdminTokenList {
+    pub tokens: Vec<AdminToken>,
+}

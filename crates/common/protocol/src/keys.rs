@@ -3,12 +3,17 @@
 //! A key is derived from the join secret and its `salt`, so neither the map nor the secret alone is
 //! enough to forge a token with a rotated key.
 
+use std::fmt;
+
 use pagefork_types::{Result, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use crate::define_request;
 
 const MAX_KEY_COUNT: usize = 16;
+/// Every copy of the cluster map has these keys.
+const MAX_NAMED_KEY_COUNT: usize = 64;
+const MAX_NAME_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyKind {
@@ -16,6 +21,53 @@ pub enum KeyKind {
     Admin,
     /// Signs every tenant's tokens.
     Signing,
+    /// Signs one named admin token. It retires with the `Admin` key that was current at its creation.
+    NamedAdmin { name: AdminName, role: AdminRole },
+}
+
+impl KeyKind {
+    pub fn is_admin(self) -> bool {
+        self != Self::Signing
+    }
+
+    pub fn get_name(self) -> Option<AdminName> {
+        if let Self::NamedAdmin { name, .. } = self { Some(name) } else { None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRole {
+    Metrics,
+    Backup,
+    Provisioning,
+    Full,
+}
+
+/// ASCII, padded with zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminName([u8; MAX_NAME_BYTES]);
+
+impl AdminName {
+    /// A name cannot be mistaken for a key's ID, because it starts with a letter.
+    pub fn parse(name: &str) -> Result<Self> {
+        ensure!(
+            name.len() <= MAX_NAME_BYTES
+                && name.starts_with(|first: char| first.is_ascii_alphabetic())
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte)),
+            InvalidArgument,
+            "name must start with an ASCII letter, and have at most {MAX_NAME_BYTES} ASCII letters, \
+             digits, '-', '_', '.' and '@'"
+        );
+        let mut bytes = [0; MAX_NAME_BYTES];
+        bytes[..name.len()].copy_from_slice(name.as_bytes());
+        Ok(Self(bytes))
+    }
+}
+
+impl fmt::Display for AdminName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(String::from_utf8_lossy(&self.0).trim_end_matches('\0'))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +84,7 @@ pub struct TokenKey {
     pub retires_at: Option<Timestamp>,
 }
 
-/// Invariant: there is a key of each kind, and the last of each kind has no `retires_at`.
+/// Invariant: there is an `Admin` and a `Signing` key, and the last of each has no `retires_at`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenKeys {
     /// Increases with every change.
@@ -69,8 +121,19 @@ impl TokenKeys {
             ChangeTokenKeys::Rotate { request_key, .. }
                 if keys.iter().any(|key| key.request_key == request_key) => {}
             ChangeTokenKeys::Rotate { request_key, kind, salt, overlap } => {
+                if let Some(name) = kind.get_name() {
+                    ensure!(
+                        keys.iter().all(
+                            |key| key.kind.get_name() != Some(name) || key.retires_at.is_some()
+                        ),
+                        AlreadyExists,
+                        "admin token {name} already exists"
+                    );
+                }
+                let is_replaced =
+                    |other: KeyKind| other == kind || kind == KeyKind::Admin && other.is_admin();
                 let overlap_end = overlap.map(|overlap| now + overlap);
-                for key in keys.iter_mut().filter(|key| key.kind == kind) {
+                for key in keys.iter_mut().filter(|key| is_replaced(key.kind)) {
                     key.retires_at = key.retires_at.into_iter().chain(overlap_end).min();
                 }
                 let (created_at, retires_at) = (Some(now), None);
@@ -86,11 +149,19 @@ impl TokenKeys {
             ChangeTokenKeys::Retire { key_id } | ChangeTokenKeys::RetireOnce { key_id, .. } => {
                 let index = keys.iter().position(|key| key.id == key_id);
                 match index.map(|index| keys.remove(index)) {
+                    Some(TokenKey { kind: KeyKind::NamedAdmin { .. }, .. }) => {}
                     Some(key) if key.id == self.get_current_key(key.kind).id => {
                         return Err(error!(
                             InvalidArgument,
                             "key {key_id} signs new tokens; rotate it before retiring it"
                         ));
+                    }
+                    Some(TokenKey { kind: KeyKind::Admin, .. }) => {
+                        let successor =
+                            keys.iter().find(|key| key.kind == KeyKind::Admin && key.id > key_id);
+                        let created_ids =
+                            key_id..successor.expect("the key is not the current one").id;
+                        keys.retain(|key| !key.kind.is_admin() || !created_ids.contains(&key.id));
                     }
                     None if key_id > self.version => {
                         return Err(error!(InvalidArgument, "key {key_id} has never existed"));
@@ -100,8 +171,14 @@ impl TokenKeys {
             }
         }
         keys.retain(|key| key.retires_at.is_none_or(|time| time > now));
+        let named_count = keys.iter().filter_map(|key| key.kind.get_name()).count();
         ensure!(
-            keys.len() <= MAX_KEY_COUNT,
+            named_count <= MAX_NAMED_KEY_COUNT,
+            InvalidArgument,
+            "the cluster already has {MAX_NAMED_KEY_COUNT} named admin tokens; revoke one first"
+        );
+        ensure!(
+            keys.len() - named_count <= MAX_KEY_COUNT,
             InvalidArgument,
             "the cluster already has {MAX_KEY_COUNT} keys; retire an old one first"
         );

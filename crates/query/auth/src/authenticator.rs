@@ -4,14 +4,15 @@ use std::{
     collections::{HashMap, HashSet},
     convert::Infallible,
     path::Path,
-    sync::{Arc, atomic::Ordering},
+    pin::Pin,
+    sync::{Arc, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
 use pagefork_membership::Cluster;
 use pagefork_platform::{Clock, Environment};
 use pagefork_protocol::{
-    keys::{ChangeTokenKeys, ChangedTokenKeys, TokenKeys},
+    keys::{AdminName, AdminRole, ChangeTokenKeys, ChangedTokenKeys, KeyKind, TokenKeys},
     lookup::GetBranch,
     tenant::Principal,
 };
@@ -21,6 +22,7 @@ use pagefork_types::{
     validate_tenant_name,
 };
 use quick_cache::sync::Cache;
+use tokio::time::Instant;
 
 use crate::{
     TokenSigner,
@@ -37,6 +39,17 @@ const MAX_CACHED_NAMES: usize = 16_384;
 const MAX_REFUSAL_COUNT: u64 = 100;
 /// After this wait for a revocation check, a request proceeds to its own request to the catalog.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
+/// An admin token's reads of one kind in one tenant are audited once in this time.
+const READ_AUDIT_INTERVAL: Duration = Duration::from_secs(600);
+
+/// An admin token's access to a tenant's data.
+pub struct DataRead {
+    pub actor: Actor,
+    pub tenant_name: String,
+    pub action: &'static str,
+}
+
+type ReadAuditor = Box<dyn Fn(DataRead) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
 
 /// An authenticated caller within one tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +63,7 @@ pub struct Access {
 /// Who a token was issued to.
 #[derive(Clone, Copy, Debug)]
 pub enum Actor {
-    Admin { key_id: u64 },
+    Admin { key_id: u64, name: Option<AdminName> },
     Token { tenant_id: TenantId, token_id: TokenId },
 }
 
@@ -73,6 +86,9 @@ struct AuthenticatorState {
     revocation_statuses: Cache<(TenantId, Principal), Arc<RevocationStatus>>,
     /// The names without `BranchInfo::has_nested_name`. None of them can gain it.
     unambiguous_names: Cache<(TenantId, String), ()>,
+    read_auditor: OnceLock<ReadAuditor>,
+    /// By key ID, tenant and action.
+    read_audit_times: Cache<(u64, TenantId, &'static str), Instant>,
 }
 
 impl Authenticator {
@@ -90,6 +106,8 @@ impl Authenticator {
             cluster,
             verified_tokens: Cache::new(MAX_CACHED_TOKENS),
             revocation_statuses: Cache::new(MAX_CACHED_TOKENS),
+            read_auditor: OnceLock::new(),
+            read_audit_times: Cache::new(MAX_CACHED_TOKENS),
             unambiguous_names: Cache::new(MAX_CACHED_NAMES),
         }))
     }
@@ -98,13 +116,59 @@ impl Authenticator {
         self.0.keys.get_signer()
     }
 
+    /// Only the first call has an effect.
+    pub fn set_read_auditor(&self, auditor: ReadAuditor) {
+        self.0.read_auditor.get_or_init(|| auditor);
+    }
+
+    /// Precedes a read of a tenant's data with an admin token, and returns once its event is durable.
+    pub async fn audit_read(
+        &self,
+        token: Option<&str>,
+        tenant_id: TenantId,
+        tenant_name: &str,
+        action: &'static str,
+    ) -> Result<()> {
+        let AuthenticatorState { read_auditor, read_audit_times, .. } = &*self.0;
+        let key = &self.verify_token(token)?.key;
+        let last_time = read_audit_times.get(&(key.id, tenant_id, action));
+        if last_time.is_none_or(|time| time.elapsed() >= READ_AUDIT_INTERVAL)
+            && let Some(record_read) = read_auditor.get()
+        {
+            let actor = Actor::Admin { key_id: key.id, name: key.kind.get_name() };
+            record_read(DataRead { actor, tenant_name: tenant_name.to_owned(), action }).await;
+            // Only now, so that a cancelled request does not exempt the next one.
+            read_audit_times.insert((key.id, tenant_id, action), Instant::now());
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::check_token`], and refuses a named admin token unless its role `is_permitted`.
+    pub fn check_role(
+        &self,
+        token: Option<&str>,
+        is_permitted: impl FnOnce(AdminRole) -> bool,
+    ) -> Result<()> {
+        match self.verify_token(token)?.key.kind {
+            KeyKind::NamedAdmin { name, role } if !is_permitted(role) => Err(error!(
+                PermissionDenied,
+                "the role of admin token {name} does not permit this request"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Authenticates a SQL client.
+    ///
     /// A tenant token costs one catalog lookup every two seconds. The admin token costs one for each call,
     /// which confirms that the ID is that of the tenant now called `tenant_name`.
     pub async fn authenticate(&self, token: Option<&str>, tenant_name: &str) -> Result<Access> {
         self.run_with_access(token, tenant_name, |access| async move {
             if access.principal == Principal::Admin {
+                self.check_role(token, |role| role == AdminRole::Full)?;
                 // Boxed, so that the future stays small for tenant tokens.
                 Box::pin(self.confirm_tenant_exists(access.tenant_id)).await?;
+                Box::pin(self.audit_read(token, access.tenant_id, tenant_name, "SQL")).await?;
             }
             Ok(access)
         })
@@ -269,7 +333,7 @@ impl Authenticator {
             }
         };
         Some(match &token.claims.grant {
-            Grant::Admin => Actor::Admin { key_id: token.key.id },
+            Grant::Admin => Actor::Admin { key_id: token.key.id, name: token.key.kind.get_name() },
             Grant::Tenant(grant) => {
                 Actor::Token { tenant_id: grant.tenant_id, token_id: grant.token_id }
             }

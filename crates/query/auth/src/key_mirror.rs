@@ -17,9 +17,7 @@ use std::{
 };
 
 use pagefork_membership::Cluster;
-use pagefork_protocol::keys::{
-    ChangeTokenKeys, ChangedTokenKeys, GetTokenKeys, KeyKind, TokenKeys,
-};
+use pagefork_protocol::keys::{ChangeTokenKeys, ChangedTokenKeys, GetTokenKeys, TokenKeys};
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{Result, error};
 use tokio::{
@@ -149,7 +147,7 @@ impl KeyMirror {
                 (signer.get_keys().keys.iter().find(|key| key.id == key_id)?.kind, Duration::ZERO)
             }
         };
-        (kind == KeyKind::Admin).then(|| ADMIN_LEASE_DURATION.saturating_sub(overlap))
+        kind.is_admin().then(|| ADMIN_LEASE_DURATION.saturating_sub(overlap))
     }
 
     fn convert_to_millis(&self, time: Instant) -> u64 {

@@ -16,7 +16,7 @@ mod revocations;
 mod token;
 mod token_lease;
 
-pub use authenticator::{Access, Actor, Authenticator, parse_bearer_token};
+pub use authenticator::{Access, Actor, Authenticator, DataRead, parse_bearer_token};
 pub use certificate::PublicCertificate;
 pub use public_error::{get_http_status, get_public_code};
 pub use redaction::redact_tokens;

@@ -56,10 +56,6 @@ pub(crate) struct Claims {
 }
 
 impl Claims {
-    fn get_key_kind(&self) -> KeyKind {
-        if self.grant == Grant::Admin { KeyKind::Admin } else { KeyKind::Signing }
-    }
-
     pub fn get_expiry_time(&self) -> Option<Timestamp> {
         self.expiry_seconds.map(|seconds| Timestamp(0) + Duration::from_secs(seconds))
     }
@@ -174,7 +170,7 @@ impl TokenSigner {
         let secret = DecodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
         let claims = (jsonwebtoken::decode::<Claims>(token, &secret, &validation).ok())
             .map(|decoded| decoded.claims)
-            .filter(|claims| claims.get_key_kind() == key.kind)
+            .filter(|claims| (claims.grant == Grant::Admin) == key.kind.is_admin())
             .ok_or_else(create_error)?;
         Ok(VerifiedToken {
             claims,

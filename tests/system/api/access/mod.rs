@@ -1,5 +1,6 @@
 //! TLS for clients, key rotation, and the refusal of every token that lacks access.
 
+mod admin_tokens;
 mod audit;
 mod fixture;
 mod markers;

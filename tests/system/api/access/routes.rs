@@ -40,6 +40,9 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("POST /v1/keys", Admin, r#"{"kind": "signing"}"#),
     ("GET /v1/keys", Admin, ""),
     ("DELETE /v1/keys/{id}", Admin, ""),
+    ("POST /v1/admin-tokens", Admin, r#"{"name": "created", "role": "metrics"}"#),
+    ("GET /v1/admin-tokens", Admin, ""),
+    ("DELETE /v1/admin-tokens/{id}", Admin, ""),
     ("GET /v1/token", AnyToken, ""),
     ("POST /v1/tenants", Admin, r#"{"name": "created"}"#),
     ("GET /v1/tenants", Admin, ""),
@@ -118,12 +121,13 @@ pub async fn list_routes(admin: &ApiClient) -> Vec<Route> {
 
 impl Route {
     pub fn format_path(&self, tenant: &str, token_id: &str) -> String {
-        // Key 2 is a cluster's first signing key.
+        // Key 2 is a cluster's first signing key, and key 4 the first admin token of `ROUTES`.
         [
             ("{tenant}", tenant),
             ("{branch}", if self.method == "PUT" { "empty" } else { "target" }),
             ("{session_id}", &format!("{}-0", self.node_id)),
             ("{page_number}", "1"),
+            ("admin-tokens/{id}", "admin-tokens/4"),
             ("keys/{id}", "keys/2"),
             ("nodes/{id}", &format!("nodes/{}", self.node_id)),
             ("{id}", token_id),

@@ -14,9 +14,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use pagefork_api::{self as api, AuditEventList, AuditOptions};
-use pagefork_auth::{Actor, redact_tokens};
+use pagefork_auth::{Actor, DataRead, redact_tokens};
 use pagefork_protocol::audit::{AuditEvent, ListAuditEvents};
-use pagefork_types::{ErrorCode, RequestScope, error};
+use pagefork_types::{ErrorCode, RequestScope, TenantId, error};
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 use tokio::sync::oneshot;
 
@@ -76,10 +76,7 @@ pub(super) async fn audit_request(
         return RestError::from(error).into_response();
     }
     let event = create_event(&state, actor, method, uri);
-    let completion = state.audit_queue.clone().begin_event(event.clone()).await;
-    let (durability_sender, durability) = oneshot::channel();
-    let channels = Some((completion, durability_sender));
-    let mut pending = PendingEvent { state, event, note: Arc::default(), channels };
+    let (mut pending, durability) = PendingEvent::begin(state, event).await;
     request.extensions_mut().insert(pending.note.clone());
     let response = run_request(request).await;
     pending.event.outcome =
@@ -87,6 +84,16 @@ pub(super) async fn audit_request(
     drop(pending);
     let _ = durability.await;
     response
+}
+
+impl PendingEvent {
+    /// The receiver resolves once the completed event is durable.
+    async fn begin(state: Arc<RestState>, event: AuditEvent) -> (Self, oneshot::Receiver<()>) {
+        let completion = state.audit_queue.clone().begin_event(event.clone()).await;
+        let (durability_sender, durability) = oneshot::channel();
+        let channels = Some((completion, durability_sender));
+        (Self { state, event, note: Arc::default(), channels }, durability)
+    }
 }
 
 impl Drop for PendingEvent {
@@ -107,14 +114,35 @@ impl Drop for PendingEvent {
     }
 }
 
-/// Returns the event of a request that has not ended.
-fn create_event(state: &RestState, actor: Actor, method: &Method, uri: &Uri) -> AuditEvent {
-    let (actor_tenant_id, actor) = match actor {
-        Actor::Admin { key_id } => (None, format!("admin:{key_id}")),
+fn describe_actor(actor: Actor) -> (Option<TenantId>, String) {
+    match actor {
+        Actor::Admin { name: Some(name), .. } => (None, format!("admin:{name}")),
+        Actor::Admin { key_id, name: None } => (None, format!("admin:{key_id}")),
         Actor::Token { tenant_id, token_id } => {
             (Some(tenant_id), format!("token:{}", format_token_id(tenant_id, token_id)))
         }
+    }
+}
+
+pub(super) async fn record_read(state: Arc<RestState>, read: DataRead) {
+    let (actor_tenant_id, actor) = describe_actor(read.actor);
+    let event = AuditEvent {
+        time: state.environment.clock.get_time(),
+        actor_tenant_id,
+        actor,
+        tenant: Some(read.tenant_name),
+        action: read.action.to_owned(),
+        detail: None,
+        outcome: "ok".to_owned(),
     };
+    let (pending, durability) = PendingEvent::begin(state, event).await;
+    drop(pending);
+    let _ = durability.await;
+}
+
+/// Returns the event of a request that has not ended.
+fn create_event(state: &RestState, actor: Actor, method: &Method, uri: &Uri) -> AuditEvent {
+    let (actor_tenant_id, actor) = describe_actor(actor);
     // The path and the query are normalized, so that no spelling of a request hides a part of it.
     let encode_text =
         |text: &str| utf8_percent_encode(&redact_tokens(text), ENCODED_CHARACTERS).to_string();

@@ -127,6 +127,7 @@ fn create_route<M: Message, F: Future<Output = Result<M::Response>> + Send>(
         let context = RequestContext::new(state, &mut parts);
         context.wait_for_keys().await?;
         context.require_admin(None)?;
+        context.check_token_and_role()?;
         let body = (to_bytes(body, MAX_BODY_BYTES).await)
             .map_err(|cause| error!(InvalidArgument, "cannot read the request body: {cause}"))?;
         // The client decides how long its body takes.

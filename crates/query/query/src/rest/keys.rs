@@ -5,11 +5,11 @@ use std::time::Duration;
 use axum::{Json, http::StatusCode};
 use pagefork_api::{Key, KeyKind, KeyList, RotateKeyRequest, RotatedKey};
 use pagefork_protocol::keys::{self, ChangeTokenKeys, ChangedTokenKeys, TokenKey, TokenKeys};
-use pagefork_types::error;
+use pagefork_types::{Result, error};
 
 use super::{
     error::RestResult,
-    request::RestRequest,
+    request::{RequestContext, RestRequest},
     request_key::{create_request_key, generate_random_key},
     time::convert_to_api_time,
 };
@@ -21,10 +21,16 @@ pub(super) async fn list_keys(
     RestRequest { context, .. }: RestRequest,
 ) -> RestResult<Json<KeyList>> {
     context.require_admin(None)?;
-    let keys = context.state.authenticator.read_current_keys().await?;
+    let keys = read_accepted_keys(&context).await?;
+    let unnamed_keys = keys.keys.iter().filter(|key| key.kind.get_name().is_none());
+    Ok(Json(KeyList { keys: unnamed_keys.map(|key| describe_key(key, &keys)).collect() }))
+}
+
+pub(super) async fn read_accepted_keys(context: &RequestContext) -> Result<TokenKeys> {
+    let mut keys = context.state.authenticator.read_current_keys().await?;
     let now = context.state.environment.clock.get_time();
-    let accepted_keys = keys.keys.iter().filter(|key| key.retires_at.is_none_or(|time| now < time));
-    Ok(Json(KeyList { keys: accepted_keys.map(|key| describe_key(key, &keys)).collect() }))
+    keys.keys.retain(|key| key.retires_at.is_none_or(|time| now < time));
+    Ok(keys)
 }
 
 /// Replace the admin token, or the key that signs tenants' tokens (admin)
@@ -64,7 +70,15 @@ pub(super) async fn retire_key(
 ) -> RestResult<StatusCode> {
     context.require_admin(None)?;
     let key_id = id.parse().map_err(|_| error!(InvalidArgument, "a key's id is an integer"))?;
-    let request_key = create_request_key(&context, &("retire", key_id))? as u64;
+    confirm_retirement(&context, key_id).await
+}
+
+/// Retires the key, and fails unless no query node can go on accepting it.
+pub(super) async fn confirm_retirement(
+    context: &RequestContext,
+    key_id: u64,
+) -> RestResult<StatusCode> {
+    let request_key = create_request_key(context, &("retire", key_id))? as u64;
     let change = ChangeTokenKeys::RetireOnce { request_key, key_id };
     let (_, is_confirmed) = context.state.authenticator.change_keys(&change).await?;
     if !is_confirmed {
@@ -82,7 +96,7 @@ fn describe_key(key: &TokenKey, keys: &TokenKeys) -> Key {
     Key {
         id: key.id,
         kind: match key.kind {
-            keys::KeyKind::Admin => KeyKind::Admin,
+            keys::KeyKind::Admin | keys::KeyKind::NamedAdmin { .. } => KeyKind::Admin,
             keys::KeyKind::Signing => KeyKind::Signing,
         },
         current: keys.get_current_key(key.kind).id == key.id,

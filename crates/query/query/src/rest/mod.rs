@@ -1,6 +1,8 @@
 //! The REST API. The catalog makes every decision about branches, scopes and revocation, so a
 //! handler only translates between JSON and one or two requests to it.
 
+mod admin_roles;
+mod admin_tokens;
 mod audit;
 mod audit_note;
 mod audit_queue;
@@ -114,6 +116,8 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(tokens::rotate_tokens))
         .routes(routes!(keys::list_keys, keys::rotate_key))
         .routes(routes!(keys::retire_key))
+        .routes(routes!(admin_tokens::create_admin_token, admin_tokens::list_admin_tokens))
+        .routes(routes!(admin_tokens::revoke_admin_token))
         .routes(routes!(audit::list_audit_events))
         .routes(routes!(branches::create_branch))
         .routes(routes!(branches::list_branches).layer(paging::create_compression_layer()))
@@ -137,6 +141,10 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
 }
 
 pub(crate) fn create_router(state: Arc<RestState>) -> Router {
+    let auditor_state = state.clone();
+    state.authenticator.set_read_auditor(Box::new(move |read| {
+        Box::pin(audit::record_read(auditor_state.clone(), read))
+    }));
     Router::from(create_routes())
         .merge(backup::create_routes(&state))
         .route_layer(middleware::from_fn_with_state(state.clone(), audit::audit_request))

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::{
     body::{Body, Bytes, HttpBody},
-    extract::{FromRequest, FromRequestParts, Path, Request},
-    http::{HeaderMap, StatusCode, header, request::Parts, uri::Authority},
+    extract::{FromRequest, FromRequestParts, MatchedPath, Path, Request},
+    http::{HeaderMap, Method, StatusCode, header, request::Parts, uri::Authority},
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use pagefork_api::{OVERLOADED_CODE, PRECONDITION_HEADER, Precondition};
@@ -23,7 +23,13 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{RestState, audit_note::AuditNote, error::RestError, idempotency};
+use super::{
+    RestState,
+    admin_roles::{describe_data_read, is_route_permitted},
+    audit_note::AuditNote,
+    error::RestError,
+    idempotency,
+};
 
 const MAX_BODY_BYTES: usize = 64 * 1024;
 /// An operator needs these most while the node cannot confirm its keys, so they use the last known.
@@ -57,7 +63,7 @@ where
             if !is_diagnostic || state.authenticator.check_token(context.get_token()).is_err() {
                 context.wait_for_keys().await?;
             }
-            state.authenticator.check_token(context.get_token())
+            context.check_token_and_role()
         };
         check_token().await?;
         context.get_host()?;
@@ -142,6 +148,8 @@ pub(super) fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
 pub(super) struct RequestContext {
     pub state: Arc<RestState>,
     pub headers: HeaderMap,
+    method: Method,
+    route: MatchedPath,
     audit_note: Option<Arc<AuditNote>>,
     /// Set by [`Self::admit_fork`].
     fork_home: Option<ForkHome>,
@@ -150,11 +158,24 @@ pub(super) struct RequestContext {
 impl RequestContext {
     pub fn new(state: Arc<RestState>, parts: &mut Parts) -> Self {
         let headers = std::mem::take(&mut parts.headers);
-        Self { state, headers, audit_note: parts.extensions.remove(), fork_home: None }
+        let route = parts.extensions.remove().expect("the router has matched the request");
+        Self {
+            state,
+            headers,
+            method: parts.method.clone(),
+            route,
+            audit_note: parts.extensions.remove(),
+            fork_home: None,
+        }
     }
 
     pub async fn wait_for_keys(&self) -> Result<()> {
         self.state.authenticator.wait_for_keys(self.get_token()).await
+    }
+
+    pub fn check_token_and_role(&self) -> Result<()> {
+        let is_permitted = |role| is_route_permitted(role, &self.method, self.route.as_str());
+        self.state.authenticator.check_role(self.get_token(), is_permitted)
     }
 
     pub fn create_token_lease(&self, Access { tenant_id, principal, .. }: Access) -> TokenLease {
@@ -303,6 +324,18 @@ impl RequestContext {
                     );
                     access = Box::pin(selection).await?;
                 }
+            }
+            if access.principal == Principal::Admin
+                && let Some(action) = describe_data_read(&self.method, self.route.as_str())
+            {
+                let authenticator = &self.state.authenticator;
+                Box::pin(authenticator.audit_read(
+                    self.get_token(),
+                    access.tenant_id,
+                    tenant,
+                    action,
+                ))
+                .await?;
             }
             operation(access).await
         };

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use pagefork_protocol::{
     cluster::NodeRole,
-    keys::{ChangeTokenKeys, KeyKind},
+    keys::{AdminName, AdminRole, ChangeTokenKeys, KeyKind},
 };
 use pagefork_simulated_platform::run_simulation;
 use tokio::time;
@@ -93,6 +93,34 @@ fn read_the_keys_through_any_one_log_node() {
             assert_eq!(read_keys_version(&cluster).await, None);
         });
     }
+}
+
+#[test]
+fn keep_a_named_tokens_revocation_without_a_controller() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let other_node =
+            TestNode::new(&simulation, NodeRole::Query, 1).start_process().await.unwrap();
+        let controller_hosts =
+            Vec::from_iter(cluster.controllers.iter().map(|node| node.host.clone()));
+        simulation.partition_network(std::slice::from_ref(&cluster.query_host), &controller_hosts);
+
+        let kind =
+            KeyKind::NamedAdmin { name: AdminName::parse("ada").unwrap(), role: AdminRole::Full };
+        let creation = ChangeTokenKeys::Rotate { request_key: 1, kind, salt: 1, overlap: None };
+        let create_key =
+            async || other_node.submit_to_controller(&creation).await.unwrap().created_key.unwrap();
+        let key = create_key().await;
+        assert_eq!(create_key().await, key);
+        let revocation = ChangeTokenKeys::RetireOnce { request_key: 2, key_id: key.id };
+        other_node.submit_to_controller(&revocation).await.unwrap();
+        // A late copy of the creation must not revive the token.
+        let keys = other_node.submit_to_controller(&creation).await.unwrap().keys;
+        assert!(keys.keys.iter().all(|key| key.kind != kind), "{keys:?}");
+        other_node.wait_for_stored_keys(keys.version).await;
+        controller_hosts.iter().for_each(|host| host.pause_process());
+        assert_eq!(read_keys_version(&cluster).await, Some(keys.version));
+    });
 }
 
 /// Only a second query node reaches both the log nodes and a controller.

@@ -64,7 +64,9 @@ impl ApiKeyCommand {
             Self::List => output.print_list(&client.list_keys().await?, KEY_FIELDS)?,
             Self::Rotate { kind, overlap } => {
                 let (action, extra_fields): (_, &[_]) = match kind {
-                    KeyKind::Admin => (Some("Replace the admin token"), &["admin_token"]),
+                    KeyKind::Admin => {
+                        (Some("Replace the admin token, and end the named ones"), &["admin_token"])
+                    }
                     KeyKind::Signing => {
                         (overlap.map(|_| "End every tenant's tokens after the overlap"), &[])
                     }

@@ -1,5 +1,6 @@
 //! The commands that act on a running cluster through its public API.
 
+mod admin_token;
 mod audit;
 mod backup;
 mod branch;
@@ -33,6 +34,7 @@ use clap::{Args, Subcommand};
 use pagefork_sdk::{ApiClient, ApiError};
 
 use self::{
+    admin_token::AdminTokenCommand,
     audit::AuditCommand,
     branch::BranchCommand,
     key::KeyCommand,
@@ -69,6 +71,14 @@ pub enum ClientCommand {
     Token {
         #[command(subcommand)]
         command: TokenCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Create, list and revoke named admin tokens with roles.
+    #[command(after_help = admin_token::EXAMPLES)]
+    AdminToken {
+        #[command(subcommand)]
+        command: AdminTokenCommand,
         #[command(flatten)]
         options: ClientOptions,
     },
@@ -219,6 +229,9 @@ impl ClientCommand {
                     })
                     .await?;
                 Ok(if reports_difference { ExitCode::FAILURE } else { code })
+            }
+            Self::AdminToken { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
             }
             Self::Key { command: KeyCommand::Recover(command), options } => {
                 options.run_with_output(async |output| command.run(output).await).await
