@@ -41,13 +41,14 @@ async fn record_actor_action_and_outcome_across_controller_outage() {
             [&*owner_name, "DELETE /v1/tenants/acme/branches/target", "ok"],
             [&owner_name, "POST /v1/tenants/acme/tokens", "ok"],
             [&owner_name, "DELETE /v1/tenants/acme?purge=true", "permission_denied"],
+            ["admin:1", "SQL", "ok"],
             ["admin:1", "POST /v1/tenants", "ok"],
         ]
     );
     assert_contains(events[1].detail.as_ref().unwrap(), &token.id);
     let table =
         run_pagefork(admin.get_url(), &cluster.get_description().admin_token, &["audit"]).await;
-    assert_eq!(table.unwrap().lines().count(), 6);
+    assert_eq!(table.unwrap().lines().count(), 7);
 }
 
 /// Returns the action and outcome of each event of `acme`, newest first.

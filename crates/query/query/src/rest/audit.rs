@@ -31,6 +31,8 @@ use super::{
     token_id::format_token_id,
 };
 
+/// No tenant has this ID. It gives reads their own share of the log, so that they evict no administrative action.
+const READER_ACTOR_ID: TenantId = TenantId(u64::MAX);
 const MAX_FIELD_BYTES: usize = 512;
 const MAX_METHOD_BYTES: usize = 16;
 /// Covers the longest tenant name and the longest branch name with every byte encoded.
@@ -125,11 +127,10 @@ fn describe_actor(actor: Actor) -> (Option<TenantId>, String) {
 }
 
 pub(super) async fn record_read(state: Arc<RestState>, read: DataRead) {
-    let (actor_tenant_id, actor) = describe_actor(read.actor);
     let event = AuditEvent {
         time: state.environment.clock.get_time(),
-        actor_tenant_id,
-        actor,
+        actor_tenant_id: Some(READER_ACTOR_ID),
+        actor: describe_actor(read.actor).1,
         tenant: Some(read.tenant_name),
         action: read.action.to_owned(),
         detail: None,
