@@ -48,7 +48,7 @@ async fn record_actor_action_and_outcome_across_controller_outage() {
     assert_contains(events[1].detail.as_ref().unwrap(), &token.id);
     let table =
         run_pagefork(admin.get_url(), &cluster.get_description().admin_token, &["audit"]).await;
-    assert_eq!(table.unwrap().lines().count(), 7);
+    assert_eq!(table.unwrap().lines().count(), 8);
 }
 
 /// Returns the action and outcome of each event of `acme`, newest first.
