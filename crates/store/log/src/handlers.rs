@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
     backup::PinAction,
@@ -18,6 +19,7 @@ use pagefork_protocol::{
     retention::{
         GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention, RetentionCursor,
     },
+    storage::RequestDelivery,
     tenant::Principal,
 };
 use pagefork_rpc::Router;
@@ -26,6 +28,7 @@ use tokio::time::{self, Instant};
 
 use crate::{
     GetPartitionStatistics, PartitionStatistics,
+    admission::AdmissionMode,
     change_feed::EventFilter,
     node::LogNode,
     partition::{Partition, PartitionState},
@@ -43,6 +46,13 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: RequestDelivery| {
+        let partition = find_led_partition(&node, request.tenant_id)?;
+        if let Some(leader) = &partition.machine.0.read().leader {
+            leader.delivery.request_delivery(request.node_id);
+        }
+        Ok(())
+    });
     router.add_route(node.clone(), async |node: Arc<LogNode>, GetRoleMetrics| {
         Ok(node.list_samples())
     });
@@ -134,6 +144,14 @@ pub(crate) async fn append_record(
     node: Arc<LogNode>,
     request: AppendRecord,
 ) -> Result<AppendResponse> {
+    admit_and_append(&node, request, AdmissionMode::Wait).await
+}
+
+pub(crate) async fn admit_and_append(
+    node: &LogNode,
+    request: AppendRecord,
+    mode: AdmissionMode,
+) -> Result<AppendResponse> {
     let AppendRecord {
         tenant_id,
         principal,
@@ -144,33 +162,23 @@ pub(crate) async fn append_record(
         release_lock,
         known_lsn,
     } = request;
-    let partition = find_led_partition(&node, tenant_id)?;
+    let partition = find_led_partition(node, tenant_id)?;
     if let Record::ChangePin { action: action @ PinAction::Create, .. } = &mut record {
-        let term_nonce = get_term_nonce(&node, &partition.machine.0.read());
+        let term_nonce = get_term_nonce(node, &partition.machine.0.read());
         *action = PinAction::CreateInTerm { term_nonce };
     }
-    if let Some(page_bytes) = record.get_page_bytes() {
-        ensure!(
-            page_bytes <= MAX_RECORD_PAGE_BYTES,
-            TooLarge,
-            "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
-        );
-        partition.machine.check_divergence()?;
-        partition.machine.check_disk_space(tenant_id, &record).await?;
-        // Only the catalog may refuse the record for good: an earlier attempt of it may still be applied.
-        let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;
-        while partition.machine.0.read().catalog.get_backlog_share(tenant_id)
-            >= MAX_ADMITTED_BACKLOG_SHARE
-            && Instant::now() < deadline
-        {
-            time::sleep(BACKLOG_POLL_INTERVAL).await;
-        }
-    }
-
-    partition.install_rules().await?;
     let command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
-    let permit = partition.admit_record(&command).await?;
+    let readiness = wait_until_writable(&partition, &command);
+    let permit = match mode {
+        AdmissionMode::Wait => {
+            readiness.await?;
+            partition.admit_record(&command).await?
+        }
+        AdmissionMode::Immediate => (readiness.now_or_never().transpose()?)
+            .and_then(|()| partition.try_admit_record(&command))
+            .ok_or_else(|| error!(Unavailable, "the record must wait for admission"))?,
+    };
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
     partition.confirm_staged_commits(tenant_id).await?;
@@ -190,6 +198,30 @@ pub(crate) async fn append_record(
         state.create_update(tenant_id, known_lsn, event_filter)
     });
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
+}
+
+/// Waits for disk space, room in the backlog, and the current rules.
+async fn wait_until_writable(partition: &Partition, command: &RecordCommand) -> Result<()> {
+    let RecordCommand { tenant_id, ref record, .. } = *command;
+    if let Some(page_bytes) = record.get_page_bytes() {
+        ensure!(
+            page_bytes <= MAX_RECORD_PAGE_BYTES,
+            TooLarge,
+            "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
+        );
+        partition.machine.check_divergence()?;
+        partition.machine.check_disk_space(tenant_id, record).await?;
+        // Only the catalog may refuse the record for good: an earlier attempt of it may still be applied.
+        let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;
+        while partition.machine.0.read().catalog.get_backlog_share(tenant_id)
+            >= MAX_ADMITTED_BACKLOG_SHARE
+            && Instant::now() < deadline
+        {
+            time::sleep(BACKLOG_POLL_INTERVAL).await;
+        }
+    }
+
+    partition.install_rules().await
 }
 
 /// Returns a new nonce if the term's `LeaderState` is not installed.
