@@ -21,8 +21,8 @@ pub enum KeyKind {
     Admin,
     /// Signs every tenant's tokens.
     Signing,
-    /// Signs one named admin token. It retires with the `Admin` key that was current at its creation.
-    NamedAdmin { name: AdminName, role: AdminRole },
+    /// Signs one named admin token. It retires with the `Admin` key whose token created it.
+    NamedAdmin { name: AdminName, role: AdminRole, creator_key_id: u64 },
 }
 
 impl KeyKind {
@@ -121,7 +121,12 @@ impl TokenKeys {
             ChangeTokenKeys::Rotate { request_key, .. }
                 if keys.iter().any(|key| key.request_key == request_key) => {}
             ChangeTokenKeys::Rotate { request_key, kind, salt, overlap } => {
-                if let Some(name) = kind.get_name() {
+                if let KeyKind::NamedAdmin { name, creator_key_id, .. } = kind {
+                    ensure!(
+                        creator_key_id == self.get_current_key(KeyKind::Admin).id,
+                        PermissionDenied,
+                        "this admin token has been rotated; create named tokens with its successor"
+                    );
                     ensure!(
                         keys.iter().all(
                             |key| key.kind.get_name() != Some(name) || key.retires_at.is_some()
@@ -156,18 +161,15 @@ impl TokenKeys {
                             "key {key_id} signs new tokens; rotate it before retiring it"
                         ));
                     }
-                    Some(TokenKey { kind: KeyKind::Admin, .. }) => {
-                        let successor =
-                            keys.iter().find(|key| key.kind == KeyKind::Admin && key.id > key_id);
-                        let created_ids =
-                            key_id..successor.expect("the key is not the current one").id;
-                        keys.retain(|key| !key.kind.is_admin() || !created_ids.contains(&key.id));
-                    }
                     None if key_id > self.version => {
                         return Err(error!(InvalidArgument, "key {key_id} has never existed"));
                     }
                     _ => {}
                 }
+                keys.retain(|key| match key.kind {
+                    KeyKind::NamedAdmin { creator_key_id, .. } => creator_key_id != key_id,
+                    _ => true,
+                });
             }
         }
         keys.retain(|key| key.retires_at.is_none_or(|time| time > now));

@@ -12,7 +12,7 @@ use std::{
 use pagefork_membership::Cluster;
 use pagefork_platform::{Clock, Environment};
 use pagefork_protocol::{
-    keys::{AdminName, AdminRole, ChangeTokenKeys, ChangedTokenKeys, KeyKind, TokenKeys},
+    keys::{AdminName, AdminRole, ChangeTokenKeys, ChangedTokenKeys, KeyKind, TokenKey, TokenKeys},
     lookup::GetBranch,
     tenant::Principal,
 };
@@ -143,6 +143,11 @@ impl Authenticator {
         Ok(())
     }
 
+    /// Returns the key that signed `token`.
+    pub fn get_key(&self, token: Option<&str>) -> Result<TokenKey> {
+        Ok(self.verify_token(token)?.key.clone())
+    }
+
     /// Like [`Self::check_token`], and refuses a named admin token unless its role `is_permitted`.
     pub fn check_role(
         &self,
@@ -150,7 +155,7 @@ impl Authenticator {
         is_permitted: impl FnOnce(AdminRole) -> bool,
     ) -> Result<()> {
         match self.verify_token(token)?.key.kind {
-            KeyKind::NamedAdmin { name, role } if !is_permitted(role) => Err(error!(
+            KeyKind::NamedAdmin { name, role, .. } if !is_permitted(role) => Err(error!(
                 PermissionDenied,
                 "the role of admin token {name} does not permit this request"
             )),

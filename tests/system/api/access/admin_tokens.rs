@@ -112,6 +112,8 @@ async fn end_a_token_by_its_revocation_or_by_the_rotation_of_its_creator() {
     let request = RotateKeyRequest { kind: KeyKind::Admin, overlap_seconds: Some(3600) };
     let admin_token = cluster.client.rotate_key(&request).await.unwrap().admin_token.unwrap();
     assert!(grace.list_admin_tokens().await.unwrap()[0].expires_at.is_some());
+    let late_creation = run_command(&cluster.client, "admin-token create alan --role full").await;
+    assert_contains(&late_creation.unwrap_err(), "has been rotated");
     let admin = cluster.create_client(0, &admin_token);
     run_command(&admin, "admin-token create grace --role full").await.unwrap();
     admin.retire_key(1).await.unwrap();
@@ -143,4 +145,20 @@ async fn record_an_operators_reads_under_its_name() {
         Vec::from_iter(events.iter().map(|it| &it.action)),
         ["READ SESSIONS", "READ PAGES", "EXPORT", "SQL"]
     );
+}
+
+#[tokio::test]
+async fn repeat_a_tenants_creation_only_for_the_same_token() {
+    let cluster = start_cluster().await;
+    let service = create_operator(&cluster, "signup", AdminRole::Provisioning).await;
+    for (client, name, expected_status) in [
+        (&cluster.client, "a", 201),
+        (&service, "a", 409),
+        (&service, "b", 201),
+        (&service, "b", 201),
+    ] {
+        let (headers, body) = ([("idempotency-key", name)], format!(r#"{{"name": "{name}"}}"#));
+        let response = client.send_raw(Method::POST, "/v1/tenants", &headers, body).await.unwrap();
+        assert_eq!(response.status, expected_status, "name={name}");
+    }
 }

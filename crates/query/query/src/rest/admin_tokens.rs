@@ -27,7 +27,8 @@ pub(super) async fn create_admin_token(
         AdminRole::Provisioning => keys::AdminRole::Provisioning,
         AdminRole::Full => keys::AdminRole::Full,
     };
-    let kind = KeyKind::NamedAdmin { name: AdminName::parse(&body.name)?, role };
+    let (name, creator_key_id) = (AdminName::parse(&body.name)?, context.get_token_key()?.id);
+    let kind = KeyKind::NamedAdmin { name, role, creator_key_id };
     let (request_key, salt) = (create_request_key(&context, &kind)?, generate_random_key(&context));
     let change = ChangeTokenKeys::Rotate { request_key, kind, salt, overlap: None };
     let authenticator = &context.state.authenticator;
@@ -69,7 +70,7 @@ async fn parse_token_id(context: &RequestContext, text: &str) -> Result<u64> {
 }
 
 fn describe_token(key: &TokenKey) -> Option<AdminToken> {
-    let KeyKind::NamedAdmin { name, role } = key.kind else { return None };
+    let KeyKind::NamedAdmin { name, role, .. } = key.kind else { return None };
     Some(AdminToken {
         id: key.id,
         name: name.to_string(),

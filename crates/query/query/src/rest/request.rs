@@ -14,6 +14,7 @@ use pagefork_hrana::format_branch_path;
 use pagefork_membership::ForkHome;
 use pagefork_protocol::{
     directory::{StoreTenantRefusal, check_tenant_id},
+    keys::TokenKey,
     lookup::{GetBranch, GetTenant, SegmentInfo},
     record::{BranchCondition, BranchPrecondition, Fork, IdempotencyKey, Record, RecordOutcome},
     tenant::{BranchInfo, Engine, Principal, TenantInfo},
@@ -171,6 +172,10 @@ impl RequestContext {
 
     pub async fn wait_for_keys(&self) -> Result<()> {
         self.state.authenticator.wait_for_keys(self.get_token()).await
+    }
+
+    pub fn get_token_key(&self) -> Result<TokenKey> {
+        self.state.authenticator.get_key(self.get_token())
     }
 
     pub fn check_token_and_role(&self) -> Result<()> {

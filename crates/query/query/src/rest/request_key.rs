@@ -13,7 +13,12 @@ pub(super) fn create_request_key(
     context: &RequestContext,
     request: &impl Serialize,
 ) -> Result<u128> {
+    let token_key = context.get_token_key()?;
     Ok(match get_key(&context.headers)? {
+        // A named token must not get another's response, which can contain a tenant's token.
+        Some(key) if token_key.kind.get_name().is_some() => {
+            compute_hash(&(token_key.id, key, request))
+        }
         Some(key) => compute_hash(&(key, request)),
         None => generate_random_key(context),
     })

@@ -105,8 +105,11 @@ fn keep_a_named_tokens_revocation_without_a_controller() {
             Vec::from_iter(cluster.controllers.iter().map(|node| node.host.clone()));
         simulation.partition_network(std::slice::from_ref(&cluster.query_host), &controller_hosts);
 
-        let kind =
-            KeyKind::NamedAdmin { name: AdminName::parse("ada").unwrap(), role: AdminRole::Full };
+        let kind = KeyKind::NamedAdmin {
+            name: AdminName::parse("ada").unwrap(),
+            role: AdminRole::Full,
+            creator_key_id: 1,
+        };
         let creation = ChangeTokenKeys::Rotate { request_key: 1, kind, salt: 1, overlap: None };
         let create_key =
             async || other_node.submit_to_controller(&creation).await.unwrap().created_key.unwrap();
