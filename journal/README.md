@@ -56,6 +56,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Indexes on a machine with another libc or ICU](decisions/postgres-collations.md)
 - [Forks of a running PostgreSQL server](decisions/postgres-forks.md)
 - [What a PostgreSQL tenant costs before and between its statements](decisions/postgres-idle-costs.md)
+- [Fewer FUSE requests for PostgreSQL](decisions/postgres-data-path.md)
 - [A PostgreSQL import keeps the locale and the settings](decisions/postgres-import-locale-and-settings.md)
 - [Atomic PostgreSQL imports that keep a dump's meaning](decisions/postgres-import.md)
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)

@@ -1,0 +1,47 @@
+# Fewer FUSE requests for PostgreSQL
+
+## Problem
+
+A branch job made about 1,000 FUSE requests, a `tpcb-like` transaction 8, and a load 3 for each page. A request costs two wake-ups, which take longer than its work,
+so only fewer requests help. [PostgreSQL storage](../../docs/internals/postgres-storage.md#what-bypasses-fuse) describes the mechanisms that were built.
+
+## The page index
+
+`branch-jobs --engine postgres --tenants 2 --data-megabytes 40 --depth 3 --rate 8` with page caches of 500 MB, on a busy machine, one run each. The tracepoint
+`fuse:fuse_request_send` counted the requests of the whole run, so the figures per job include a share of loading the data.
+
+| | All requests | `READ` | `LOOKUP` | `WRITE` | `GETATTR` | `FSYNC` |
+|---|---|---|---|---|---|---|
+| [Cloned instances](postgres-zygotes.md) | 1,117 | 388 | 243 | 209 | 89 | 58 |
+| With the index | 738 | 165 | 174 | 192 | 70 | 15 |
+| With every change below too | 648 | 169 | 156 | 129 | 51 | 15 |
+
+| Option | Result |
+|---|---|
+| A copy of the pages for each instance | Chosen. Writing and freeing it takes 5% of the query node's samples |
+| One file of pages for a tenant's forks | Not built. The node would have to identify each version and reclaim the slots, and a compromised backend could read a sibling's pages |
+| A fixed list of catalog pages | Not built. It misses the tenant's own tables, and what recovery reads |
+| Freeing the pages after 2 s | Built first. On an overloaded machine a start took that long, the history learned little, and `READ` rose to 322. They are now freed when the instance stops reading |
+
+A file in the index gets an `O_PATH` descriptor until it needs the volume. A call that the library does not replace therefore fails, instead of acting on another file.
+
+## Write batches
+
+`FUSE_WRITEBACK_CACHE` was [rejected](postgres-idle-costs.md#what-was-not-built). A batch cannot be private to a process, because any process may evict or read the next page.
+Two mistakes hid most of the gain at first:
+
+- A flush extended the file with `ftruncate`, for which the kernel drops all cached pages of a FUSE file. The `VACUUM ANALYZE` of `pgbench -i -s 20` then spent 4.6 of 8.6 s
+  in 29,000 reads. `fallocate` keeps those pages.
+- Every read flushed the file's batch. A scan that sets hint bits alternates reads and writes, so it made two requests for each page.
+
+## Commit permits
+
+A transaction called the node for each writing statement, and twice for its commit. Now a busy session calls it twice in 100 ms.
+The node reads the announcements when it freezes WAL, and keeps each token's deadline in its own memory, so an instance cannot extend one.
+The cost is that a commit can begin up to 100 ms after its token has expired, if the node has not ended the session by then.
+
+## Confirmations
+
+Each branch had a lock, so a statement could wait for one round trip before its own began. A session now joins its partition's next batch of reads directly.
+The statement after `BEGIN` no longer waits for the confirmation that `BEGIN` started. The relay stays on the node's runtime, which already has only a few threads,
+but it no longer reschedules its task to pass a request to its own confirmation loop.
