@@ -1,8 +1,10 @@
 //! One SQLite connection and its prepared statements. It belongs to no branch: each transaction
 //! gives it a snapshot.
 //!
-//! Invariant: the parsed schema and the prepared statements outlive a transaction only if it has
-//! neither changed the schema, run a pragma, nor connected a virtual table that has statements. Only such a connection is pooled.
+//! Invariants:
+//! - The parsed schema outlives a transaction only if it has neither rolled back a schema change, run a pragma, nor
+//!   connected a virtual table that has statements. Only such a connection is pooled.
+//! - No prepared statement outlives a transaction that has changed the schema.
 
 mod cascading_drop;
 mod execution;
@@ -309,18 +311,28 @@ impl Connection {
 
     /// Drops the snapshot, and keeps the parsed schema only if it is certainly that of a tag.
     pub fn end_transaction(&mut self) {
-        if std::mem::take(&mut self.has_run_schema_change) || self.detect_virtual_table_statements()
-        {
-            self.engine_tag = None;
+        let has_run_schema_change = std::mem::take(&mut self.has_run_schema_change);
+        if has_run_schema_change {
+            // Some may have been compiled for a schema that was rolled back.
+            self.statements.clear();
+        }
+        let previous_tag =
+            self.engine_tag.take().filter(|_| !self.detect_virtual_table_statements());
+        if !has_run_schema_change {
+            self.engine_tag = previous_tag;
         }
         let context = self.get_context();
         let Some(transaction) = context.file.borrow_mut().transaction.take() else { return };
-        if context.authorizer.has_run_pragma.take()
-            || context.authorizer.may_change_schema.get()
-            || self.engine_tag != get_shareable_tag(&transaction)
-        {
-            self.engine_tag = None;
-        }
+        let is_reusable = !context.authorizer.has_run_pragma.take()
+            && !context.authorizer.may_change_schema.get();
+        self.engine_tag = get_shareable_tag(&transaction).filter(|&tag| {
+            is_reusable
+                && match has_run_schema_change {
+                    // SQLite has applied the committed changes to its parsed schema.
+                    true => previous_tag.is_some() && transaction.is_committed,
+                    false => previous_tag == Some(tag),
+                }
+        });
         let timeline_id = transaction.get_info().timeline.id;
         let is_other_timeline =
             std::mem::replace(&mut self.timeline_id, timeline_id) != timeline_id;
