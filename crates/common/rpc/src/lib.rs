@@ -16,5 +16,6 @@ pub use client::RpcClient;
 pub use counters::{ALLOCATION_COUNT, GetProcessCounters, ProcessCounters};
 pub use frame::MAX_FRAME_BYTES;
 pub use relayed_address::{RELAY_HEADER_PREFIX, format_relayed_address, split_relayed_address};
+pub use self_wake::absorb_self_wakes;
 pub use server::Router;
 pub use tls::{JoinSecret, TlsNetwork};

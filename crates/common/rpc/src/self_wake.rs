@@ -39,7 +39,7 @@ impl Wake for WakeState {
 }
 
 /// Runs `future`, and polls it again at once if it is woken during a poll.
-pub(crate) async fn absorb_self_wakes<F: Future>(future: F) -> F::Output {
+pub async fn absorb_self_wakes<F: Future>(future: F) -> F::Output {
     let state = Arc::<WakeState>::default();
     let (mut future, waker) = (pin!(future), Waker::from(state.clone()));
     poll_fn(|context| {

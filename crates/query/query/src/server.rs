@@ -21,6 +21,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
 use pagefork_hrana::{ConnectionOwner, ConnectionSlot, ConnectionTable, HranaService};
 use pagefork_postgres::PostgresService;
+use pagefork_rpc::absorb_self_wakes;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
@@ -270,7 +271,8 @@ async fn serve_connection(
         .with_upgrades();
     let result = tokio::select! {
         biased;
-        result = &mut connection => result,
+        // hyper wakes its own task when it passes a request body to the handler.
+        result = absorb_self_wakes(&mut connection) => result,
         // SAFETY: `connection` owns the descriptor until it completes.
         () = wait_for_disconnect(unsafe { BorrowedFd::borrow_raw(descriptor) }) => return Ok(()),
         _ = close_receiver => {
