@@ -2,9 +2,11 @@
 
 mod branches;
 mod commits;
+mod group_commits;
 mod late_reads;
 mod reads;
 mod tenants;
+mod tokens;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -214,12 +216,14 @@ impl Worker {
                 self.commit_to_branch(&tenant, &name, commit_count).await
             }
             Operation::CommitOnHeldSnapshot => self.commit_on_held_snapshot().await,
+            Operation::CommitInGroups => self.commit_in_groups(&tenant, &name).await,
             Operation::Fork => self.fork_branch(&tenant, name).await,
             Operation::ForkChain => self.fork_chain(&tenant, name).await,
             Operation::UpdateBranch => self.update_branch(&tenant, name).await,
             Operation::ResetBranch => self.reset_branch(&tenant, name).await,
             Operation::DeleteBranch => self.delete_branch(&tenant, name).await,
             Operation::RestoreBranch => self.restore_branch(&tenant).await,
+            Operation::ChangeTokens => self.change_tokens(&tenant, name).await,
             Operation::ChangeTenant => self.change_tenant(&tenant).await,
             Operation::ReplaceClient => self.replace_client(),
         }
