@@ -1,10 +1,8 @@
 //! One SQLite connection and its prepared statements. It belongs to no branch: each transaction
 //! gives it a snapshot.
 //!
-//! Invariants:
-//! - The parsed schema outlives a transaction only if it has neither rolled back a schema change, run a pragma, nor
-//!   connected a virtual table that has statements. Only such a connection is pooled.
-//! - No prepared statement outlives a transaction that has changed the schema.
+//! Invariant: the parsed schema and the prepared statements outlive a transaction only if it has neither undone a
+//! schema change, run a pragma, nor connected a virtual table that has statements. Only such a connection is pooled.
 
 mod cascading_drop;
 mod execution;
@@ -27,6 +25,7 @@ use crate::{
     pragma::{PragmaSettings, get_default_value},
     sandbox::{configure_option, install_sandbox},
     spill_file::ScratchSpace,
+    sql_text::StatementKind,
     vfs::{DATABASE_NAME, VFS_NAME, close_file},
 };
 
@@ -312,34 +311,45 @@ impl Connection {
     /// Drops the snapshot, and keeps the parsed schema only if it is certainly that of a tag.
     pub fn end_transaction(&mut self) {
         let has_run_schema_change = std::mem::take(&mut self.has_run_schema_change);
-        if has_run_schema_change {
-            // Some may have been compiled for a schema that was rolled back.
-            self.statements.clear();
-        }
-        let previous_tag =
-            self.engine_tag.take().filter(|_| !self.detect_virtual_table_statements());
-        if !has_run_schema_change {
-            self.engine_tag = previous_tag;
+        if self.detect_virtual_table_statements() {
+            self.engine_tag = None;
         }
         let context = self.get_context();
-        let Some(transaction) = context.file.borrow_mut().transaction.take() else { return };
+        let Some(transaction) = context.file.borrow_mut().transaction.take() else {
+            self.engine_tag.take_if(|_| has_run_schema_change);
+            return;
+        };
+        let engine_tag = get_shareable_tag(&transaction);
+        let matches_tag = match has_run_schema_change {
+            // SQLite has applied the committed changes to its parsed schema.
+            true => self.engine_tag.is_some() && transaction.is_committed,
+            false => self.engine_tag == engine_tag,
+        };
         let is_reusable = !context.authorizer.has_run_pragma.take()
             && !context.authorizer.may_change_schema.get();
-        self.engine_tag = get_shareable_tag(&transaction).filter(|&tag| {
-            is_reusable
-                && match has_run_schema_change {
-                    // SQLite has applied the committed changes to its parsed schema.
-                    true => previous_tag.is_some() && transaction.is_committed,
-                    false => previous_tag == Some(tag),
-                }
-        });
+        self.engine_tag = engine_tag.filter(|_| matches_tag && is_reusable);
         let timeline_id = transaction.get_info().timeline.id;
         let is_other_timeline =
             std::mem::replace(&mut self.timeline_id, timeline_id) != timeline_id;
         self.reuse_count = match is_other_timeline {
+            _ if has_run_schema_change => 0,
             true => ESTABLISHED_TRANSACTION_COUNT,
             false => self.reuse_count.saturating_add(1),
         };
+    }
+
+    /// Follows each of the tenant's statements.
+    pub fn track_schema_change(&mut self, kind: StatementKind, has_failed: bool) {
+        if matches!(kind, StatementKind::SchemaChange { .. }) {
+            // SQLite does not recompile a statement that opens no table, such as one on a constant view.
+            self.statements.clear();
+            self.has_run_schema_change = true;
+        }
+        // The parsed schema can keep a change that was undone, such as a column whose CHECK has failed.
+        if self.has_run_schema_change && (has_failed || kind == StatementKind::RollbackToSavepoint)
+        {
+            self.engine_tag = None;
+        }
     }
 
     /// A virtual table that caches anything of its branch reads it with statements of its own.

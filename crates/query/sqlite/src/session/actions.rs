@@ -135,7 +135,7 @@ impl Session {
             {
                 result = result.and(Box::pin(connection.restore_key_deferral(runner)).await);
             }
-            let has_conflict = self.finish_statement(runner, kind).await;
+            let has_conflict = self.finish_statement(runner, kind, result.is_err()).await;
             let can_retry = matches!(self.speculation, SpeculationState::Inactive)
                 && is_first_access
                 && !self.has_read()

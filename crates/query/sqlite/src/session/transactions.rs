@@ -162,13 +162,10 @@ impl Session {
         &mut self,
         runner: &mut Runner<'_>,
         kind: StatementKind,
+        has_failed: bool,
     ) -> bool {
         let Some(connection) = &mut self.connection else { return false };
-        if matches!(kind, StatementKind::SchemaChange { .. }) {
-            // SQLite does not recompile a statement that opens no table, such as one on a constant view.
-            connection.statements.clear();
-            connection.has_run_schema_change = true;
-        }
+        connection.track_schema_change(kind, has_failed);
         let is_writing = connection.get_transaction_state() == ffi::SQLITE_TXN_WRITE;
         let has_called_visitor = connection.has_called_visitor;
         let mut has_conflict = false;

@@ -4,6 +4,7 @@ use pagefork_types::TenantId;
 use crate::{
     get_error_code, query, run_script,
     store::{TestStore, create_address},
+    try_query,
 };
 
 /// Runs one script on each of two siblings, so that they have equal change counters and schema
@@ -273,5 +274,64 @@ async fn pool_no_connection_that_has_used_a_stored_virtual_table() {
         assert!(store.engine.get_pool_bytes() > 0, "{module}");
         query(&mut store.open_session("main"), "SELECT * FROM v").await;
         assert_eq!(store.engine.get_pool_bytes(), 0, "{module}");
+    }
+}
+
+/// Compares the connection that has run each script with one that parses the schema anew.
+#[tokio::test(flavor = "multi_thread")]
+async fn pool_a_changed_schema_only_if_all_of_it_was_committed() {
+    const SCHEMA: &str = "CREATE TABLE t(a); INSERT INTO t VALUES (1), (1); CREATE TABLE log(a);
+        CREATE VIEW v AS SELECT * FROM t; CREATE VIEW constant AS SELECT 1;
+        CREATE TRIGGER first AFTER INSERT ON t BEGIN INSERT INTO log VALUES (1); END";
+    const STATEMENTS: [&str; 9] = [
+        "SELECT * FROM constant",
+        "SELECT * FROM v",
+        "SELECT * FROM u",
+        "SELECT a FROM t INDEXED BY i",
+        "BEGIN",
+        "INSERT INTO t(a) VALUES (2)",
+        "DELETE FROM t",
+        "SELECT * FROM log",
+        "ROLLBACK",
+    ];
+    for (script, expected_pooling) in [
+        (&["CREATE TABLE u AS SELECT 7"][..], true),
+        (&["BEGIN", "CREATE INDEX i ON t(a)", "ALTER TABLE t ADD b DEFAULT 3", "COMMIT"], true),
+        (
+            &["BEGIN", "SELECT * FROM v", "DROP TABLE t", "CREATE TABLE t AS SELECT 4 a, 5", "END"],
+            true,
+        ),
+        (
+            &[
+                "BEGIN",
+                STATEMENTS[0],
+                "DROP VIEW constant",
+                "CREATE VIEW constant AS SELECT 2",
+                "END",
+            ],
+            true,
+        ),
+        (&["CREATE TRIGGER second AFTER INSERT ON t BEGIN INSERT INTO log VALUES (2); END"], true),
+        (&["ALTER TABLE t RENAME TO u"], true),
+        (&["DROP TRIGGER first"], true),
+        (&["BEGIN", "DROP VIEW constant", "ROLLBACK"], false),
+        (&["SAVEPOINT s", "DROP VIEW v", "ROLLBACK TO s", "DELETE FROM t", "RELEASE s"], false),
+        (&["BEGIN", "UPDATE t SET a = 2", "ALTER TABLE t ADD b DEFAULT 0 CHECK (b)", "END"], false),
+        (&["CREATE VIRTUAL TABLE u USING fts5(a)"], false),
+        (&["CREATE VIRTUAL TABLE u USING rtree(id, low, high)"], false),
+    ] {
+        let store = TestStore::start().await;
+        run_script(&mut store.open_session("main"), SCHEMA).await;
+        let engines = [(); 2].map(|()| store.create_engine(|_| {}));
+        let [mut writer, mut reader, mut expected_reader] = [0, 0, 1]
+            .map(|index| engines[index].open_session(create_address("main"), Position::Head));
+        for sql in script {
+            assert_eq!(try_query(&mut writer, sql).await.is_err(), sql.contains("CHECK"), "{sql}");
+        }
+        assert_eq!(engines[0].get_pool_bytes() > 0, expected_pooling, "{script:?}");
+        for sql in STATEMENTS {
+            let expected = try_query(&mut expected_reader, sql).await;
+            assert_eq!(try_query(&mut reader, sql).await, expected, "{sql} after {script:?}");
+        }
     }
 }
