@@ -15,7 +15,7 @@ mod time_slice;
 
 use std::{
     future::poll_fn,
-    pin::Pin,
+    pin::pin,
     sync::Arc,
     task::Poll,
     time::{Duration, Instant},
@@ -78,7 +78,7 @@ impl Scheduler {
         tenant_id: TenantId,
         quota: &TenantQuota,
         is_small: bool,
-        task: Pin<Box<F>>,
+        task: F,
     ) -> F::Output {
         let owner = TaskOwner::new(tenant_id);
         let thread_kind = if is_small { ThreadKind::Caller } else { ThreadKind::Foreground };
@@ -91,8 +91,9 @@ async fn run_slices<F: Future>(
     owner: Arc<TaskOwner>,
     quota: TenantQuota,
     mut thread_kind: ThreadKind,
-    mut task: Pin<Box<F>>,
+    task: F,
 ) -> F::Output {
+    let mut task = pin!(task);
     let mut account = CpuAccount { quota, uncharged_time: Duration::ZERO };
     let (mut total_duration, mut needs_background) = (Duration::ZERO, false);
     loop {

@@ -86,12 +86,12 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
     }
     // The body, the forwarding and the quota may have delayed the request since its authentication.
     target.token.check_key_and_expiry().await?;
-    let task = async move {
+    let task = Box::pin(async move {
         match request.endpoint {
             Endpoint::Pipeline => serve_pipeline(&task_service, &request).await,
             Endpoint::Cursor => Box::pin(serve_cursor(&task_service, request)).await,
         }
-    };
+    });
     service.supervise_task(&target, request_bytes, task).await?
 }
 
@@ -233,7 +233,7 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
     // A task of its own, because the next request may need it to finish while nobody reads it.
     let (service, target) = (service.clone(), request.target.clone());
     let request_bytes = request.body.len();
-    let task = run_cursor(service.clone(), request, active, cursor, baton_sender);
+    let task = Box::pin(run_cursor(service.clone(), request, active, cursor, baton_sender));
     tokio::spawn(async move { service.supervise_task(&target, request_bytes, task).await });
     let baton = baton_receiver
         .await

@@ -1,5 +1,7 @@
 //! Runs a request within its tenant's share of the CPU, and stops it when its token becomes invalid.
 
+use std::pin::Pin;
+
 use pagefork_auth::TokenLease;
 use pagefork_protocol::quota::Rate;
 use pagefork_scheduler::Priority;
@@ -41,14 +43,13 @@ impl Target {
 }
 
 impl Service {
-    /// Fails if `task` was stopped because of its token.
+    /// Fails if `task` was stopped because of its token. The caller boxes it, so that no future around it copies it.
     pub fn supervise_task<F: Future<Output: Send> + Send + 'static>(
         &self,
         target: &Target,
         request_bytes: usize,
-        task: F,
+        task: Pin<Box<F>>,
     ) -> impl Future<Output = Result<F::Output>> {
-        // Boxes `task` now, so that the futures around it do not copy it.
         let task =
             self.engine.run_request(target.branch.tenant_id, &target.quota, request_bytes, task);
         target.run_while_authorized(task)

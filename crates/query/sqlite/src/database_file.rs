@@ -37,7 +37,7 @@ const COUNTER_HEADER_FIELDS: [Range<usize>; 2] = [24..28, 92..100];
 
 #[derive(Default)]
 pub(crate) struct DatabaseFile {
-    pub transaction: Option<Transaction>,
+    pub transaction: Option<Box<Transaction>>,
     /// The position whose pages SQLite's pager may have cached, if it is known.
     pub pager_position: Option<(TimelineId, Lsn)>,
     /// The header bytes by which the pager validates its cache, as it last read or wrote them. The
@@ -47,7 +47,7 @@ pub(crate) struct DatabaseFile {
 
 impl DatabaseFile {
     pub fn get_transaction(&mut self) -> SqlResult<&mut Transaction> {
-        self.transaction.as_mut().ok_or_else(|| {
+        self.transaction.as_deref_mut().ok_or_else(|| {
             error!(Internal, "SQLite accessed the database without a snapshot").into()
         })
     }
@@ -99,14 +99,15 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
+    /// Boxed, because each future that passes a transaction on would hold two copies of it.
     pub fn new(
         snapshot: Snapshot,
         write_access: Option<WriteAccess>,
         scratch_space: Arc<ScratchSpace>,
-    ) -> Self {
+    ) -> Box<Self> {
         let page_size = snapshot.get_info().layout.page_size as usize;
         let tenant_id = snapshot.get_tenant_id();
-        let mut transaction = Self {
+        let mut transaction = Box::new(Self {
             snapshot,
             write_access,
             busy_timeout: Duration::ZERO,
@@ -118,7 +119,7 @@ impl Transaction {
             has_conflict: false,
             is_committed: false,
             may_add_data: false,
-        };
+        });
         transaction.discard_writes();
         transaction.watch_progress(&Interrupt::default());
         transaction

@@ -1,6 +1,7 @@
 use std::{
     panic::{AssertUnwindSafe, resume_unwind},
     path::PathBuf,
+    pin::Pin,
     sync::Arc,
 };
 
@@ -108,7 +109,7 @@ impl SqliteEngine {
         quota: &TenantQuota,
         task: F,
     ) -> impl Future<Output = F::Output> {
-        self.run_request(tenant_id, quota, usize::MAX, task)
+        self.run_request(tenant_id, quota, usize::MAX, Box::pin(task))
     }
 
     /// Like [`Self::run_task`]. If `request_bytes` is small, the task runs on the caller's thread until it first
@@ -118,13 +119,13 @@ impl SqliteEngine {
         tenant_id: TenantId,
         quota: &TenantQuota,
         request_bytes: usize,
-        task: F,
+        task: Pin<Box<F>>,
     ) -> impl Future<Output = F::Output> {
         const MAX_SMALL_REQUEST_BYTES: usize = 4 << 10;
         let (cancellation, guard) = Interrupt::create_with_guard();
         let task = TASK_CANCELLATION.scope(cancellation, task);
         // A panic resumes in the caller, so it unwinds no frame of the scheduler.
-        let task = Box::pin(AssertUnwindSafe(RequestScope::new(task)).catch_unwind());
+        let task = AssertUnwindSafe(RequestScope::new(task)).catch_unwind();
         (self.0.scheduler.run_task(
             tenant_id,
             quota,

@@ -59,7 +59,7 @@ pub struct FileSession {
     branch: Arc<BranchAddress>,
     position: Position,
     context: ContextPointer,
-    transaction: Option<Transaction>,
+    transaction: Option<Box<Transaction>>,
     /// Outlives the transaction that got `Busy`.
     lock_request: Option<LockRequest>,
     /// The position whose bytes the client may have cached.
@@ -432,7 +432,7 @@ impl FileSession {
 
     fn get_transaction(&mut self) -> SqlResult<&mut Transaction> {
         self.write_error.clone().map_or(Ok(()), Err)?;
-        (self.transaction.as_mut())
+        (self.transaction.as_deref_mut())
             .ok_or_else(|| error!(InvalidArgument, "no transaction is open").into())
     }
 }

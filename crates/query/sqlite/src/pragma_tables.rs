@@ -168,7 +168,7 @@ unsafe extern "C" fn return_column(
         return ffi::SQLITE_OK;
     };
     let integer = get_active_context()
-        .and_then(|(context, _)| context.file.borrow().transaction.as_ref().map(get_integer));
+        .and_then(|(context, _)| context.file.borrow().transaction.as_deref().map(get_integer));
     let Some(integer) = integer else { return ffi::SQLITE_INTERNAL };
     // The statement runs again after a lookup.
     let Some(integer) = integer else { return ffi::SQLITE_INTERRUPT };

@@ -67,7 +67,12 @@ pub(crate) unsafe fn configure_option(
 
 extern "C" fn handle_progress(_data: *mut c_void) -> c_int {
     let is_speculation_expired = get_active_context().is_some_and(|(context, _)| {
-        context.file.borrow().transaction.as_ref().is_some_and(Transaction::is_speculation_expired)
+        context
+            .file
+            .borrow()
+            .transaction
+            .as_deref()
+            .is_some_and(Transaction::is_speculation_expired)
     });
     (is_speculation_expired
         || coroutine::yield_if_due().and_then(|()| coroutine::check_interrupt()).is_err())

@@ -94,7 +94,7 @@ impl Connection {
     pub async fn open(
         scratch_space: &Arc<ScratchSpace>,
         runner: &mut Runner<'_>,
-        transaction: Transaction,
+        transaction: Box<Transaction>,
         settings: &PragmaSettings,
     ) -> SqlResult<Box<Self>> {
         let mut connection = Box::new(Self {
@@ -129,14 +129,14 @@ impl Connection {
 
     pub fn get_transaction(&self) -> Option<RefMut<'_, Transaction>> {
         let file = self.get_context().file.borrow_mut();
-        RefMut::filter_map(file, |file| file.transaction.as_mut()).ok()
+        RefMut::filter_map(file, |file| file.transaction.as_deref_mut()).ok()
     }
 
     /// Changes the snapshot. SQLite must not have read from the previous one in this transaction.
     pub async fn begin_transaction(
         &mut self,
         runner: &mut Runner<'_>,
-        transaction: Transaction,
+        transaction: Box<Transaction>,
     ) -> SqlResult<()> {
         let engine_tag = get_shareable_tag(&transaction);
         let has_new_schema = engine_tag.is_none() || self.engine_tag != engine_tag;

@@ -37,7 +37,7 @@ impl Session {
         &mut self,
         needs_validation: bool,
         takes_lock: bool,
-    ) -> SqlResult<Option<Transaction>> {
+    ) -> SqlResult<Option<Box<Transaction>>> {
         let current_info = self
             .connection
             .as_ref()
@@ -107,7 +107,7 @@ impl Session {
     pub(super) async fn attach_connection(
         &mut self,
         runner: &mut Runner<'_>,
-        transaction: Option<Transaction>,
+        transaction: Option<Box<Transaction>>,
         kind: StatementKind,
         is_description: bool,
     ) -> SqlResult<()> {
