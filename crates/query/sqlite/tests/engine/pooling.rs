@@ -329,8 +329,11 @@ async fn pool_a_changed_schema_only_if_all_of_it_was_committed() {
             assert_eq!(try_query(&mut writer, sql).await.is_err(), sql.contains("CHECK"), "{sql}");
         }
         assert_eq!(engines[0].get_pool_bytes() > 0, expected_pooling, "{script:?}");
+        let mut expected_results = Vec::new();
         for sql in STATEMENTS {
-            let expected = try_query(&mut expected_reader, sql).await;
+            expected_results.push(try_query(&mut expected_reader, sql).await);
+        }
+        for (sql, expected) in STATEMENTS.into_iter().zip(expected_results) {
             assert_eq!(try_query(&mut reader, sql).await, expected, "{sql} after {script:?}");
         }
     }
