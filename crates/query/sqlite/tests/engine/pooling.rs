@@ -312,8 +312,9 @@ async fn pool_a_changed_schema_only_if_all_of_it_was_committed() {
             true,
         ),
         (&["CREATE TRIGGER second AFTER INSERT ON t BEGIN INSERT INTO log VALUES (2); END"], true),
-        (&["ALTER TABLE t RENAME TO u"], true),
         (&["DROP TRIGGER first"], true),
+        // It opens the temporary database.
+        (&["ALTER TABLE t RENAME TO u"], false),
         (&["BEGIN", "DROP VIEW constant", "ROLLBACK"], false),
         (&["SAVEPOINT s", "DROP VIEW v", "ROLLBACK TO s", "DELETE FROM t", "RELEASE s"], false),
         (&["BEGIN", "UPDATE t SET a = 2", "ALTER TABLE t ADD b DEFAULT 0 CHECK (b)", "END"], false),
