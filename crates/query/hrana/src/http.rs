@@ -46,7 +46,7 @@ pub async fn handle_request(service: &Arc<Service>, request: Request) -> Respons
     {
         Box::pin(websocket::accept_upgrade(service.clone(), &mut parts)).await
     } else {
-        serve_endpoint(service, &parts, &mut body).await
+        serve_endpoint(service, &mut parts, &mut body).await
     };
     result.unwrap_or_else(|error| {
         let mut response = Reply::from(error).into_response();
@@ -66,7 +66,7 @@ pub async fn handle_request(service: &Arc<Service>, request: Request) -> Respons
 
 async fn serve_endpoint(
     service: &Arc<Service>,
-    parts: &Parts,
+    parts: &mut Parts,
     body: &mut BodyDataStream,
 ) -> SqlResult<Response> {
     let (path, endpoint) = split_endpoint(parts.uri.path())?;
@@ -106,6 +106,8 @@ async fn serve_endpoint(
         false => None,
     };
     let request = HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
+    // Frees them while they are still in the CPU's cache.
+    (parts.headers, parts.uri) = Default::default();
     let mut reply = route_request(service, request).await?;
     if parts.version == Version::HTTP_10
         && let Some(chunks) = reply.remainder.take()

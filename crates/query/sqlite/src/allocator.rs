@@ -19,6 +19,7 @@ use crate::{
     arena::CLASS_STEP_BYTES,
     context::{Context, get_active_context},
     coroutine::yield_before_allocation,
+    global_blocks::GlobalBlocks,
 };
 
 /// Precedes every block.
@@ -85,13 +86,12 @@ fn run_allocation(
 
 /// Charges `added_bytes` for a call of the global allocator, unless that returns null.
 fn allocate_globally(
-    owner: Option<&Context>,
+    owner: &Context,
     added_bytes: usize,
-    allocate: impl FnOnce() -> *mut u8,
+    allocate: impl FnOnce(&GlobalBlocks) -> *mut u8,
 ) -> SqlResult<*mut u8> {
-    let Some(owner) = owner else { return Ok(allocate()) };
     owner.memory.charge_bytes(added_bytes)?;
-    let start = allocate();
+    let start = allocate(&owner.global_blocks);
     if start.is_null() {
         owner.memory.refund_bytes(added_bytes);
     }
@@ -101,19 +101,17 @@ fn allocate_globally(
 fn allocate_for_owner(owner: Option<&Context>, size: c_int, is_too_deep: bool) -> *mut c_void {
     let size_bytes = round_size(size.max(1)) as usize;
     let layout = get_layout(size_bytes);
-    let arena_owner = owner.filter(|owner| owner.arena.has_room(layout.size()));
-    let block = run_allocation(owner, size_bytes, arena_owner.is_some(), is_too_deep, || {
-        match arena_owner {
-            Some(owner) => owner.arena.allocate_block(layout.size(), &owner.memory),
-            // SAFETY: the layout is not empty.
-            None => allocate_globally(owner, size_bytes, || unsafe { alloc::alloc(layout) }),
+    let is_in_arena = owner.is_some_and(|owner| owner.arena.has_room(layout.size()));
+    let block = run_allocation(owner, size_bytes, is_in_arena, is_too_deep, || match owner {
+        Some(owner) if is_in_arena => owner.arena.allocate_block(layout.size(), &owner.memory),
+        Some(owner) => {
+            allocate_globally(owner, size_bytes, |blocks| blocks.allocate_block(layout.size()))
         }
+        // SAFETY: the layout is not empty.
+        None => Ok(unsafe { alloc::alloc(layout) }),
     });
     if let Some(owner) = owner.filter(|_| !block.is_null()) {
         owner.block_count.update(|count| count + 1);
-        if arena_owner.is_none() {
-            owner.global_blocks.borrow_mut().insert(block);
-        }
     }
     block
 }
@@ -138,15 +136,14 @@ unsafe extern "C" fn free_block(block: *mut c_void) {
     unsafe {
         let (start, size_bytes, owner, is_in_arena) = read_header(block);
         owner.inspect(|owner| owner.block_count.update(|count| count - 1));
-        match owner.filter(|_| is_in_arena) {
-            Some(owner) => owner.arena.free_block(start, get_layout(size_bytes).size()),
-            None => {
-                if let Some(owner) = owner {
-                    owner.memory.refund_bytes(size_bytes);
-                    owner.global_blocks.borrow_mut().remove(&block);
-                }
-                alloc::dealloc(start, get_layout(size_bytes));
+        let layout = get_layout(size_bytes);
+        match owner {
+            Some(owner) if is_in_arena => owner.arena.free_block(start, layout.size()),
+            Some(owner) => {
+                owner.memory.refund_bytes(size_bytes);
+                owner.global_blocks.free_block(start, layout.size());
             }
+            None => alloc::dealloc(start, layout),
         }
     }
 }
@@ -155,9 +152,9 @@ unsafe extern "C" fn free_block(block: *mut c_void) {
 ///
 /// SQLite must never again access a block of `owner`.
 pub(crate) unsafe fn free_all_blocks(owner: &Context) {
-    for block in owner.global_blocks.take() {
-        // SAFETY: the set has only live blocks.
-        unsafe { free_block(block) };
+    while let Some(start) = owner.global_blocks.get_first_block() {
+        // SAFETY: the list has only live blocks, and each begins with its header.
+        unsafe { free_block(start.cast::<Header>().add(1).cast()) };
     }
     // The arena frees the others when it is dropped.
     owner.block_count.set(0);
@@ -178,15 +175,15 @@ unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_voi
             }
             return new_block;
         }
-        let resize =
-            || alloc::realloc(start, get_layout(previous_bytes), get_layout(size_bytes).size());
-        let allocate = || allocate_globally(owner, size_bytes - common_bytes, resize);
-        let new_block = run_allocation(owner, size_bytes, false, is_too_deep, allocate);
+        let (layout, total_bytes) = (get_layout(previous_bytes), get_layout(size_bytes).size());
+        let new_block = run_allocation(owner, size_bytes, false, is_too_deep, || match owner {
+            Some(owner) => allocate_globally(owner, size_bytes - common_bytes, |blocks| {
+                blocks.resize_block(start, layout.size(), total_bytes)
+            }),
+            None => Ok(alloc::realloc(start, layout, total_bytes)),
+        });
         if let Some(owner) = owner.filter(|_| !new_block.is_null()) {
             owner.memory.refund_bytes(previous_bytes - common_bytes);
-            let mut blocks = owner.global_blocks.borrow_mut();
-            blocks.remove(&block);
-            blocks.insert(new_block);
         }
         new_block
     }

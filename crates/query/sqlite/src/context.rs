@@ -2,14 +2,12 @@
 
 use std::{
     cell::{Cell, RefCell},
-    ffi::c_void,
     ptr::NonNull,
     sync::Arc,
 };
 
 use pagefork_types::TenantId;
 use rusqlite::ffi::sqlite3_file;
-use rustc_hash::FxHashSet;
 
 use crate::{
     SqlError,
@@ -17,6 +15,7 @@ use crate::{
     authorizer_state::AuthorizerState,
     coroutine::{CallOwner, get_active_user_data},
     database_file::DatabaseFile,
+    global_blocks::GlobalBlocks,
     memory::MemoryAccount,
     spill_file::ScratchSpace,
 };
@@ -32,7 +31,7 @@ pub(crate) struct Context {
     /// The heap blocks that SQLite holds for the connection.
     pub block_count: Cell<usize>,
     /// Those of them that are outside the arena.
-    pub global_blocks: RefCell<FxHashSet<*mut c_void>>,
+    pub global_blocks: GlobalBlocks,
     pub open_files: RefCell<Vec<*mut sqlite3_file>>,
     /// The first error of a callback since the statement began. SQLite sees only a result code, and
     /// ignores some of those.
@@ -72,7 +71,7 @@ impl ContextPointer {
             memory: scratch_space.memory_budget.create_account(tenant_id),
             arena: Arena::new(),
             block_count: Cell::new(0),
-            global_blocks: RefCell::default(),
+            global_blocks: GlobalBlocks::default(),
             open_files: RefCell::default(),
             error: RefCell::new(None),
         }))))

@@ -26,6 +26,7 @@ mod file_session;
 mod full_text_indexes;
 mod full_text_writes;
 mod functions;
+mod global_blocks;
 mod import_writer;
 mod index_allowlist;
 mod index_repair;

@@ -11,6 +11,8 @@ use crate::{
 };
 
 const MAX_MEMORY_BYTES: u64 = 1 << 20;
+/// Holds the journal of a typical transaction, which SQLite writes in about ten parts.
+const INITIAL_CAPACITY_BYTES: usize = 16 << 10;
 
 pub(crate) struct TemporaryFile {
     space: Arc<ScratchSpace>,
@@ -53,6 +55,9 @@ impl TemporaryFile {
             file.write_all_at(bytes, offset)?;
         } else {
             charge_buffer(&mut self.memory_permit, end as usize)?;
+            if self.memory.capacity() == 0 {
+                self.memory.reserve(INITIAL_CAPACITY_BYTES);
+            }
             self.memory.resize(self.size_bytes.max(end) as usize, 0);
             self.memory[offset as usize..end as usize].copy_from_slice(bytes);
         }
