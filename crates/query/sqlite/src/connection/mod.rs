@@ -49,13 +49,21 @@ impl DatabaseHandle {
     }
 }
 
+#[derive(Clone, Copy)]
+enum SchemaChange {
+    Applied,
+    /// The parsed schema can keep a change that was undone, such as a column whose CHECK has failed.
+    PossiblyUndone,
+}
+
 pub(crate) struct Connection {
     database: DatabaseHandle,
     context: ContextPointer,
     pub statements: StatementCache,
     /// The tag of the parsed schema, or `None` if that schema must not be used again.
     pub engine_tag: Option<u64>,
-    pub has_run_schema_change: bool,
+    /// Of the open transaction, during which `engine_tag` must stay.
+    schema_change: Option<SchemaChange>,
     /// Since the last check for virtual tables, which only a compilation connects.
     compilation_count: usize,
     /// Whether SQLite's page count is above zero, if that is known.
@@ -103,7 +111,7 @@ impl Connection {
             statements: StatementCache::new(),
             engine_tag: get_shareable_tag(&transaction),
             settings: PragmaSettings::default(),
-            has_run_schema_change: false,
+            schema_change: None,
             compilation_count: 0,
             has_page_count: Some(false),
             has_called_visitor: false,
@@ -310,20 +318,21 @@ impl Connection {
 
     /// Drops the snapshot, and keeps the parsed schema only if it is certainly that of a tag.
     pub fn end_transaction(&mut self) {
-        let has_run_schema_change = std::mem::take(&mut self.has_run_schema_change);
+        let schema_change = self.schema_change.take();
         if self.detect_virtual_table_statements() {
             self.engine_tag = None;
         }
         let context = self.get_context();
         let Some(transaction) = context.file.borrow_mut().transaction.take() else {
-            self.engine_tag.take_if(|_| has_run_schema_change);
+            self.engine_tag.take_if(|_| schema_change.is_some());
             return;
         };
         let engine_tag = get_shareable_tag(&transaction);
-        let matches_tag = match has_run_schema_change {
+        let matches_tag = match schema_change {
             // SQLite has applied the committed changes to its parsed schema.
-            true => self.engine_tag.is_some() && transaction.is_committed,
-            false => self.engine_tag == engine_tag,
+            Some(SchemaChange::Applied) => self.engine_tag.is_some() && transaction.is_committed,
+            Some(SchemaChange::PossiblyUndone) => false,
+            None => self.engine_tag == engine_tag,
         };
         let is_reusable = !context.authorizer.has_run_pragma.take()
             && !context.authorizer.may_change_schema.get();
@@ -332,7 +341,7 @@ impl Connection {
         let is_other_timeline =
             std::mem::replace(&mut self.timeline_id, timeline_id) != timeline_id;
         self.reuse_count = match is_other_timeline {
-            _ if has_run_schema_change => 0,
+            _ if schema_change.is_some() => 0,
             true => ESTABLISHED_TRANSACTION_COUNT,
             false => self.reuse_count.saturating_add(1),
         };
@@ -343,12 +352,12 @@ impl Connection {
         if matches!(kind, StatementKind::SchemaChange { .. }) {
             // SQLite does not recompile a statement that opens no table, such as one on a constant view.
             self.statements.clear();
-            self.has_run_schema_change = true;
+            self.schema_change.get_or_insert(SchemaChange::Applied);
         }
-        // The parsed schema can keep a change that was undone, such as a column whose CHECK has failed.
-        if self.has_run_schema_change && (has_failed || kind == StatementKind::RollbackToSavepoint)
+        if self.schema_change.is_some()
+            && (has_failed || kind == StatementKind::RollbackToSavepoint)
         {
-            self.engine_tag = None;
+            self.schema_change = Some(SchemaChange::PossiblyUndone);
         }
     }
 
