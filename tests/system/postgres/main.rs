@@ -11,6 +11,7 @@ mod commands;
 mod cut_link;
 mod database_copies;
 mod directories;
+mod dumps;
 mod extensions;
 mod failover;
 mod fixture;
@@ -97,6 +98,7 @@ fn main() -> ExitCode {
         branches::explain_missing_installation: [15],
         clients::run_stock_tools: [15, 18],
         clients::run_psycopg: [15, 18],
+        clients::run_neon_driver: [15],
         clients::run_django: [15, 18],
         clients::cancel_through_any_node: [15, 18],
         clients::cancel_after_many_wrong_keys: [15],
@@ -131,6 +133,8 @@ fn main() -> ExitCode {
         database_copies::keep_file_copies_in_repeated_recoveries: [15, 18],
         database_copies::disconnect_from_the_template_during_a_slow_checkpoint: [15, 18],
         directories::list_all_files_beside_other_scans: [15],
+        dumps::import_roles_and_a_created_database: [15, 18],
+        dumps::list_every_obstacle: [18],
         extensions::install_and_use_the_default_extensions: [15, 18],
         extensions::gain_no_privilege_from_a_script: [15],
         failover::keep_commits_of_killed_owner: [15, 18],

@@ -7,6 +7,7 @@
 //! - A statement that the client sent inside a transaction never runs outside it because of a
 //!   failure of this system.
 
+mod activity;
 mod baton;
 mod client_kind;
 mod connection_table;
@@ -30,7 +31,9 @@ mod websocket;
 
 use std::sync::Arc;
 
+pub use activity::{Activity, ListActivity, SessionPhase, SessionReport, TerminateSession};
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
+pub use limits::MAX_REQUEST_BYTES;
 use pagefork_auth::{Authenticator, TokenLease};
 use pagefork_membership::{Cluster, Homes};
 use pagefork_protocol::tenant::Position;
@@ -43,6 +46,7 @@ use prometheus_client::metrics::counter::Counter;
 pub use session_url::PublicOrigin;
 use tokio::time::{self, Duration};
 use tokio_util::task::TaskTracker;
+pub use websocket::transport::{InputAccount, WebSocket, accept_handshake, open_web_socket};
 
 use crate::{
     baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
@@ -53,6 +57,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct HranaConfig {
     pub engine: SqliteEngine,
+    pub activity: Arc<Activity>,
     pub authenticator: Authenticator,
     pub cluster: Cluster,
     pub homes: Arc<Homes>,
@@ -69,6 +74,7 @@ pub struct HranaConfig {
 }
 
 struct Service {
+    activity: Arc<Activity>,
     engine: SqliteEngine,
     authenticator: Authenticator,
     cluster: Cluster,
@@ -105,6 +111,11 @@ impl Service {
 pub struct HranaService(Arc<Service>);
 
 impl HranaService {
+    /// Returns the limit of the memory for requests and responses.
+    pub fn get_memory_limiter(&self) -> Arc<Limiter> {
+        self.0.memory_limiter.clone()
+    }
+
     pub fn serves_path(path: &str) -> bool {
         path.starts_with("/db/")
     }
@@ -121,6 +132,7 @@ impl HranaService {
 /// Tokio runtime.
 pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> HranaService {
     let HranaConfig {
+        activity,
         engine,
         authenticator,
         cluster,
@@ -133,6 +145,7 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         work_tracker,
     } = config;
     let service = Arc::new(Service {
+        activity,
         engine,
         authenticator,
         cluster,

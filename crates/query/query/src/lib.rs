@@ -6,6 +6,7 @@ mod console;
 mod limited_input;
 mod local_connector;
 mod node_load;
+mod postgres_http;
 mod postgres_tunnel;
 mod readiness;
 mod request_routing;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use axum::http::Uri;
 use pagefork_auth::{Authenticator, PublicCertificate};
-use pagefork_hrana::{HranaConfig, PublicOrigin, create_hrana_service};
+use pagefork_hrana::{Activity, HranaConfig, PublicOrigin, create_hrana_service};
 use pagefork_membership::{Homes, NodeContext};
 use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
@@ -145,6 +146,7 @@ pub async fn start_query_node(
     let help = "SQLite requests that this node forwarded to their branch's home";
     registry.register("pagefork_requests_forwarded_to_home", help, home_requests.clone());
     let hrana_config = HranaConfig {
+        activity: Activity::new(&mut registry, router),
         homes: homes.clone(),
         home_requests,
         engine: engine.clone(),
@@ -188,13 +190,19 @@ pub async fn start_query_node(
         readiness,
     };
     let routes = rest::create_router(Arc::new(state));
+    let postgres_routes = postgres_tunnel::PostgresRoutes {
+        postgres: postgres.clone(),
+        memory_limiter: hrana.get_memory_limiter(),
+    };
     diff_runner.connector.get_or_init(|| LocalConnector {
         runtime: tokio::runtime::Handle::current(),
         router: routes.clone(),
         hrana,
         postgres: postgres.clone(),
     });
-    let routes = routes.merge(postgres_tunnel::create_router(postgres.clone()));
+    let routes = routes
+        .merge(postgres_tunnel::create_router(postgres_routes.clone()))
+        .merge(postgres_http::create_router(postgres_routes));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
     Ok(QueryNode { cluster, homes, shutdown, postgres })
 }
