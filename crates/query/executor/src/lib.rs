@@ -36,7 +36,7 @@ use self::{
     time_slice::run_slice,
 };
 
-/// A task whose polls have taken this long moves to the background when its slice expires. A typical migration
+/// A task that has used this much CPU time moves to the background when its slice expires. A typical migration
 /// stays below it, because background threads get little time on a saturated node.
 const MAX_FOREGROUND_DURATION: Duration = Duration::from_millis(10);
 
@@ -96,6 +96,7 @@ async fn run_slices<F: Future>(
     let mut task = pin!(task);
     let mut account = CpuAccount { quota, uncharged_time: Duration::ZERO };
     let (mut total_duration, mut needs_background) = (Duration::ZERO, false);
+    let mut has_used_slice = false;
     loop {
         if account.uncharged_time >= FOREGROUND.slice {
             let (micros, priority) = (account.take_micros(), owner.get_priority());
@@ -105,9 +106,11 @@ async fn run_slices<F: Future>(
         if is_in_background {
             thread_kind = ThreadKind::Background;
         }
-        // A background thread is often preempted, so its wall time would overcharge the tenant.
+        // Wall time includes preemption, which is frequent in the background and on a saturated node. CPU time
+        // costs a system call, so a short task does without it.
         let read_cpu_time = || ThreadId::get_current().read_cpu_time();
-        let (start, start_cpu_time) = (Instant::now(), is_in_background.then(read_cpu_time));
+        let (start, start_cpu_time) =
+            (Instant::now(), (is_in_background || has_used_slice).then(read_cpu_time));
         let deadline = start + if is_in_background { BACKGROUND.slice } else { FOREGROUND.slice };
         let slice = poll_fn(|context| {
             Poll::Ready(run_slice(deadline, thread_kind, || task.as_mut().poll(context)))
@@ -116,7 +119,9 @@ async fn run_slices<F: Future>(
         let duration =
             start_cpu_time.map_or_else(|| start.elapsed(), |time| read_cpu_time() - time);
         account.uncharged_time += duration;
-        total_duration += duration;
+        total_duration +=
+            if start_cpu_time.is_some() { duration } else { duration.min(FOREGROUND.slice) };
+        has_used_slice |= slice.has_yielded;
         if let Poll::Ready(output) = slice.output {
             return output;
         }

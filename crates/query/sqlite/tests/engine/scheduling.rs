@@ -179,6 +179,20 @@ async fn spin_until_background() {
     }
 }
 
+/// A sleeping thread stands in for one that the kernel has preempted.
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_a_preempted_task_in_the_foreground() {
+    let store = TestStore::start().await;
+    let task = async {
+        for _ in 0..4 {
+            std::thread::sleep(std::time::Duration::from_millis(15));
+            yield_after_slice().await;
+        }
+        get_thread_name()
+    };
+    assert_eq!(run_task(store.create_engine(|_| {}), 1, task).await, "sql");
+}
+
 fn get_nice_value() -> i32 {
     rustix::process::getpriority_process(None).unwrap()
 }
