@@ -78,6 +78,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Isolating tenants on a query node](decisions/sql-isolation.md)
 - [Where SQL runs on a query node](decisions/sql-threads.md)
 - [Running SQL on the thread that read the request](decisions/query-event-loops.md)
+- [The CPU budget of a query node](decisions/query-cpu-budget.md)
 - [Deleted rows in a branch's bytes](decisions/sqlite-deleted-rows.md)
 - [Where a session differed from a SQLite connection](decisions/sqlite-equivalence.md)
 - [The loadable SQLite extension](decisions/sqlite-extension.md)

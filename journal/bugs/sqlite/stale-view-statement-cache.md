@@ -10,4 +10,4 @@ only in a statement that opens a table.
 **Test.** `discard_statements_on_a_redefined_view_without_tables` in `crates/query/sqlite/tests/engine/pooling.rs`, which failed without the fix.
 
 **Cost.** The first transaction after a schema change opens a connection and parses the schema. A script of many autocommit schema
-changes does so for each.
+changes does so for each. The connection was [later pooled again](../../decisions/query-cpu-budget.md#what-was-kept), without its older statements.
