@@ -24,6 +24,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     process::abort_on_panic();
     if options.role == NodeRole::Query {
         options.tls.check_listen_address(&options.http_listen).await?;
+        if std::env::var_os("PF_HUGE").is_some() { crate::huge_code::remap_code()?; }
     }
     if matches!(options.role, NodeRole::Log | NodeRole::Storage) {
         memory::disable_huge_pages()?;

@@ -129,6 +129,7 @@ impl NodeOptions {
     pub fn get_runtime_thread_count(&self) -> NonZeroUsize {
         const WORKERS_PER_RUNTIME_THREAD: NonZeroUsize = NonZeroUsize::new(3).unwrap();
         match self.role {
+            NodeRole::Query if std::env::var_os("PF_RT").is_some() => std::env::var("PF_RT").unwrap().parse().unwrap(),
             NodeRole::Query => self.get_worker_thread_count().div_ceil(WORKERS_PER_RUNTIME_THREAD),
             _ => self.get_worker_thread_count(),
         }
