@@ -46,6 +46,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Erasing purged tenants from the log nodes](decisions/log-erasure.md)
 - [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
 - [Admission in an overload](decisions/overload-admission.md)
+- [Group commit](decisions/group-commit.md)
 - [Home nodes](decisions/home-nodes.md)
 - [The query node's page cache](decisions/page-cache.md)
 - [The page file system and its mount](decisions/page-file-system.md)
@@ -57,6 +58,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Atomic PostgreSQL imports that keep a dump's meaning](decisions/postgres-import.md)
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)
 - [Passwords of PostgreSQL roles](decisions/postgres-role-logins.md)
+- [PostgreSQL extensions](decisions/postgres-extensions.md)
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)

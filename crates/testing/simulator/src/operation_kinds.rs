@@ -8,30 +8,34 @@ pub enum Operation {
     Commit,
     CommitRepeatedly,
     CommitOnHeldSnapshot,
+    CommitInGroups,
     Fork,
     ForkChain,
     UpdateBranch,
     ResetBranch,
     DeleteBranch,
     RestoreBranch,
+    ChangeTokens,
     ChangeTenant,
     ReplaceClient,
 }
 
 /// The relative frequencies of the operations, before each scenario scales them.
-pub const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
+pub const OPERATION_WEIGHTS: [(Operation, u32); 16] = [
     (Operation::Read, 300),
     (Operation::HoldSnapshot, 10),
     (Operation::ReadHeldSnapshot, 40),
     (Operation::Commit, 250),
     (Operation::CommitRepeatedly, 10),
     (Operation::CommitOnHeldSnapshot, 5),
+    (Operation::CommitInGroups, 20),
     (Operation::Fork, 80),
     (Operation::ForkChain, 2),
     (Operation::UpdateBranch, 15),
     (Operation::ResetBranch, 20),
     (Operation::DeleteBranch, 40),
     (Operation::RestoreBranch, 20),
+    (Operation::ChangeTokens, 10),
     (Operation::ChangeTenant, 2),
     (Operation::ReplaceClient, 3),
 ];
