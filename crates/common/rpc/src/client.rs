@@ -100,7 +100,7 @@ impl RpcClient {
     /// Like [`Self::create_separate_client`], for many small requests. While several are outstanding on a
     /// connection, its next ones wait for up to a millisecond, and then leave in one write.
     pub fn create_paced_client(&self) -> Self {
-        Self { is_paced: true, ..self.create_separate_client() }
+        Self { is_paced: true, runtime: Some(Handle::current()), ..self.create_separate_client() }
     }
 
     /// Like [`Self::create_separate_client`], and closes a connection that is unused for one to two times
@@ -191,7 +191,7 @@ impl RpcClient {
         let pending_request = PendingRequest { connection, request_id, receiver };
         let frames = &pending_request.connection.frames;
         frames.push_frame(request_id, R::METHOD, request)?;
-        if !self.is_paced || pending_count < MIN_PACED_REQUEST_COUNT {
+        if !self.is_paced || pending_count < MIN_PACED_REQUEST_COUNT - pagefork_types::get_setting(5) as usize {
             frames.request_flush();
         }
         Ok(pending_request)

@@ -44,7 +44,7 @@ pub async fn absorb_self_wakes<F: Future>(future: F) -> F::Output {
     let (mut future, waker) = (pin!(future), Waker::from(state.clone()));
     poll_fn(|context| {
         state.task_waker.register(context.waker());
-        for _ in 0..MAX_POLL_COUNT {
+        for _ in 0..MAX_POLL_COUNT - pagefork_types::get_setting(6) as usize {
             state.flags.swap(IS_POLLING, Ordering::AcqRel);
             let poll = future.as_mut().poll(&mut Context::from_waker(&waker));
             if state.flags.swap(0, Ordering::AcqRel) & IS_WOKEN == 0 || poll.is_ready() {

@@ -27,3 +27,9 @@ pub use page_batch::{
 };
 pub use request_scope::{RequestScope, is_polling_request};
 pub use timestamp::Timestamp;
+
+pub static SETTINGS: [std::sync::atomic::AtomicU64; 8] = [const { std::sync::atomic::AtomicU64::new(0) }; 8];
+pub fn get_setting(index: usize) -> u64 { SETTINGS[index].load(std::sync::atomic::Ordering::Relaxed) }
+pub fn sleep_for_setting(index: usize) {
+    if get_setting(index) > 0 { std::thread::sleep(std::time::Duration::from_micros(get_setting(index))); }
+}

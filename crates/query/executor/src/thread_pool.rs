@@ -101,7 +101,7 @@ impl ThreadPool {
         let (tenant_id, priority) = (task.metadata().tenant_id, task.metadata().get_priority());
         let mut state = self.state.lock();
         state.tasks.push_item(tenant_id, priority, 0, task).expect("the queue has no limit");
-        if state.tasks.get_item_count() > state.awake_count * self.config.max_queue_length
+        if state.tasks.get_item_count() > state.awake_count * (self.config.max_queue_length + pagefork_types::get_setting(3) as usize)
             && let Some(index) = state.wake_worker()
         {
             drop(state);
@@ -166,8 +166,14 @@ impl ThreadPool {
         let mut state = self.state.lock();
         state.workers[index].thread_id = Some(thread_id);
         let mut start_time = Instant::now();
+        let mut has_slept = false;
         while !(state.is_closed && state.tasks.is_empty()) {
             let Some(task) = state.tasks.pop_item() else {
+                if !std::mem::replace(&mut has_slept, true) && pagefork_types::get_setting(2) > 0 {
+                    MutexGuard::unlocked(&mut state, || pagefork_types::sleep_for_setting(2));
+                    start_time = Instant::now();
+                    continue;
+                }
                 state.awake_count -= 1;
                 state.idle_indexes.push(index);
                 state.workers[index].is_idle = true;
@@ -177,6 +183,7 @@ impl ThreadPool {
                 start_time = Instant::now();
                 continue;
             };
+            has_slept = false;
             let tenant_id = task.metadata().tenant_id;
             state.workers[index].poll = Some(RunningPoll { tenant_id, start_time, cpu_time: None });
             let end_time = MutexGuard::unlocked(&mut state, || {

@@ -128,6 +128,13 @@ impl HttpServer {
     ) {
         // Builds each handler's service once instead of once per request.
         let router = router.with_state(());
+        let loop_count: usize = std::env::var("PF_LOOPS").map_or(0, |it| it.parse().unwrap());
+        let mut loops = Vec::from_iter((0..loop_count).map(|_| {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(1).thread_name("http").on_thread_park(|| pagefork_types::sleep_for_setting(1));
+            Box::leak(Box::new(builder.enable_all().build().unwrap())).handle().clone()
+        }));
+        if loops.is_empty() { loops.push(tokio::runtime::Handle::current()); }
         loop {
             let (stream, peer_address) = tokio::select! {
                 biased;
@@ -139,7 +146,9 @@ impl HttpServer {
             let slot = self.connections.add_connection();
             let (server, tls_acceptor, router, task_slot) =
                 (self.clone(), tls_acceptor.clone(), router.clone(), slot.clone());
-            let connection = AbortOnDropHandle::new(tokio::spawn(async move {
+            loops.rotate_left(1);
+            let connection = AbortOnDropHandle::new(loops[0].spawn(async move {
+                let stream = TcpStream::from_std(stream.into_std()?)?;
                 serve_connection(stream, tls_acceptor, &router, &server, &task_slot, stop_handles)
                     .await
             }));

@@ -24,6 +24,13 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     process::abort_on_panic();
     if options.role == NodeRole::Query {
         options.tls.check_listen_address(&options.http_listen).await?;
+        std::thread::spawn(|| loop {
+            let text = std::fs::read_to_string("/tmp/experiment-settings").unwrap_or_default();
+            for (setting, value) in pagefork_types::SETTINGS.iter().zip(text.split_whitespace()) {
+                setting.store(value.parse().unwrap(), std::sync::atomic::Ordering::Relaxed);
+            }
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        });
         if std::env::var_os("PF_HUGE").is_some() { crate::huge_code::remap_code()?; }
     }
     if matches!(options.role, NodeRole::Log | NodeRole::Storage) {

@@ -48,6 +48,7 @@ pub fn create_runtime(worker_thread_count: Option<NonZeroUsize>) -> Result<Runti
     if let Some(count) = worker_thread_count {
         builder.worker_threads(count.get());
     }
+    builder.on_thread_park(|| pagefork_types::sleep_for_setting(0));
     builder.enable_all().build().context("cannot start the runtime")
 }
 

@@ -100,7 +100,7 @@ impl Client {
         let (partition_id, view) = (tenant_id.get_partition_id(), self.0.views.get_view(tenant_id));
         let (sender, receiver) = oneshot::channel();
         let start_sender = || {
-            tokio::spawn(self.clone().send_batches(partition_id));
+            self.0.runtime.spawn(self.clone().send_batches(partition_id));
             Vec::new()
         };
         let lookup = (request, Waiter { view: view.clone(), _lock: lock, sender });
@@ -140,7 +140,7 @@ impl Client {
                 tokio::spawn(batch);
             } else if self.count_pending_appends(partition_id) >= MIN_BUSY_APPEND_COUNT {
                 // The timer rounds this up to its next tick.
-                time::sleep_until(start + Duration::from_nanos(1)).await;
+                time::sleep_until(start + Duration::from_nanos(1 + 1000 * pagefork_types::get_setting(4))).await;
             }
         }
     }
