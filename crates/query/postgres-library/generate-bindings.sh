@@ -14,7 +14,7 @@ headers=(
   miscadmin parser/analyze postmaster/bgwriter storage/bufmgr storage/ipc storage/large_object
   storage/md storage/procsignal tcop/pquery tcop/utility utils/fmgroids utils/fmgrprotos utils/guc
   utils/lsyscache utils/memutils utils/plancache utils/relfilenodemap utils/relfilenumbermap
-  utils/timestamp
+  utils/timestamp catalog/catversion catalog/pg_control postmaster/postmaster storage/pg_shmem
   commands/extension
   access/genam access/sysattr catalog/pg_authid executor/spi libpq/crypt storage/lmgr utils/acl
   utils/builtins catalog/pg_namespace catalog/pg_statistic utils/selfuncs utils/syscache

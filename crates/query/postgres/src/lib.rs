@@ -40,6 +40,7 @@ mod token_lease;
 mod user_name;
 mod verifier_publication;
 mod wire;
+mod zygotes;
 
 use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 

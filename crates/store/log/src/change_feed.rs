@@ -24,7 +24,7 @@ pub(crate) enum EventFilter {
         first_lsn: Lsn,
         last_lsn: Lsn,
     },
-    /// See `OpenHeads::feed_reader_id`.
+    /// See `BatchReads::omits_sent_events`.
     UnsentToReader(u64),
 }
 
