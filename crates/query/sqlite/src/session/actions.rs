@@ -136,7 +136,7 @@ impl Session {
             {
                 result = result.and(Box::pin(connection.restore_key_deferral(runner)).await);
             }
-            let has_conflict = self.finish_statement(runner, kind).await;
+            let has_conflict = self.finish_statement(runner, kind, result.is_err()).await;
             self.publish_lock(self.has_lock());
             let can_retry = matches!(self.speculation, SpeculationState::Inactive)
                 && is_first_access
