@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Returns a session on a new fork of `main`, and that fork's postmaster.
-async fn start_fork(fixture: &Fixture, name: &str) -> (Client, Pid) {
+pub async fn start_fork(fixture: &Fixture, name: &str) -> (Client, Pid) {
     let list_postmasters = || {
         let is_postmaster = |&pid: &Pid| read_status_field(pid, "Name:").unwrap() == "postgres";
         Vec::from_iter(fixture.list_sandboxes().into_iter().filter(is_postmaster))

@@ -37,7 +37,7 @@ impl Session {
         &mut self,
         needs_validation: bool,
         takes_lock: bool,
-    ) -> SqlResult<Option<Transaction>> {
+    ) -> SqlResult<Option<Box<Transaction>>> {
         let current_info = self
             .connection
             .as_ref()
@@ -107,7 +107,7 @@ impl Session {
     pub(super) async fn attach_connection(
         &mut self,
         runner: &mut Runner<'_>,
-        transaction: Option<Transaction>,
+        transaction: Option<Box<Transaction>>,
         kind: StatementKind,
         is_description: bool,
     ) -> SqlResult<()> {
@@ -162,13 +162,10 @@ impl Session {
         &mut self,
         runner: &mut Runner<'_>,
         kind: StatementKind,
+        has_failed: bool,
     ) -> bool {
         let Some(connection) = &mut self.connection else { return false };
-        if matches!(kind, StatementKind::SchemaChange { .. }) {
-            // SQLite does not recompile a statement that opens no table, such as one on a constant view.
-            connection.statements.clear();
-            connection.has_run_schema_change = true;
-        }
+        connection.track_schema_change(kind, has_failed);
         let is_writing = connection.get_transaction_state() == ffi::SQLITE_TXN_WRITE;
         let has_called_visitor = connection.has_called_visitor;
         let mut has_conflict = false;

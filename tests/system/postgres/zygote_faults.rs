@@ -1,0 +1,60 @@
+//! Starts forks while their zygotes fail.
+
+use std::{fs, time::Duration};
+
+use futures_util::future::join_all;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::fixture::*;
+
+/// A clone has its zygote's name until it gets a volume. It is process 1 of its namespace.
+fn is_clone(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    status.lines().any(|line| line.starts_with("NSpid:") && line.ends_with("\t1"))
+}
+
+pub async fn start_forks_while_zygotes_are_killed_and_paused(major_version: u8) -> TestResult {
+    let fixture = &Fixture::start(major_version).await?;
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, "CREATE TABLE items (branch text, id uuid UNIQUE DEFAULT gen_random_uuid())")
+        .await;
+    let fork_chain = async |chain_index| {
+        let (mut parent, mut expected_names, mut ids) = ("main".to_owned(), Vec::new(), Vec::new());
+        for depth in 0..8 {
+            let name = format!("fork-{chain_index}-{depth}");
+            fixture.fork_branch(&parent, &name, None).await;
+            let session = fixture.connect(0, &name).await;
+            run_query(&session, "BEGIN; INSERT INTO items VALUES ('aborted'); ROLLBACK").await;
+            let sql = format!(
+                "SET synchronous_commit = off; CREATE TEMPORARY TABLE local AS SELECT 1; NOTIFY channel;
+                INSERT INTO items VALUES ('{name}') RETURNING id"
+            );
+            ids.push(run_query(&session, &sql).await);
+            expected_names.push(name.clone());
+            let names =
+                run_query(&session, "SELECT string_agg(branch, ',' ORDER BY branch) FROM items")
+                    .await;
+            assert_eq!(names, expected_names.join(","));
+            parent = name;
+        }
+        ids
+    };
+    let inject_faults = async {
+        for signal in [Signal::KILL, Signal::STOP, Signal::CONT, Signal::STOP].iter().cycle() {
+            tokio::time::sleep(Duration::from_millis(137)).await;
+            fixture
+                .list_zygotes()
+                .into_iter()
+                .filter(|&pid| !is_clone(pid))
+                .for_each(|pid| _ = kill_process(pid, *signal));
+        }
+    };
+    let mut ids = tokio::select! {
+        ids = join_all((0..4).map(fork_chain)) => ids.concat(),
+        () = inject_faults => unreachable!(),
+    };
+    ids.sort();
+    ids.dedup();
+    assert_eq!(ids.len(), 32);
+    Ok(())
+}
