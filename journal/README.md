@@ -48,6 +48,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [When a PostgreSQL branch changes its owner](decisions/node-leases.md)
 - [Admission in an overload](decisions/overload-admission.md)
 - [Metrics, alerts and sessions](decisions/monitoring.md)
+- [Named admin tokens and audited reads](decisions/admin-tokens.md)
 - [Group commit](decisions/group-commit.md)
 - [Home nodes](decisions/home-nodes.md)
 - [The query node's page cache](decisions/page-cache.md)
@@ -56,6 +57,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Indexes on a machine with another libc or ICU](decisions/postgres-collations.md)
 - [Forks of a running PostgreSQL server](decisions/postgres-forks.md)
 - [What a PostgreSQL tenant costs before and between its statements](decisions/postgres-idle-costs.md)
+- [Fewer FUSE requests for PostgreSQL](decisions/postgres-data-path.md)
 - [A PostgreSQL import keeps the locale and the settings](decisions/postgres-import-locale-and-settings.md)
 - [Atomic PostgreSQL imports that keep a dump's meaning](decisions/postgres-import.md)
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)
@@ -80,6 +82,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Isolating tenants on a query node](decisions/sql-isolation.md)
 - [Where SQL runs on a query node](decisions/sql-threads.md)
 - [Running SQL on the thread that read the request](decisions/query-event-loops.md)
+- [The CPU budget of a query node](decisions/query-cpu-budget.md)
 - [Deleted rows in a branch's bytes](decisions/sqlite-deleted-rows.md)
 - [Where a session differed from a SQLite connection](decisions/sqlite-equivalence.md)
 - [The loadable SQLite extension](decisions/sqlite-extension.md)

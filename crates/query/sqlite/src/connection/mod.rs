@@ -1,8 +1,8 @@
 //! One SQLite connection and its prepared statements. It belongs to no branch: each transaction
 //! gives it a snapshot.
 //!
-//! Invariant: the parsed schema and the prepared statements outlive a transaction only if it has
-//! neither changed the schema, run a pragma, nor connected a virtual table that has statements. Only such a connection is pooled.
+//! Invariant: the parsed schema and the prepared statements outlive a transaction only if it has neither undone a
+//! schema change, run a pragma, nor connected a virtual table that has statements. Only such a connection is pooled.
 
 mod cascading_drop;
 mod execution;
@@ -25,6 +25,7 @@ use crate::{
     pragma::{PragmaSettings, get_default_value},
     sandbox::{configure_option, install_sandbox},
     spill_file::ScratchSpace,
+    sql_text::StatementKind,
     vfs::{DATABASE_NAME, VFS_NAME, close_file},
 };
 
@@ -48,13 +49,21 @@ impl DatabaseHandle {
     }
 }
 
+#[derive(Clone, Copy)]
+enum SchemaChange {
+    Applied,
+    /// The parsed schema can keep a change that was undone, such as a column whose CHECK has failed.
+    PossiblyUndone,
+}
+
 pub(crate) struct Connection {
     database: DatabaseHandle,
     context: ContextPointer,
     pub statements: StatementCache,
     /// The tag of the parsed schema, or `None` if that schema must not be used again.
     pub engine_tag: Option<u64>,
-    pub has_run_schema_change: bool,
+    /// Of the open transaction, during which `engine_tag` must stay.
+    schema_change: Option<SchemaChange>,
     /// Since the last check for virtual tables, which only a compilation connects.
     compilation_count: usize,
     /// Whether SQLite's page count is above zero, if that is known.
@@ -93,7 +102,7 @@ impl Connection {
     pub async fn open(
         scratch_space: &Arc<ScratchSpace>,
         runner: &mut Runner<'_>,
-        transaction: Transaction,
+        transaction: Box<Transaction>,
         settings: &PragmaSettings,
     ) -> SqlResult<Box<Self>> {
         let mut connection = Box::new(Self {
@@ -102,7 +111,7 @@ impl Connection {
             statements: StatementCache::new(),
             engine_tag: get_shareable_tag(&transaction),
             settings: PragmaSettings::default(),
-            has_run_schema_change: false,
+            schema_change: None,
             compilation_count: 0,
             has_page_count: Some(false),
             has_called_visitor: false,
@@ -128,14 +137,14 @@ impl Connection {
 
     pub fn get_transaction(&self) -> Option<RefMut<'_, Transaction>> {
         let file = self.get_context().file.borrow_mut();
-        RefMut::filter_map(file, |file| file.transaction.as_mut()).ok()
+        RefMut::filter_map(file, |file| file.transaction.as_deref_mut()).ok()
     }
 
     /// Changes the snapshot. SQLite must not have read from the previous one in this transaction.
     pub async fn begin_transaction(
         &mut self,
         runner: &mut Runner<'_>,
-        transaction: Transaction,
+        transaction: Box<Transaction>,
     ) -> SqlResult<()> {
         let engine_tag = get_shareable_tag(&transaction);
         let has_new_schema = engine_tag.is_none() || self.engine_tag != engine_tag;
@@ -309,25 +318,47 @@ impl Connection {
 
     /// Drops the snapshot, and keeps the parsed schema only if it is certainly that of a tag.
     pub fn end_transaction(&mut self) {
-        if std::mem::take(&mut self.has_run_schema_change) || self.detect_virtual_table_statements()
-        {
+        let schema_change = self.schema_change.take();
+        if self.detect_virtual_table_statements() {
             self.engine_tag = None;
         }
         let context = self.get_context();
-        let Some(transaction) = context.file.borrow_mut().transaction.take() else { return };
-        if context.authorizer.has_run_pragma.take()
-            || context.authorizer.may_change_schema.get()
-            || self.engine_tag != get_shareable_tag(&transaction)
-        {
-            self.engine_tag = None;
-        }
+        let Some(transaction) = context.file.borrow_mut().transaction.take() else {
+            self.engine_tag.take_if(|_| schema_change.is_some());
+            return;
+        };
+        let engine_tag = get_shareable_tag(&transaction);
+        let matches_tag = match schema_change {
+            // SQLite has applied the committed changes to its parsed schema.
+            Some(SchemaChange::Applied) => self.engine_tag.is_some() && transaction.is_committed,
+            Some(SchemaChange::PossiblyUndone) => false,
+            None => self.engine_tag == engine_tag,
+        };
+        let is_reusable = !context.authorizer.has_run_pragma.take()
+            && !context.authorizer.may_change_schema.get();
+        self.engine_tag = engine_tag.filter(|_| matches_tag && is_reusable);
         let timeline_id = transaction.get_info().timeline.id;
         let is_other_timeline =
             std::mem::replace(&mut self.timeline_id, timeline_id) != timeline_id;
         self.reuse_count = match is_other_timeline {
+            _ if schema_change.is_some() => 0,
             true => ESTABLISHED_TRANSACTION_COUNT,
             false => self.reuse_count.saturating_add(1),
         };
+    }
+
+    /// Follows each of the tenant's statements.
+    pub fn track_schema_change(&mut self, kind: StatementKind, has_failed: bool) {
+        if matches!(kind, StatementKind::SchemaChange { .. }) {
+            // SQLite does not recompile a statement that opens no table, such as one on a constant view.
+            self.statements.clear();
+            self.schema_change.get_or_insert(SchemaChange::Applied);
+        }
+        if self.schema_change.is_some()
+            && (has_failed || kind == StatementKind::RollbackToSavepoint)
+        {
+            self.schema_change = Some(SchemaChange::PossiblyUndone);
+        }
     }
 
     /// A virtual table that caches anything of its branch reads it with statements of its own.
