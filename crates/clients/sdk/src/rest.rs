@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::Method;
-use pagefork_api::*;
+use pagefork_api::{MoveTenantRequest, *};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{ApiClient, RawResponse, Result, TopTenants};
@@ -55,6 +55,10 @@ impl ApiClient {
         request: &UndeleteTenantRequest,
     ) -> Result<Tenant> {
         self.send_json(Method::POST, &format_tenant_path(tenant, "/undelete"), request).await
+    }
+
+    pub async fn move_tenant(&self, tenant: &str, request: &MoveTenantRequest) -> Result<Tenant> {
+        self.send_json(Method::POST, &format_tenant_path(tenant, "/move"), request).await
     }
 
     pub async fn get_usage(&self, tenant: &str) -> Result<Usage> {

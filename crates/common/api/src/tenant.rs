@@ -69,6 +69,14 @@ pub struct UndeleteTenantRequest {
     pub id: Option<u64>,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveTenantRequest {
+    /// A partition of `GET /v1/cluster`. The default is the least loaded of the other partitions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partition_id: Option<u32>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tenant {
     /// Never reused.
@@ -79,6 +87,9 @@ pub struct Tenant {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub postgres_version: Option<u8>,
     pub page_size: u32,
+    /// The log partition that holds the tenant.
+    #[serde(default)]
+    pub partition_id: u32,
     pub retention_seconds: u64,
     pub default_ttl_seconds: Option<u64>,
     pub quota: Quota,

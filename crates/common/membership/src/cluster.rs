@@ -1,9 +1,6 @@
-use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicU64, Ordering},
 };
 
 use pagefork_protocol::{
@@ -12,7 +9,7 @@ use pagefork_protocol::{
     ticket::{IssueTicket, Ticketed},
 };
 use pagefork_rpc::{Attempts, Outcome, RpcClient};
-use pagefork_types::{Error, NodeId, PartitionId, Result, error};
+use pagefork_types::{Error, NodeId, PartitionId, Result, TenantId, TenantLocation, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::{sync::watch, task::AbortHandle};
@@ -33,7 +30,9 @@ pub(crate) struct ClusterState {
     pub rpc: RpcClient,
     pub route_searches: Arc<RouteSearches>,
     join_addresses: Vec<String>,
-    map: watch::Receiver<Arc<ClusterMap>>,
+    pub map: watch::Receiver<Arc<ClusterMap>>,
+    /// The locations from redirects that were later than the map's.
+    pub tenant_locations: Arc<RwLock<FxHashMap<TenantId, TenantLocation>>>,
     controller_route: Arc<LeaderRoute>,
     partition_routes: Arc<RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>>,
     pub stored_keys_version: Arc<AtomicU64>,
@@ -71,6 +70,7 @@ impl Cluster {
             rpc,
             join_addresses,
             map,
+            tenant_locations: Arc::default(),
             controller_route: Arc::default(),
             partition_routes: Arc::default(),
             stored_keys_version: Arc::default(),
@@ -87,6 +87,7 @@ impl Cluster {
             route_searches: self.0.route_searches.clone(),
             join_addresses: self.0.join_addresses.clone(),
             map: self.0.map.clone(),
+            tenant_locations: self.0.tenant_locations.clone(),
             controller_route: self.0.controller_route.clone(),
             partition_routes: self.0.partition_routes.clone(),
             stored_keys_version: self.0.stored_keys_version.clone(),
@@ -234,19 +235,9 @@ impl Cluster {
         partition_id: PartitionId,
         request: &R,
     ) -> Result<R::Response> {
-        self.wait_on_partition(partition_id, request, Duration::ZERO).await
-    }
-
-    /// Like [`Self::query_partition`], for a request that the leader may delay by `wait_duration`.
-    pub async fn wait_on_partition<R: Request>(
-        &self,
-        partition_id: PartitionId,
-        request: &R,
-        wait_duration: Duration,
-    ) -> Result<R::Response> {
-        let mut attempts = Attempts::new(wait_duration);
-        let outcome = self.call_partition(partition_id, request, &mut attempts).await;
-        outcome.into_read_result()
+        self.call_partition(partition_id, request, &mut Attempts::default())
+            .await
+            .into_read_result()
     }
 
     /// Sends `request` to the leader of a log partition until its outcome is definite or `attempts` times out.

@@ -11,8 +11,8 @@ use std::{
 
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::{
-    ClusterMap, ClusterMapV2, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeDescriptor,
-    NodeRole, NodeState, SendHeartbeat,
+    ClusterMap, ClusterMapV2, ClusterMapV3, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, MapUpdate,
+    NodeDescriptor, NodeRole, NodeState, SendHeartbeat,
 };
 use pagefork_rpc::RpcClient;
 use pagefork_types::{BootstrapId, ErrorCode, Result};
@@ -23,7 +23,8 @@ use crate::{
     peer_map::wait_for_newer_map,
 };
 
-const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 3 };
+const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 4 };
+const MAP_FORMAT_V3: MetadataFormat = MetadataFormat { version: 3, ..MAP_FORMAT };
 const MAP_FORMAT_V2: MetadataFormat = MetadataFormat { version: 2, ..MAP_FORMAT };
 const LEGACY_MAP_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..MAP_FORMAT };
 pub const MAP_FILE_NAME: &str = "cluster-map";
@@ -92,6 +93,9 @@ async fn read_cached_map(environment: &Environment, map_path: &Path) -> Option<C
             return Ok(Some(ClusterMap::from(map)));
         }
         if let Ok(Some(map)) = MAP_FORMAT_V2.read_file::<ClusterMapV2>(file_system, &path) {
+            return Ok(Some(map.into()));
+        }
+        if let Ok(Some(map)) = MAP_FORMAT_V3.read_file::<ClusterMapV3>(file_system, &path) {
             return Ok(Some(map.into()));
         }
         MAP_FORMAT.read_file(file_system, &path)

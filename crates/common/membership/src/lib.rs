@@ -14,6 +14,7 @@ mod query_routes;
 mod relay;
 mod route_search;
 mod segment_statuses;
+mod tenant_routing;
 mod token_keys;
 
 use std::path::PathBuf;
@@ -30,6 +31,7 @@ use pagefork_scheduler::Isolation;
 pub use query_routes::QueryRoutes;
 pub use relay::RelayListener;
 pub use segment_statuses::fetch_segment_statuses;
+pub use tenant_routing::Redirects;
 
 /// What a log, storage or query node starts from.
 ///

@@ -17,7 +17,10 @@ const REQUESTS_PER_NODE: u32 = 250;
 const MAX_LOAD_RATIO: f64 = 1.1;
 
 /// A function of the cluster map alone, so that all nodes agree.
-pub struct QueryRoutes(FxHashMap<PartitionId, PartitionRoute>);
+pub struct QueryRoutes {
+    routes: FxHashMap<PartitionId, PartitionRoute>,
+    map: ClusterMap,
+}
 
 struct PartitionRoute {
     node_ids: Vec<NodeId>,
@@ -52,12 +55,13 @@ impl QueryRoutes {
             };
             (partition.id, route)
         });
-        Self(routes.collect())
+        Self { routes: routes.collect(), map: map.clone() }
     }
 
     /// Returns the query nodes that should serve the tenant, best first.
     pub fn list_nodes(&self, tenant_id: TenantId) -> Vec<NodeId> {
-        let Some(route) = self.0.get(&tenant_id.get_partition_id()) else { return Vec::new() };
+        let partition_id = self.map.locate_tenant(tenant_id).partition_id;
+        let Some(route) = self.routes.get(&partition_id) else { return Vec::new() };
         let mut node_ids = route.node_ids.clone();
         node_ids.sort_by_key(|&node_id| hash_node(mix_bits(tenant_id.0), node_id));
         node_ids.truncate(route.tenant_node_count);

@@ -14,7 +14,7 @@ pub use self::{
     record_submission::{BeginRestore, SubmitRecord},
 };
 use crate::{
-    define_request,
+    define_request, define_tenant_request,
     retention::TimelineLink,
     tenant::{Engine, TenantSettings, TimelineAttributes},
 };
@@ -127,6 +127,7 @@ pub struct DescribePin {
     pub pin_id: PinId,
 }
 define_request!(250, DescribePin => PinDescription);
+define_tenant_request!(250, DescribePin => PinDescription);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinDescription {
@@ -156,6 +157,7 @@ pub struct ListPinnedTimelines {
     pub start_id: TimelineId,
 }
 define_request!(265, ListPinnedTimelines => PinnedTimelines);
+define_tenant_request!(265, ListPinnedTimelines => PinnedTimelines);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinnedTimelines {
@@ -201,6 +203,7 @@ pub struct IsTenantDeleted {
     pub tenant_id: TenantId,
 }
 define_request!(258, IsTenantDeleted => bool);
+define_tenant_request!(258, IsTenantDeleted => bool);
 
 impl TenantDescription {
     /// See [`TenantVersion::fingerprint`].

@@ -56,7 +56,8 @@ pub struct BatchResponse {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadResults {
     pub lookups: Vec<SnapshotResponse>,
-    pub claims: Vec<bool>,
+    /// The only error is `TenantMoved`.
+    pub claims: Vec<Result<bool>>,
     /// `None` if a record of the batch was committed. Its entry follows every change that was acknowledged
     /// before the batch arrived, and the reads have seen that entry.
     pub confirmation: Option<Confirmation>,

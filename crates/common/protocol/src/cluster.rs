@@ -1,8 +1,14 @@
 //! Membership: requests to the controller leader, and the map that it publishes.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use pagefork_types::{BootstrapId, CellId, NodeId, PartitionId, Result, ensure};
+use pagefork_types::{
+    BootstrapId, CellId, NodeId, PartitionId, Result, TenantId, TenantLocation, ensure,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{define_request, keys::TokenKeys};
@@ -115,6 +121,29 @@ pub struct ClusterMap {
     pub unfounded_partition_ids: BTreeSet<PartitionId>,
     /// The storage and query nodes that have stored an `Upgraded` bootstrap ID in their data directories.
     pub upgraded_node_ids: BTreeSet<NodeId>,
+    /// The result of each tenant's last finished move. The controller's format version 6 added it.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
+    pub moved_tenants: Arc<BTreeMap<TenantId, MovedTenant>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MovedTenant {
+    /// The version of the map in which this entry last changed.
+    pub version: u64,
+    pub location: TenantLocation,
+}
+
+/// The stored layout of a [`ClusterMap`] in format version 3.
+#[derive(Deserialize)]
+pub struct ClusterMapV3 {
+    map: ClusterMapV2,
+    upgraded_node_ids: BTreeSet<NodeId>,
+}
+
+impl From<ClusterMapV3> for ClusterMap {
+    fn from(ClusterMapV3 { map, upgraded_node_ids }: ClusterMapV3) -> Self {
+        Self { upgraded_node_ids, ..map.into() }
+    }
 }
 
 /// The stored layout of a [`ClusterMap`] in format version 2.
@@ -155,6 +184,7 @@ impl From<LegacyClusterMap> for ClusterMap {
             bootstrap_id: BootstrapId::Legacy,
             unfounded_partition_ids: BTreeSet::new(),
             upgraded_node_ids: BTreeSet::new(),
+            moved_tenants: Arc::default(),
         }
     }
 }
@@ -162,7 +192,7 @@ impl From<LegacyClusterMap> for ClusterMap {
 /// What a node needs to bring its copy of the map to `changes.version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MapUpdate {
-    /// Lists only the nodes and partitions that changed, unless `removed_node_ids` is `None`.
+    /// Lists only the nodes, partitions and moved tenants that changed, unless `removed_node_ids` is `None`.
     pub changes: ClusterMap,
     /// `None` if `changes` is the whole map.
     pub removed_node_ids: Option<Vec<NodeId>>,
@@ -176,7 +206,11 @@ impl MapUpdate {
         let mut nodes = merge_entries(changes.nodes, &map.nodes, |node| node.id);
         nodes.retain(|node| !removed_ids.contains(&node.id));
         let partitions = merge_entries(changes.partitions, &map.partitions, |it| it.id);
-        ClusterMap { nodes, partitions, ..changes }
+        let mut moved_tenants = map.moved_tenants.clone();
+        for (&tenant_id, &tenant) in changes.moved_tenants.iter() {
+            Arc::make_mut(&mut moved_tenants).insert(tenant_id, tenant);
+        }
+        ClusterMap { nodes, partitions, moved_tenants, ..changes }
     }
 }
 
@@ -208,6 +242,19 @@ impl ClusterMap {
         let index =
             self.partitions.binary_search_by_key(&partition_id, |partition| partition.id).ok()?;
         Some(&self.partitions[index])
+    }
+
+    pub fn list_founded_partitions(&self) -> impl Iterator<Item = &PartitionInfo> {
+        self.partitions.iter().filter(|it| !self.unfounded_partition_ids.contains(&it.id))
+    }
+
+    pub fn locate_tenant(&self, tenant_id: TenantId) -> TenantLocation {
+        let tenant = self.moved_tenants.get(&tenant_id);
+        tenant.map_or(tenant_id.get_initial_location(), |tenant| tenant.location)
+    }
+
+    pub fn list_tenant_locations(&self) -> impl Iterator<Item = (TenantId, TenantLocation)> {
+        self.moved_tenants.iter().map(|(&tenant_id, tenant)| (tenant_id, tenant.location))
     }
 
     /// Returns the addresses of a partition's replicas, preferred leader first.

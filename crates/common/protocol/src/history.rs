@@ -3,7 +3,7 @@
 use pagefork_types::{Lsn, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{define_request, tenant::Principal};
+use crate::{define_tenant_request, tenant::Principal};
 
 /// Lists the retained events of a branch's timeline below `before_lsn`, newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,7 +14,7 @@ pub struct ListHistory {
     pub before_lsn: Option<Lsn>,
     pub limit: u32,
 }
-define_request!(219, ListHistory => Vec<HistoryEntry>);
+define_tenant_request!(219, ListHistory => Vec<HistoryEntry>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HistoryEvent {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::tenant_update::{SegmentInfo, TenantUpdate, TimelineEvent};
 use crate::{
-    define_request,
+    define_tenant_request,
     record::{AppendRecord, AppendResponse},
     retention::TimelineLink,
     tenant::{
@@ -37,7 +37,7 @@ pub struct OpenSnapshot {
     /// Requests a [`TenantUpdate`] since this LSN.
     pub known_lsn: Option<Lsn>,
 }
-define_request!(210, OpenSnapshot => SnapshotResponse);
+define_tenant_request!(210, OpenSnapshot => SnapshotResponse);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LockRequest {
@@ -74,6 +74,16 @@ pub struct SnapshotInfo {
     pub needs_lease: bool,
 }
 
+/// Returns the update for a record whose tenant moved before the response. `None` for a purged tenant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetTenantUpdate {
+    pub tenant_id: TenantId,
+    pub known_lsn: Lsn,
+    /// Present if the record was a commit.
+    pub commit_lsn: Option<Lsn>,
+}
+define_tenant_request!(296, GetTenantUpdate => Option<TenantUpdate>);
+
 /// Appends a commit that was built without a lookup. The leader takes the lock that `append` releases.
 /// If another owner holds it, or `branch` names another timeline, the commit fails with `HeadMoved` or
 /// another error of the catalog.
@@ -82,7 +92,7 @@ pub struct LockAndAppend {
     pub branch: String,
     pub append: AppendRecord,
 }
-define_request!(202, LockAndAppend => AppendResponse);
+define_tenant_request!(202, LockAndAppend => AppendResponse, append.tenant_id);
 
 /// Extends a held lock, or the wait for one, by [`LOCK_LEASE_DURATION`]. Takes a held lock again if it
 /// is free after a leader change.
@@ -93,7 +103,7 @@ pub struct RenewLock {
     pub timeline_id: Option<TimelineId>,
     pub owner: LockOwner,
 }
-define_request!(211, RenewLock => ());
+define_tenant_request!(211, RenewLock => ());
 
 /// Releases the lock that `owner` holds in the tenant, or cancels its wait for one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,7 +111,7 @@ pub struct ReleaseLock {
     pub tenant_id: TenantId,
     pub owner: LockOwner,
 }
-define_request!(212, ReleaseLock => ());
+define_tenant_request!(212, ReleaseLock => ());
 
 /// Requires `TokenScope::Tenant` or the administrator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,7 +119,7 @@ pub struct GetTenant {
     pub tenant_id: TenantId,
     pub principal: Principal,
 }
-define_request!(213, GetTenant => (TenantInfo, Vec<SegmentInfo>));
+define_tenant_request!(213, GetTenant => (TenantInfo, Vec<SegmentInfo>));
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetBranch {
@@ -117,7 +127,7 @@ pub struct GetBranch {
     pub principal: Principal,
     pub name: String,
 }
-define_request!(214, GetBranch => BranchInfo);
+define_tenant_request!(214, GetBranch => BranchInfo);
 
 /// Lists the live branches that the principal can read, ordered by name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,7 +137,7 @@ pub struct ListBranches {
     pub after: Option<String>,
     pub limit: u32,
 }
-define_request!(215, ListBranches => Vec<BranchInfo>);
+define_tenant_request!(215, ListBranches => Vec<BranchInfo>);
 
 /// Lists restorable timelines, ordered by name and ID. Requires what [`GetTenant`] requires.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,7 +147,7 @@ pub struct ListDeletedBranches {
     pub after: Option<(String, TimelineId)>,
     pub limit: u32,
 }
-define_request!(216, ListDeletedBranches => Vec<DeletedBranchInfo>);
+define_tenant_request!(216, ListDeletedBranches => Vec<DeletedBranchInfo>);
 
 /// Returns whether the timeline has neither a live nor a restorable branch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,7 +155,7 @@ pub struct IsTimelinePurged {
     pub tenant_id: TenantId,
     pub timeline_id: TimelineId,
 }
-define_request!(204, IsTimelinePurged => bool);
+define_tenant_request!(204, IsTimelinePurged => bool);
 
 /// Describes a timeline and its nearest ancestors, so that a client that has not seen their events can
 /// still share cached pages between them. Empty if the timeline has been removed. It may be stale.
@@ -154,7 +164,7 @@ pub struct GetWrittenPages {
     pub tenant_id: TenantId,
     pub timeline_id: TimelineId,
 }
-define_request!(217, GetWrittenPages => Vec<WrittenPages>);
+define_tenant_request!(217, GetWrittenPages => Vec<WrittenPages>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WrittenPages {
@@ -172,4 +182,4 @@ pub struct MayHaveLegacyDescendants {
     pub tenant_id: TenantId,
     pub token_id: TokenId,
 }
-define_request!(224, MayHaveLegacyDescendants => bool);
+define_tenant_request!(224, MayHaveLegacyDescendants => bool);

@@ -10,7 +10,7 @@ use pagefork_types::{Lsn, NodeId, PartitionId, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    define_request,
+    define_request, define_tenant_request,
     lookup::SnapshotInfo,
     record::{AppendRecord, AppendResponse},
     tenant::Principal,
@@ -37,7 +37,7 @@ pub struct FindOwner {
     pub principal: Principal,
     pub branch: String,
 }
-define_request!(270, FindOwner => OwnerInfo);
+define_tenant_request!(270, FindOwner => OwnerInfo);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OwnerInfo {
@@ -66,19 +66,13 @@ pub struct OwnershipClaim {
     pub epoch: Lsn,
 }
 
-/// Returns for each claim whether its timeline is a live branch that is owned with its epoch.
-/// Linearizable. The tenants must be in one partition.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckOwnership {
-    pub claims: Vec<OwnershipClaim>,
-}
-define_request!(271, CheckOwnership => Vec<bool>);
-
 /// Appends a `Record::AcquireOwnership`. Fails with `HeadMoved` if another node owns the branch, and its lease
 /// has not expired.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TakeOwnership(pub AppendRecord);
-define_request!(273, TakeOwnership => AppendResponse);
+pub struct TakeOwnership {
+    pub append: AppendRecord,
+}
+define_tenant_request!(273, TakeOwnership => AppendResponse, append.tenant_id);
 
 /// Renews a query node's one lease for all its branches in a partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -179,7 +179,7 @@ pub struct ReportUsage {
     pub sequence_number: u64,
     pub reports: Vec<UsageReport>,
 }
-define_request!(240, ReportUsage => Vec<Option<QuotaGrant>>);
+define_request!(240, ReportUsage => Vec<Result<QuotaGrant>>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UsageReport {

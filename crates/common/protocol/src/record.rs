@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::session_generation::{MIN_GENERATION_DURATION, SessionGeneration};
 use crate::{
     backup::{PinAction, PinId, RestoreStep},
-    define_request,
+    define_request, define_tenant_request,
     lookup::{LockOwner, TenantUpdate},
     retention::LeaseId,
     tenant::{
@@ -126,7 +126,7 @@ pub struct AppendRecord {
     /// because concurrent commits would each repeat the events of all others.
     pub known_lsn: Option<Lsn>,
 }
-define_request!(200, AppendRecord => AppendResponse);
+define_tenant_request!(200, AppendRecord => AppendResponse);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendResponse {

@@ -7,14 +7,14 @@
 mod timeline_table;
 mod updates;
 
-use pagefork_types::{Lsn, NodeId, SegmentKey, TenantId, TimelineId};
+use pagefork_types::{Lsn, NodeId, PartitionId, SegmentKey, TenantId, TenantLocation, TimelineId};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
     timeline_table::TimelineTable,
     updates::{MAX_NEW_TIMELINES_PER_RESPONSE, RetentionCursor, RetentionUpdate, SnapshotBuilder},
 };
-use crate::{cluster::LeaderPartition, define_request};
+use crate::{cluster::LeaderPartition, define_request, define_tenant_request};
 
 /// A random number chosen by the holder of a lease.
 pub type LeaseId = u64;
@@ -36,12 +36,13 @@ pub struct GetAncestry {
     pub tenant_id: TenantId,
     pub timeline_id: TimelineId,
 }
-define_request!(220, GetAncestry => Vec<TimelineLink>);
+define_tenant_request!(220, GetAncestry => Vec<TimelineLink>);
 
 /// A linearizable read of the positions that garbage collection must keep readable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRetention {
-    /// Tenants of one partition, each with the cursor of the caller's [`SnapshotBuilder`].
+    pub partition_id: PartitionId,
+    /// Each with the cursor of the caller's [`SnapshotBuilder`].
     pub tenants: Vec<(TenantId, RetentionCursor)>,
 }
 define_request!(221, GetRetention => (Vec<Retention>, LeaderPartition));
@@ -54,6 +55,7 @@ pub enum Retention {
     TenantPurged,
     /// The catalog has no evidence of the tenant. Nothing may be collected.
     TenantUnknown,
+    TenantMoved(TenantLocation),
 }
 
 /// Every position up to `lsn` that any later read or fork can reach lies in this set, or is the fork
@@ -87,6 +89,7 @@ pub const RETENTION_GRACE_PERIOD: std::time::Duration = std::time::Duration::fro
 /// been replaced by a complete one elsewhere. The node may delete them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListReplacedSegments {
+    pub partition_id: PartitionId,
     pub node_id: NodeId,
     pub segments: Vec<SegmentKey>,
 }
@@ -97,4 +100,4 @@ define_request!(222, ListReplacedSegments => Vec<SegmentKey>);
 pub struct ListReplicas {
     pub segment: SegmentKey,
 }
-define_request!(223, ListReplicas => Vec<NodeId>);
+define_tenant_request!(223, ListReplicas => Vec<NodeId>, segment.tenant_id);

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use pagefork_types::{
-    Error, Lsn, NodeId, PageBatch, PageNumber, PageRange, SegmentKey, StageId, TenantId,
-    TenantLayout, codec, compute_page_checksum,
+    Error, Lsn, NodeId, PageBatch, PageNumber, PageRange, PartitionId, SegmentKey, StageId,
+    TenantId, TenantLayout, codec, compute_page_checksum,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{cluster::LeaderPartition, define_request, retention::TimelineLink};
+use crate::{
+    cluster::LeaderPartition, define_request, define_tenant_request, retention::TimelineLink,
+};
 
 /// A forced recovery continues each tenant's LSNs from the time in microseconds, which exceeds this. A
 /// tenant with a lower LSN has had none, so its replicas hold no record that the log has lost.
@@ -93,7 +95,7 @@ pub struct RequestDelivery {
     pub tenant_id: TenantId,
     pub node_id: NodeId,
 }
-define_request!(280, RequestDelivery => ());
+define_tenant_request!(280, RequestDelivery => ());
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IngestResponse {
@@ -208,6 +210,7 @@ define_request!(306, FenceSegments => ());
 /// replicas all report themselves complete now. If no replica holds a segment, the leader lists the node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ApproveRemovals {
+    pub partition_id: PartitionId,
     pub node_id: NodeId,
     pub copies: Vec<(SegmentKey, SegmentStatus)>,
     /// The partition's replicas in the node's map. A leader whose map has others approves nothing.

@@ -4,7 +4,7 @@ use pagefork_types::{TenantId, Timestamp, TokenId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    define_request,
+    define_tenant_request,
     tenant::{Principal, TokenCreators, TokenScope},
 };
 
@@ -28,4 +28,4 @@ pub struct ListTokens {
     pub after: Option<TokenId>,
     pub limit: u32,
 }
-define_request!(228, ListTokens => Vec<TokenInfo>);
+define_tenant_request!(228, ListTokens => Vec<TokenInfo>);

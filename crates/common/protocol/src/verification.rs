@@ -11,7 +11,7 @@ use crate::{define_request, retention::TimelineLink};
 /// restorable tenants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSegments {
-    /// Its tenant ID selects the partition.
+    pub partition_id: PartitionId,
     pub start: SegmentKey,
     pub limit: u16,
 }

@@ -156,7 +156,7 @@ impl ForkAdmission {
         for (tenant_id, samples) in self.samples.drain() {
             let minimums = self
                 .min_delay_seconds
-                .entry(tenant_id.get_partition_id())
+                .entry(tenant_id.get_initial_partition_id())
                 .or_insert([f64::INFINITY; 2]);
             minimums[0] = minimums[0].min(samples.min_seconds);
             let min_seconds = minimums[0].min(minimums[1]).min(MAX_PATH_SECONDS);

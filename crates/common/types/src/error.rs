@@ -1,5 +1,7 @@
 use serde::{Deserialize, Serialize};
 
+use crate::{TenantId, TenantLocation};
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The error of every operation that can cross a process boundary.
@@ -60,6 +62,11 @@ pub enum ErrorCode {
     Overloaded,
     /// The tenant or branch is no longer the one that the request describes.
     PreconditionFailed,
+    /// The partition does not hold the tenant. Retry at `location`, or at a later one.
+    TenantMoved {
+        tenant_id: TenantId,
+        location: TenantLocation,
+    },
 }
 
 impl ErrorCode {

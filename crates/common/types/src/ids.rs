@@ -32,7 +32,7 @@ define_id! {
     PartitionId(u32)
 }
 define_id! {
-    /// Never reused. The upper 32 bits are the tenant's log partition, so routing needs no lookup.
+    /// Never reused. The upper 32 bits are the log partition in which the tenant was created.
     TenantId(u64)
 }
 define_id! {
@@ -78,9 +78,21 @@ impl TenantId {
         Self(u64::from(partition_id.0) << 32 | u64::from(sequence_number))
     }
 
-    pub fn get_partition_id(self) -> PartitionId {
+    pub fn get_initial_partition_id(self) -> PartitionId {
         PartitionId((self.0 >> 32) as u32)
     }
+
+    pub fn get_initial_location(self) -> TenantLocation {
+        TenantLocation { epoch: 0, partition_id: self.get_initial_partition_id() }
+    }
+}
+
+/// The log partition that holds a tenant. Of two locations of one tenant, the greater is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TenantLocation {
+    /// The `directory_version` of the move to the partition, or 0 for the initial location.
+    pub epoch: u64,
+    pub partition_id: PartitionId,
 }
 
 impl Lsn {

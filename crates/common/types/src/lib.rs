@@ -17,7 +17,7 @@ pub use disk_reserve::check_free_space;
 pub use error::{Error, ErrorCode, Result};
 pub use ids::{
     BranchId, CellId, Lsn, NodeId, PartitionId, SegmentIndex, SegmentKey, StageId, TenantId,
-    TimelineId, TokenId, mix_bits,
+    TenantLocation, TimelineId, TokenId, mix_bits,
 };
 pub use layout::{PageNumber, PageRange, TenantLayout, split_by_page};
 pub use names::{MAIN_BRANCH, MAX_BRANCH_NAME_BYTES, validate_branch_name, validate_tenant_name};

@@ -301,8 +301,7 @@ impl Authenticator {
             return Ok(false);
         }
         let request = GetBranch { tenant_id, principal, name: name.to_owned() };
-        match Box::pin(self.0.cluster.query_partition(tenant_id.get_partition_id(), &request)).await
-        {
+        match Box::pin(self.0.cluster.query_tenant(&request)).await {
             Ok(branch) if branch.has_nested_name => return Ok(true),
             Ok(_) => self.0.unambiguous_names.insert(key, ()),
             Err(error) if error.code == ErrorCode::BranchNotFound => {}
@@ -390,7 +389,7 @@ impl Authenticator {
     pub async fn confirm_tenant_exists(&self, tenant_id: TenantId) -> Result<()> {
         let request =
             GetBranch { tenant_id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
-        match self.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await {
+        match self.0.cluster.query_tenant(&request).await {
             Err(error) if error.code != ErrorCode::BranchNotFound => Err(error),
             _ => Ok(()),
         }

@@ -31,9 +31,10 @@ fn get_public_form(code: &ErrorCode) -> (u16, &'static str) {
         ErrorCode::QuotaExceeded | ErrorCode::StorageQuotaExceeded => (429, "quota_exceeded"),
         ErrorCode::Corrupt => (500, "corrupt"),
         ErrorCode::Internal => (500, "internal"),
-        ErrorCode::NotLeader { .. } | ErrorCode::Unavailable | ErrorCode::Overloaded => {
-            (503, "unavailable")
-        }
+        ErrorCode::NotLeader { .. }
+        | ErrorCode::Unavailable
+        | ErrorCode::Overloaded
+        | ErrorCode::TenantMoved { .. } => (503, "unavailable"),
         ErrorCode::OutcomeUnknown => (503, "outcome_unknown"),
         ErrorCode::StorageFull => (507, "storage_full"),
     }

@@ -102,19 +102,16 @@ impl RevocationStatus {
         let Self { tenant_id, principal, .. } = *self;
         let request = GetBranch { tenant_id, principal, name: MAIN_BRANCH.into() };
         let start_time = Instant::now();
-        let answer =
-            match self.cluster.query_partition(tenant_id.get_partition_id(), &request).await {
-                Ok(_) => Some(Ok(())),
-                Err(error) => match error.code {
-                    // The catalog checks the token before the branch.
-                    BranchNotFound | PermissionDenied => Some(Ok(())),
-                    // `InvalidArgument` is the answer for a tenant whose restore is incomplete.
-                    Unauthenticated | TenantNotFound | ErrorCode::InvalidArgument => {
-                        Some(Err(error))
-                    }
-                    _ => None,
-                },
-            };
+        let answer = match self.cluster.query_tenant(&request).await {
+            Ok(_) => Some(Ok(())),
+            Err(error) => match error.code {
+                // The catalog checks the token before the branch.
+                BranchNotFound | PermissionDenied => Some(Ok(())),
+                // `InvalidArgument` is the answer for a tenant whose restore is incomplete.
+                Unauthenticated | TenantNotFound | ErrorCode::InvalidArgument => Some(Err(error)),
+                _ => None,
+            },
+        };
         if answer.is_none() {
             time::sleep(RETRY_DELAY).await;
         }

@@ -78,8 +78,7 @@ async fn try_run_instance(
     let paced_processes =
         runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
     let (user_id, group_id) = sandbox.get_owner_ids();
-    let _node_lease =
-        service.client.hold_node_lease(tenant.id.get_partition_id(), &service.address);
+    let _node_lease = service.client.hold_node_lease(tenant.id, &service.address);
     let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
 
     let extra_memory_bytes = AtomicU64::new(EXTRA_RECOVERY_BYTES);

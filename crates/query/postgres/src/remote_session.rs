@@ -40,7 +40,7 @@ impl RemoteSession {
         request: &SessionRequest,
         failure_count: usize,
     ) -> Result<Self> {
-        let partition_id = request.branch.tenant_id.get_partition_id();
+        let partition_id = service.cluster.locate_tenant(request.branch.tenant_id);
         let relays = service.cluster.get_map().list_replica_addresses(partition_id);
         // A route search misses a relay whose link is slow, so every second attempt uses one without a search.
         let route_address = match relays.iter().cycle().nth(failure_count / 2) {
@@ -55,7 +55,7 @@ impl RemoteSession {
                 &route_address,
             ),
             expiry: CancellationToken::new(),
-            node_lease: service.client.hold_node_lease(partition_id, &service.address),
+            node_lease: service.client.hold_node_lease(request.branch.tenant_id, &service.address),
             id: rand::random(),
             login_response: Bytes::new(),
         };

@@ -140,8 +140,7 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         crate::get_major_version(info.snapshot.engine)?;
         match info.owner.as_ref().filter(|owner| owner.address != service.address) {
             Some(owner) if info.owner_lease != NodeLeaseState::Expired => {
-                let node_lease =
-                    service.client.hold_node_lease(tenant_id.get_partition_id(), &service.address);
+                let node_lease = service.client.hold_node_lease(tenant_id, &service.address);
                 let result = tokio::select! {
                     result = RemoteSession::open(service, &owner.address, request, failure_count) => result,
                     () = node_lease.wait_for_peer_expiry(&owner.address) => continue,

@@ -15,6 +15,7 @@ use crate::{
     Command, Effects, PartitionSettings, RecordCommand, RulesVersion, Segment, Tenant,
     access::require_admin,
     idempotency::store::OutcomeStore,
+    moves::state::Moves,
     sessions::ClientSessions,
     tenant::{ApplyContext, Lifecycle},
 };
@@ -24,7 +25,7 @@ const MAX_DEADLINES_PER_ENTRY: usize = 128;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
-    time: Timestamp,
+    pub(crate) time: Timestamp,
     /// The time before the current entry. No command reads it across entries.
     #[serde(skip)]
     pub(crate) previous_entry_time: Timestamp,
@@ -50,6 +51,28 @@ pub struct Catalog {
     pub(crate) rules_version: RulesVersion,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub(crate) outcomes: OutcomeStore,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
+    pub(crate) moves: Moves,
+}
+
+/// What the indexes that span tenants record of one tenant.
+#[derive(Default)]
+struct IndexedValues {
+    deadline: Option<Timestamp>,
+    backlog_bytes: u64,
+    segment_count: usize,
+    needs_measurement: bool,
+}
+
+impl IndexedValues {
+    fn compute(tenant: &Tenant) -> Self {
+        Self {
+            deadline: tenant.get_next_deadline(),
+            backlog_bytes: tenant.get_backlog_bytes(),
+            segment_count: tenant.segments.by_index.len(),
+            needs_measurement: tenant.needs_storage_measurement(),
+        }
+    }
 }
 
 impl Catalog {
@@ -99,9 +122,13 @@ impl Catalog {
             }
             Command::ConfirmLsns(lsns) => {
                 for (tenant_id, lsn) in lsns {
-                    self.modify_tenant(tenant_id, effects, |tenant, _| tenant.confirm_lsn(lsn));
+                    // A frozen tenant needs this too, because its move may be cancelled.
+                    if let Some(tenant) = self.tenants.get_mut(&tenant_id) {
+                        Arc::make_mut(tenant).confirm_lsn(lsn);
+                    }
                 }
             }
+            Command::MoveTenant(step) => self.apply_move_step(step, effects)?,
             Command::Configure(settings) => self.settings = settings.into(),
             Command::ChangePlacement { segment, epoch, change } => {
                 self.modify_tenant(segment.tenant_id, effects, |tenant, _| {
@@ -131,12 +158,22 @@ impl Catalog {
         if self.tenants.values().any(|tenant| tenant.get_required_confirmation().is_some()) {
             self.sessions.discard_outcomes();
         }
+        self.recover_moves(time);
         for &tenant_id in self.tenants.clone().keys() {
-            let dropped_lsns = self.modify_tenant(tenant_id, effects, |tenant, context| {
-                tenant.start_new_history(time, context)
-            });
-            self.outcomes.remove_commit_outcomes(tenant_id, &dropped_lsns.unwrap_or_default());
+            self.recover_tenant(tenant_id, time, effects);
         }
+    }
+
+    pub(crate) fn recover_tenant(
+        &mut self,
+        tenant_id: TenantId,
+        time: Timestamp,
+        effects: &mut Effects,
+    ) {
+        let dropped_lsns = self.modify_tenant(tenant_id, effects, |tenant, context| {
+            tenant.start_new_history(time, context)
+        });
+        self.outcomes.remove_commit_outcomes(tenant_id, &dropped_lsns.unwrap_or_default());
     }
 
     pub(crate) fn modify_all_tenants(
@@ -155,17 +192,32 @@ impl Catalog {
         effects: &mut Effects,
     ) -> Result<RecordOutcome> {
         let Some(request_id) = command.request_id else {
-            return self.apply_record_idempotently(command, effects);
+            return self.apply_resident_record(command, effects);
         };
         if let Some(outcome) = self.sessions.get_outcome(&request_id) {
             return outcome;
         }
-        let outcome = self.apply_record_idempotently(command, effects);
+        // `TenantMoved` is stored too, so a delayed copy does not apply after the tenant has returned.
+        let outcome = self.apply_resident_record(command, effects);
         // A client retries after `Unavailable` with the same request ID, and that retry may succeed.
         if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
             self.sessions.add_outcome(&request_id, outcome.clone(), self.time, self.rules_version);
         }
         outcome
+    }
+
+    fn apply_resident_record(
+        &mut self,
+        command: RecordCommand,
+        effects: &mut Effects,
+    ) -> Result<RecordOutcome> {
+        self.check_residence(command.tenant_id)?;
+        ensure!(
+            !self.is_frozen(command.tenant_id),
+            Unavailable,
+            "the tenant is moving to another log partition"
+        );
+        self.apply_record_idempotently(command, effects)
     }
 
     pub(crate) fn apply_record(
@@ -213,49 +265,67 @@ impl Catalog {
         .unwrap_or_else(|| Err(error!(TenantNotFound, "the tenant does not exist")))
     }
 
-    /// Runs `modify` on a tenant, if it exists, and updates the indexes that span tenants.
-    fn modify_tenant<T>(
+    /// Runs `modify` on a tenant, if it exists and is not frozen, and updates the indexes that span tenants.
+    pub(crate) fn modify_tenant<T>(
         &mut self,
         tenant_id: TenantId,
         effects: &mut Effects,
         modify: impl FnOnce(&mut Tenant, &mut ApplyContext) -> T,
     ) -> Option<T> {
+        if self.is_frozen(tenant_id) {
+            return None;
+        }
         let tenant = Arc::make_mut(self.tenants.get_mut(&tenant_id)?);
-        let (old_deadline, old_backlog_bytes) =
-            (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
-        let needed_measurement = tenant.needs_storage_measurement();
+        let (old_values, was_serving) = (IndexedValues::compute(tenant), tenant.is_serving());
         let (now, rules_version, settings) = (self.time, self.rules_version, &self.settings);
-        let was_serving = tenant.is_serving();
         let output = modify(tenant, &mut ApplyContext { now, rules_version, settings, effects });
         if was_serving && !tenant.is_serving() {
             effects.ended_ownerships.push(EndedOwnership { tenant_id, timeline_id: None });
         }
-        let (mut new_deadline, mut new_backlog_bytes) =
-            (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
-        self.max_segment_count = self.max_segment_count.max(tenant.segments.by_index.len());
-        let needs_measurement =
-            tenant.needs_storage_measurement() && tenant.lifecycle != Lifecycle::Purged;
-        if needs_measurement && !needed_measurement {
+        let (new_values, lifecycle) = (IndexedValues::compute(tenant), tenant.lifecycle);
+        self.update_indexes(tenant_id, old_values, new_values);
+        if lifecycle == Lifecycle::Purged {
+            self.remove_tenant(tenant_id, effects);
+            self.purged_tenants.insert(tenant_id);
+        }
+        Some(output)
+    }
+
+    /// Replaces a tenant with the same ID.
+    pub(crate) fn insert_tenant(&mut self, tenant: Arc<Tenant>, effects: &mut Effects) {
+        self.remove_tenant(tenant.id, effects);
+        self.update_indexes(tenant.id, IndexedValues::default(), IndexedValues::compute(&tenant));
+        self.tenants.insert(tenant.id, tenant);
+    }
+
+    pub(crate) fn remove_tenant(&mut self, tenant_id: TenantId, effects: &mut Effects) {
+        let Some(tenant) = self.tenants.remove(&tenant_id) else { return };
+        self.update_indexes(tenant_id, IndexedValues::compute(&tenant), IndexedValues::default());
+        if tenant.is_serving() {
+            // The owners then check their claims, and so learn of the move.
+            effects.ended_ownerships.push(EndedOwnership { tenant_id, timeline_id: None });
+        }
+        self.discarded_tenants.push(tenant);
+        effects.removed_tenants.push(tenant_id);
+        effects.needs_erasure = true;
+    }
+
+    fn update_indexes(&mut self, tenant_id: TenantId, old: IndexedValues, new: IndexedValues) {
+        self.max_segment_count = self.max_segment_count.max(new.segment_count);
+        if new.needs_measurement && !old.needs_measurement {
             self.tenants_to_measure.insert(tenant_id);
-        } else if needed_measurement && !needs_measurement {
+        } else if old.needs_measurement && !new.needs_measurement {
             self.tenants_to_measure.remove(&tenant_id);
         }
-        if tenant.lifecycle == Lifecycle::Purged {
-            (new_deadline, new_backlog_bytes) = (None, 0);
-            self.discarded_tenants.extend(self.tenants.remove(&tenant_id));
-            self.purged_tenants.insert(tenant_id);
-            effects.purged_tenants.push(tenant_id);
-        }
-        if new_deadline != old_deadline {
-            if let Some(time) = old_deadline {
+        if new.deadline != old.deadline {
+            if let Some(time) = old.deadline {
                 self.deadlines.remove(&(time, tenant_id));
             }
-            self.deadlines.extend(new_deadline.map(|time| (time, tenant_id)));
+            self.deadlines.extend(new.deadline.map(|time| (time, tenant_id)));
         }
-        self.backlog_bytes = self.backlog_bytes + new_backlog_bytes - old_backlog_bytes;
-        self.backlog_tenant_count = self.backlog_tenant_count + u64::from(new_backlog_bytes > 0)
-            - u64::from(old_backlog_bytes > 0);
-        Some(output)
+        self.backlog_bytes = self.backlog_bytes + new.backlog_bytes - old.backlog_bytes;
+        self.backlog_tenant_count = self.backlog_tenant_count + u64::from(new.backlog_bytes > 0)
+            - u64::from(old.backlog_bytes > 0);
     }
 
     /// Returns how much of its allowed backlog the tenant uses. Its writes are refused from 1.0 on.
@@ -332,11 +402,17 @@ impl Catalog {
         self.tenants.get(&tenant_id)
     }
 
+    /// Like [`Self::get_tenant`], and fails with `TenantMoved` or `TenantNotFound`.
+    pub fn require_tenant(&self, tenant_id: TenantId) -> Result<&Arc<Tenant>> {
+        self.get_tenant(tenant_id).ok_or_else(|| {
+            let redirect = self.check_residence(tenant_id).err();
+            redirect.unwrap_or_else(|| error!(TenantNotFound, "the tenant does not exist"))
+        })
+    }
+
     /// Returns a live tenant on behalf of `principal`.
     pub fn find_tenant(&self, tenant_id: TenantId, principal: Principal) -> Result<&Arc<Tenant>> {
-        let tenant = self
-            .get_tenant(tenant_id)
-            .ok_or_else(|| error!(TenantNotFound, "the tenant does not exist"))?;
+        let tenant = self.require_tenant(tenant_id)?;
         tenant.check_admission(principal)?;
         Ok(tenant)
     }

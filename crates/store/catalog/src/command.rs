@@ -10,8 +10,9 @@ use pagefork_protocol::{
     record::{IdempotencyKey, Record, RequestId},
     storage::SegmentRecord,
     tenant::Principal,
+    tenant_moves::{StoreTenantChunk, TenantMove},
 };
-use pagefork_types::{CellId, Lsn, NodeId, SegmentKey, TenantId};
+use pagefork_types::{CellId, Lsn, NodeId, PartitionId, SegmentKey, TenantId, TenantLocation};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -50,6 +51,34 @@ pub enum Command {
     },
     /// States that each tenant's records up to the LSN were committed before this command was proposed.
     ConfirmLsns(Vec<(TenantId, Lsn)>),
+    MoveTenant(MoveStep),
+}
+
+/// The source of a move applies the first three steps, and its target the next three.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MoveStep {
+    /// Fails unless the tenant is live, and has not seen the move's epoch or a later one.
+    Freeze(TenantMove),
+    /// Ends or prevents the moves up to `epoch`, unless one is committed.
+    Cancel {
+        tenant_id: TenantId,
+        epoch: u64,
+    },
+    /// Replaces the tenant with a tombstone. Fails unless the tenant is frozen for this move.
+    Commit(TenantMove),
+    StoreChunk(StoreTenantChunk),
+    /// Follows the source's `Commit`. `counters` are the cumulative values at the source's leader.
+    Activate {
+        tenant_move: TenantMove,
+        counters: UsageCounters,
+    },
+    /// Follows the source's `Cancel`.
+    Discard(TenantMove),
+    /// Applies the moves that the log of `partition_id`, which is this one, has lost.
+    CorrectLocations {
+        partition_id: PartitionId,
+        locations: Vec<(TenantId, TenantLocation)>,
+    },
 }
 
 /// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.
@@ -124,7 +153,12 @@ impl Command {
                 Self::UpdateUsage(updates) => updates.len() * USAGE_UPDATE_BYTES,
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,
                 Self::ConfirmLsns(lsns) => size_of_val(&**lsns),
+                Self::MoveTenant(MoveStep::StoreChunk(chunk)) => chunk.bytes.len(),
+                Self::MoveTenant(MoveStep::CorrectLocations { locations, .. }) => {
+                    size_of_val(&**locations)
+                }
                 Self::AdvanceTime
+                | Self::MoveTenant(_)
                 | Self::SetRulesVersion(_)
                 | Self::ResolveDeletion { .. }
                 | Self::Configure(_)
@@ -162,6 +196,9 @@ pub struct Effects {
     pub events: Vec<(TenantId, Lsn, TimelineEvent)>,
     /// Records that entered a backlog, each with the segment's replicas.
     pub segment_records: Vec<(Arc<SegmentRecord>, SmallVec<[NodeId; 4]>)>,
-    pub purged_tenants: Vec<TenantId>,
+    /// The tenants that were purged, or have moved away.
+    pub removed_tenants: Vec<TenantId>,
+    /// Whether the log holds pages that the catalog has dropped, and that no later purge here would erase.
+    pub needs_erasure: bool,
     pub ended_ownerships: Vec<EndedOwnership>,
 }

@@ -26,7 +26,10 @@ impl Catalog {
             let timelines = Vec::from_iter(timelines.iter().map(AsRef::as_ref));
             tenant.check_timeline_tree(&timelines);
             tenant.check_branch_indexes(&timelines);
-            expected_deadlines.extend(tenant.get_next_deadline().map(|time| (time, tenant_id)));
+            assert_eq!(self.check_residence(tenant_id), Ok(()));
+            if !self.is_frozen(tenant_id) {
+                expected_deadlines.extend(tenant.get_next_deadline().map(|time| (time, tenant_id)));
+            }
         }
         assert!(
             self.deadlines.iter().eq(&expected_deadlines),

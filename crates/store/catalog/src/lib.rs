@@ -18,6 +18,7 @@
 //! | `quotas` | The limits on branches and storage |
 //! | `recovery` | Forced recovery, and the restore from a backup |
 //!
+//! `moves` transfers a tenant to the catalog of another partition.
 //! `rules` and `migrations` keep the logs and snapshots of earlier releases valid.
 
 mod access;
@@ -30,6 +31,7 @@ mod idempotency;
 mod invariants;
 mod lookups;
 mod migrations;
+mod moves;
 mod placement;
 mod quotas;
 mod records;
@@ -43,10 +45,11 @@ mod tokens;
 
 pub use catalog::Catalog;
 pub use command::{
-    Command, Effects, LegacyRecordCommand, PartitionSettings, PlacementChange, RecordCommand,
-    StorageNode, TrimPoint, UsageUpdate,
+    Command, Effects, LegacyRecordCommand, MoveStep, PartitionSettings, PlacementChange,
+    RecordCommand, StorageNode, TrimPoint, UsageUpdate,
 };
 pub use migrations::FORMAT_VERSION;
+pub use moves::state::IncomingCopy;
 pub use placement::{PlannedChange, segment::Segment};
 pub use rules::RulesVersion;
 pub use tenant::Tenant;

@@ -14,6 +14,7 @@ use pagefork_protocol::{
     },
     record::{AppendRecord, Record, RecordOutcome},
     tenant::Principal,
+    tenant_moves::{ListTenantMoves, MoveTenant, TenantMoveList, TransferTenant},
     ticket::{Ticket, Ticketed},
 };
 use pagefork_rpc::Router;
@@ -23,7 +24,8 @@ use tokio::{task::JoinSet, time};
 use crate::{
     Controller,
     state::{
-        Command, Directory, DirectoryChange, Operation, RecordResult, choose_first_tenant_number,
+        Command, Directory, DirectoryChange, Operation, PartitionAction, RecordResult,
+        choose_first_tenant_number,
     },
 };
 
@@ -99,6 +101,20 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
         controller.read_directory().await?;
         Ok(controller.state_machine.read_state().membership.get_map().version)
     });
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            let MoveTenant { request_key, name, tenant_id, partition_id } = request;
+            let change = DirectoryChange::Move { tenant_id, partition_id };
+            controller.request_change(ticket, request_key, name, change).await
+        },
+    );
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, ListTenantMoves| {
+        // A move that finishes between the two reads is in both lists.
+        let pending_target_ids = controller.read_directory().await?.list_pending_move_targets();
+        let map = controller.state_machine.read_state().membership.get_map().clone();
+        Ok(TenantMoveList { locations: map.list_tenant_locations().collect(), pending_target_ids })
+    });
     router.add_route(controller.clone(), Controller::watch_directory);
     router.add_route(controller.clone(), Controller::store_tenant_refusal);
 }
@@ -111,6 +127,17 @@ impl Controller {
         name: String,
         change: DirectoryChange,
     ) -> Result<DirectoryEntry> {
+        self.request_change(ticket, request_key, name, change).await?
+    }
+
+    /// The inner result is the outcome of `request_key`.
+    pub(crate) async fn request_change(
+        &self,
+        ticket: Ticket,
+        request_key: DirectoryRequestKey,
+        name: String,
+        change: DirectoryChange,
+    ) -> Result<Result<DirectoryEntry>> {
         validate_tenant_name(&name)?;
         let min_tenant_number = *(self.min_tenant_number.lock())
             .get_or_insert_with(|| choose_first_tenant_number(self.random.generate_u64()));
@@ -124,7 +151,7 @@ impl Controller {
                 "the tenant's log partition has not confirmed the change within \
                  {OUTCOME_TIMEOUT:?}; the controller keeps trying"
             )
-        })?
+        })
     }
 
     async fn store_tenant_refusal(
@@ -184,7 +211,15 @@ impl Controller {
     async fn complete_operation(self: Arc<Self>, operation_id: u64, operation: Operation) {
         loop {
             let attempt = async {
-                let result = self.append_record(operation_id, &operation).await?;
+                let result = match operation.create_action(operation_id) {
+                    PartitionAction::Append(record) => {
+                        self.append_record(&operation, *record).await?
+                    }
+                    PartitionAction::Move(destination) => {
+                        let request = TransferTenant { tenant_id: operation.entry.id, destination };
+                        self.cluster.submit_to_tenant(&request).await?.map(|()| None)
+                    }
+                };
                 self.group.propose(Command::FinishChange { operation_id, result }).await?
             };
             let Err(error) = attempt.await else { return };
@@ -195,11 +230,7 @@ impl Controller {
 
     /// An error is final only if every copy of the record gets it. After any other, a copy that an
     /// earlier attempt or leader sent may still apply, so the outer error asks for a retry.
-    async fn append_record(
-        &self,
-        operation_id: u64,
-        operation: &Operation,
-    ) -> Result<RecordResult> {
+    async fn append_record(&self, operation: &Operation, record: Record) -> Result<RecordResult> {
         let tenant_id = operation.entry.id;
         let create_request = |record| AppendRecord {
             tenant_id,
@@ -213,7 +244,7 @@ impl Controller {
         };
         let predecessor_ids =
             self.state_machine.read_state().directory.list_predecessors(&operation.entry);
-        let request = create_request(operation.create_record(operation_id));
+        let request = create_request(record);
         let refused_keys =
             self.state_machine.read_state().tenant_refusals.list_keys(&operation.entry);
         if !matches!(request.record, Record::DeleteTenant { .. }) {
@@ -224,10 +255,10 @@ impl Controller {
             for record in records {
                 let Some(record) = record else { continue };
                 let request = create_request(record);
-                self.cluster.submit_to_partition(tenant_id.get_partition_id(), &request).await?;
+                self.cluster.submit_to_tenant(&request).await?;
             }
         }
-        match self.cluster.submit_to_partition(tenant_id.get_partition_id(), &request).await {
+        match self.cluster.submit_to_tenant(&request).await {
             Ok(response) => Ok(Ok(match response.outcome {
                 RecordOutcome::TenantDeleted { restorable_until } => restorable_until,
                 _ => None,

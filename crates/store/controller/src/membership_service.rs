@@ -172,6 +172,16 @@ impl Controller {
         {
             return Err(error!(NodeRequired, "cannot remove node {node_id}: {reason}"));
         }
+        // Neither partition may have counted the segments of a moving tenant.
+        let state = self.state_machine.read_state();
+        ensure!(
+            node.descriptor.role != NodeRole::Storage
+                || (state.directory.list_pending_move_targets().is_empty()
+                    && state.membership.get_map().moved_tenants
+                        == membership.get_map().moved_tenants),
+            Unavailable,
+            "a tenant moved while the replicas of node {node_id} were counted"
+        );
         tracing::info!(%node_id, address = node.descriptor.address, "removing a node");
         Ok(Command::RemoveNode { node_id, version: node.version })
     }

@@ -7,28 +7,33 @@ use pagefork_protocol::{
         DescribePin, GetTenantStatuses, IsTenantDeleted, ListPinnedTimelines,
         MAX_TENANTS_PER_SUMMARY, TenantStatus,
     },
+    routing::Routed,
     tenant::Principal,
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Result, ensure};
 
-use crate::{handlers::read_tenant, node::LogNode};
+use crate::{
+    node::LogNode,
+    tenant_routes::{Consistency, add_tenant_route, read_tenant},
+};
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: DescribePin| {
-        let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
-        node.context.environment.run_blocking(move || tenant.describe_pin(request.pin_id)).await
+    router.add_route(node.clone(), async |node: Arc<LogNode>, routed: Routed<DescribePin>| {
+        let tenant = read_tenant(&node, &routed, Principal::Admin).await?;
+        let describe_pin = move || tenant.describe_pin(routed.request.pin_id);
+        node.context.environment.run_blocking(describe_pin).await
     });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListPinnedTimelines| {
-        let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
-        let list_timelines = move || tenant.list_pinned_timelines(request.pin_id, request.start_id);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, routed| {
+        let tenant = read_tenant(&node, &routed, Principal::Admin).await?;
+        let ListPinnedTimelines { pin_id, start_id, .. } = routed.request;
+        let list_timelines = move || tenant.list_pinned_timelines(pin_id, start_id);
         node.context.environment.run_blocking(list_timelines).await
     });
     router.add_route(node.clone(), get_tenant_statuses);
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: IsTenantDeleted| {
-        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
-        partition.group.confirm_leadership().await?;
-        Ok(partition.machine.0.read().catalog.is_deleted(request.tenant_id))
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let IsTenantDeleted { tenant_id } = request;
+        Ok(state.catalog.is_deleted(tenant_id))
     });
 }
 
@@ -42,9 +47,9 @@ async fn get_tenant_statuses(
         "tenant_count={} exceeds {MAX_TENANTS_PER_SUMMARY}",
         tenant_ids.len()
     );
-    let partition = node.find_partition(partition_id)?;
-    partition.group.confirm_leadership().await?;
+    let partition = node.confirm_partition(partition_id).await?;
     let catalog = partition.machine.0.read().catalog.clone();
+    tenant_ids.iter().try_for_each(|&tenant_id| catalog.check_residence(tenant_id))?;
     let compute_status = move |tenant_id| {
         (catalog.get_tenant(tenant_id))
             .map_or(TenantStatus::Absent, |tenant| tenant.compute_backup_status())

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_protocol::batch::{Append, BatchResponse, PartitionBatch};
-use pagefork_types::{Result, ensure};
+use pagefork_types::Result;
 use tokio::time::Instant;
 
 use crate::{handlers::append_with_timeout, node::LogNode, optimistic_commit::lock_and_append};
@@ -21,17 +21,8 @@ pub(crate) async fn answer_batch(
     let PartitionBatch { partition_id, sender_id, appends, reads } = batch;
     let read_count =
         reads.as_ref().map_or(0, |reads| reads.lookups.len() + reads.claims.len().min(1));
-    let partition = node.find_partition_for_batch(partition_id, read_count)?;
-    partition.group.check_leadership()?;
-    // An entry of another partition would not confirm this one's leader.
-    for append in &appends {
-        let tenant_id = append.get_record().tenant_id;
-        ensure!(
-            tenant_id.get_partition_id() == partition_id,
-            InvalidArgument,
-            "tenant_id={tenant_id} is not in partition_id={partition_id}"
-        );
-    }
+    let partition = node.find_partition_for_batch(partition_id, read_count + appends.len())?;
+    partition.check_is_serving()?;
     let interval =
         node.batch_pacing.record_batch(partition_id, sender_id, appends.len(), Instant::now());
     if interval.is_some() && !appends.is_empty() {
@@ -40,8 +31,10 @@ pub(crate) async fn answer_batch(
     let timeout = Some(ADMISSION_TIMEOUT);
     let appends = join_all(appends.into_iter().map(|append| async {
         match append {
-            Append::Record(request) => append_with_timeout(&node, request, timeout).await,
-            Append::WithLock(request) => lock_and_append(&node, request, timeout).await,
+            Append::Record(request) => {
+                append_with_timeout(&node, &partition, request, timeout).await
+            }
+            Append::WithLock(request) => lock_and_append(&node, &partition, request, timeout).await,
         }
     }))
     .await;

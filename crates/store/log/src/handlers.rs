@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_catalog::{Command, RecordCommand, Tenant};
+use pagefork_catalog::{Command, RecordCommand};
 use pagefork_protocol::{
     backup::PinAction,
     cluster::LeaderPartition,
     lookup::{
-        GetBranch, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants, ReleaseLock,
-        RenewLock,
+        GetBranch, GetTenantUpdate, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants,
+        ReleaseLock, RenewLock,
     },
     record::{
         AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
@@ -16,13 +16,15 @@ use pagefork_protocol::{
     },
     retention::{
         GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention, RetentionCursor,
+        TimelineLink,
     },
+    routing::Routed,
     storage::RequestDelivery,
     tenant::Principal,
 };
 use pagefork_rpc::Router;
 use pagefork_scheduler::Permit;
-use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error};
+use pagefork_types::{ErrorCode, Result, SegmentKey, TenantId, codec, ensure, error};
 use tokio::time::{self, Instant};
 
 use crate::{
@@ -30,6 +32,7 @@ use crate::{
     change_feed::EventFilter,
     node::LogNode,
     partition::{Partition, PartitionState},
+    tenant_routes::{Consistency, add_tenant_route},
 };
 
 /// A write waits this long for its tenant's backlog to drain before the catalog refuses it.
@@ -40,111 +43,97 @@ const MAX_ADMITTED_BACKLOG_SHARE: f64 = 0.9;
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     // An abandoned record may still be applied. Its lock is then released by a retry, or expires.
-    router.add_inline_route(node.clone(), append_record);
+    router.add_inline_route(
+        node.clone(),
+        async |node: Arc<LogNode>, Routed { partition_id, request }| {
+            append_with_timeout(&node, &*node.find_led_partition(partition_id)?, request, None)
+                .await
+        },
+    );
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: RequestDelivery| {
-        let partition = find_led_partition(&node, request.tenant_id)?;
-        if let Some(leader) = &partition.machine.0.read().leader {
+    add_tenant_route(node, router, Consistency::Local, |_, state, request: RequestDelivery| {
+        if let Some(leader) = &state.leader {
             leader.delivery.request_delivery(request.node_id);
         }
         Ok(())
     });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetWrittenPages| {
-        let partition = find_led_partition(&node, request.tenant_id)?;
-        let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
+    add_tenant_route(node, router, Consistency::Local, |_, state, request: GetWrittenPages| {
+        let tenant = state.catalog.get_tenant(request.tenant_id);
         Ok(tenant.map_or_else(Vec::new, |tenant| tenant.list_written_pages(request.timeline_id)))
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetSessionGeneration| {
-        let partition = node.find_partition(request.partition_id)?;
-        partition.group.confirm_leadership().await?;
+        let partition = node.confirm_partition(request.partition_id).await?;
         Ok(partition.machine.0.read().catalog.get_session_generation())
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: FindOutcome| {
-        let partition = node.find_partition(request.partition_id)?;
-        partition.group.confirm_leadership().await?;
+        let partition = node.confirm_partition(request.partition_id).await?;
         partition.install_rules().await?;
         partition.machine.0.read().catalog.find_outcome(&request)
     });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: IsTimelinePurged| {
-        let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
-        Ok(tenant.is_timeline_purged(request.timeline_id))
-    });
-    router.add_route(
-        node.clone(),
-        async |node: Arc<LogNode>, request: MayHaveLegacyDescendants| {
-            let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
-            Ok(tenant.may_have_legacy_descendants(request.token_id))
+    add_tenant_route(
+        node,
+        router,
+        Consistency::Linearizable,
+        |_, state, request: IsTimelinePurged| {
+            let tenant = state.catalog.find_tenant(request.tenant_id, Principal::Admin)?;
+            Ok(tenant.is_timeline_purged(request.timeline_id))
         },
     );
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListReplicas| {
-        let partition = find_led_partition(&node, request.segment.tenant_id)?;
-        let catalog = &partition.machine.0.read().catalog;
-        Ok(catalog
-            .get_segment(request.segment)
-            .map_or_else(Vec::new, |segment| segment.replicas.to_vec()))
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let MayHaveLegacyDescendants { tenant_id, token_id } = request;
+        let tenant = state.catalog.find_tenant(tenant_id, Principal::Admin)?;
+        Ok(tenant.may_have_legacy_descendants(token_id))
     });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: RenewLock| {
-        let locks = &find_led_partition(&node, request.tenant_id)?.locks;
-        match request.timeline_id {
-            Some(timeline_id) => locks.try_lock((request.tenant_id, timeline_id), request.owner),
-            None => locks.renew_wait(request.owner),
+    add_tenant_route(node, router, Consistency::Local, |_, state, ListReplicas { segment }| {
+        Ok(state.catalog.get_segment(segment).map_or_else(Vec::new, |it| it.replicas.to_vec()))
+    });
+    add_tenant_route(node, router, Consistency::Local, |partition, _, request| {
+        let RenewLock { tenant_id, timeline_id, owner } = request;
+        match timeline_id {
+            Some(timeline_id) => partition.locks.try_lock((tenant_id, timeline_id), owner),
+            None => partition.locks.renew_wait(owner),
         }
     });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ReleaseLock| {
-        find_led_partition(&node, request.tenant_id)
-            .map(|partition| partition.locks.release_lock(request.owner))
+    add_tenant_route(node, router, Consistency::Local, |partition, _, request: ReleaseLock| {
+        partition.locks.release_lock(request.owner);
+        Ok(())
     });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetBranch| {
-        read_tenant(&node, request.tenant_id, request.principal)
-            .await?
-            .get_branch(request.principal, &request.name)
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let GetBranch { tenant_id, principal, name } = request;
+        state.catalog.find_tenant(tenant_id, principal)?.get_branch(principal, &name)
     });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
-        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
-        let list_ancestry = || {
-            let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
-            tenant
-                .ok_or_else(|| error!(PositionNotRetained, "the tenant has been purged"))?
-                .list_ancestry(request.timeline_id)
-        };
-        // Links never change, so only their absence needs a linearizable read.
-        if let (Ok(()), Ok(links)) = (partition.group.check_leadership(), list_ancestry()) {
-            return Ok(links);
-        }
-        partition.group.confirm_leadership().await?;
-        list_ancestry()
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let GetTenantUpdate { tenant_id, known_lsn, commit_lsn } = request;
+        let event_filter = commit_lsn.map_or(EventFilter::All, EventFilter::Commit);
+        Ok(state.create_update(tenant_id, known_lsn, event_filter))
     });
+    router.add_route(node.clone(), get_ancestry);
 }
 
-pub(crate) fn find_led_partition(node: &LogNode, tenant_id: TenantId) -> Result<Arc<Partition>> {
-    let partition = node.find_partition(tenant_id.get_partition_id())?;
-    partition.group.check_leadership()?;
-    Ok(partition)
-}
-
-/// Returns a linearizable, immutable copy of the tenant.
-pub(crate) async fn read_tenant(
-    node: &LogNode,
-    tenant_id: TenantId,
-    principal: Principal,
-) -> Result<Arc<Tenant>> {
-    let partition = node.find_partition(tenant_id.get_partition_id())?;
-    partition.group.confirm_leadership().await?;
-    partition.machine.0.read().catalog.find_tenant(tenant_id, principal).cloned()
-}
-
-pub(crate) async fn append_record(
+async fn get_ancestry(
     node: Arc<LogNode>,
-    request: AppendRecord,
-) -> Result<AppendResponse> {
-    append_with_timeout(&node, request, None).await
+    Routed { partition_id, request }: Routed<GetAncestry>,
+) -> Result<Vec<TimelineLink>> {
+    let list_ancestry = |partition: Arc<Partition>| {
+        let catalog = partition.machine.0.read().catalog.clone();
+        catalog.check_residence(request.tenant_id)?;
+        (catalog.get_tenant(request.tenant_id))
+            .ok_or_else(|| error!(PositionNotRetained, "the tenant has been purged"))?
+            .list_ancestry(request.timeline_id)
+    };
+    // Links never change, so only their absence needs a linearizable read.
+    if let Ok(links) = node.find_led_partition(partition_id).and_then(list_ancestry) {
+        return Ok(links);
+    }
+    list_ancestry(node.confirm_partition(partition_id).await?)
 }
 
 /// Fails with `Unavailable` if the record cannot be proposed within `admission_timeout`.
 pub(crate) async fn append_with_timeout(
     node: &LogNode,
+    partition: &Partition,
     request: AppendRecord,
     admission_timeout: Option<Duration>,
 ) -> Result<AppendResponse> {
@@ -158,14 +147,14 @@ pub(crate) async fn append_with_timeout(
         release_lock,
         known_lsn,
     } = request;
-    let partition = find_led_partition(node, tenant_id)?;
+
     if let Record::ChangePin { action: action @ PinAction::Create, .. } = &mut record {
         let term_nonce = get_term_nonce(node, &partition.machine.0.read());
         *action = PinAction::CreateInTerm { term_nonce };
     }
     let command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
-    let admission = wait_for_admission(&partition, &command);
+    let admission = wait_for_admission(partition, &command);
     let permit = match admission_timeout {
         Some(timeout) => time::timeout(timeout, admission)
             .await
@@ -179,7 +168,7 @@ pub(crate) async fn append_with_timeout(
         partition.locks.release_lock(owner);
     }
     let state = partition.machine.0.read();
-    // A tenant that was purged meanwhile has no update. An error here would be retried until the timeout.
+    // A tenant that was purged or moved meanwhile has no update. An error would deny that the record was applied.
     let update = known_lsn.and_then(|known_lsn| {
         let event_filter = match outcome {
             RecordOutcome::Committed(lsn) => EventFilter::Commit(lsn),
@@ -192,6 +181,7 @@ pub(crate) async fn append_with_timeout(
 
 async fn wait_for_admission(partition: &Partition, command: &RecordCommand) -> Result<Permit> {
     let RecordCommand { tenant_id, ref record, .. } = *command;
+    partition.wait_for_move(tenant_id).await;
     if let Some(pages) = record.get_pages() {
         let page_bytes = pages.as_bytes().len();
         ensure!(
@@ -225,15 +215,13 @@ async fn get_retention(
     node: Arc<LogNode>,
     request: GetRetention,
 ) -> Result<(Vec<Retention>, LeaderPartition)> {
-    let Some((first_tenant_id, _)) = request.tenants.first() else { return Ok(Default::default()) };
-    let partition_id = first_tenant_id.get_partition_id();
-    let partition = node.find_partition(partition_id)?;
-    partition.group.confirm_leadership().await?;
+    let partition_id = request.partition_id;
+    let partition = node.confirm_partition(partition_id).await?;
     let (catalog, term_nonce) = {
         let state = partition.machine.0.read();
         (state.catalog.clone(), get_term_nonce(&node, &state))
     };
-    let max_new_count = node.max_new_timeline_count.div_ceil(request.tenants.len());
+    let max_new_count = node.max_new_timeline_count.div_ceil(request.tenants.len().max(1));
     let describe_retention = move |(tenant_id, cursor): (_, RetentionCursor)| match catalog
         .get_tenant(tenant_id)
     {
@@ -245,8 +233,11 @@ async fn get_retention(
                 Retention::Changed(update)
             })
         }
-        None if catalog.is_purged(tenant_id) => Retention::TenantPurged,
-        None => Retention::TenantUnknown,
+        None => match catalog.check_residence(tenant_id).map_err(|error| error.code) {
+            Ok(()) if catalog.is_purged(tenant_id) => Retention::TenantPurged,
+            Err(ErrorCode::TenantMoved { location, .. }) => Retention::TenantMoved(location),
+            _ => Retention::TenantUnknown,
+        },
     };
     let describe_tenants = || request.tenants.into_iter().map(describe_retention).collect();
     let retentions = node.context.environment.run_blocking(describe_tenants).await;
@@ -257,10 +248,8 @@ async fn list_replaced_segments(
     node: Arc<LogNode>,
     request: ListReplacedSegments,
 ) -> Result<Vec<SegmentKey>> {
-    let ListReplacedSegments { node_id, mut segments } = request;
-    let Some(first_segment) = segments.first() else { return Ok(segments) };
-    let partition = node.find_partition(first_segment.tenant_id.get_partition_id())?;
-    partition.group.confirm_leadership().await?;
+    let ListReplacedSegments { partition_id, node_id, mut segments } = request;
+    let partition = node.confirm_partition(partition_id).await?;
     let catalog = partition.machine.0.read().catalog.clone();
     segments.retain(|&key| {
         catalog.get_segment(key).is_some_and(|segment| !segment.replicas.contains(&node_id))
@@ -272,8 +261,7 @@ async fn get_statistics(
     node: Arc<LogNode>,
     request: GetPartitionStatistics,
 ) -> Result<PartitionStatistics> {
-    let partition = node.find_partition(request.partition_id)?;
-    partition.group.confirm_leadership().await?;
+    let partition = node.confirm_partition(request.partition_id).await?;
     let catalog = partition.machine.0.read().catalog.clone();
     let measure = move || PartitionStatistics {
         backlog_bytes: catalog.get_backlog_bytes(),

@@ -14,6 +14,7 @@ use crate::{
     change_feed::ChangeFeed,
     confirmations::{Confirmations, run_confirmations},
     delivery::{Delivery, run_delivery},
+    moves::{correct_locations, resolve_interrupted_moves},
     partition::{LeaderState, Partition},
     quotas::run_usage_updates,
 };
@@ -42,15 +43,23 @@ pub(crate) async fn run_leader_terms(
             term_nonce: context.environment.random.generate_u64(),
         });
         let term = *leadership.borrow_and_update();
+        let serve_tenants = async {
+            correct_locations(&partition, &context.cluster).await;
+            tokio::select! {
+                biased;
+                () = install_settings(&partition, partition_id, &context, &delivery) => {}
+                () = resolve_deletions(&partition, &context) => {}
+                () = run_timers(&partition) => {}
+                () = run_confirmations(&partition, &confirmations, config.confirmation_interval) => {}
+                () = run_usage_updates(&partition, &context.cluster) => {}
+                () = run_delivery(&partition, delivery.clone(), &context.cluster, partition_id, &config) => {}
+            }
+        };
         tokio::select! {
             biased;
             _ = leadership.wait_for(|new_term| new_term.is_none() || *new_term != term) => {}
-            () = install_settings(&partition, partition_id, &context, &delivery) => {}
-            () = resolve_deletions(&partition, &context) => {}
-            () = run_timers(&partition) => {}
-            () = run_confirmations(&partition, &confirmations, config.confirmation_interval) => {}
-            () = run_usage_updates(&partition, &context.cluster) => {}
-            () = run_delivery(&partition, delivery.clone(), &context.cluster, partition_id, &config) => {}
+            () = serve_tenants => {}
+            () = resolve_interrupted_moves(&partition, &context) => {}
         }
         partition.machine.0.write().leader = None;
         partition.locks.clear();

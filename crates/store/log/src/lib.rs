@@ -18,6 +18,7 @@ mod handlers;
 mod leader;
 mod lists;
 mod locks;
+mod moves;
 mod node;
 mod optimistic_commit;
 mod ownership;
@@ -26,6 +27,7 @@ mod quotas;
 mod replica_status;
 mod snapshots;
 mod startup;
+mod tenant_routes;
 mod token_keys;
 
 pub use admin::{GetPartitionStatistics, PartitionStatistics};

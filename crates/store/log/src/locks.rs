@@ -113,6 +113,19 @@ impl LockTable {
         holders.into_iter().for_each(|holder| locks.release_lock(holder));
     }
 
+    pub fn list_holders(&self, tenant_id: TenantId) -> Vec<(TimelineId, LockOwner)> {
+        let locks = self.locks.lock();
+        let tenant_locks = locks.by_key.iter().filter(|(key, _)| key.0 == tenant_id);
+        tenant_locks.map(|(key, lock)| (key.1, lock.holder)).collect()
+    }
+
+    /// Drops the tenant's locks, and cancels their waits.
+    pub fn remove_tenant(&self, tenant_id: TenantId) {
+        let Locks { by_key, keys } = &mut *self.locks.lock();
+        by_key.retain(|key, _| key.0 != tenant_id);
+        keys.retain(|_, key| key.0 != tenant_id);
+    }
+
     /// Drops every lock and node lease, and cancels every wait.
     pub fn clear(&self) {
         *self.locks.lock() = Locks::default();

@@ -40,6 +40,21 @@ impl LogNode {
         self.find_partition_for_batch(partition_id, 1)
     }
 
+    /// Fails unless this node believes that it serves the partition.
+    pub fn find_led_partition(&self, partition_id: PartitionId) -> Result<Arc<Partition>> {
+        let partition = self.find_partition(partition_id)?;
+        partition.check_is_serving()?;
+        Ok(partition)
+    }
+
+    /// The catalog of the result reflects every record that was acknowledged before the call.
+    pub async fn confirm_partition(&self, partition_id: PartitionId) -> Result<Arc<Partition>> {
+        let partition = self.find_partition(partition_id)?;
+        partition.group.confirm_leadership().await?;
+        partition.check_is_serving()?;
+        Ok(partition)
+    }
+
     /// Counts each request of a batch, because a busier partition gets larger batches.
     pub fn find_partition_for_batch(
         &self,

@@ -8,14 +8,12 @@ use pagefork_protocol::{
 };
 use pagefork_types::{Lsn, Result, error};
 
-use crate::{
-    handlers::{append_with_timeout, find_led_partition},
-    node::LogNode,
-};
+use crate::{handlers::append_with_timeout, node::LogNode, partition::Partition};
 
 /// Needs no confirmation of leadership: a deposed leader cannot commit the record.
 pub(crate) async fn lock_and_append(
     node: &LogNode,
+    partition: &Partition,
     request: LockAndAppend,
     admission_timeout: Option<Duration>,
 ) -> Result<AppendResponse> {
@@ -23,7 +21,7 @@ pub(crate) async fn lock_and_append(
     let (Record::Commit(commit), Some(owner)) = (&mut append.record, append.release_lock) else {
         return Err(error!(InvalidArgument, "LockAndAppend requires a commit and a lock owner"));
     };
-    let partition = find_led_partition(node, append.tenant_id)?;
+
     let is_named = (partition.machine.0.read().catalog.get_tenant(append.tenant_id))
         .is_some_and(|tenant| tenant.get_timeline_id(&branch) == Some(commit.timeline_id));
     if !is_named || partition.locks.try_lock((append.tenant_id, commit.timeline_id), owner).is_err()
@@ -31,7 +29,7 @@ pub(crate) async fn lock_and_append(
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);
     }
-    append_with_timeout(node, append, admission_timeout)
+    append_with_timeout(node, partition, append, admission_timeout)
         .await
         .inspect_err(|_| partition.locks.release_lock(owner))
 }

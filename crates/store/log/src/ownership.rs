@@ -4,42 +4,38 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     ownership::{
-        CheckOwnership, FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
-        OwnershipClaim, OwnershipCursor, RenewNodeLease, TakeOwnership,
+        FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo, OwnershipClaim,
+        OwnershipCursor, RenewNodeLease, TakeOwnership,
     },
     record::{AppendResponse, Record},
+    routing::Routed,
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Result, ensure, error};
 
 use crate::{
-    handlers::{append_record, find_led_partition},
+    handlers::append_with_timeout,
     node::LogNode,
+    partition::{Partition, PartitionState},
+    tenant_routes::{Consistency, add_tenant_route},
 };
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
-    router.add_route(node.clone(), find_owner);
-    router.add_route(node.clone(), check_ownership);
+    add_tenant_route(node, router, Consistency::Linearizable, find_owner);
     router.add_route(node.clone(), renew_node_lease);
     router.add_route(node.clone(), take_ownership);
 }
 
-async fn find_owner(node: Arc<LogNode>, request: FindOwner) -> Result<OwnerInfo> {
-    let partition = node.find_partition(request.tenant_id.get_partition_id())?;
-    partition.group.confirm_leadership().await?;
-    let mut info = partition.machine.0.read().catalog.find_owner(request)?;
+fn find_owner(
+    partition: &Partition,
+    state: &PartitionState,
+    request: FindOwner,
+) -> Result<OwnerInfo> {
+    let mut info = state.catalog.find_owner(request)?;
     if let Some(owner) = &info.owner {
         info.owner_lease = partition.locks.node_leases.get_lease_state(&owner.address);
     }
     Ok(info)
-}
-
-async fn check_ownership(node: Arc<LogNode>, request: CheckOwnership) -> Result<Vec<bool>> {
-    let Some(first_claim) = request.claims.first() else { return Ok(Vec::new()) };
-    let partition = node.find_partition(first_claim.tenant_id.get_partition_id())?;
-    partition.group.confirm_leadership().await?;
-    let catalog = &partition.machine.0.read().catalog;
-    Ok(request.claims.into_iter().map(|claim| catalog.find_claimed_head(claim).is_some()).collect())
 }
 
 async fn renew_node_lease(
@@ -80,13 +76,15 @@ async fn renew_node_lease(
 /// A refusal can follow an earlier attempt that is still applied. The caller's next lookup then names it as the owner.
 async fn take_ownership(
     node: Arc<LogNode>,
-    TakeOwnership(append): TakeOwnership,
+    Routed { partition_id, request: TakeOwnership { append } }: Routed<TakeOwnership>,
 ) -> Result<AppendResponse> {
     let Record::AcquireOwnership { timeline_id, previous_epoch, ref address } = append.record
     else {
         return Err(error!(InvalidArgument, "TakeOwnership requires an AcquireOwnership record"));
     };
-    let partition = find_led_partition(&node, append.tenant_id)?;
+    let partition = node.find_led_partition(partition_id)?;
+    // The check below needs an arriving tenant's owner.
+    partition.wait_for_move(append.tenant_id).await;
     let leases = &partition.locks.node_leases;
     let claim = previous_epoch.map(|epoch| OwnershipClaim {
         tenant_id: append.tenant_id,
@@ -105,5 +103,5 @@ async fn take_ownership(
     }
     // The new owner's first renewal may arrive after another node's lookup.
     leases.renew_lease(address, NodeCondition::Recovering);
-    append_record(node, append).await
+    append_with_timeout(&node, &partition, append, None).await
 }

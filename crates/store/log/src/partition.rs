@@ -1,18 +1,22 @@
 //! One replica of a partition: its catalog, as the state machine of a Raft group.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
-use pagefork_catalog::{Catalog, Command, Effects, RecordCommand, RulesVersion};
+use pagefork_catalog::{Catalog, Command, Effects, MoveStep, RecordCommand, RulesVersion};
 use pagefork_protocol::{
     lookup::TenantUpdate,
     record::{Record, RecordOutcome},
+    tenant_moves::TenantMove,
 };
 use pagefork_replication::{Group, StateMachine};
-use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId, Timestamp};
-use parking_lot::RwLock;
+use pagefork_types::{Error, ErrorCode, Lsn, PartitionId, Result, TenantId, Timestamp, ensure};
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
     admission::Admission,
@@ -25,14 +29,30 @@ use crate::{
 };
 
 pub(crate) struct Partition {
+    pub id: PartitionId,
     pub group: Group<PartitionMachine>,
     pub machine: Arc<PartitionMachine>,
     pub locks: LockTable,
     pub admission: Admission,
     pub accounts: Accounts,
+    /// The moves that a task of this process is performing.
+    pub running_moves: Mutex<BTreeMap<TenantId, TenantMove>>,
 }
 
 impl Partition {
+    /// Fails unless this node believes that it leads, and that the catalog's tenants are in no other partition.
+    pub fn check_is_serving(&self) -> Result<()> {
+        self.group.check_leadership()?;
+        ensure!(
+            !self.machine.0.read().catalog.needs_location_check(),
+            Unavailable,
+            "after its forced recovery, partition {} needs the controller or all other partitions to confirm \
+             that its tenants have not moved",
+            self.id
+        );
+        Ok(())
+    }
+
     /// Returns once the catalog applies this release's rules. It precedes the proposal of each record.
     pub async fn install_rules(&self) -> Result<()> {
         if self.machine.0.read().catalog.get_rules_version() == RulesVersion::CURRENT {
@@ -127,7 +147,9 @@ impl StateMachine for PartitionMachine {
     }
 
     fn may_use_disk_reserve(command: &Command) -> bool {
-        let Command::Record(RecordCommand { record, .. }) = command else { return true };
+        let Command::Record(RecordCommand { record, .. }) = command else {
+            return !matches!(command, Command::MoveTenant(MoveStep::StoreChunk(_)));
+        };
         !matches!(
             record.strip_precondition(),
             Record::Commit(_)
@@ -152,9 +174,10 @@ impl StateMachine for PartitionMachine {
             .map(|command| {
                 let writer_id = get_writing_tenant(&command);
                 let output = catalog.apply_command(command, &mut effects);
-                // A rejected record is in the WAL too.
-                *needs_erasure.get_mut() |=
-                    output.is_err() && writer_id.is_some_and(|id| catalog.is_purged(id));
+                // A rejected or repeated record is in the WAL too.
+                *needs_erasure.get_mut() |= writer_id.is_some_and(|id| {
+                    catalog.is_purged(id) || catalog.check_residence(id).is_err()
+                });
                 output
             })
             .collect();
@@ -162,7 +185,7 @@ impl StateMachine for PartitionMachine {
             catalog.check_invariants();
             catalog.check_retention_updates(&previous_catalog);
         }
-        *needs_erasure.get_mut() |= !effects.purged_tenants.is_empty();
+        *needs_erasure.get_mut() |= effects.needs_erasure;
         if let Some(LeaderState {
             change_feed, delivery, confirmations, ended_ownerships, ..
         }) = leader
@@ -173,7 +196,7 @@ impl StateMachine for PartitionMachine {
                 confirmations.add_lsn(tenant_id, lsn);
             }
             effects
-                .purged_tenants
+                .removed_tenants
                 .into_iter()
                 .for_each(|tenant_id| change_feed.remove_tenant(tenant_id));
             delivery.announce_records(&effects.segment_records);

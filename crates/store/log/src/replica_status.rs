@@ -35,8 +35,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
 }
 
 async fn list_segments(node: Arc<LogNode>, request: ListSegments) -> Result<Vec<SegmentPlacement>> {
-    let partition = node.find_partition(request.start.tenant_id.get_partition_id())?;
-    partition.group.confirm_leadership().await?;
+    let partition = node.confirm_partition(request.partition_id).await?;
     let catalog = partition.machine.0.read().catalog.clone();
     let describe_segment = |(key, segment): (SegmentKey, &Segment)| SegmentPlacement {
         key,
@@ -48,8 +47,7 @@ async fn list_segments(node: Arc<LogNode>, request: ListSegments) -> Result<Vec<
 }
 
 async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<SegmentCounts> {
-    let partition = node.find_partition(request.partition_id)?;
-    partition.group.confirm_leadership().await?;
+    let partition = node.confirm_partition(request.partition_id).await?;
     let NodeContext { cluster, environment, .. } = &node.context;
     let (map, catalog) = (cluster.get_map(), partition.machine.0.read().catalog.clone());
     let mut statuses = fetch_statuses(cluster, catalog.list_segments().collect()).await;
@@ -75,11 +73,11 @@ async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<Se
     Ok(environment.run_blocking(count).await)
 }
 
-/// Asks every replica of `segments`. Omits those whose node does not respond.
-pub(crate) async fn fetch_statuses(
+/// Omits the nodes that are not healthy.
+async fn group_by_replica(
     cluster: &Cluster,
     segments: Vec<(SegmentKey, &Segment)>,
-) -> ReplicaStatuses {
+) -> BTreeMap<NodeId, Vec<SegmentKey>> {
     let map = cluster.get_map();
     let mut keys_by_node = BTreeMap::<NodeId, Vec<SegmentKey>>::new();
     for (key, segment) in segments {
@@ -89,6 +87,22 @@ pub(crate) async fn fetch_statuses(
         tokio::task::coop::consume_budget().await;
     }
     keys_by_node.retain(|&id, _| map.get_node(id).is_some_and(|it| it.state == NodeState::Healthy));
+    keys_by_node
+}
+
+/// Does not wait for the responses.
+pub(crate) async fn request_flushes(cluster: &Cluster, segments: Vec<(SegmentKey, &Segment)>) {
+    for (node_id, segments) in group_by_replica(cluster, segments).await {
+        drop(cluster.send_to_node(node_id, &GetSegmentStatus { segments, request_flush: true }));
+    }
+}
+
+/// Asks every replica of `segments`. Omits those whose node does not respond.
+pub(crate) async fn fetch_statuses(
+    cluster: &Cluster,
+    segments: Vec<(SegmentKey, &Segment)>,
+) -> ReplicaStatuses {
+    let keys_by_node = group_by_replica(cluster, segments).await;
     let fetch_chunk = async |node_id, segments: Vec<SegmentKey>| {
         let request = GetSegmentStatus { segments, request_flush: false };
         let response = time::timeout(STATUS_TIMEOUT, cluster.send_to_node(node_id, &request));

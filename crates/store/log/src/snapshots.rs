@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_protocol::{
     batch::{BatchReads, ReadResults},
     lookup::{OpenSnapshot, SnapshotInfo, SnapshotResponse, TimelineEvent},
+    routing::Routed,
     tenant::Position,
 };
 use pagefork_rpc::Router;
@@ -41,11 +42,13 @@ impl PartitionState {
     }
 }
 
-async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<SnapshotResponse> {
-    let partition = node.find_partition(request.tenant_id.get_partition_id())?;
+async fn open_snapshot(
+    node: Arc<LogNode>,
+    Routed { partition_id, request }: Routed<OpenSnapshot>,
+) -> Result<SnapshotResponse> {
     // Any later state of the catalog is also valid for this request, so a wait for the lock needs no
     // second confirmation.
-    partition.group.confirm_leadership().await?;
+    let partition = node.confirm_partition(partition_id).await?;
     let (mut now, start) = (partition.group.get_quorum_time(), Instant::now());
     if matches!(request.position, Position::Timestamp(time) if time > now) {
         // The quorum's time is only a lower bound, which cannot show that a timestamp is in the future.
@@ -64,6 +67,7 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
                     if let (Err(_), Some(lock)) = (&snapshot, lock) {
                         partition.locks.release_lock(lock.owner);
                     }
+                    state.catalog.check_residence(request.tenant_id)?;
                     let mut response = state.create_response(&request, snapshot, EventFilter::All);
                     // The client's other lookups have brought it the events of the wait. Repeating them
                     // all would slow the leader the more, the longer its writers wait.
@@ -118,7 +122,10 @@ impl Partition {
             |request| state.create_response(request, find_head(request), event_filter);
         let claims = claims
             .into_iter()
-            .map(|claim| state.catalog.find_claimed_head(claim).is_some())
+            .map(|claim| {
+                state.catalog.check_residence(claim.tenant_id)?;
+                Ok(state.catalog.find_claimed_head(claim).is_some())
+            })
             .collect();
         Ok(ReadResults {
             lookups: lookups.iter().map(create_response).collect(),

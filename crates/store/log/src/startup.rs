@@ -7,7 +7,7 @@ use std::{
 };
 
 use pagefork_membership::NodeContext;
-use pagefork_protocol::cluster::NodeLoad;
+use pagefork_protocol::{cluster::NodeLoad, routing::Routed};
 use pagefork_replication::{ReplicationConfig, ReplicationHost};
 use pagefork_rpc::Router;
 use pagefork_types::{PartitionId, Result};
@@ -26,6 +26,7 @@ use crate::{
     leader::run_leader_terms,
     lists,
     locks::LockTable,
+    moves,
     node::{LogNode, OpenPartition},
     optimistic_commit::lock_and_append,
     ownership,
@@ -124,15 +125,19 @@ pub async fn start_log_node(
 
 fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     handlers::add_routes(node, router);
-    router.add_inline_route(node.clone(), async |node: Arc<LogNode>, request| {
-        lock_and_append(&node, request, None).await
-    });
+    router.add_inline_route(
+        node.clone(),
+        async |node: Arc<LogNode>, Routed { partition_id, request }| {
+            lock_and_append(&node, &*node.find_led_partition(partition_id)?, request, None).await
+        },
+    );
     router.add_inline_route(node.clone(), batches::answer_batch);
     snapshots::add_routes(node, router);
     ownership::add_routes(node, router);
     lists::add_routes(node, router);
     backups::add_routes(node, router);
     quotas::add_routes(node, router);
+    moves::add_routes(node, router);
     replica_status::add_routes(node, router);
     router.add_route(node.clone(), approve_removals);
 }
@@ -172,11 +177,13 @@ impl PartitionOpener {
                 machine.0.write().checks_invariants = self.config.checks_invariants;
                 let group = self.host.open_group(partition_id.0, machine.clone(), members).await?;
                 let partition = Arc::new(Partition {
+                    id: partition_id,
                     group,
                     machine,
                     locks: LockTable::default(),
                     admission: Admission::new(context.isolation),
                     accounts: Accounts::default(),
+                    running_moves: Default::default(),
                 });
                 tokio::spawn(run_leader_terms(
                     partition.clone(),

@@ -75,7 +75,7 @@ impl Node {
     async fn request_delivery(&self, tenant_id: TenantId) -> Infallible {
         if let Some(node_id) = self.cluster.get_map().find_node(&self.address).map(|node| node.id) {
             let request = RequestDelivery { tenant_id, node_id };
-            let _ = self.cluster.query_partition(tenant_id.get_partition_id(), &request).await;
+            let _ = self.cluster.query_tenant(&request).await;
         }
         std::future::pending().await
     }
@@ -176,7 +176,7 @@ impl Node {
             return segment.add_links(&Vec::from_iter(links));
         }
         let request = GetAncestry { tenant_id, timeline_id };
-        match self.cluster.query_partition(tenant_id.get_partition_id(), &request).await {
+        match self.cluster.query_tenant(&request).await {
             Ok(links) => segment.add_links(&links),
             Err(error) if error.code == ErrorCode::TenantNotFound => {
                 Err(Error::new(ErrorCode::PositionNotRetained, error.message))

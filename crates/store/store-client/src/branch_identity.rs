@@ -51,8 +51,7 @@ impl Client {
                     != (timeline_id, snapshot.undelete_lsn) => {}
             Err(error) if error.code == ErrorCode::BranchNotFound => {
                 let request = IsTimelinePurged { tenant_id, timeline_id };
-                let is_purged =
-                    self.0.cluster.query_partition(tenant_id.get_partition_id(), &request);
+                let is_purged = self.0.cluster.query_tenant(&request);
                 ensure!(
                     !Box::pin(is_purged).await?,
                     PositionNotRetained,

@@ -37,7 +37,7 @@ impl Snapshot {
                 biased;
                 result = reader.read_pages(request, decoder, &mut replicas) => {
                     if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
-                        let partition_id = request.segment.tenant_id.get_partition_id();
+                        let partition_id = self.0.client.0.cluster.locate_tenant(self.0.tenant_id);
                         self.0.client.0.node_leases.record_failed_read(partition_id, &known_replicas);
                     }
                     return result;
@@ -56,7 +56,7 @@ impl Snapshot {
             if read.is_bulk() {
                 self.record_bulk_progress(known_replicas);
             }
-            let response = cluster.query_partition(segment.tenant_id.get_partition_id(), &request);
+            let response = cluster.query_tenant(&request);
             let replicas = Replicas::from(response.await.unwrap_or_default());
             if replicas.iter().any(|node_id| !known_replicas.contains(node_id)) {
                 let segments = &mut self.0.view.write().segments;

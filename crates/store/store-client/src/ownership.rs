@@ -18,7 +18,7 @@ impl Client {
     pub async fn find_owner(&self, branch: &BranchAddress) -> Result<OwnerInfo> {
         let BranchAddress { tenant_id, principal, name } = branch.clone();
         let request = FindOwner { tenant_id, principal, branch: name };
-        self.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await
+        self.0.cluster.query_tenant(&request).await
     }
 
     /// Makes the node at `address` the owner, and returns the head, whose LSN is the new epoch. Fails with

@@ -27,13 +27,13 @@ const MAX_EMPTY_SEGMENT_BYTES: u64 = 1024;
 async fn list_branches(cluster: &Cluster, tenant: &Tenant) -> Vec<BranchInfo> {
     let (tenant_id, principal) = (tenant.id, Principal::Admin);
     let request = ListBranches { tenant_id, principal, after: None, limit: u32::MAX };
-    let result = cluster.query_partition(tenant_id.get_partition_id(), &request).await;
+    let result = cluster.query_tenant(&request).await;
     result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}"))
 }
 
 pub async fn list_segments(cluster: &Cluster, tenant: &Tenant) -> Vec<SegmentInfo> {
     let request = GetTenant { tenant_id: tenant.id, principal: Principal::Admin };
-    let result = cluster.query_partition(tenant.id.get_partition_id(), &request).await;
+    let result = cluster.query_tenant(&request).await;
     result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}")).1
 }
 

@@ -61,17 +61,17 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         ))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: IsTenantDeleted| {
             // The tenant may belong to a former cluster with more partitions.
-            let partition_id = request.tenant_id.get_partition_id();
+            let partition_id = cluster.locate_tenant(request.tenant_id);
             Ok(!cluster.get_map().list_replica_addresses(partition_id).is_empty()
-                && cluster.query_partition(partition_id, &request).await?)
+                && cluster.query_tenant(&request).await?)
         }))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: ListPinnedTimelines| {
-            cluster.query_partition(request.tenant_id.get_partition_id(), &request).await
+            cluster.query_tenant(&request).await
         }))
         .merge(create_route(&cluster, begin_restore))
         .merge(create_route(&cluster, submit_record))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: DescribePin| {
-            cluster.query_partition(request.tenant_id.get_partition_id(), &request).await
+            cluster.query_tenant(&request).await
         }))
         .merge(create_route(
             &cluster,
@@ -157,20 +157,15 @@ async fn summarize_tenants(
             directory.query_controller(&request).await?
         }
     };
-    let mut ids_by_partition = BTreeMap::<_, Vec<_>>::new();
-    for entry in &entries {
-        ids_by_partition.entry(entry.id.get_partition_id()).or_default().push(entry.id);
+    let tenant_ids = entries.iter().map(|entry| entry.id).collect();
+    let create_request = |partition_id, tenant_ids| GetTenantStatuses { partition_id, tenant_ids };
+    let mut statuses = BTreeMap::new();
+    for (tenant_ids, result) in cluster.query_tenants(tenant_ids, create_request).await {
+        match result {
+            Err(error) if error.code == ErrorCode::Unavailable => {}
+            result => statuses.extend(tenant_ids.into_iter().zip(result?)),
+        }
     }
-    let cluster = &cluster;
-    let lookups = ids_by_partition.into_iter().map(|(partition_id, tenant_ids)| async move {
-        let request = GetTenantStatuses { partition_id, tenant_ids };
-        let statuses = match cluster.query_partition(partition_id, &request).await {
-            Err(error) if error.code == ErrorCode::Unavailable => Vec::new(),
-            result => result?,
-        };
-        Result::<_>::Ok(request.tenant_ids.into_iter().zip(statuses))
-    });
-    let statuses: BTreeMap<_, _> = try_join_all(lookups).await?.into_iter().flatten().collect();
     let summarize_tenant = |DirectoryEntry { id, name, created_at, .. }| {
         let status = statuses.get(&id).copied().unwrap_or(TenantStatus::Unavailable);
         TenantSummary { name, id, created_at, status }
@@ -241,11 +236,10 @@ async fn send_to_replica<M: Message>(
     preferred_node_id: Option<NodeId>,
     request: M,
 ) -> Result<(NodeId, M::Response)> {
-    let partition_id = segment.tenant_id.get_partition_id();
-    let mut replicas = cluster.query_partition(partition_id, &ListReplicas { segment }).await?;
+    let mut replicas = cluster.query_tenant(&ListReplicas { segment }).await?;
     if replicas.is_empty() {
         let request = IsTenantDeleted { tenant_id: segment.tenant_id };
-        let is_deleted = cluster.query_partition(partition_id, &request).await?;
+        let is_deleted = cluster.query_tenant(&request).await?;
         ensure!(!is_deleted, TenantNotFound, "the tenant of segment {segment} has been deleted");
     }
     let map = cluster.get_map();

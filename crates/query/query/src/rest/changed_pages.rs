@@ -76,7 +76,7 @@ async fn fetch_ancestry(
     let snapshot = state.client.open_snapshot(&address, Position::Head).await?;
     let (head_lsn, link) = (snapshot.get_info().lsn, snapshot.get_info().timeline);
     let request = GetWrittenPages { tenant_id, timeline_id: link.id };
-    let lists = state.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+    let lists = state.cluster.query_tenant(&request).await?;
     let mut lsn = head_lsn;
     // A deposed leader can return lists from before the snapshot.
     let ancestors =

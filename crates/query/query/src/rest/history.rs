@@ -32,11 +32,7 @@ pub(super) async fn list_history(
         let request = ListHistory { tenant_id, principal, name: name.clone(), before_lsn, limit };
         async move {
             let permit = client.get_tenant_quota(tenant_id).acquire_list_permit(limit).await?;
-            Ok((
-                cluster.query_partition(tenant_id.get_partition_id(), &request).await?,
-                permit,
-                access,
-            ))
+            Ok((cluster.query_tenant(&request).await?, permit, access))
         }
     };
     let (mut entries, permit, access) = context.run_with_access(&tenant, fetch_page).await?;

@@ -50,19 +50,25 @@ pub(super) async fn find_outcome(
     Access { tenant_id, principal, .. }: Access,
     key_hash: u128,
 ) -> Result<Option<StoredOutcome>> {
-    let query_tenants = |tenant_ids: Vec<TenantId>| async move {
-        let partition_id = tenant_ids[0].get_partition_id();
-        let request = FindOutcome { partition_id, tenant_ids, principal, key_hash };
-        state.cluster.query_partition(partition_id, &request).await
+    let create_request =
+        |partition_id, tenant_ids| FindOutcome { partition_id, tenant_ids, principal, key_hash };
+    let query_tenant = |partition_id| async move {
+        state
+            .cluster
+            .query_partition(partition_id, &create_request(partition_id, vec![tenant_id]))
+            .await
     };
-    let OutcomeLookup { mut outcome, mut predecessor_ids } = query_tenants(vec![tenant_id]).await?;
-    while outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)
-        && principal == Principal::Admin
-        && let Some(partition_id) = predecessor_ids.last().map(|id| id.get_partition_id())
-    {
-        let tenant_ids =
-            predecessor_ids.extract_if(.., |id| id.get_partition_id() == partition_id).collect();
-        outcome = query_tenants(tenant_ids).await?.outcome.or(outcome);
+    let OutcomeLookup { mut outcome, predecessor_ids } =
+        state.cluster.route_to_tenant(tenant_id, query_tenant).await?;
+    let is_undecided = |outcome: &Option<StoredOutcome>| {
+        outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)
+    };
+    if principal == Principal::Admin && is_undecided(&outcome) {
+        for (_, result) in state.cluster.query_tenants(predecessor_ids, create_request).await {
+            if is_undecided(&outcome) {
+                outcome = result?.outcome.or(outcome);
+            }
+        }
     }
     Ok(outcome)
 }

@@ -22,7 +22,7 @@ pub(super) async fn may_have_unrecorded_descendants(
     token_id: TokenId,
 ) -> Result<bool> {
     let request = MayHaveLegacyDescendants { tenant_id, token_id };
-    match state.cluster.query_partition(tenant_id.get_partition_id(), &request).await {
+    match state.cluster.query_tenant(&request).await {
         Ok(true) => {}
         // A final `TenantNotFound` must be stored for the request's key, which the retry does.
         Err(error) if error.code == ErrorCode::TenantNotFound => {

@@ -100,6 +100,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(tenants::list_tenants).layer(paging::create_compression_layer()))
         .routes(routes!(tenants::get_tenant, tenants::update_tenant, tenants::delete_tenant))
         .routes(routes!(tenants::undelete_tenant))
+        .routes(routes!(tenants::move_tenant))
         .routes(routes!(usage::get_usage))
         .routes(routes!(usage::list_top_tenants))
         .routes(routes!(tokens::describe_token))

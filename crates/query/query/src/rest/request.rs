@@ -401,13 +401,13 @@ impl RequestContext {
     pub async fn fetch_tenant(&self, access: Access) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
         let Access { tenant_id, principal, .. } = access;
         let request = GetTenant { tenant_id, principal };
-        self.state.cluster.query_partition(tenant_id.get_partition_id(), &request).await
+        self.state.cluster.query_tenant(&request).await
     }
 
     pub async fn fetch_branch(&self, access: Access, name: &str) -> Result<BranchInfo> {
         validate_branch_name(name)?;
         let Access { tenant_id, principal, .. } = access;
         let request = GetBranch { tenant_id, principal, name: name.to_owned() };
-        self.state.cluster.query_partition(tenant_id.get_partition_id(), &request).await
+        self.state.cluster.query_tenant(&request).await
     }
 }

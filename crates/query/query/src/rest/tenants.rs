@@ -1,7 +1,7 @@
 use axum::{Json, http::StatusCode};
 use pagefork_api::{
-    CreateTenantRequest, CreatedTenant, DeleteOptions, Engine, ListOptions, Tenant, TenantList,
-    TenantSummary, UndeleteTenantRequest, UpdateTenantRequest,
+    CreateTenantRequest, CreatedTenant, DeleteOptions, Engine, ListOptions, MoveTenantRequest,
+    Tenant, TenantList, TenantSummary, UndeleteTenantRequest, UpdateTenantRequest,
 };
 use pagefork_auth::Access;
 use pagefork_protocol::{
@@ -12,8 +12,11 @@ use pagefork_protocol::{
     quota::Quota,
     record::{Record, RecordOutcome},
     tenant::{self, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
+    tenant_moves::MoveTenant,
 };
-use pagefork_types::{Error, MAIN_BRANCH, Result, TenantId, error, validate_tenant_name};
+use pagefork_types::{
+    Error, MAIN_BRANCH, PartitionId, Result, TenantId, error, validate_tenant_name,
+};
 
 use super::{
     error::{RestResult, create_outcome_error},
@@ -178,6 +181,26 @@ pub(super) async fn undelete_tenant(
     Ok(Json(describe_changed_tenant(&context, entry).await?))
 }
 
+/// Move a tenant to another log partition (admin)
+///
+/// Its writes pause briefly, and its sessions continue. After a 503 it is still in its previous partition.
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/move", params(("tenant" = String, Path)),
+    request_body = Option<MoveTenantRequest>,
+    responses((status = 200, description = "The tenant", body = Tenant)))]
+pub(super) async fn move_tenant(
+    RestRequest { context, path: name, body, .. }: RestRequest<String, MoveTenantRequest>,
+) -> RestResult<Json<Tenant>> {
+    context.set_audit_detail(&body);
+    context.require_admin(Some(&name))?;
+    validate_tenant_name(&name)?;
+    let tenant_id = context.restrict_precondition(&[])?.tenant_id.map(TenantId);
+    let partition_id = body.partition_id.map(PartitionId);
+    let request_key = create_request_key(&context, &("move", &name, tenant_id, partition_id))?;
+    let request = MoveTenant { request_key, name, tenant_id, partition_id };
+    let entry = context.state.cluster.submit_to_controller(&request).await??;
+    Ok(Json(describe_changed_tenant(&context, entry).await?))
+}
+
 fn create_tenant_id_error() -> Error {
     error!(InvalidArgument, "the precondition tenant_id does not apply to a deleted tenant; use id")
 }
@@ -218,6 +241,7 @@ async fn describe_tenant(context: &RequestContext, name: String, info: TenantInf
             tenant::Engine::Postgres { major_version } => Some(major_version),
         },
         page_size: info.layout.page_size,
+        partition_id: context.state.cluster.locate_tenant(info.id).0,
         retention_seconds: info.settings.retention_seconds,
         default_ttl_seconds: info.settings.default_ttl_seconds,
         quota: info.settings.quota.list_values().into(),

@@ -40,7 +40,7 @@ pub(super) async fn list_tokens(
             after,
             limit,
         };
-        let tokens = state.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+        let tokens = state.cluster.query_tenant(&request).await?;
         let mut entries = Vec::from_iter(
             tokens.into_iter().map(|token| (token.id, summarize_token(tenant_id, token))),
         );

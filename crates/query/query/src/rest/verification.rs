@@ -51,8 +51,9 @@ pub(super) async fn verify_cluster(
         Some(cursor) => Some(parse_cursor(cluster, cursor)?),
         None => find_partition_after(cluster, None),
     };
-    let Some(start) = start else { return Ok(Json(Verification::default())) };
-    let segments = list_segments(cluster, start, MAX_SEGMENTS_PER_RESPONSE + 1).await?;
+    let Some((partition_id, start)) = start else { return Ok(Json(Verification::default())) };
+    let segments =
+        list_segments(cluster, partition_id, start, MAX_SEGMENTS_PER_RESPONSE + 1).await?;
     let keys: Vec<_> = segments.iter().map(|segment| segment.key).collect();
 
     let ranges = BTreeMap::from_iter(keys.iter().map(|key| (key.tenant_id, SharedRanges::new())));
@@ -60,25 +61,27 @@ pub(super) async fn verify_cluster(
     let mut results = stream::iter(keys.clone())
         .take(MAX_SEGMENTS_PER_RESPONSE.into())
         .take_while(|_| std::future::ready(Instant::now() < deadline))
-        .map(|key| verify_segment(cluster, key, &ranges[&key.tenant_id]))
+        .map(|key| verify_segment(cluster, partition_id, key, &ranges[&key.tenant_id]))
         .buffered(MAX_CONCURRENT_SEGMENTS);
     let (mut total, mut next_index) = (Verification::default(), 0);
     while let Some(result) = results.next().await {
         total.append_page(result?);
         next_index += 1;
     }
-    let next_key = (keys.get(next_index).copied())
-        .or_else(|| find_partition_after(cluster, Some(start.tenant_id.get_partition_id())));
-    total.next_cursor = next_key.map(|key| format!("{}-{}", key.tenant_id, key.index));
+    let next_start = (keys.get(next_index).map(|&key| (partition_id, key)))
+        .or_else(|| find_partition_after(cluster, Some(partition_id)));
+    total.next_cursor = next_start.map(|(id, key)| format!("{id}-{}-{}", key.tenant_id, key.index));
     Ok(Json(total))
 }
 
-fn parse_cursor(cluster: &Cluster, cursor: &str) -> Result<SegmentKey> {
-    let parse_key = |(tenant_id, index): (&str, &str)| {
+fn parse_cursor(cluster: &Cluster, cursor: &str) -> Result<(PartitionId, SegmentKey)> {
+    let parse_key = |(partition_id, key): (&str, &str)| {
+        let partition_id =
+            cluster.get_map().get_partition(PartitionId(partition_id.parse().ok()?))?.id;
+        let (tenant_id, index) = key.split_once('-')?;
         let (tenant_id, index) =
             (TenantId(tenant_id.parse().ok()?), SegmentIndex(index.parse().ok()?));
-        cluster.get_map().get_partition(tenant_id.get_partition_id())?;
-        Some(SegmentKey { tenant_id, index })
+        Some((partition_id, SegmentKey { tenant_id, index }))
     };
     (cursor.split_once('-').and_then(parse_key))
         .ok_or_else(|| error!(InvalidArgument, "cursor must be a response's next_cursor"))
@@ -88,31 +91,33 @@ fn parse_cursor(cluster: &Cluster, cursor: &str) -> Result<SegmentKey> {
 fn find_partition_after(
     cluster: &Cluster,
     partition_id: Option<PartitionId>,
-) -> Option<SegmentKey> {
+) -> Option<(PartitionId, SegmentKey)> {
     let map = cluster.get_map();
     let partition = map.partitions.iter().find(|partition| Some(partition.id) > partition_id)?;
-    Some(SegmentKey { tenant_id: TenantId::new(partition.id, 0), index: SegmentIndex(0) })
+    Some((partition.id, SegmentKey { tenant_id: TenantId(0), index: SegmentIndex(0) }))
 }
 
 async fn list_segments(
     cluster: &Cluster,
+    partition_id: PartitionId,
     start: SegmentKey,
     limit: u16,
 ) -> Result<Vec<SegmentPlacement>> {
-    let request = ListSegments { start, limit };
-    cluster.query_partition(start.tenant_id.get_partition_id(), &request).await
+    let request = ListSegments { partition_id, start, limit };
+    cluster.query_partition(partition_id, &request).await
 }
 
 /// Returns `None` if the partition does not have the tenant.
 async fn fetch_digest_ranges(
     cluster: &Cluster,
+    partition_id: PartitionId,
     tenant_id: TenantId,
 ) -> Result<Option<Vec<DigestRange>>> {
     let mut builder = SnapshotBuilder::default();
     loop {
-        let request = GetRetention { tenants: vec![(tenant_id, builder.get_cursor())] };
-        let (mut responses, _) =
-            cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+        let request =
+            GetRetention { partition_id, tenants: vec![(tenant_id, builder.get_cursor())] };
+        let (mut responses, _) = cluster.query_partition(partition_id, &request).await?;
         let Some(Retention::Changed(update)) = responses.pop() else { return Ok(None) };
         if let Some(snapshot) = builder.apply_update(update)? {
             return Ok(Some(list_digest_ranges(&snapshot)));
@@ -120,19 +125,24 @@ async fn fetch_digest_ranges(
     }
 }
 
-/// Returns an empty result if the tenant has been purged meanwhile.
+/// Returns an empty result if the tenant has been purged or moved meanwhile.
 async fn verify_segment(
     cluster: &Cluster,
+    partition_id: PartitionId,
     key: SegmentKey,
     shared_ranges: &SharedRanges,
 ) -> Result<Verification> {
     let find_placement = async || {
         Ok::<_, pagefork_types::Error>(
-            list_segments(cluster, key, 1).await?.pop().filter(|segment| segment.key == key),
+            list_segments(cluster, partition_id, key, 1)
+                .await?
+                .pop()
+                .filter(|segment| segment.key == key),
         )
     };
-    let ranges =
-        shared_ranges.get_or_try_init(|| fetch_digest_ranges(cluster, key.tenant_id)).await?;
+    let ranges = shared_ranges
+        .get_or_try_init(|| fetch_digest_ranges(cluster, partition_id, key.tenant_id))
+        .await?;
     // The placement is read second, so that its `last_write_lsn` covers the snapshot's positions.
     let (Some(ranges), Some(placement)) = (ranges, find_placement().await?) else {
         return Ok(Verification::default());

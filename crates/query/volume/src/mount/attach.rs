@@ -27,7 +27,7 @@ impl Mount {
         gid: u32,
     ) -> Result<Volume> {
         let MountState { client, node_address, budget, table, last_volume_id, .. } = &*self.0;
-        let node_lease = client.hold_node_lease(tenant_id.get_partition_id(), node_address);
+        let node_lease = client.hold_node_lease(tenant_id, node_address);
         let confirmed_time = Instant::now();
         let head =
             Head::new(client.acquire_ownership(tenant_id, info, node_address.clone()).await?);

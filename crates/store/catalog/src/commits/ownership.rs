@@ -2,6 +2,8 @@
 //!
 //! Invariant: a change of owner moves the head, so no commit that a previous owner built is accepted.
 
+use std::collections::BTreeSet;
+
 use pagefork_protocol::{
     lookup::OpenSnapshot,
     ownership::{
@@ -53,6 +55,12 @@ impl Tenant {
         self.timelines.get_timeline_mut(timeline_id).get_commits_mut().owner =
             Some(BranchOwner { address, epoch }.into());
         Ok(RecordOutcome::OwnershipAcquired { epoch, attributes })
+    }
+
+    /// Visits every live branch.
+    pub fn list_owner_addresses(&self) -> BTreeSet<&str> {
+        let owners = self.timelines.get_unpacked().values().filter_map(|it| it.get_owner());
+        owners.map(|owner| owner.address.as_str()).collect()
     }
 
     /// Returns whether a claim on one of its timelines can be valid.

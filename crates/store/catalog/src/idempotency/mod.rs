@@ -7,6 +7,7 @@
 
 mod migrations;
 pub(crate) mod store;
+pub(crate) mod transfer;
 
 use pagefork_protocol::{
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
@@ -48,6 +49,7 @@ fn is_outside_scope(principal: Principal, record: &Record) -> bool {
 impl Catalog {
     pub fn find_outcome(&self, request: &FindOutcome) -> Result<OutcomeLookup> {
         let (store, key) = (&self.outcomes, compute_key(request.principal, request.key_hash));
+        request.tenant_ids.iter().try_for_each(|&id| self.check_residence(id))?;
         request.tenant_ids.iter().try_for_each(|&id| store.check_legacy_window(id))?;
         let outcome = (request.tenant_ids.iter())
             .filter_map(|&id| store.get_outcome(id, key).transpose())

@@ -20,7 +20,7 @@ pub(crate) struct OutcomeStore {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(super) tenants: OrdMap<TenantId, TenantOutcomes>,
     /// The time at which each key expires, ascending.
-    expiries: Vector<(Timestamp, TenantId, u64)>,
+    pub(super) expiries: Vector<(Timestamp, TenantId, u64)>,
     pub(super) size_bytes: u64,
     /// Indexed by [`ReserveKind`].
     pub(super) reserves: [Reserve; 2],
@@ -45,7 +45,7 @@ pub(super) enum ReserveKind {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Reserve {
     /// In the order of `OutcomeStore::expiries`.
-    keys: Vector<(TenantId, u64)>,
+    pub(super) keys: Vector<(TenantId, u64)>,
     /// The part of `OutcomeStore::size_bytes` that belongs to `keys`.
     pub(super) size_bytes: u64,
 }
@@ -123,7 +123,14 @@ impl OutcomeStore {
     }
 
     pub(super) fn add_predecessor(&mut self, pair: (TenantId, TenantId), now: Timestamp) {
-        let expiry_time = now + IDEMPOTENCY_WINDOW;
+        self.set_predecessor_expiry(pair, now + IDEMPOTENCY_WINDOW);
+    }
+
+    pub(super) fn set_predecessor_expiry(
+        &mut self,
+        pair: (TenantId, TenantId),
+        expiry_time: Timestamp,
+    ) {
         if let Some(previous_time) = self.predecessors.insert(pair, expiry_time) {
             self.predecessor_expiries.remove(&(previous_time, pair));
         }
@@ -153,7 +160,7 @@ impl OutcomeStore {
     }
 
     /// Returns the outcome's size. The caller updates `expiries` and `reserves`.
-    fn remove_outcome(&mut self, tenant_id: TenantId, key: u64) -> u64 {
+    pub(super) fn remove_outcome(&mut self, tenant_id: TenantId, key: u64) -> u64 {
         let tenant = self.tenants.get_mut(&tenant_id).expect("the tenant has an outcome");
         let bytes = tenant.by_key.remove(&key).expect("a key has one expiry");
         let outcome = codec::decode(&bytes).expect("the outcome has the current format");

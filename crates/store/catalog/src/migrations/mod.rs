@@ -8,6 +8,9 @@
 //! | A struct of the snapshot gains a field | `codec::deserialize_since` with [`FORMAT_VERSION`]. Under earlier rules, the field must keep the value that `snapshot_upgrade.rs` gives it |
 //! | A struct of a command gains a field | A new variant at the end of `Command` or `Record`, because entries have no version |
 //!
+//! A moving tenant is stored in the target's entries and snapshots as an `IncomingCopy`, with its own format
+//! version. `moves` must apply every later conversion when it activates one.
+//!
 //! The first such change after a release adds a version. Later ones share it until the next release.
 
 mod rules_upgrade;

@@ -12,6 +12,10 @@ use pagefork_types::{Lsn, SegmentIndex, SegmentKey};
 use crate::{PlacementChange, Segment, Tenant, TrimPoint, tenant::ApplyContext};
 
 impl Tenant {
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.segments.backlog_bytes
+    }
+
     pub fn list_segments(&self) -> impl Iterator<Item = (SegmentKey, &Segment)> {
         self.segments
             .by_index

@@ -16,17 +16,21 @@ use std::{collections::BTreeSet, ops::Bound, time::Duration};
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
+    cluster::ClusterMap,
     directory::{DirectoryEntry, DirectoryRequestKey, ListTenants, check_tenant_id},
     record::Record,
     tenant::{Engine, TenantSettings},
 };
 use pagefork_types::{
-    ErrorCode, PartitionId, Result, TenantId, TenantLayout, Timestamp, ensure, error,
+    ErrorCode, PartitionId, Result, TenantId, TenantLayout, TenantLocation, Timestamp, ensure,
+    error,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Membership, name_changes::NameChanges, placement::choose_partition,
+    Membership,
+    name_changes::NameChanges,
+    placement::{choose_move_target, choose_partition},
     tenant_numbers::TenantNumbers,
 };
 
@@ -58,6 +62,11 @@ pub(crate) enum DirectoryChange {
         tenant_id: TenantId,
         purge: bool,
     },
+    /// In an [`Operation`], `partition_id` is present.
+    Move {
+        tenant_id: Option<TenantId>,
+        partition_id: Option<PartitionId>,
+    },
 }
 
 /// A partition's final answer to a record. For a deletion, the value is `restorable_until`.
@@ -72,9 +81,9 @@ pub(crate) struct Operation {
 }
 
 impl Operation {
-    pub fn create_record(&self, operation_id: u64) -> Record {
+    pub fn create_action(&self, operation_id: u64) -> PartitionAction {
         let directory_version = operation_id;
-        match self.change.clone() {
+        let record = match self.change.clone() {
             DirectoryChange::Create { engine, layout, settings } => {
                 let creation_nonce = self.entry.created_at.0 ^ self.request_key as u64;
                 Record::CreateTenant { engine, layout, settings, creation_nonce }
@@ -86,8 +95,23 @@ impl Operation {
             DirectoryChange::Purge { .. } => {
                 Record::DeleteTenant { directory_version, purge: true }
             }
-        }
+            DirectoryChange::Move { partition_id, .. } => {
+                return PartitionAction::Move(create_destination(operation_id, partition_id));
+            }
+        };
+        PartitionAction::Append(record.into())
     }
+}
+
+/// What an [`Operation`] asks of the tenant's partition.
+pub(crate) enum PartitionAction {
+    Append(Box<Record>),
+    Move(TenantLocation),
+}
+
+fn create_destination(operation_id: u64, partition_id: Option<PartitionId>) -> TenantLocation {
+    let partition_id = partition_id.expect("begin_change has chosen the partition");
+    TenantLocation { epoch: operation_id, partition_id }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -192,6 +216,14 @@ impl Directory {
         operations.map(|(&id, operation)| (id, operation.clone())).collect()
     }
 
+    pub fn list_pending_move_targets(&self) -> Vec<PartitionId> {
+        let get_target = |operation: &Operation| match operation.change {
+            DirectoryChange::Move { partition_id, .. } => partition_id,
+            _ => None,
+        };
+        self.operations.values().filter_map(get_target).collect()
+    }
+
     /// Returns whether a tenant ID in the partition has ever been assigned.
     pub(super) fn has_used_partition(&self, partition_id: PartitionId) -> bool {
         self.tenant_counts.contains_key(&partition_id)
@@ -201,7 +233,7 @@ impl Directory {
     pub fn has_created_tenant(&self, partition_id: PartitionId) -> bool {
         let pending_creations = self.operations.values().filter(|operation| {
             matches!(operation.change, DirectoryChange::Create { .. })
-                && operation.entry.id.get_partition_id() == partition_id
+                && operation.entry.id.get_initial_partition_id() == partition_id
         });
         let tenant_count = self.tenant_counts.get(&partition_id);
         tenant_count.is_some_and(|&count| count > pending_creations.count() as u64)
@@ -218,7 +250,7 @@ impl Directory {
         self.name_changes.skip_versions(time.0);
     }
 
-    pub(super) fn apply_deadlines(&mut self, now: Timestamp) {
+    pub(super) fn apply_deadlines(&mut self, map: &ClusterMap, now: Timestamp) {
         for _ in 0..MAX_DEADLINES_PER_ENTRY {
             if self.get_next_deadline().is_none_or(|time| time > now) {
                 break;
@@ -226,7 +258,7 @@ impl Directory {
             match self.deadlines.remove_min().expect("a deadline has passed").1 {
                 Deadline::DeletedTenant(name, tenant_id) => {
                     self.deleted_tenants.remove(&(name, tenant_id));
-                    self.release_tenant(tenant_id);
+                    self.release_tenant(map, tenant_id);
                 }
                 Deadline::Outcome(request_key) => drop(self.outcomes.remove(&request_key)),
                 Deadline::NameChange(version) => self.name_changes.remove_change(version),
@@ -253,13 +285,13 @@ impl Directory {
             Unavailable,
             "{MAX_OPERATIONS} changes to tenants are in progress"
         );
-        let change = match change {
+        let mut change = match change {
             DirectoryChange::Purge { tenant_id: None } if self.live_tenants.contains_key(&name) => {
                 DirectoryChange::Delete { purge: true }
             }
             change => change,
         };
-        let entry = match &change {
+        let entry = match &mut change {
             DirectoryChange::Create { engine, .. } => {
                 membership.check_tenants_can_be_placed()?;
                 let partition_id = choose_partition(
@@ -278,6 +310,19 @@ impl Directory {
                 .find_deleted_tenant(&name, *tenant_id)
                 .and_then(|entry| self.check_name_is_free(&name).map(|()| entry)),
             DirectoryChange::Purge { tenant_id } => self.find_deleted_tenant(&name, *tenant_id),
+            DirectoryChange::Move { tenant_id, partition_id } => {
+                self.resolve_tenant(&name).and_then(|entry| {
+                    check_tenant_id(&name, entry.id, tenant_id.unwrap_or(entry.id))?;
+                    let map = membership.get_map();
+                    *partition_id = Some(choose_move_target(
+                        map,
+                        &self.tenant_counts,
+                        entry.id,
+                        *partition_id,
+                    )?);
+                    Ok(entry)
+                })
+            }
         };
         match entry {
             Ok(entry) => {
@@ -300,6 +345,7 @@ impl Directory {
         &mut self,
         operation_id: u64,
         result: RecordResult,
+        membership: &mut Membership,
         now: Timestamp,
     ) {
         let Some(Operation { request_key, mut entry, change }) =
@@ -333,7 +379,7 @@ impl Directory {
                         };
                         self.deleted_tenants.insert(key, tenant);
                     }
-                    None => self.release_tenant(entry.id),
+                    None => self.release_tenant(membership.get_map(), entry.id),
                 }
             }
             (DirectoryChange::Restore { .. } | DirectoryChange::Purge { .. }, Err(error))
@@ -344,9 +390,20 @@ impl Directory {
             (DirectoryChange::Create { .. } | DirectoryChange::Restore { .. }, Err(_))
             | (DirectoryChange::Purge { .. }, _) => {
                 self.deleted_tenants.remove(&key);
-                self.release_tenant(entry.id);
+                self.release_tenant(membership.get_map(), entry.id);
             }
-            (DirectoryChange::Delete { .. } | DirectoryChange::DeleteById { .. }, Err(_)) => {}
+            (DirectoryChange::Move { partition_id, .. }, Ok(_)) => {
+                let destination = create_destination(operation_id, partition_id);
+                self.release_tenant(membership.get_map(), entry.id);
+                *self.tenant_counts.entry(destination.partition_id).or_default() += 1;
+                membership.set_tenant_location(entry.id, destination);
+            }
+            (
+                DirectoryChange::Delete { .. }
+                | DirectoryChange::DeleteById { .. }
+                | DirectoryChange::Move { .. },
+                Err(_),
+            ) => {}
         }
         self.set_outcome(request_key, result.map(|_| entry), now);
     }
@@ -419,8 +476,8 @@ impl Directory {
         Ok(())
     }
 
-    fn release_tenant(&mut self, tenant_id: TenantId) {
-        self.tenant_counts[&tenant_id.get_partition_id()] -= 1;
+    fn release_tenant(&mut self, map: &ClusterMap, tenant_id: TenantId) {
+        self.tenant_counts[&map.locate_tenant(tenant_id).partition_id] -= 1;
     }
 
     fn set_outcome(

@@ -12,11 +12,14 @@ use std::{collections::BTreeMap, sync::Arc};
 use imbl::OrdMap;
 use pagefork_protocol::{
     cluster::{
-        ClusterMap, MapUpdate, NodeDescriptor, NodeInfo, NodeRole, NodeState, PartitionInfo,
+        ClusterMap, MapUpdate, MovedTenant, NodeDescriptor, NodeInfo, NodeRole, NodeState,
+        PartitionInfo,
     },
     keys::{ChangeTokenKeys, KeyKind},
 };
-use pagefork_types::{BootstrapId, NodeId, PartitionId, Result, Timestamp, ensure, error};
+use pagefork_types::{
+    BootstrapId, NodeId, PartitionId, Result, TenantId, TenantLocation, Timestamp, ensure, error,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -107,6 +110,7 @@ impl Membership {
         let is_needed = |version| !is_delta || version > known_version;
         let nodes = map.nodes.iter().filter(|node| is_needed(node.version));
         let partitions = map.partitions.iter().filter(|partition| is_needed(partition.version));
+        let moved_tenants = map.moved_tenants.iter().filter(|(_, it)| is_needed(it.version));
         let removed_ids = self.removals.range(known_version + 1..).map(|(_, &node_id)| node_id);
         Some(MapUpdate {
             changes: ClusterMap {
@@ -115,6 +119,7 @@ impl Membership {
                 token_keys: map.token_keys.clone(),
                 unfounded_partition_ids: map.unfounded_partition_ids.clone(),
                 upgraded_node_ids: map.upgraded_node_ids.clone(),
+                moved_tenants: Arc::new(moved_tenants.map(|(&id, &tenant)| (id, tenant)).collect()),
                 ..*map
             },
             removed_node_ids: is_delta.then(|| removed_ids.collect()),
@@ -425,6 +430,12 @@ impl Membership {
             self.modify_partition(id).replicas = replicas;
             self.update_layout();
         }
+    }
+
+    pub(super) fn set_tenant_location(&mut self, tenant_id: TenantId, location: TenantLocation) {
+        let map = self.modify_map();
+        let tenant = MovedTenant { version: map.version, location };
+        Arc::make_mut(&mut map.moved_tenants).insert(tenant_id, tenant);
     }
 
     pub(super) fn apply_load_change(&mut self, change: LoadChange) {

@@ -31,7 +31,7 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
+pub(crate) use directory::{Directory, DirectoryChange, Operation, PartitionAction, RecordResult};
 pub(crate) use membership::{ClusterSettings, Membership};
 pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
 pub(crate) use tenant_numbers::choose_first_tenant_number;
@@ -173,7 +173,7 @@ impl ControllerState {
 
     pub fn apply_entry(&mut self, time: Timestamp, commands: Vec<Command>) -> Vec<Result<()>> {
         self.time = self.time.max(time);
-        self.directory.apply_deadlines(self.time);
+        self.directory.apply_deadlines(self.membership.get_map(), self.time);
         self.tenant_refusals.remove_expired_keys(self.time);
         while let Some(&(ticket, _)) = self.ticket_results.get_min()
             && ticket.deadline <= self.time
@@ -285,7 +285,7 @@ impl ControllerState {
             }
             Command::AppendAuditEvents(batch) => self.audit_log.append_events(batch),
             Command::FinishChange { operation_id, result } => {
-                self.directory.finish_change(operation_id, result, self.time)
+                self.directory.finish_change(operation_id, result, &mut self.membership, self.time)
             }
             Command::ApplyOnce { ticket, command } => self.apply_once(ticket, *command)?,
             Command::ApplyWithKey { request_key: nonce, command } => {

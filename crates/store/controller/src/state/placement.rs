@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, NodeState, PartitionInfo};
-use pagefork_types::{NodeId, PartitionId};
+use pagefork_types::{NodeId, PartitionId, Result, TenantId, ensure, error};
 use rustc_hash::FxHashMap;
 
 /// A partition weighs as much as one more idle partition for this much load.
@@ -114,4 +114,35 @@ pub(super) fn choose_partition(
         )
     })?;
     Some(partition.id)
+}
+
+/// Returns whether all of the partition's replicas are healthy, and none is moving or low on space.
+pub(crate) fn is_partition_stable(map: &ClusterMap, partition: &PartitionInfo) -> bool {
+    let mut nodes = partition.replicas.iter().filter_map(|&node_id| map.get_node(node_id));
+    partition.replicas.len() == map.log_replica_count as usize
+        && nodes.all(|node| node.is_assignable() && !node.assignment.is_disk_full)
+}
+
+/// Validates `requested_id`, or else returns the least loaded partition that does not hold the tenant.
+pub(super) fn choose_move_target(
+    map: &ClusterMap,
+    tenant_counts: &OrdMap<PartitionId, u64>,
+    tenant_id: TenantId,
+    requested_id: Option<PartitionId>,
+) -> Result<PartitionId> {
+    if let Some(partition_id) = requested_id {
+        ensure!(
+            map.list_founded_partitions().any(|partition| partition.id == partition_id),
+            InvalidArgument,
+            "the cluster has no log partition with partition_id={partition_id}"
+        );
+        return Ok(partition_id);
+    }
+    let source_id = map.locate_tenant(tenant_id).partition_id;
+    let candidates = map.list_founded_partitions().filter(|partition| partition.id != source_id);
+    let target = candidates.min_by_key(|partition| {
+        let tenant_count = tenant_counts.get(&partition.id).copied().unwrap_or(0);
+        (!is_partition_stable(map, partition), partition.requests_per_second, tenant_count)
+    });
+    Ok(target.ok_or_else(|| error!(InvalidArgument, "the cluster has only one log partition"))?.id)
 }

@@ -116,6 +116,10 @@ impl Delivery {
         self.queues.read().get(&node_id).inspect(|queue| queue.delivery_requested.notify_one());
     }
 
+    pub fn request_placement_scan(&self) {
+        self.is_scan_requested.store(true, Ordering::Relaxed);
+    }
+
     /// Makes the next status reports check every replica of the segment.
     fn track_replicas(&self, key: SegmentKey, segment: &Segment) {
         for &node_id in &segment.replicas {

@@ -13,7 +13,7 @@ use pagefork_protocol::{
     cluster::LeaderPartition,
     storage::{GetSegmentStatus, Incarnation, IngestRecords, RepairSegments},
 };
-use pagefork_types::{NodeId, Result, SegmentKey, error};
+use pagefork_types::{NodeId, PartitionId, Result, SegmentKey, error};
 use tokio::time::{self, Instant};
 
 use super::{
@@ -34,6 +34,7 @@ const MAX_SEGMENTS_PER_STATUS_REQUEST: usize = 8192;
 const BULK_BATCH_BYTES: usize = 128 * 1024;
 
 pub(super) struct Sender {
+    partition_id: PartitionId,
     node_id: NodeId,
     queue: Arc<NodeQueue>,
     delivery: Arc<Delivery>,
@@ -51,6 +52,7 @@ pub(super) struct Sender {
 
 impl Sender {
     pub fn new(
+        partition_id: PartitionId,
         node_id: NodeId,
         queue: Arc<NodeQueue>,
         delivery: Arc<Delivery>,
@@ -59,6 +61,7 @@ impl Sender {
         max_requested_repairs: usize,
     ) -> Self {
         Self {
+            partition_id,
             node_id,
             queue,
             delivery,
@@ -101,8 +104,8 @@ impl Sender {
             .map_err(|_| error!(Unavailable, "no response within {REQUEST_TIMEOUT:?}"))?
     }
 
-    fn get_leader_partition(&self, key: SegmentKey) -> LeaderPartition {
-        self.cluster.get_map().get_partition(key.tenant_id.get_partition_id()).cloned()
+    fn get_leader_partition(&self) -> LeaderPartition {
+        self.cluster.get_map().get_partition(self.partition_id).cloned()
     }
 
     /// Sends the next batch, or waits until there is one or a report is due.
@@ -124,7 +127,7 @@ impl Sender {
             let _ = time::timeout_at(self.next_status_time, self.queue.work_added.notified()).await;
             return Ok(());
         }
-        let leader_partition = self.get_leader_partition(records[0].segment);
+        let leader_partition = self.get_leader_partition();
         let request = IngestRecords { records, leader_partition };
         let response = self.call_node(&request).await?;
         self.observe_incarnation(response.incarnation);
@@ -229,8 +232,8 @@ impl Sender {
                 self.max_requested_repairs,
             )
         };
-        if let Some(repair) = repairs.first() {
-            let leader_partition = self.get_leader_partition(repair.segment);
+        if !repairs.is_empty() {
+            let leader_partition = self.get_leader_partition();
             let request = RepairSegments { repairs, leader_partition };
             // The next reports show whether the repairs succeeded.
             drop(self.cluster.send_to_node(self.node_id, &request));

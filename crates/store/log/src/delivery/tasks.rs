@@ -60,6 +60,7 @@ pub(crate) async fn run_delivery(
                 .filter(|(node_id, _)| started_node_ids.insert(**node_id))
             {
                 let sender = Sender::new(
+                    partition_id,
                     node_id,
                     queue.clone(),
                     delivery.clone(),

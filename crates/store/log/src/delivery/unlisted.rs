@@ -3,7 +3,7 @@
 //! Invariant: the copy is deleted only after every serving replica has reported itself complete. The
 //! catalog alone is no evidence, because a forced recovery can restore an earlier placement.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 
 use futures_util::future::join_all;
 use pagefork_catalog::{Command, PlacementChange};
@@ -17,15 +17,11 @@ pub(crate) async fn approve_removals(
     node: Arc<LogNode>,
     request: ApproveRemovals,
 ) -> Result<Vec<SegmentKey>> {
-    let ApproveRemovals { node_id: holder_id, copies, partition_addresses } = request;
-    let Some((first_key, _)) = copies.first() else { return Ok(Vec::new()) };
-    let partition = node.find_partition(first_key.tenant_id.get_partition_id())?;
-    partition.group.check_leadership()?;
+    let ApproveRemovals { partition_id, node_id: holder_id, copies, partition_addresses } = request;
+    let partition = node.find_led_partition(partition_id)?;
     let cluster = &node.context.cluster;
     // One of the maps is outdated, and this leader's is if old disks have revived its group.
-    if cluster.get_map().list_replica_addresses(first_key.tenant_id.get_partition_id())
-        != partition_addresses
-    {
+    if cluster.get_map().list_replica_addresses(partition_id) != partition_addresses {
         return Ok(Vec::new());
     }
     let earlier_catalog = partition.machine.0.read().catalog.clone();
@@ -69,7 +65,7 @@ pub(crate) async fn approve_removals(
         // After a failure, the holder's next sweep asks again.
         join_all(commands.into_iter().map(|command| partition.group.propose(command))).await;
         if let Some(leader) = &partition.machine.0.read().leader {
-            leader.delivery.is_scan_requested.store(true, Ordering::Relaxed);
+            leader.delivery.request_placement_scan();
         }
     }
     Ok(approved_keys)

@@ -1,5 +1,6 @@
 //! The table of a partition's quota accounts.
 
+use pagefork_protocol::quota::UsageCounters;
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -13,6 +14,11 @@ pub(crate) struct Accounts(pub(super) Mutex<FxHashMap<TenantId, Box<Account>>>);
 impl Accounts {
     pub fn clear(&self) {
         self.0.lock().clear();
+    }
+
+    /// Returns zeros for a tenant without an account.
+    pub fn get_counters(&self, tenant_id: TenantId) -> UsageCounters {
+        self.0.lock().get(&tenant_id).map(|account| account.counters).unwrap_or_default()
     }
 
     pub(super) fn list_tenant_ids(&self) -> Vec<TenantId> {

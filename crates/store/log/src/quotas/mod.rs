@@ -18,6 +18,7 @@ use pagefork_protocol::{
     quota::{
         ListBusiestTenants, Quota, QuotaGrant, ReportUsage, StorageState, TenantLoad, UsageReport,
     },
+    routing::Routed,
     tenant::TenantInfo,
 };
 use pagefork_rpc::Router;
@@ -42,13 +43,12 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_tenant);
 }
 
-async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Option<QuotaGrant>>> {
-    let partition = node.find_partition(request.partition_id)?;
-    partition.group.confirm_leadership().await?;
+async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Result<QuotaGrant>>> {
+    let partition = node.confirm_partition(request.partition_id).await?;
     let mut accounts = partition.accounts.0.lock();
     let (state, now) = (partition.machine.0.read(), Instant::now());
     let apply_report = |report: &UsageReport| {
-        let tenant = state.catalog.get_tenant(report.tenant_id)?;
+        let tenant = state.catalog.require_tenant(report.tenant_id)?;
         let mut quota =
             if node.context.isolation.is_enabled() { *tenant.get_quota() } else { Quota::MAX };
         let delivery = state.leader.as_ref().map(|leader| &leader.delivery);
@@ -66,18 +66,17 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Op
             .or_insert_with(|| Account::new(&quota, tenant.get_usage().counters, now).into());
         let grant =
             account.apply_report((request.client_id, request.sequence_number), report, quota, now);
-        Some(QuotaGrant { storage_state, has_storage_write_limit: write_limit.is_some(), ..grant })
+        Ok(QuotaGrant { storage_state, has_storage_write_limit: write_limit.is_some(), ..grant })
     };
     Ok(request.reports.iter().map(apply_report).collect())
 }
 
 async fn get_tenant(
     node: Arc<LogNode>,
-    request: GetTenant,
+    Routed { partition_id, request }: Routed<GetTenant>,
 ) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
     let GetTenant { tenant_id, principal } = request;
-    let partition = node.find_partition(tenant_id.get_partition_id())?;
-    partition.group.confirm_leadership().await?;
+    let partition = node.confirm_partition(partition_id).await?;
     let mut accounts = partition.accounts.0.lock();
     let state = partition.machine.0.read();
     let (mut info, segments) =
@@ -93,8 +92,7 @@ async fn list_busiest_tenants(
     node: Arc<LogNode>,
     request: ListBusiestTenants,
 ) -> Result<Vec<TenantLoad>> {
-    let partition = node.find_partition(request.partition_id)?;
-    partition.group.confirm_leadership().await?;
+    let partition = node.confirm_partition(request.partition_id).await?;
     let catalog = partition.machine.0.read().catalog.clone();
     let mut loads = Vec::new();
     for tenant_ids in partition.accounts.list_tenant_ids().chunks(MAX_TENANTS_PER_STEP) {

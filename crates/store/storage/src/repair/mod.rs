@@ -116,9 +116,7 @@ impl Node {
             return Ok(());
         }
         drop(slot);
-        let (partition_id, request) =
-            (key.tenant_id.get_partition_id(), ListReplicas { segment: key });
-        let sources = self.cluster.query_partition(partition_id, &request).await?;
+        let sources = self.cluster.query_tenant(&ListReplicas { segment: key }).await?;
         self.copy_from_any_source(key, segment.get_applied_lsn(), &sources, false).await
     }
 

@@ -13,7 +13,7 @@ use pagefork_layers::Segment;
 use pagefork_protocol::{
     cluster::NodeRole, retention::ListReplacedSegments, storage::ApproveRemovals,
 };
-use pagefork_types::{NodeId, Result, SegmentKey, error};
+use pagefork_types::{NodeId, PartitionId, Result, SegmentKey, error};
 use rustc_hash::FxHashSet;
 use tokio::time;
 
@@ -21,7 +21,7 @@ pub(crate) use self::candidates::RemovalCandidates;
 use crate::node::Node;
 
 impl Node {
-    /// Only the sweep calls this. `segments` are in key order.
+    /// Only the sweep calls this.
     pub async fn remove_replaced_segments(&self, segments: &[Arc<Segment>]) -> Result<()> {
         let keys: Vec<_> = segments.iter().map(|segment| segment.key).collect();
         *self.removal_candidates.0.lock() = keys.iter().copied().collect();
@@ -46,21 +46,25 @@ impl Node {
         result
     }
 
-    /// `keys` are of one partition.
     async fn list_removable_segments(
         &self,
         node_id: NodeId,
-        keys: &[SegmentKey],
+        partition_id: PartitionId,
+        segments: Vec<SegmentKey>,
     ) -> Result<Vec<SegmentKey>> {
-        let partition_id = keys[0].tenant_id.get_partition_id();
-        let request = ListReplacedSegments { node_id, segments: keys.to_vec() };
+        let request = ListReplacedSegments { partition_id, node_id, segments };
         let unlisted_keys = self.cluster.query_partition(partition_id, &request).await?;
         if unlisted_keys.is_empty() {
             return Ok(unlisted_keys);
         }
         let copies = unlisted_keys.into_iter().map(|key| (key, self.get_replica_status(key)));
         let partition_addresses = self.cluster.get_map().list_replica_addresses(partition_id);
-        let request = ApproveRemovals { node_id, copies: copies.collect(), partition_addresses };
+        let request = ApproveRemovals {
+            partition_id,
+            node_id,
+            copies: copies.collect(),
+            partition_addresses,
+        };
         self.cluster.query_partition(partition_id, &request).await
     }
 
@@ -71,11 +75,9 @@ impl Node {
         let Some(node) = nodes.find(|node| node.descriptor.address == self.address) else {
             return (Vec::new(), Err(error!(Unavailable, "this node is not in the cluster map")));
         };
-        let get_partition_id = |key: &SegmentKey| key.tenant_id.get_partition_id();
-        let partitions =
-            keys.chunk_by(|left, right| get_partition_id(left) == get_partition_id(right));
-        let queries = partitions.map(async |keys| {
-            let response = self.list_removable_segments(node.id, keys);
+        let partitions = self.cluster.group_by_partition(keys.iter().copied(), |key| key.tenant_id);
+        let queries = partitions.into_iter().map(async |(partition_id, keys)| {
+            let response = self.list_removable_segments(node.id, partition_id, keys);
             // It covers two requests.
             let timeout = 2 * self.config.retention_timeout;
             (time::timeout(timeout, response).await)

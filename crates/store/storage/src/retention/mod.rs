@@ -4,12 +4,12 @@
 
 mod cache;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use futures_util::future::join_all;
 use pagefork_layers::RetentionRules;
 use pagefork_protocol::retention::{GetRetention, Retention, SnapshotBuilder};
-use pagefork_types::{Result, SegmentKey, TenantId, ensure, error};
+use pagefork_types::{PartitionId, Result, SegmentKey, TenantId, ensure, error};
 use tokio::time::{self, Instant};
 
 pub(crate) use self::cache::RetentionCache;
@@ -49,32 +49,38 @@ impl Node {
     pub async fn fetch_retention(&self, mut tenant_ids: Vec<TenantId>) -> Result<()> {
         tenant_ids.sort_unstable();
         tenant_ids.dedup();
-        let mut partitions = BTreeMap::<_, Vec<_>>::new();
-        for tenant_id in tenant_ids {
-            partitions.entry(tenant_id.get_partition_id()).or_default().push(tenant_id);
-        }
-        let fetches = partitions.values().map(|tenant_ids| self.fetch_from_partition(tenant_ids));
+        let partitions = self.cluster.group_by_partition(tenant_ids, |&tenant_id| tenant_id);
+        let fetches =
+            partitions.iter().map(|(&id, tenant_ids)| self.fetch_from_partition(id, tenant_ids));
         join_all(fetches).await.into_iter().collect()
     }
 
-    async fn fetch_from_partition(&self, tenant_ids: &[TenantId]) -> Result<()> {
+    async fn fetch_from_partition(
+        &self,
+        partition_id: PartitionId,
+        tenant_ids: &[TenantId],
+    ) -> Result<()> {
         for tenant_ids in tenant_ids.chunks(MAX_TENANTS_PER_REQUEST) {
             let mut incomplete_ids = tenant_ids.to_vec();
             while !incomplete_ids.is_empty() {
-                incomplete_ids = self.fetch_updates(&incomplete_ids).await?;
+                incomplete_ids = self.fetch_updates(partition_id, &incomplete_ids).await?;
             }
         }
         Ok(())
     }
 
     /// Sends one request. Returns the tenants whose snapshots need another.
-    async fn fetch_updates(&self, tenant_ids: &[TenantId]) -> Result<Vec<TenantId>> {
+    async fn fetch_updates(
+        &self,
+        partition_id: PartitionId,
+        tenant_ids: &[TenantId],
+    ) -> Result<Vec<TenantId>> {
         let builders =
             Vec::from_iter(tenant_ids.iter().map(|&id| (id, self.retention.get_builder(id))));
         let tenants = builders.iter().map(|(id, builder)| (*id, builder.get_cursor())).collect();
-        let partition_id = tenant_ids[0].get_partition_id();
+        let request = GetRetention { partition_id, tenants };
         let (responses, leader_partition) =
-            self.cluster.query_partition(partition_id, &GetRetention { tenants }).await?;
+            self.cluster.query_partition(partition_id, &request).await?;
         self.cluster.get_map().check_log_leader(&leader_partition)?;
         ensure!(
             responses.len() == tenant_ids.len(),
@@ -91,6 +97,9 @@ impl Node {
                     self.retention.0.lock().insert(tenant_id, CachedRetention::Purged);
                 }
                 Retention::TenantUnknown => self.retention.remove_tenant(tenant_id),
+                Retention::TenantMoved(location) => {
+                    self.cluster.record_tenant_location(tenant_id, location)
+                }
                 Retention::Unchanged => {}
             }
         }

@@ -4,14 +4,18 @@
 
 use std::time::Duration;
 
-use pagefork_membership::{Attempts, Outcome};
+use pagefork_membership::{Attempts, Outcome, Redirects};
 use pagefork_protocol::{
     batch::Append,
-    lookup::LockAndAppend,
+    lookup::{GetTenantUpdate, LockAndAppend, TenantUpdate},
     ownership::TakeOwnership,
-    record::{AppendRecord, AppendResponse, GetSessionGeneration, Record, SessionGeneration},
+    record::{
+        AppendRecord, AppendResponse, GetSessionGeneration, Record, RecordOutcome,
+        SessionGeneration,
+    },
+    routing::Routed,
 };
-use pagefork_types::{ErrorCode, PartitionId, Result};
+use pagefork_types::{Error, ErrorCode, PartitionId, Result};
 use tokio::time::{self, Instant};
 
 use crate::{BranchLock, Client, request_ids::RequestGuard};
@@ -41,9 +45,7 @@ impl Client {
         deferred_lock: Option<&BranchLock>,
         policy: RetryPolicy,
     ) -> Result<AppendResponse> {
-        let (tenant_id, start_time) = (request.tenant_id, Instant::now());
-        let partition_id = tenant_id.get_partition_id();
-        let is_branch_operation = request.record.is_branch_operation();
+        let (tenant_id, known_lsn) = (request.tenant_id, request.known_lsn);
         let mut append = match deferred_lock {
             Some(lock) => Append::WithLock(LockAndAppend {
                 branch: lock.0.branch.name.clone(),
@@ -51,6 +53,57 @@ impl Client {
             }),
             None => Append::Record(request),
         };
+        let mut redirects = Redirects::default();
+        let mut response = loop {
+            let partition_id = self.0.cluster.locate_tenant(tenant_id);
+            // Only a log answers `TenantMoved` to a record, after it has looked for the request ID.
+            let error = match self.append_to_partition(partition_id, &mut append, policy).await {
+                Ok(response) => break response,
+                Err(error) => error,
+            };
+            redirects.follow_redirect(&self.0.cluster, error).await?;
+        };
+        if let Some(known_lsn) = known_lsn.filter(|_| response.update.is_none()) {
+            let commit_lsn = match response.outcome {
+                RecordOutcome::Committed(lsn) => Some(lsn),
+                _ => None,
+            };
+            let request = GetTenantUpdate { tenant_id, known_lsn, commit_lsn };
+            response.update = Box::pin(self.fetch_tenant_update(request, policy)).await?;
+        }
+        Ok(response)
+    }
+
+    /// Follows an applied record, so it fails only with `OutcomeUnknown`.
+    async fn fetch_tenant_update(
+        &self,
+        request: GetTenantUpdate,
+        policy: RetryPolicy,
+    ) -> Result<Option<TenantUpdate>> {
+        loop {
+            match self.0.cluster.query_tenant(&request).await {
+                Err(error)
+                    if error.code == ErrorCode::Unavailable
+                        && policy == RetryPolicy::UnknownOutcome =>
+                {
+                    time::sleep(RETRY_DELAY).await
+                }
+                result => {
+                    return result
+                        .map_err(|error| Error::new(ErrorCode::OutcomeUnknown, error.message));
+                }
+            }
+        }
+    }
+
+    async fn append_to_partition(
+        &self,
+        partition_id: PartitionId,
+        append: &mut Append,
+        policy: RetryPolicy,
+    ) -> Result<AppendResponse> {
+        let (tenant_id, start_time) = (append.get_record().tenant_id, Instant::now());
+        let is_branch_operation = append.get_record().record.is_branch_operation();
         let mut guard = self.begin_request(partition_id).await?;
         let (mut attempts, mut is_first_attempt) = (Attempts::default(), true);
         let mut may_resend = policy == RetryPolicy::UnknownOutcome;
@@ -58,7 +111,8 @@ impl Client {
         let error = loop {
             append.get_record_mut().request_id = Some(guard.request_id);
             let may_join_batch = std::mem::take(&mut is_first_attempt);
-            let outcome = match self.attempt_append(&append, may_join_batch, &mut attempts).await {
+            let attempt = self.attempt_append(partition_id, append, may_join_batch, &mut attempts);
+            let outcome = match attempt.await {
                 // The refusal may precede the log's deduplication.
                 Outcome::Rejected(error) if is_resent && error.code == ErrorCode::QuotaExceeded => {
                     Outcome::Unknown(error)
@@ -108,26 +162,32 @@ impl Client {
 
     async fn attempt_append(
         &self,
+        partition_id: PartitionId,
         append: &Append,
         may_join_batch: bool,
         attempts: &mut Attempts,
     ) -> Outcome<AppendResponse> {
         let request = append.get_record();
-        let partition_id = request.tenant_id.get_partition_id();
+
         let is_bulk = request.record.get_pages().map(|pages| pages.as_bytes().len())
             > Some(MAX_SMALL_RECORD_BYTES);
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
         match append {
             _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
-                let request = TakeOwnership(request.clone());
+                let request =
+                    Routed { partition_id, request: TakeOwnership { append: request.clone() } };
                 Box::pin(cluster.call_partition(partition_id, &request, attempts)).await
             }
-            _ if may_join_batch && !is_bulk => self.append_in_batch(append.clone()).await,
+            _ if may_join_batch && !is_bulk => {
+                self.append_in_batch(partition_id, append.clone()).await
+            }
             Append::Record(request) => {
-                Box::pin(cluster.call_partition(partition_id, request, attempts)).await
+                let request = Routed { partition_id, request: request.clone() };
+                Box::pin(cluster.call_partition(partition_id, &request, attempts)).await
             }
             Append::WithLock(request) => {
-                Box::pin(cluster.call_partition(partition_id, request, attempts)).await
+                let request = Routed { partition_id, request: request.clone() };
+                Box::pin(cluster.call_partition(partition_id, &request, attempts)).await
             }
         }
     }

@@ -125,48 +125,55 @@ impl Client {
         branch: &BranchAddress,
         lock: Option<Arc<LockState>>,
     ) -> Result<Snapshot> {
-        let BranchAddress { tenant_id, principal, name } = branch.clone();
-        let request = OpenSnapshot {
+        let BranchAddress { tenant_id, principal, ref name } = *branch;
+        let create_request = || OpenSnapshot {
             tenant_id,
             principal,
-            branch: name,
+            branch: name.clone(),
             position: Position::Head,
             lock: lock.as_ref().map(|it| LockRequest { owner: it.owner, timeout: Duration::ZERO }),
             known_lsn: None,
         };
         let view = self.0.views.get_view(tenant_id);
-        let (sender, receiver) = oneshot::channel();
-        let lookup = (request, LookupWaiter { tenant_id, view: view.clone(), _lock: lock, sender });
-        self.queue_request(
-            tenant_id,
-            lookup,
-            |requests| &mut requests.lookups,
-            MAX_LOOKUPS_PER_BATCH,
-        );
-        self.create_snapshot(tenant_id, view, receive_read_result(receiver)).await
+        let queue_lookup = |partition_id| {
+            let (sender, receiver) = oneshot::channel();
+            let waiter =
+                LookupWaiter { tenant_id, view: view.clone(), _lock: lock.clone(), sender };
+            self.queue_request(
+                partition_id,
+                (create_request(), waiter),
+                |requests| &mut requests.lookups,
+                MAX_LOOKUPS_PER_BATCH,
+            );
+            receive_read_result(receiver)
+        };
+        let lookup = self.0.cluster.route_to_tenant(tenant_id, queue_lookup);
+        self.create_snapshot(tenant_id, view.clone(), lookup).await
     }
 
-    /// Returns whether each claim is valid. Linearizable. There must be at least one claim, and all in one
-    /// partition.
+    /// Returns whether each claim is valid. Linearizable. There must be at least one claim, and all of one
+    /// tenant.
     pub async fn check_ownership(&self, claims: Vec<OwnershipClaim>) -> Result<Vec<bool>> {
         let (tenant_id, claim_count) = (claims[0].tenant_id, claims.len());
-        let (sender, receiver) = oneshot::channel();
-        self.queue_request(
-            tenant_id,
-            OwnershipCheck { claims, sender },
-            |requests| &mut requests.checks,
-            usize::MAX,
-        );
-        let results = receive_read_result(receiver).await?;
+        let queue_check = |partition_id| {
+            let (sender, receiver) = oneshot::channel();
+            let check = OwnershipCheck { claims: claims.clone(), sender };
+            self.queue_request(partition_id, check, |requests| &mut requests.checks, usize::MAX);
+            receive_read_result(receiver)
+        };
+        let results = self.0.cluster.route_to_tenant(tenant_id, queue_check).await?;
         ensure!(results.len() == claim_count, Corrupt, "expected {claim_count} ownership results");
         Ok(results)
     }
 
-    pub(super) async fn append_in_batch(&self, append: Append) -> Outcome<AppendResponse> {
-        let tenant_id = append.get_record().tenant_id;
+    pub(super) async fn append_in_batch(
+        &self,
+        partition_id: PartitionId,
+        append: Append,
+    ) -> Outcome<AppendResponse> {
         let (sender, receiver) = oneshot::channel();
         self.queue_request(
-            tenant_id,
+            partition_id,
             (append, sender),
             |requests| &mut requests.appends,
             MAX_APPENDS_PER_BATCH,
@@ -178,12 +185,12 @@ impl Client {
 
     fn queue_request<T>(
         &self,
-        tenant_id: TenantId,
+        partition_id: PartitionId,
         request: T,
         select_list: fn(&mut Requests) -> &mut Vec<T>,
         full_length: usize,
     ) {
-        let (batches, partition_id) = (&self.0.batches, tenant_id.get_partition_id());
+        let batches = &self.0.batches;
         let start_sender = || {
             let queue = Arc::<RequestQueue>::default();
             let sender_id = self.0.environment.random.generate_u64();
@@ -247,14 +254,16 @@ impl Client {
             }
         };
         if has_reads {
+            let partition_id = batch.partition_id;
             let results = async { confirmations.confirm_reads(batch, reads?, terms).await }.await;
-            self.answer_reads(waiters, checks, results);
+            self.answer_reads(partition_id, waiters, checks, results);
         }
         CompletedBatch { append_count, has_reads, schedule, response_time }
     }
 
     fn answer_reads(
         &self,
+        partition_id: PartitionId,
         waiters: Vec<LookupWaiter>,
         checks: Vec<OwnershipCheck>,
         results: Result<ReadResults>,
@@ -263,9 +272,13 @@ impl Client {
             Ok(ReadResults { lookups, claims, .. }) => {
                 let mut claim_results = claims.into_iter();
                 for OwnershipCheck { claims, sender } in checks {
-                    let _ = sender.send(Ok(claim_results.by_ref().take(claims.len()).collect()));
+                    let results = Vec::from_iter(claim_results.by_ref().take(claims.len()));
+                    let _ = sender.send(results.into_iter().collect());
                 }
                 for (waiter, response) in waiters.into_iter().zip(lookups) {
+                    if let Some(update) = &response.update {
+                        self.get_request_ids(partition_id).set_generation(update.generation);
+                    }
                     let result = self.apply_response(waiter.tenant_id, &waiter.view, response);
                     let _ = waiter.sender.send(result);
                 }

@@ -60,9 +60,7 @@ impl Drop for LockState {
             let request = ReleaseLock { tenant_id: self.branch.tenant_id, owner: self.owner };
             let cluster = self.client.0.cluster.clone();
             // If the request fails, the lock's lease expires.
-            self.client.0.runtime.spawn(async move {
-                cluster.submit_to_partition(request.tenant_id.get_partition_id(), &request).await
-            });
+            self.client.0.runtime.spawn(async move { cluster.submit_to_tenant(&request).await });
         }
     }
 }

@@ -211,9 +211,7 @@ impl Client {
             OpenSnapshot { tenant_id, principal, branch: name, position, lock, known_lsn };
         let wait_duration = lock.map_or(Duration::ZERO, |lock| lock.timeout);
         let send_request = async {
-            let partition_id = tenant_id.get_partition_id();
-            let response = self.0.cluster.wait_on_partition(partition_id, &request, wait_duration);
-            let mut response = response.await?;
+            let mut response = self.0.cluster.wait_on_tenant(&request, wait_duration).await?;
             if let Some(update) = response.update.take_if(|_| lock.is_some()) {
                 self.0.views.apply_commit_update(&view, update);
             }
@@ -229,7 +227,6 @@ impl Client {
         response: SnapshotResponse,
     ) -> Result<SnapshotInfo> {
         if let Some(update) = response.update {
-            self.get_request_ids(tenant_id.get_partition_id()).set_generation(update.generation);
             self.0.views.apply_update(tenant_id, view, update, &self.0.cache);
         }
         response.snapshot

@@ -68,16 +68,14 @@ async fn renew_lock(lock: Weak<LockState>) {
         };
         lock.is_renewed.store(true, Ordering::Relaxed);
         let (tenant_id, owner) = (lock.branch.tenant_id, lock.owner);
-        let (cluster, partition_id) = (&lock.client.0.cluster, tenant_id.get_partition_id());
+        let cluster = &lock.client.0.cluster;
         let is_stalled = lock.stall_check.lock()() || !lock.client.is_storage_reachable();
         // The first renewal after a stall takes the lock again if it is free.
         let result = if is_stalled {
-            cluster.submit_to_partition(partition_id, &ReleaseLock { tenant_id, owner }).await
+            cluster.submit_to_tenant(&ReleaseLock { tenant_id, owner }).await
         } else {
             let timeline_id = lock.timeline_id.get().copied();
-            cluster
-                .submit_to_partition(partition_id, &RenewLock { tenant_id, timeline_id, owner })
-                .await
+            cluster.submit_to_tenant(&RenewLock { tenant_id, timeline_id, owner }).await
         };
         if let Err(error) = result {
             tracing::debug!(%error, is_stalled, "cannot renew or release a branch lock");

@@ -287,9 +287,7 @@ impl Snapshot {
         let task = self.0.client.0.runtime.spawn(async move {
             let _guard = guard;
             let request = GetWrittenPages { tenant_id, timeline_id: position.timeline_id };
-            if let Ok(timelines) =
-                client.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await
-            {
+            if let Ok(timelines) = client.0.cluster.query_tenant(&request).await {
                 client.0.views.add_written_pages(&view, timelines);
             }
         });

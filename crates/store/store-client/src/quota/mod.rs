@@ -48,7 +48,7 @@ pub struct TenantQuota(Arc<SharedState>);
 
 struct SharedState {
     tenant_id: TenantId,
-    report_queue: Arc<ReportQueue>,
+    metrics: Arc<QuotaMetrics>,
     state: Mutex<QuotaState>,
     /// Notified after each report, and when a connection closes.
     state_changed: Notify,
@@ -70,12 +70,18 @@ struct QuotaState {
     has_storage_write_limit: bool,
     /// Whether the first report has ended or timed out.
     is_initialized: bool,
+    /// That of the tenant's partition.
+    report_queue: Arc<ReportQueue>,
     is_report_queued: bool,
     reported_at: Instant,
 }
 
 impl TenantQuota {
-    fn new(tenant_id: TenantId, report_queue: Arc<ReportQueue>) -> Self {
+    fn new(
+        tenant_id: TenantId,
+        report_queue: Arc<ReportQueue>,
+        metrics: Arc<QuotaMetrics>,
+    ) -> Self {
         let (quota, now) = (Quota::default(), Instant::now());
         let rate_limits = PerRate::from_fn(|rate| quota.get_rate_limit(rate));
         let state = QuotaState {
@@ -90,6 +96,7 @@ impl TenantQuota {
             storage_state: StorageState::WithinQuota,
             has_storage_write_limit: false,
             is_initialized: false,
+            report_queue,
             is_report_queued: false,
             reported_at: now,
         };
@@ -97,7 +104,7 @@ impl TenantQuota {
         let staging_permits = OnceLock::new();
         Self(Arc::new(SharedState {
             tenant_id,
-            report_queue,
+            metrics,
             state,
             state_changed,
             staging_permits,
@@ -172,7 +179,7 @@ impl TenantQuota {
         while !delay.is_zero() {
             let step = delay.min(MAX_ADMISSION_DELAY);
             Box::pin(time::sleep(step)).await;
-            self.0.report_queue.metrics.record_delay(rate, step);
+            self.0.metrics.record_delay(rate, step);
             let mut state = self.lock_for_use();
             state.unreported_usage.throttled_micros += step.as_micros() as u64;
             let previous_limit = std::mem::replace(&mut limit, state.quota.get_rate_limit(rate));
@@ -228,7 +235,7 @@ impl TenantQuota {
 
     fn record_refusal(&self, state: &mut QuotaState, quota_name: &'static str) {
         state.unreported_usage.refusal_count += 1;
-        self.0.report_queue.metrics.record_refusal(quota_name);
+        self.0.metrics.record_refusal(quota_name);
     }
 
     pub(crate) async fn wait_for_first_grant(&self) {
@@ -251,15 +258,14 @@ impl TenantQuota {
     }
 
     fn request_urgent_report(&self) {
-        drop(self.lock_for_use());
-        self.0.report_queue.mark_urgent();
+        self.lock_for_use().report_queue.mark_urgent();
     }
 
     /// Locks the state, and includes the tenant in the next report.
     fn lock_for_use(&self) -> MutexGuard<'_, QuotaState> {
         let mut state = self.0.state.lock();
         if !std::mem::replace(&mut state.is_report_queued, true) {
-            self.0.report_queue.add_tenant(self.0.tenant_id);
+            state.report_queue.add_tenant(self.0.tenant_id);
         }
         state
     }
@@ -276,6 +282,13 @@ impl TenantQuota {
             open_connection_count: state.connections.open_count,
             requested_connection_count: state.connections.take_peak_count(),
         }
+    }
+
+    /// Adds the usage of a report that reached the wrong partition to the next one.
+    fn repeat_report(&self, report: &UsageReport) {
+        let mut state = self.lock_for_use();
+        state.unreported_usage =
+            state.unreported_usage.combine_with(&report.usage, u64::saturating_add);
     }
 
     /// `grant` is `None` if the report failed, or the tenant does not exist.

@@ -1,19 +1,23 @@
 //! Reports the usage of all active tenants of a partition in one request, and applies the grants.
 //!
-//! Lock order: a partition's `tenants`, then a tenant's state, then `ReportQueue::tenant_ids`.
+//! Lock order: `Reporter::tenants`, then `Reporter::queues` or a tenant's state, then `ReportQueue::tenant_ids`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::quota::{ReportUsage, UsageCounters};
-use pagefork_types::{PartitionId, TenantId};
+use pagefork_types::{Error, ErrorCode, PartitionId, TenantId};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
 use tokio::{
     runtime::Handle,
     sync::Notify,
+    task::JoinSet,
     time::{self, Instant},
 };
 
@@ -28,12 +32,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 const MAX_REPORTS_PER_REQUEST: usize = 512;
 
 /// The tenants of one partition that have something to report.
+#[derive(Default)]
 pub(super) struct ReportQueue {
     tenant_ids: Mutex<Vec<TenantId>>,
     tenant_added: Notify,
     /// Notified when a request waits for the next grant.
     urgency: Notify,
-    pub metrics: QuotaMetrics,
 }
 
 impl ReportQueue {
@@ -47,106 +51,121 @@ impl ReportQueue {
     }
 }
 
-struct PartitionQuotas {
-    tenants: RwLock<FxHashMap<TenantId, TenantQuota>>,
-    report_queue: Arc<ReportQueue>,
-}
-
 /// The quotas of all tenants that this process has used recently.
-pub(crate) struct Quotas {
+pub(crate) struct Quotas(Arc<Reporter>);
+
+struct Reporter {
     environment: Environment,
     cluster: Cluster,
     runtime: Handle,
-    metrics: QuotaMetrics,
-    partitions: RwLock<FxHashMap<PartitionId, Arc<PartitionQuotas>>>,
+    metrics: Arc<QuotaMetrics>,
+    tenants: RwLock<FxHashMap<TenantId, TenantQuota>>,
+    queues: Mutex<FxHashMap<PartitionId, Arc<ReportQueue>>>,
+    tasks: Mutex<JoinSet<()>>,
 }
 
 impl Quotas {
     pub fn new(environment: Environment, cluster: Cluster, registry: &mut Registry) -> Self {
-        let metrics = QuotaMetrics::register(registry);
-        Self {
+        let reporter = Arc::new(Reporter {
             environment,
             cluster,
             runtime: Handle::current(),
-            metrics,
-            partitions: <_>::default(),
-        }
+            metrics: QuotaMetrics::register(registry).into(),
+            tenants: RwLock::default(),
+            queues: Mutex::default(),
+            tasks: Mutex::default(),
+        });
+        reporter.tasks.lock().spawn(run_renewals(Arc::downgrade(&reporter)));
+        Self(reporter)
     }
 
     /// The first call for a tenant requests its grant.
     pub fn get_tenant_quota(&self, tenant_id: TenantId) -> TenantQuota {
-        let partition_id = tenant_id.get_partition_id();
-        if let Some(partition) = self.partitions.read().get(&partition_id)
-            && let Some(quota) = partition.tenants.read().get(&tenant_id)
-        {
+        if let Some(quota) = self.0.tenants.read().get(&tenant_id) {
             return quota.clone();
         }
-        let mut partitions = self.partitions.write();
-        let partition =
-            partitions.entry(partition_id).or_insert_with(|| self.start_reporter(partition_id));
-        let quota = (partition.tenants.write().entry(tenant_id))
-            .or_insert_with(|| TenantQuota::new(tenant_id, partition.report_queue.clone()))
+        let queue = self.0.get_queue(self.0.cluster.locate_tenant(tenant_id));
+        let quota = (self.0.tenants.write().entry(tenant_id))
+            .or_insert_with(|| TenantQuota::new(tenant_id, queue, self.0.metrics.clone()))
             .clone();
         quota.request_urgent_report();
         quota
     }
+}
 
-    fn start_reporter(&self, partition_id: PartitionId) -> Arc<PartitionQuotas> {
-        let report_queue = Arc::new(ReportQueue {
-            tenant_ids: Mutex::default(),
-            tenant_added: Notify::new(),
-            urgency: Notify::new(),
-            metrics: self.metrics.clone(),
-        });
-        let partition = Arc::new(PartitionQuotas { tenants: RwLock::default(), report_queue });
-        let client_id = self.environment.random.generate_u64();
-        let request = ReportUsage { partition_id, client_id, sequence_number: 0, reports: vec![] };
-        self.runtime.spawn(partition.clone().run_reporter(self.cluster.clone(), request));
-        partition
+async fn run_renewals(reporter: Weak<Reporter>) {
+    loop {
+        time::sleep(RENEWAL_INTERVAL).await;
+        reporter.upgrade().inspect(|reporter| reporter.renew_and_evict_tenants());
     }
 }
 
-impl PartitionQuotas {
-    /// Returns once the client has been dropped.
-    async fn run_reporter(self: Arc<Self>, cluster: Cluster, mut request: ReportUsage) {
-        let queue = &self.report_queue;
-        let mut renewal_time = Instant::now() + RENEWAL_INTERVAL;
-        while Arc::strong_count(&self) > 1 {
-            let _ = time::timeout_at(renewal_time, queue.tenant_added.notified()).await;
-            if Instant::now() >= renewal_time {
-                self.renew_and_evict_tenants();
-                renewal_time = Instant::now() + RENEWAL_INTERVAL;
-            }
-            let tenant_ids = std::mem::take(&mut *queue.tenant_ids.lock());
-            for tenant_ids in tenant_ids.chunks(MAX_REPORTS_PER_REQUEST) {
-                self.send_reports(&cluster, &mut request, tenant_ids).await;
-            }
-            if !tenant_ids.is_empty() {
-                let _ = time::timeout(REPORT_INTERVAL, queue.urgency.notified()).await;
-            }
+async fn run_reports(reporter: Weak<Reporter>, queue: Arc<ReportQueue>, mut request: ReportUsage) {
+    loop {
+        queue.tenant_added.notified().await;
+        let tenant_ids = std::mem::take(&mut *queue.tenant_ids.lock());
+        for tenant_ids in tenant_ids.chunks(MAX_REPORTS_PER_REQUEST) {
+            let Some(reporter) = reporter.upgrade() else { return };
+            reporter.send_reports(&mut request, tenant_ids).await;
+        }
+        if !tenant_ids.is_empty() {
+            let _ = time::timeout(REPORT_INTERVAL, queue.urgency.notified()).await;
         }
     }
+}
 
-    async fn send_reports(
-        &self,
-        cluster: &Cluster,
-        request: &mut ReportUsage,
-        tenant_ids: &[TenantId],
-    ) {
-        let quotas: Vec<_> = {
-            let tenants = self.tenants.read();
-            tenant_ids.iter().map(|tenant_id| tenants[tenant_id].clone()).collect()
+impl Reporter {
+    fn get_queue(self: &Arc<Self>, partition_id: PartitionId) -> Arc<ReportQueue> {
+        let start_reports = || {
+            let queue = Arc::<ReportQueue>::default();
+            let client_id = self.environment.random.generate_u64();
+            let request =
+                ReportUsage { partition_id, client_id, sequence_number: 0, reports: vec![] };
+            let task = run_reports(Arc::downgrade(self), queue.clone(), request);
+            self.tasks.lock().spawn_on(task, &self.runtime);
+            queue
         };
+        self.queues.lock().entry(partition_id).or_insert_with(start_reports).clone()
+    }
+
+    async fn send_reports(self: &Arc<Self>, request: &mut ReportUsage, tenant_ids: &[TenantId]) {
+        let mut quotas = Vec::new();
+        for &tenant_id in tenant_ids {
+            let quota = self.tenants.read()[&tenant_id].clone();
+            let partition_id = self.cluster.locate_tenant(tenant_id);
+            if partition_id == request.partition_id {
+                quotas.push(quota);
+            } else {
+                let queue = self.get_queue(partition_id);
+                quota.0.state.lock().report_queue = queue.clone();
+                queue.add_tenant(tenant_id);
+                queue.mark_urgent();
+            }
+        }
+        if quotas.is_empty() {
+            return;
+        }
         request.sequence_number += 1;
         request.reports = quotas.iter().map(TenantQuota::take_report).collect();
-        let usage = request.reports.iter().fold(UsageCounters::default(), |sum, report| {
-            sum.combine_with(&report.usage, u64::saturating_add)
-        });
-        self.report_queue.metrics.record_usage(&usage);
-        let response = cluster.submit_to_partition(request.partition_id, request).await;
+        let response = self.cluster.submit_to_partition(request.partition_id, request).await;
         let grants = response.inspect_err(|error| tracing::debug!(%error, "cannot report usage"));
-        let mut grants = grants.unwrap_or_default().into_iter();
-        quotas.iter().for_each(|quota| quota.apply_grant(grants.next().flatten()));
+        let (mut grants, mut usage) =
+            (grants.unwrap_or_default().into_iter(), UsageCounters::default());
+        for (quota, report) in quotas.iter().zip(&request.reports) {
+            match grants.next() {
+                Some(Err(Error {
+                    code: ErrorCode::TenantMoved { tenant_id, location }, ..
+                })) => {
+                    self.cluster.record_tenant_location(tenant_id, location);
+                    quota.repeat_report(report);
+                }
+                grant => {
+                    usage = usage.combine_with(&report.usage, u64::saturating_add);
+                    quota.apply_grant(grant.and_then(Result::ok));
+                }
+            }
+        }
+        self.metrics.record_usage(&usage);
     }
 
     fn renew_and_evict_tenants(&self) {

@@ -38,7 +38,7 @@ pub async fn check_backup_reads(
     let pages = apply_batch(Pages::new(), images, page_size);
 
     let request = GetAncestry { tenant_id, timeline_id: timeline.id };
-    let links = cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+    let links = cluster.query_tenant(&request).await?;
     let end_lsns = std::iter::once(lsn).chain(links.iter().map(|link| link.fork_lsn));
     let path: Vec<_> = (links.iter().zip(end_lsns))
         .map(|(&timeline, lsn)| DigestRange { timeline, base_lsn: Some(Lsn(timeline.id.0)), lsn })

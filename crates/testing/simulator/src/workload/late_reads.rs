@@ -39,8 +39,7 @@ impl Worker {
             for closed in self.closed_snapshots.iter().step_by(step) {
                 let request =
                     GetTenant { tenant_id: closed.tenant_id, principal: Principal::Admin };
-                let response =
-                    self.cluster.query_partition(closed.tenant_id.get_partition_id(), &request);
+                let response = self.cluster.query_tenant(&request);
                 let Ok((_, segments)) = response.await else { continue };
                 let mut reads = Vec::new();
                 for segment in &segments {

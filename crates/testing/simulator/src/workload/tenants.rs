@@ -48,7 +48,7 @@ impl Worker {
 
         let request =
             GetBranch { tenant_id: id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
-        let get_branch = || self.cluster.query_partition(id.get_partition_id(), &request);
+        let get_branch = || self.cluster.query_tenant(&request);
         let (_, result) = self.workload.retry_until_definite(get_branch).await;
         let main = result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}"));
         assert!(main.protected && main.logical_bytes == 0, "a new tenant has {main:?}");

@@ -152,7 +152,7 @@ impl TestCluster {
 
     pub async fn is_live_in_partition(&self, tenant_id: TenantId) -> bool {
         let request = GetTenant { tenant_id, principal: Principal::Admin };
-        let result = self.cluster.query_partition(tenant_id.get_partition_id(), &request).await;
+        let result = self.cluster.query_tenant(&request).await;
         result.inspect_err(|error| assert_eq!(error.code, ErrorCode::TenantNotFound)).is_ok()
     }
 }

@@ -262,7 +262,7 @@ fn send_only_the_commits_of_the_locked_branch_with_a_grant() {
         let request = OpenSnapshot { tenant_id, principal, branch, position, lock, known_lsn };
         let node = TestNode::new(&simulation, NodeRole::Query, 1);
         let node = node.start_process().await.unwrap();
-        let response = node.query_partition(tenant_id.get_partition_id(), &request).await;
+        let response = node.query_tenant(&request).await;
         let events = response.unwrap().update.unwrap().events;
         assert!(matches!(events[..], [TimelineEvent::Committed { .. }]), "{events:?}");
     });

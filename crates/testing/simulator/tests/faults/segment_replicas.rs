@@ -502,8 +502,7 @@ fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
             time::sleep(SETTLING_DURATION).await;
             assert_eq!(fixture.nodes.is_live_in_partition(tenant_id).await, is_restored);
             let request = GetRetention { tenants: vec![(tenant_id, Default::default())] };
-            let response =
-                fixture.nodes.cluster.query_partition(tenant_id.get_partition_id(), &request);
+            let response = fixture.nodes.cluster.query_tenant(&request);
             assert_eq!(
                 matches!(response.await.unwrap().0[0], Retention::TenantPurged),
                 !is_restored

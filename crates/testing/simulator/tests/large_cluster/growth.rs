@@ -43,8 +43,7 @@ async fn list_cells(trial: &Trial, tenant_id: TenantId) -> BTreeSet<CellId> {
     let (node, cluster) = trial.get_observer();
     let (map, cluster) = (cluster.get_map(), cluster.clone());
     let request = GetTenant { tenant_id, principal: Principal::Admin };
-    let query =
-        async move { cluster.query_partition(tenant_id.get_partition_id(), &request).await };
+    let query = async move { cluster.query_tenant(&request).await };
     let mut cell_ids = BTreeSet::new();
     for segment in node.host.run_task(query).await.unwrap().1 {
         let nodes = segment.replicas.iter().map(|&node_id| map.get_node(node_id).unwrap());

@@ -2,7 +2,8 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{ArgGroup, Subcommand};
 use pagefork_sdk::{
-    ApiClient, CreateTenantRequest, QuotaUpdate, UndeleteTenantRequest, UpdateTenantRequest,
+    ApiClient, CreateTenantRequest, MoveTenantRequest, QuotaUpdate, UndeleteTenantRequest,
+    UpdateTenantRequest,
 };
 use serde_json::json;
 
@@ -26,12 +27,14 @@ Examples:
   pagefork tenant update acme --quota max_branches=500,write_bytes_per_second=20MiB
   pagefork tenant usage acme --json
   pagefork tenant top --limit 5
+  pagefork tenant move acme --partition 2
   pagefork tenant delete acme && pagefork tenant undelete acme";
 
 const TENANT_FIELDS: &[&str] = &[
     "name",
     "id",
     "engine",
+    "partition_id",
     "retention_seconds",
     "default_ttl_seconds",
     "created_at",
@@ -133,6 +136,13 @@ pub enum TenantCommand {
         #[arg(long, value_name = "N", default_value_t = 20)]
         limit: u32,
     },
+    /// Move a tenant to another log partition. Its writes pause briefly, and its sessions continue.
+    Move {
+        tenant: String,
+        /// A partition from `cluster status` [default: the least loaded of the others].
+        #[arg(long, value_name = "ID")]
+        partition: Option<u32>,
+    },
     /// Delete a tenant. It can be restored for its retention period.
     Delete {
         tenant: String,
@@ -218,6 +228,11 @@ impl TenantCommand {
             }
             Self::Usage { tenant } => {
                 output.print_object(&client.get_usage(&tenant).await?, USAGE_FIELDS)?;
+            }
+            Self::Move { tenant, partition } => {
+                let request = MoveTenantRequest { partition_id: partition };
+                output
+                    .print_object(&client.move_tenant(&tenant, &request).await?, TENANT_FIELDS)?;
             }
             Self::Delete { tenant, purge, id } => {
                 delete_tenant(client, output, &tenant, purge, id).await?;

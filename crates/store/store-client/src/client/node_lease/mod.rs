@@ -36,12 +36,14 @@ const REPLICA_PING_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct NodeLeases(Mutex<FxHashMap<PartitionId, Weak<LeaseState>>>);
 
-/// The lease is renewed while a handle exists.
-pub struct NodeLease(Arc<LeaseState>);
+/// The lease in one tenant's partition is renewed while a handle exists. The handle follows the tenant's moves.
+pub struct NodeLease(watch::Receiver<Arc<LeaseState>>);
 
 struct LeaseState {
     partition_id: PartitionId,
     address: String,
+    /// The tenants that have handles.
+    tenants: Mutex<BTreeMap<TenantId, Vec<watch::Sender<Arc<LeaseState>>>>>,
     last_use_time: Mutex<Instant>,
     /// For each watched address, the start of the last request that found its lease expired.
     expiry_times: Mutex<BTreeMap<String, watch::Sender<Option<Instant>>>>,
@@ -57,13 +59,41 @@ struct LeaseState {
 
 impl Client {
     /// `node_address` is this node's RPC address, and must be the same in all calls.
-    pub fn hold_node_lease(&self, partition_id: PartitionId, node_address: &str) -> NodeLease {
+    pub fn hold_node_lease(&self, tenant_id: TenantId, node_address: &str) -> NodeLease {
+        let state = self.get_lease_state(self.0.cluster.locate_tenant(tenant_id), node_address);
+        let mut tenants = state.tenants.lock();
+        let senders =
+            tenants.entry(tenant_id).or_insert_with(|| vec![watch::Sender::new(state.clone())]);
+        NodeLease(senders[0].subscribe())
+    }
+
+    /// Passes the handles of moved tenants to the leases of their new partitions, and forgets dropped handles.
+    fn update_lease_tenants(&self, state: &LeaseState) {
+        let mut moved_tenants = Vec::new();
+        state.tenants.lock().retain(|&tenant_id, senders| {
+            senders.retain(|sender| !sender.is_closed());
+            let partition_id = self.0.cluster.locate_tenant(tenant_id);
+            if partition_id != state.partition_id {
+                moved_tenants
+                    .extend(senders.drain(..).map(|sender| (tenant_id, partition_id, sender)));
+            }
+            !senders.is_empty()
+        });
+        for (tenant_id, partition_id, sender) in moved_tenants {
+            let new_state = self.get_lease_state(partition_id, &state.address);
+            sender.send_replace(new_state.clone());
+            new_state.tenants.lock().entry(tenant_id).or_default().push(sender);
+        }
+    }
+
+    fn get_lease_state(&self, partition_id: PartitionId, node_address: &str) -> Arc<LeaseState> {
         let mut leases = self.0.node_leases.0.lock();
         let entry = leases.entry(partition_id).or_default();
-        NodeLease(entry.upgrade().unwrap_or_else(|| {
+        entry.upgrade().unwrap_or_else(|| {
             let state = Arc::new(LeaseState {
                 partition_id,
                 address: node_address.to_owned(),
+                tenants: Mutex::default(),
                 last_use_time: Instant::now().into(),
                 expiry_times: Mutex::default(),
                 failed_read: Mutex::default(),
@@ -75,13 +105,18 @@ impl Client {
             *entry = Arc::downgrade(&state);
             self.0.runtime.spawn(maintain_lease(self.clone(), state.clone()));
             state
-        }))
+        })
     }
 
     /// Returns once `claim` is invalid. It asks the log at the start, and then only if a renewal of `lease`
     /// reports that the ownership may have ended.
     pub async fn wait_for_ownership_end(&self, lease: &NodeLease, claim: OwnershipClaim) {
-        let mut watch = lease.0.ownership_watches.add_watch(claim);
+        let wait_for_end = |state| self.watch_ownership(state, claim);
+        lease.run_in_current_partition(wait_for_end).await
+    }
+
+    async fn watch_ownership(&self, state: Arc<LeaseState>, claim: OwnershipClaim) {
+        let mut watch = state.ownership_watches.add_watch(claim);
         loop {
             match Box::pin(self.check_ownership(vec![claim])).await.as_deref() {
                 Ok([true]) => watch.wait_for_report().await,
@@ -111,15 +146,34 @@ impl NodeLease {
     /// Returns once the leader has found the lease of the node at `address` expired, after this call.
     pub async fn wait_for_peer_expiry(&self, address: &str) {
         let start_time = Some(Instant::now());
-        let mut times =
-            self.0.expiry_times.lock().entry(address.to_owned()).or_default().subscribe();
-        times.wait_for(|&time| time >= start_time).await.expect("a sender with a receiver is kept");
+        let wait_for_expiry = |state: Arc<LeaseState>| async move {
+            let mut times =
+                state.expiry_times.lock().entry(address.to_owned()).or_default().subscribe();
+            times
+                .wait_for(|&time| time >= start_time)
+                .await
+                .expect("a sender with a receiver is kept");
+        };
+        self.run_in_current_partition(wait_for_expiry).await
+    }
+
+    /// Starts `operation` again whenever the tenant has moved.
+    async fn run_in_current_partition<F: Future>(&self, operation: impl Fn(Arc<LeaseState>) -> F) {
+        let mut states = self.0.clone();
+        loop {
+            let state = states.borrow_and_update().clone();
+            tokio::select! {
+                biased;
+                Ok(()) = states.changed() => {}
+                _ = operation(state) => return,
+            }
+        }
     }
 }
 
 impl Drop for NodeLease {
     fn drop(&mut self) {
-        *self.0.last_use_time.lock() = Instant::now();
+        *self.0.borrow().last_use_time.lock() = Instant::now();
     }
 }
 
@@ -128,6 +182,7 @@ async fn maintain_lease(client: Client, state: Arc<LeaseState>) {
     let run_pings = async {
         let mut ping_failure_times = BTreeMap::new();
         loop {
+            client.update_lease_tenants(&state);
             let report = state.ping_replicas(&client, &mut ping_failure_times).await;
             *state.replica_report.lock() = report;
             time::sleep(NODE_LEASE_RENEWAL_INTERVAL).await;

@@ -1,0 +1,109 @@
+//! Moves a tenant from one log partition, the *source*, to another, the *target*.
+//! See docs/internals/tenant-moves.md.
+
+use bytes::Bytes;
+use pagefork_types::{PartitionId, Result, TenantId, TenantLocation, TimelineId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    define_request, define_tenant_request,
+    directory::{DirectoryEntry, DirectoryRequestKey},
+    lookup::LockOwner,
+    quota::UsageCounters,
+};
+
+/// Asks the controller to move a live tenant. The inner error says why the tenant has stayed in its partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveTenant {
+    pub request_key: DirectoryRequestKey,
+    pub name: String,
+    /// The request fails with `PreconditionFailed` if the tenant has another ID.
+    pub tenant_id: Option<TenantId>,
+    /// `None` selects the least loaded of the other partitions.
+    pub partition_id: Option<PartitionId>,
+}
+define_request!(127, MoveTenant => Result<DirectoryEntry>, needs_ticket = true);
+
+/// Makes the source perform a move. The inner result is final for every copy of the request: `Ok` comes from
+/// the target once it serves the tenant, and an error from the source once it has cancelled the move.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferTenant {
+    pub tenant_id: TenantId,
+    pub destination: TenantLocation,
+}
+define_tenant_request!(290, TransferTenant => Result<()>);
+
+/// One attempt of a source's leader to perform a [`TransferTenant`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TenantMove {
+    pub tenant_id: TenantId,
+    pub destination: TenantLocation,
+    pub source_id: PartitionId,
+    pub nonce: u64,
+}
+
+/// Returns the partition's current time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPartitionTime {
+    pub partition_id: PartitionId,
+}
+define_request!(291, GetPartitionTime => Timestamp);
+
+/// Appends a part of the encoded tenant to the target's log. Idempotent. The request that completes the copy
+/// fails unless the copy can be decoded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreTenantChunk {
+    pub tenant_move: TenantMove,
+    /// The catalog's format version.
+    pub format_version: u32,
+    pub index: u32,
+    pub chunk_count: u32,
+    pub bytes: Bytes,
+}
+define_request!(292, StoreTenantChunk => ());
+
+/// Makes the target fetch the [`MoveDecision`] now, and apply it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveMove(pub TenantMove);
+define_request!(293, ResolveMove => ());
+
+/// A linearizable read at the source.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMoveDecision(pub TenantMove);
+define_request!(294, GetMoveDecision => (MoveDecision, VolatileTenantState));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveDecision {
+    Pending,
+    Committed,
+    Cancelled,
+}
+
+/// What the source's leader has for a tenant outside the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VolatileTenantState {
+    pub lock_holders: Vec<(TimelineId, LockOwner)>,
+    pub counters: UsageCounters,
+}
+
+/// A linearizable read of the last location that a partition knows for each tenant that has moved. Fails with
+/// `Unavailable` while it has a copy from `source_id` that awaits its decision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListTenantLocations {
+    pub partition_id: PartitionId,
+    pub source_id: PartitionId,
+}
+define_request!(295, ListTenantLocations => Vec<(TenantId, TenantLocation)>);
+
+/// A linearizable read at the controller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListTenantMoves;
+define_request!(128, ListTenantMoves => TenantMoveList);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TenantMoveList {
+    /// The results of the finished moves.
+    pub locations: Vec<(TenantId, TenantLocation)>,
+    /// The targets of the moves in progress.
+    pub pending_target_ids: Vec<PartitionId>,
+}

@@ -1,0 +1,256 @@
+//! Moves a tenant between the catalogs of two partitions, as a two-phase commit that the source's log decides.
+//! See docs/internals/tenant-moves.md.
+//!
+//! Invariants:
+//! - At most one catalog holds a tenant. The source removes it before the target activates it.
+//! - A frozen tenant answers lookups, and no record, deadline, trim or placement changes it.
+//! - A catalog that a tenant has left answers `TenantMoved` for ever. It never creates or purges that tenant.
+
+pub(crate) mod state;
+
+use pagefork_protocol::{
+    quota::UsageCounters,
+    tenant_moves::{MoveDecision, StoreTenantChunk, TenantMove},
+};
+use pagefork_types::{
+    Error, ErrorCode, PartitionId, Result, TenantId, TenantLocation, Timestamp, codec, ensure,
+};
+
+use self::state::{IncomingCopy, TenantCopy};
+use crate::{Catalog, Effects, FORMAT_VERSION, MoveStep, UsageUpdate, tenant::Lifecycle};
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+impl Catalog {
+    /// Fails with `TenantMoved` if another partition answers for the tenant. The absence of a tenant means
+    /// nothing unless this succeeds.
+    pub fn check_residence(&self, tenant_id: TenantId) -> Result<()> {
+        let is_incoming =
+            || self.has_incoming_copy(tenant_id) && self.get_tenant(tenant_id).is_none();
+        let location = (self.moves.departures.get(&tenant_id).copied())
+            .or_else(|| is_incoming().then(|| tenant_id.get_initial_location()));
+        location.map_or(Ok(()), |location| {
+            let code = ErrorCode::TenantMoved { tenant_id, location };
+            Err(Error::new(code, format!("tenant_id={tenant_id} is in another log partition")))
+        })
+    }
+
+    pub fn is_frozen(&self, tenant_id: TenantId) -> bool {
+        self.moves.outgoing.contains_key(&tenant_id)
+    }
+
+    pub fn has_incoming_copy(&self, tenant_id: TenantId) -> bool {
+        !self.moves.incoming.is_empty()
+            && self.list_incoming_moves().any(|it| it.tenant_id == tenant_id)
+    }
+
+    pub fn get_incoming_copy(&self, tenant_move: TenantMove) -> Option<IncomingCopy> {
+        self.moves.incoming.get(&tenant_move).cloned()
+    }
+
+    pub fn list_incoming_moves(&self) -> impl Iterator<Item = TenantMove> {
+        self.moves.incoming.keys().copied()
+    }
+
+    pub fn list_outgoing_moves(&self) -> impl Iterator<Item = TenantMove> {
+        self.moves.outgoing.values().copied()
+    }
+
+    pub fn list_tenant_locations(&self) -> impl Iterator<Item = (TenantId, TenantLocation)> {
+        let entries = self.moves.arrivals.iter().chain(&self.moves.departures);
+        entries.map(|(&tenant_id, &location)| (tenant_id, location))
+    }
+
+    /// Returns the epoch of the tenant's last move into or out of this catalog, or 0.
+    pub fn get_location_epoch(&self, tenant_id: TenantId) -> u64 {
+        let location =
+            self.moves.arrivals.get(&tenant_id).or(self.moves.departures.get(&tenant_id));
+        location.map_or(0, |location| location.epoch)
+    }
+
+    /// This catalog must be the source, and must have frozen the tenant for `tenant_move`.
+    pub fn get_move_decision(&self, tenant_move: TenantMove) -> MoveDecision {
+        let TenantMove { tenant_id, destination, .. } = tenant_move;
+        if self.moves.outgoing.get(&tenant_id) == Some(&tenant_move) {
+            MoveDecision::Pending
+        } else if self.moves.departures.get(&tenant_id) == Some(&destination) {
+            MoveDecision::Committed
+        } else {
+            MoveDecision::Cancelled
+        }
+    }
+
+    /// Takes time proportional to the tenant's size.
+    pub fn encode_frozen_tenant(&self, tenant_move: TenantMove) -> Result<Vec<StoreTenantChunk>> {
+        self.check_move_is_pending(tenant_move)?;
+        let bytes = codec::encode(&TenantCopy {
+            time: self.get_time(),
+            tenant: self.tenants[&tenant_move.tenant_id].clone(),
+            outcomes: self.outcomes.copy_tenant(tenant_move.tenant_id),
+        });
+        let chunk_count = bytes.len().div_ceil(CHUNK_BYTES) as u32;
+        let create_chunk = |(index, bytes): (u32, &[u8])| StoreTenantChunk {
+            tenant_move,
+            format_version: FORMAT_VERSION,
+            index,
+            chunk_count,
+            bytes: bytes.to_vec().into(),
+        };
+        Ok((0..).zip(bytes.chunks(CHUNK_BYTES)).map(create_chunk).collect())
+    }
+
+    fn check_move_is_pending(&self, tenant_move: TenantMove) -> Result<()> {
+        let decision = self.get_move_decision(tenant_move);
+        ensure!(
+            decision == MoveDecision::Pending,
+            Unavailable,
+            "the move has decision={decision:?}"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn apply_move_step(&mut self, step: MoveStep, effects: &mut Effects) -> Result<()> {
+        match step {
+            MoveStep::Freeze(tenant_move) => self.freeze_tenant(tenant_move, effects)?,
+            MoveStep::Cancel { tenant_id, epoch } => self.cancel_move(tenant_id, epoch, effects),
+            MoveStep::Commit(tenant_move) => {
+                self.check_move_is_pending(tenant_move)?;
+                self.record_departure(tenant_move.tenant_id, tenant_move.destination, effects);
+            }
+            MoveStep::StoreChunk(chunk) => {
+                let copy = self.moves.incoming.entry(chunk.tenant_move).or_default();
+                copy.chunks.insert(chunk.index, chunk);
+            }
+            MoveStep::Activate { tenant_move, counters } => {
+                if let Some(copy) = self.moves.incoming.remove(&tenant_move) {
+                    let result = self.activate_tenant(tenant_move, &copy, counters, effects);
+                    result.inspect_err(|_| effects.needs_erasure = true)?;
+                }
+            }
+            MoveStep::Discard(tenant_move) => {
+                effects.needs_erasure |= self.moves.incoming.remove(&tenant_move).is_some();
+            }
+            MoveStep::CorrectLocations { partition_id, locations } => {
+                self.correct_locations(partition_id, locations, effects);
+            }
+        }
+        Ok(())
+    }
+
+    fn freeze_tenant(&mut self, tenant_move: TenantMove, effects: &mut Effects) -> Result<()> {
+        let TenantMove { tenant_id, destination: TenantLocation { epoch, .. }, .. } = tenant_move;
+        let may_move = (self.get_tenant(tenant_id))
+            .is_some_and(|it| it.lifecycle == Lifecycle::Live && it.directory_version < epoch);
+        ensure!(
+            may_move && !self.is_frozen(tenant_id),
+            Unavailable,
+            "the move with epoch={epoch} was interrupted, or the tenant is deleted"
+        );
+        self.modify_tenant(tenant_id, effects, |tenant, _| tenant.directory_version = epoch);
+        if let Some(time) = self.tenants[&tenant_id].get_next_deadline() {
+            self.deadlines.remove(&(time, tenant_id));
+        }
+        self.moves.outgoing.insert(tenant_id, tenant_move);
+        Ok(())
+    }
+
+    fn cancel_move(&mut self, tenant_id: TenantId, epoch: u64, effects: &mut Effects) {
+        if self.moves.outgoing.get(&tenant_id).is_some_and(|it| it.destination.epoch <= epoch) {
+            self.unfreeze_tenant(tenant_id);
+        }
+        self.modify_tenant(tenant_id, effects, |tenant, _| {
+            tenant.directory_version = tenant.directory_version.max(epoch);
+        });
+    }
+
+    fn unfreeze_tenant(&mut self, tenant_id: TenantId) {
+        if self.moves.outgoing.remove(&tenant_id).is_some() {
+            let deadline = self.tenants[&tenant_id].get_next_deadline();
+            self.deadlines.extend(deadline.map(|time| (time, tenant_id)));
+        }
+    }
+
+    fn record_departure(
+        &mut self,
+        tenant_id: TenantId,
+        location: TenantLocation,
+        effects: &mut Effects,
+    ) {
+        self.moves.outgoing.remove(&tenant_id);
+        self.remove_tenant(tenant_id, effects);
+        self.outcomes.remove_tenant(tenant_id);
+        self.moves.arrivals.remove(&tenant_id);
+        self.moves.departures.insert(tenant_id, location);
+    }
+
+    fn activate_tenant(
+        &mut self,
+        TenantMove { tenant_id, destination, .. }: TenantMove,
+        copy: &IncomingCopy,
+        counters: UsageCounters,
+        effects: &mut Effects,
+    ) -> Result<()> {
+        // Delayed duplicates of the chunks can form a second copy.
+        ensure!(
+            destination.epoch > self.get_location_epoch(tenant_id) && !self.is_purged(tenant_id),
+            AlreadyExists,
+            "tenant_id={tenant_id} has already reached {destination:?}"
+        );
+        let TenantCopy { time, tenant, outcomes } = copy.decode_copy()?;
+        self.time = self.time.max(*time);
+        self.moves.departures.remove(&tenant_id);
+        self.moves.arrivals.insert(tenant_id, destination);
+        self.insert_tenant(tenant.clone(), effects);
+        self.outcomes.insert_tenant(tenant_id, outcomes);
+        self.modify_tenant(tenant_id, effects, |tenant, context| {
+            tenant.confirm_lsn(tenant.last_lsn);
+            tenant.apply_usage_update(UsageUpdate::Counters(counters), context.rules_version);
+            for (_, segment) in tenant.list_segments() {
+                let records = segment.list_records_after(segment.trimmed_lsn);
+                let deliveries = records.map(|record| (record.clone(), segment.replicas.clone()));
+                context.effects.segment_records.extend(deliveries);
+            }
+        });
+        if let Some(time) = copy.recovery_time {
+            self.recover_tenant(tenant_id, time, effects);
+        }
+        Ok(())
+    }
+
+    /// Cancels the outgoing moves, and marks the incoming ones.
+    pub(crate) fn recover_moves(&mut self, time: Timestamp) {
+        for tenant_move in Vec::from_iter(self.list_outgoing_moves()) {
+            self.unfreeze_tenant(tenant_move.tenant_id);
+        }
+        for tenant_move in Vec::from_iter(self.list_incoming_moves()) {
+            self.moves.incoming[&tenant_move].recovery_time = Some(time);
+        }
+        self.moves.needs_location_check = true;
+    }
+
+    /// Returns whether the leader must propose `MoveStep::CorrectLocations` before it serves or delivers.
+    pub fn needs_location_check(&self) -> bool {
+        self.moves.needs_location_check
+    }
+
+    fn correct_locations(
+        &mut self,
+        own_id: PartitionId,
+        locations: Vec<(TenantId, TenantLocation)>,
+        effects: &mut Effects,
+    ) {
+        for (tenant_id, location) in locations {
+            if location.epoch <= self.get_location_epoch(tenant_id) {
+                continue;
+            }
+            if location.partition_id != own_id {
+                self.record_departure(tenant_id, location, effects);
+            } else if self.list_incoming_moves().all(|it| it.destination != location) {
+                // The arrival is lost. Two tombstones would redirect to each other.
+                self.moves.departures.remove(&tenant_id);
+                self.moves.arrivals.insert(tenant_id, location);
+            }
+        }
+        self.moves.needs_location_check = false;
+    }
+}

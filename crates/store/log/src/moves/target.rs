@@ -1,0 +1,97 @@
+//! The target's part of a move: it stores the copy, and activates or discards it as the source has decided.
+
+use std::sync::Arc;
+
+use pagefork_catalog::{IncomingCopy, MoveStep};
+use pagefork_membership::NodeContext;
+use pagefork_protocol::{
+    ownership::NodeCondition,
+    tenant_moves::{
+        GetMoveDecision, GetPartitionTime, MoveDecision, ResolveMove, StoreTenantChunk, TenantMove,
+        VolatileTenantState,
+    },
+};
+use pagefork_rpc::Router;
+use pagefork_types::{Result, Timestamp};
+
+use super::query_peer;
+use crate::{node::LogNode, partition::Partition};
+
+pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetPartitionTime| {
+        let partition = node.confirm_partition(request.partition_id).await?;
+        partition.machine.check_divergence()?;
+        read_partition_time(&partition).await
+    });
+    router.add_route(node.clone(), store_chunk);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, ResolveMove(tenant_move)| {
+        let partition = node.find_led_partition(tenant_move.destination.partition_id)?;
+        resolve_move(&partition, &node.context, tenant_move).await
+    });
+}
+
+pub(super) async fn read_partition_time(partition: &Partition) -> Result<Timestamp> {
+    let current_time = partition.group.wait_for_current_time().await?;
+    Ok(current_time.max(partition.machine.0.read().catalog.get_time()))
+}
+
+async fn store_chunk(node: Arc<LogNode>, chunk: StoreTenantChunk) -> Result<()> {
+    let tenant_move = chunk.tenant_move;
+    let partition = node.find_led_partition(tenant_move.destination.partition_id)?;
+    partition.install_rules().await?;
+    partition.propose_move_step(MoveStep::StoreChunk(chunk)).await?;
+    let copy = partition.machine.0.read().catalog.get_incoming_copy(tenant_move);
+    let Some(copy) = copy.filter(IncomingCopy::is_complete) else { return Ok(()) };
+    node.context.environment.run_blocking(move || copy.decode_tenant().map(drop)).await
+}
+
+/// Does nothing while the source has not decided.
+pub(super) async fn resolve_move(
+    partition: &Partition,
+    context: &NodeContext,
+    tenant_move: TenantMove,
+) -> Result<()> {
+    let request = GetMoveDecision(tenant_move);
+    match query_peer(&context.cluster, tenant_move.source_id, &request).await? {
+        (MoveDecision::Pending, _) => Ok(()),
+        (MoveDecision::Cancelled, _) => {
+            partition.propose_move_step(MoveStep::Discard(tenant_move)).await
+        }
+        (MoveDecision::Committed, state) => {
+            activate_tenant(partition, context, tenant_move, state).await
+        }
+    }
+}
+
+async fn activate_tenant(
+    partition: &Partition,
+    context: &NodeContext,
+    tenant_move: TenantMove,
+    VolatileTenantState { lock_holders, counters }: VolatileTenantState,
+) -> Result<()> {
+    let copy = partition.machine.0.read().catalog.get_incoming_copy(tenant_move);
+    let list_owners = move || {
+        let tenant = copy?.decode_tenant().ok()?;
+        Some(Vec::from_iter(tenant.list_owner_addresses().into_iter().map(str::to_owned)))
+    };
+    let owner_addresses = context.environment.run_blocking(list_owners).await;
+    {
+        // After a concurrent activation, the holders may have released their locks.
+        let catalog = &partition.machine.0.read().catalog;
+        if catalog.get_location_epoch(tenant_move.tenant_id) < tenant_move.destination.epoch {
+            // The holders and owners get one lease duration to find this partition.
+            for (timeline_id, owner) in lock_holders {
+                let _ = partition.locks.try_lock((tenant_move.tenant_id, timeline_id), owner);
+            }
+            for address in owner_addresses.unwrap_or_default() {
+                partition.locks.node_leases.renew_lease(&address, NodeCondition::Recovering);
+            }
+        }
+    }
+    partition.propose_move_step(MoveStep::Activate { tenant_move, counters }).await?;
+    // The partition may be in another cell than the source.
+    if let Some(leader) = &partition.machine.0.read().leader {
+        leader.delivery.request_placement_scan();
+    }
+    Ok(())
+}
