@@ -241,7 +241,7 @@ impl BackupJob {
                 } else if matches!(summary.status, TenantStatus::Restoring(_)) {
                     progress.add_failure(summary, INCOMPLETE_RESTORE_ERROR.to_owned());
                 } else if let Some(error) =
-                    partition_errors.get(&summary.id.get_initial_partition_id())
+                    partition_errors.get(&summary.partition_id)
                 {
                     progress.add_failure(summary, error.clone());
                 } else if unavailable_count >= MAX_UNAVAILABLE_TENANTS {
@@ -272,7 +272,7 @@ impl BackupJob {
                     if has_error_code(&error, "unavailable") {
                         if error.is::<PinCreationError>() {
                             partition_errors
-                                .insert(summary.id.get_initial_partition_id(), message.clone());
+                                .insert(summary.partition_id, message.clone());
                         } else {
                             unavailable_count += 1;
                         }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use pagefork_catalog::{Command, RecordCommand};
 use pagefork_protocol::{
     backup::PinAction,
@@ -23,12 +24,12 @@ use pagefork_protocol::{
     tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_scheduler::Permit;
-use pagefork_types::{ErrorCode, Result, SegmentKey, TenantId, codec, ensure, error};
+use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error, ErrorCode};
 use tokio::time::{self, Instant};
 
 use crate::{
     GetPartitionStatistics, PartitionStatistics,
+    admission::AdmissionMode,
     change_feed::EventFilter,
     node::LogNode,
     partition::{Partition, PartitionState},
@@ -46,7 +47,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_inline_route(
         node.clone(),
         async |node: Arc<LogNode>, Routed { partition_id, request }| {
-            append_with_timeout(&node, &*node.find_led_partition(partition_id)?, request, None)
+            let partition = node.find_led_partition(partition_id)?; admit_and_append(&node, &partition, request, AdmissionMode::Wait)
                 .await
         },
     );
@@ -130,12 +131,11 @@ async fn get_ancestry(
     list_ancestry(node.confirm_partition(partition_id).await?)
 }
 
-/// Fails with `Unavailable` if the record cannot be proposed within `admission_timeout`.
-pub(crate) async fn append_with_timeout(
+pub(crate) async fn admit_and_append(
     node: &LogNode,
     partition: &Partition,
     request: AppendRecord,
-    admission_timeout: Option<Duration>,
+    mode: AdmissionMode,
 ) -> Result<AppendResponse> {
     let AppendRecord {
         tenant_id,
@@ -154,12 +154,15 @@ pub(crate) async fn append_with_timeout(
     }
     let command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
-    let admission = wait_for_admission(partition, &command);
-    let permit = match admission_timeout {
-        Some(timeout) => time::timeout(timeout, admission)
-            .await
-            .map_err(|_| error!(Unavailable, "the record was not admitted within {timeout:?}"))??,
-        None => admission.await?,
+    let readiness = wait_until_writable(partition, &command);
+    let permit = match mode {
+        AdmissionMode::Wait => {
+            readiness.await?;
+            partition.admit_record(&command).await?
+        }
+        AdmissionMode::Immediate => (readiness.now_or_never().transpose()?)
+            .and_then(|()| partition.try_admit_record(&command))
+            .ok_or_else(|| error!(Unavailable, "the record must wait for admission"))?,
     };
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
@@ -179,7 +182,8 @@ pub(crate) async fn append_with_timeout(
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
 }
 
-async fn wait_for_admission(partition: &Partition, command: &RecordCommand) -> Result<Permit> {
+/// Waits for the end of a move, disk space, room in the backlog, and the current rules.
+async fn wait_until_writable(partition: &Partition, command: &RecordCommand) -> Result<()> {
     let RecordCommand { tenant_id, ref record, .. } = *command;
     partition.wait_for_move(tenant_id).await;
     if let Some(pages) = record.get_pages() {
@@ -201,8 +205,7 @@ async fn wait_for_admission(partition: &Partition, command: &RecordCommand) -> R
         }
     }
 
-    partition.install_rules().await?;
-    partition.admit_record(command).await
+    partition.install_rules().await
 }
 
 /// Returns a new nonce if the term's `LeaderState` is not installed.

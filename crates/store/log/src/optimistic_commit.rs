@@ -1,21 +1,19 @@
 //! Commits that a query node built on the head that it remembered, without a lookup.
 
-use std::time::Duration;
-
 use pagefork_protocol::{
     lookup::LockAndAppend,
     record::{AppendResponse, Record},
 };
 use pagefork_types::{Lsn, Result, error};
 
-use crate::{handlers::append_with_timeout, node::LogNode, partition::Partition};
+use crate::{admission::AdmissionMode, handlers::admit_and_append, node::LogNode, partition::Partition};
 
 /// Needs no confirmation of leadership: a deposed leader cannot commit the record.
 pub(crate) async fn lock_and_append(
     node: &LogNode,
     partition: &Partition,
     request: LockAndAppend,
-    admission_timeout: Option<Duration>,
+    mode: AdmissionMode,
 ) -> Result<AppendResponse> {
     let LockAndAppend { branch, mut append } = request;
     let (Record::Commit(commit), Some(owner)) = (&mut append.record, append.release_lock) else {
@@ -29,7 +27,5 @@ pub(crate) async fn lock_and_append(
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);
     }
-    append_with_timeout(node, partition, append, admission_timeout)
-        .await
-        .inspect_err(|_| partition.locks.release_lock(owner))
+    admit_and_append(node, partition, append, mode).await.inspect_err(|_| partition.locks.release_lock(owner))
 }

@@ -13,12 +13,7 @@ use pagefork_protocol::{
 use pagefork_rpc::Router;
 use pagefork_types::{Result, ensure, error};
 
-use crate::{
-    handlers::append_with_timeout,
-    node::LogNode,
-    partition::{Partition, PartitionState},
-    tenant_routes::{Consistency, add_tenant_route},
-};
+use crate::{handlers::admit_and_append, node::LogNode, partition::{Partition, PartitionState}, tenant_routes::{Consistency, add_tenant_route}, admission::AdmissionMode};
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     add_tenant_route(node, router, Consistency::Linearizable, find_owner);
@@ -103,5 +98,5 @@ async fn take_ownership(
     }
     // The new owner's first renewal may arrive after another node's lookup.
     leases.renew_lease(address, NodeCondition::Recovering);
-    append_with_timeout(&node, &partition, append, None).await
+    admit_and_append(&node, &partition, append, AdmissionMode::Wait).await
 }

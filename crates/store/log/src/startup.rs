@@ -17,7 +17,7 @@ use tokio::{sync::watch, time};
 
 use crate::{
     LogConfig,
-    admission::Admission,
+    admission::{Admission, AdmissionMode},
     backups,
     batch_pacing::BatchPacing,
     batches,
@@ -128,7 +128,7 @@ fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_inline_route(
         node.clone(),
         async |node: Arc<LogNode>, Routed { partition_id, request }| {
-            lock_and_append(&node, &*node.find_led_partition(partition_id)?, request, None).await
+            let partition = node.find_led_partition(partition_id)?; lock_and_append(&node, &partition, request, AdmissionMode::Wait).await
         },
     );
     router.add_inline_route(node.clone(), batches::answer_batch);

@@ -14,12 +14,11 @@ pub enum Operation {
     ResetBranch,
     DeleteBranch,
     RestoreBranch,
-    ChangeTenant,
-    ReplaceClient,
+    ChangeTenant, MoveTenant, ReplaceClient,
 }
 
 /// The relative frequencies of the operations, before each scenario scales them.
-pub const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
+pub const OPERATION_WEIGHTS: [(Operation, u32); 15] = [
     (Operation::Read, 300),
     (Operation::HoldSnapshot, 10),
     (Operation::ReadHeldSnapshot, 40),
@@ -32,6 +31,6 @@ pub const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
     (Operation::ResetBranch, 20),
     (Operation::DeleteBranch, 40),
     (Operation::RestoreBranch, 20),
-    (Operation::ChangeTenant, 2),
+    (Operation::ChangeTenant, 2), (Operation::MoveTenant, 15),
     (Operation::ReplaceClient, 3),
 ];

@@ -168,7 +168,7 @@ async fn summarize_tenants(
     }
     let summarize_tenant = |DirectoryEntry { id, name, created_at, .. }| {
         let status = statuses.get(&id).copied().unwrap_or(TenantStatus::Unavailable);
-        TenantSummary { name, id, created_at, status }
+        TenantSummary { name, id, partition_id: cluster.locate_tenant(id), created_at, status }
     };
     Ok(entries.into_iter().map(summarize_tenant).collect())
 }

@@ -64,7 +64,7 @@ fn return_the_outcomes_of_idempotency_keys_from_a_version_4_snapshot() {
         }) = codec::decode(command).unwrap()
         {
             let request = FindOutcome {
-                partition_id: tenant_id.get_partition_id(),
+                partition_id: tenant_id.get_initial_partition_id(),
                 tenant_ids: [tenant_id].into_iter().collect(),
                 principal,
                 key_hash: key.key_hash,

@@ -195,7 +195,7 @@ fn keep_node_id_and_role_of_an_address() {
 fn place_tenants_on_the_least_loaded_available_partition() {
     let mut fixture = Fixture::create_serving();
     let create_tenant =
-        |fixture: &mut Fixture, name| fixture.create_tenant(name).get_partition_id();
+        |fixture: &mut Fixture, name| fixture.create_tenant(name).get_initial_partition_id();
     assert_eq!(["a", "b", "c"].map(|name| create_tenant(&mut fixture, name).0), [1, 2, 3]);
     fixture.run_change("c", DirectoryChange::Delete { purge: true }).unwrap();
     assert_eq!(create_tenant(&mut fixture, "d"), PartitionId(3));

@@ -146,7 +146,7 @@ impl Worker {
         self.workload.write_started.notify_waiters();
         self.last_request_id.sequence_number += 1;
         self.last_request_id.acknowledged_below += 1;
-        let partition_id = tenant.id.get_partition_id();
+        let partition_id = tenant.id.get_initial_partition_id();
         self.last_request_id.generation =
             *self.workload.session_generations.lock().entry(partition_id).or_default();
         let request = AppendRecord {

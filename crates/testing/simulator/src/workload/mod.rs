@@ -62,7 +62,7 @@ pub struct Tenant {
     pub name: String,
     pub model: Mutex<TenantModel>,
     /// Serializes changes to branch names.
-    branch_lock: tokio::sync::Mutex<()>,
+    branch_lock: tokio::sync::Mutex<()>, move_lock: tokio::sync::Mutex<()>,
 }
 
 impl Workload {
@@ -221,13 +221,12 @@ impl Worker {
             Operation::DeleteBranch => self.delete_branch(&tenant, name).await,
             Operation::RestoreBranch => self.restore_branch(&tenant).await,
             Operation::ChangeTenant => self.change_tenant(&tenant).await,
-            Operation::ReplaceClient => self.replace_client(),
+            Operation::MoveTenant => self.move_tenant(&tenant).await, Operation::ReplaceClient => self.replace_client(),
         }
     }
 
     fn record_acknowledgement(&self, tenant: &Tenant, interval: Interval) {
-        let partition_id = tenant.id.get_partition_id();
-        self.workload.faults.add_acknowledged_record(partition_id, self.host_id, interval);
+        self.workload.faults.add_acknowledged_record(tenant.id, self.host_id, interval);
     }
 
     /// Continues with an empty cache and no knowledge of any tenant.

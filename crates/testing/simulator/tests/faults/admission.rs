@@ -25,11 +25,11 @@ async fn create_heavy_tenant(
     neighbor: &TestTenant,
     seed: u128,
 ) -> TestTenant {
-    let partition_id = neighbor.get_main_address().tenant_id.get_partition_id();
+    let partition_id = neighbor.get_main_address().tenant_id.get_initial_partition_id();
     for index in seed * 1000..(seed + 1) * 1000 {
         let tenant = TestTenant::create(cluster, index).await;
         let tenant_id = tenant.get_main_address().tenant_id;
-        if tenant_id.get_partition_id() == partition_id {
+        if tenant_id.get_initial_partition_id() == partition_id {
             let quota = Quota::NAMES.map(|_| Some(Quota::MAX_VALUE)).into();
             let record = Record::UpdateTenant(TenantSettingsUpdate { quota, ..Default::default() });
             tenant.client.append_record(tenant_id, Principal::Admin, record, None).await.unwrap();

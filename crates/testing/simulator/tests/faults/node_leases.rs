@@ -49,7 +49,7 @@ impl QueryNode {
     fn take_ownership(&self, branch: &BranchAddress) -> JoinHandle<(Snapshot, NodeLease)> {
         let (client, address, branch) = (self.client.clone(), self.address.clone(), branch.clone());
         self.host.spawn_task(async move {
-            let lease = client.hold_node_lease(branch.tenant_id.get_partition_id(), &address);
+            let lease = client.hold_node_lease(branch.tenant_id, &address);
             loop {
                 if let Ok(info) = client.find_owner(&branch).await
                     && let Ok(head) =
@@ -324,7 +324,7 @@ fn expire_a_lease_between_short_logins_and_stop_idle_renewals() {
         drop(
             other_node
                 .client
-                .hold_node_lease(branch.tenant_id.get_partition_id(), &other_node.address),
+                .hold_node_lease(branch.tenant_id, &other_node.address),
         );
         time::sleep(2 * NODE_LEASE_DURATION).await;
         assert_eq!(get_lease_state().await, NodeLeaseState::Expired);
@@ -338,7 +338,7 @@ fn notify_a_forwarding_node_of_the_expiry() {
         let _ownership = owner.take_ownership(&branch).await.unwrap();
         let lease = other_node
             .client
-            .hold_node_lease(branch.tenant_id.get_partition_id(), &other_node.address);
+            .hold_node_lease(branch.tenant_id, &other_node.address);
         let wait_for_expiry =
             |timeout| time::timeout(timeout, lease.wait_for_peer_expiry(&owner.address));
         wait_for_expiry(SETTLING_TIME).await.unwrap_err();

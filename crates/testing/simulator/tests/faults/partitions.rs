@@ -33,7 +33,7 @@ async fn check_latency(tenant: &mut TestTenant, duration: Duration, max_latency:
 }
 
 fn get_partition_id(tenant: &TestTenant) -> PartitionId {
-    tenant.get_main_address().tenant_id.get_partition_id()
+    tenant.get_main_address().tenant_id.get_initial_partition_id()
 }
 
 fn find_preferred_leader<'a>(cluster: &'a TestCluster, tenant: &TestTenant) -> &'a TestNode {

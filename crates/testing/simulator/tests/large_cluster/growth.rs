@@ -92,7 +92,7 @@ fn split_a_cell_and_drain_its_first_nodes_under_an_open_snapshot() {
         let map = cluster.get_map();
         assert_eq!(list_cells(&trial, large_id).await.len(), 2);
         for &tenant_id in small_ids {
-            let cell_id = map.get_partition(tenant_id.get_partition_id()).unwrap().cell_id;
+            let cell_id = map.get_partition(tenant_id.get_initial_partition_id()).unwrap().cell_id;
             assert_eq!(list_cells(&trial, tenant_id).await, [cell_id].into());
         }
 
