@@ -240,9 +240,7 @@ impl BackupJob {
                     progress.add_failure(summary, error.to_owned());
                 } else if matches!(summary.status, TenantStatus::Restoring(_)) {
                     progress.add_failure(summary, INCOMPLETE_RESTORE_ERROR.to_owned());
-                } else if let Some(error) =
-                    partition_errors.get(&summary.partition_id)
-                {
+                } else if let Some(error) = partition_errors.get(&summary.partition_id) {
                     progress.add_failure(summary, error.clone());
                 } else if unavailable_count >= MAX_UNAVAILABLE_TENANTS {
                     let error =
@@ -271,8 +269,7 @@ impl BackupJob {
                     let message = format!("{error:#}");
                     if has_error_code(&error, "unavailable") {
                         if error.is::<PinCreationError>() {
-                            partition_errors
-                                .insert(summary.partition_id, message.clone());
+                            partition_errors.insert(summary.partition_id, message.clone());
                         } else {
                             unavailable_count += 1;
                         }

@@ -283,7 +283,8 @@ define_request!(450, SummarizeTenants => Vec<TenantSummary>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TenantSummary {
     pub name: String,
-    pub id: TenantId, pub partition_id: PartitionId,
+    pub id: TenantId,
+    pub partition_id: PartitionId,
     pub created_at: Timestamp,
     pub status: TenantStatus,
 }

@@ -10,6 +10,7 @@ use pagefork_protocol::{
         ChangeTokenKeys, ChangedTokenKeys, GetCachedTokenKeys, GetTokenKeys, KeyKind, TokenKeys,
     },
     lookup::GetBranch,
+    routing::Routed,
     tenant::{Principal, TokenScope},
     ticket::{IssueTicket, Ticket, Ticketed},
 };
@@ -50,7 +51,9 @@ async fn start_log_node(simulation: &Simulation) {
     router.add_route(TokenKeys::default(), async |keys, GetCachedTokenKeys| {
         Ok((keys.clone(), Some(keys.version)))
     });
-    router.add_route((), async |(), _: GetBranch| Err(error!(BranchNotFound, "main was deleted")));
+    router.add_route((), async |(), _: Routed<GetBranch>| {
+        Err(error!(BranchNotFound, "main was deleted"))
+    });
     start_server(simulation, "log", router).await;
 }
 

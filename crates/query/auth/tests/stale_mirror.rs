@@ -11,6 +11,7 @@ use pagefork_protocol::{
     directory::{DirectoryChanges, DirectoryEntry, ResolveTenant, WatchDirectory},
     keys::{GetTokenKeys, TokenKeys},
     lookup::GetBranch,
+    routing::Routed,
 };
 use pagefork_rpc::{JoinSecret, Router, RpcClient};
 use pagefork_types::{NodeId, PartitionId, TenantId, error};
@@ -37,7 +38,7 @@ fn create_router(mirror_filled: Arc<Notify>, stale_id: TenantId) -> Router {
         let (engine, created_at) = Default::default();
         Ok(DirectoryEntry { id: LIVE_ID, name, engine, created_at, restorable_until: None })
     });
-    router.add_route((), async |(), request: GetBranch| match request.tenant_id {
+    router.add_route((), async |(), routed: Routed<GetBranch>| match routed.request.tenant_id {
         LIVE_ID | LOST_ID => Err(error!(BranchNotFound, "main was deleted")),
         _ => Err(error!(TenantNotFound, "the tenant was deleted")),
     });

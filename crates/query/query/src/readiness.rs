@@ -92,7 +92,7 @@ async fn probe_cluster(cluster: &Cluster, address: &str) -> Result<()> {
 async fn probe_partition(cluster: &Cluster, partition_id: PartitionId) -> Result<()> {
     let tenant_id = TenantId::new(partition_id, u32::MAX);
     let request = GetTenant { tenant_id, principal: Principal::Admin };
-    match cluster.query_partition(partition_id, &request).await {
+    match cluster.query_tenant(&request).await {
         Err(error) if error.code != ErrorCode::TenantNotFound => Err(error),
         _ => Ok(()),
     }

@@ -24,7 +24,7 @@ use pagefork_protocol::{
     tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error, ErrorCode};
+use pagefork_types::{ErrorCode, Result, SegmentKey, codec, ensure, error};
 use tokio::time::{self, Instant};
 
 use crate::{
@@ -47,8 +47,8 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_inline_route(
         node.clone(),
         async |node: Arc<LogNode>, Routed { partition_id, request }| {
-            let partition = node.find_led_partition(partition_id)?; admit_and_append(&node, &partition, request, AdmissionMode::Wait)
-                .await
+            let partition = node.find_led_partition(partition_id)?;
+            admit_and_append(&node, &partition, request, AdmissionMode::Wait).await
         },
     );
     router.add_route(node.clone(), get_retention);

@@ -6,7 +6,9 @@ use pagefork_protocol::{
 };
 use pagefork_types::{Lsn, Result, error};
 
-use crate::{admission::AdmissionMode, handlers::admit_and_append, node::LogNode, partition::Partition};
+use crate::{
+    admission::AdmissionMode, handlers::admit_and_append, node::LogNode, partition::Partition,
+};
 
 /// Needs no confirmation of leadership: a deposed leader cannot commit the record.
 pub(crate) async fn lock_and_append(
@@ -27,5 +29,7 @@ pub(crate) async fn lock_and_append(
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);
     }
-    admit_and_append(node, partition, append, mode).await.inspect_err(|_| partition.locks.release_lock(owner))
+    admit_and_append(node, partition, append, mode)
+        .await
+        .inspect_err(|_| partition.locks.release_lock(owner))
 }

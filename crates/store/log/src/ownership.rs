@@ -13,7 +13,13 @@ use pagefork_protocol::{
 use pagefork_rpc::Router;
 use pagefork_types::{Result, ensure, error};
 
-use crate::{handlers::admit_and_append, node::LogNode, partition::{Partition, PartitionState}, tenant_routes::{Consistency, add_tenant_route}, admission::AdmissionMode};
+use crate::{
+    admission::AdmissionMode,
+    handlers::admit_and_append,
+    node::LogNode,
+    partition::{Partition, PartitionState},
+    tenant_routes::{Consistency, add_tenant_route},
+};
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     add_tenant_route(node, router, Consistency::Linearizable, find_owner);

@@ -128,7 +128,8 @@ fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_inline_route(
         node.clone(),
         async |node: Arc<LogNode>, Routed { partition_id, request }| {
-            let partition = node.find_led_partition(partition_id)?; lock_and_append(&node, &partition, request, AdmissionMode::Wait).await
+            let partition = node.find_led_partition(partition_id)?;
+            lock_and_append(&node, &partition, request, AdmissionMode::Wait).await
         },
     );
     router.add_inline_route(node.clone(), batches::answer_batch);

@@ -39,7 +39,7 @@ pub async fn check_cluster_readiness(
         // The controller numbers tenants from 1, so only a leader's answer is `TenantNotFound`.
         let tenant_id = TenantId::new(partition.id, 0);
         let request = GetTenant { tenant_id, principal: Principal::Admin };
-        match cluster.query_partition(partition.id, &request).await {
+        match cluster.query_tenant(&request).await {
             Err(error) if error.code != ErrorCode::TenantNotFound => Err(error),
             _ => Ok(()),
         }

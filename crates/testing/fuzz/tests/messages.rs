@@ -6,7 +6,7 @@ use pagefork_catalog::{
 use pagefork_fuzz::{fuzz_request, fuzz_type, generate_encoding, mutate_bytes, run_cases};
 use pagefork_protocol::{
     audit, backup, cluster, directory, history, keys, lookup, ownership, quota, record, retention,
-    storage, tenant, verification,
+    routing, storage, tenant, tenant_moves, verification,
 };
 use pagefork_types::{
     Lsn, MAIN_BRANCH, NodeId, PageBatch, PageBatchBuilder, TenantId, TenantLayout, TimelineId,
@@ -48,28 +48,33 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<cluster::IsMapOfOtherHistory>();
     fuzz_request::<directory::ListTenants>();
     fuzz_request::<directory::WatchDirectory>();
-    fuzz_request::<history::ListHistory>();
+    fuzz_request::<routing::Routed<history::ListHistory>>();
     fuzz_request::<keys::ChangeTokenKeys>();
-    fuzz_request::<lookup::OpenSnapshot>();
+    fuzz_request::<routing::Routed<lookup::OpenSnapshot>>();
     fuzz_request::<pagefork_protocol::batch::PartitionBatch>();
-    fuzz_request::<lookup::RenewLock>();
-    fuzz_request::<lookup::ReleaseLock>();
-    fuzz_request::<lookup::LockAndAppend>();
-    fuzz_request::<lookup::GetTenant>();
-    fuzz_request::<lookup::GetBranch>();
-    fuzz_request::<lookup::ListBranches>();
-    fuzz_request::<lookup::ListDeletedBranches>();
-    fuzz_request::<pagefork_protocol::token_list::ListTokens>();
-    fuzz_request::<lookup::GetWrittenPages>();
-    fuzz_request::<ownership::FindOwner>();
+    fuzz_request::<routing::Routed<lookup::RenewLock>>();
+    fuzz_request::<routing::Routed<lookup::ReleaseLock>>();
+    fuzz_request::<routing::Routed<lookup::LockAndAppend>>();
+    fuzz_request::<routing::Routed<lookup::GetTenant>>();
+    fuzz_request::<routing::Routed<lookup::GetBranch>>();
+    fuzz_request::<routing::Routed<lookup::ListBranches>>();
+    fuzz_request::<routing::Routed<lookup::ListDeletedBranches>>();
+    fuzz_request::<routing::Routed<pagefork_protocol::token_list::ListTokens>>();
+    fuzz_request::<routing::Routed<lookup::GetWrittenPages>>();
+    fuzz_request::<routing::Routed<ownership::FindOwner>>();
     fuzz_request::<quota::ReportUsage>();
     fuzz_request::<quota::ListBusiestTenants>();
-    fuzz_request::<record::AppendRecord>();
+    fuzz_request::<routing::Routed<record::AppendRecord>>();
     fuzz_request::<record::FindOutcome>();
-    fuzz_request::<retention::GetAncestry>();
+    fuzz_request::<routing::Routed<retention::GetAncestry>>();
     fuzz_request::<retention::GetRetention>();
     fuzz_request::<retention::ListReplacedSegments>();
-    fuzz_request::<retention::ListReplicas>();
+    fuzz_request::<routing::Routed<retention::ListReplicas>>();
+    fuzz_request::<tenant_moves::MoveTenant>();
+    fuzz_request::<tenant_moves::StoreTenantChunk>();
+    fuzz_request::<tenant_moves::GetMoveDecision>();
+    fuzz_request::<tenant_moves::ListTenantLocations>();
+    fuzz_request::<tenant_moves::ListTenantMoves>();
     fuzz_request::<backup::DescribePin>();
     fuzz_request::<backup::GetTenantStatuses>();
     fuzz_request::<backup::ComparePositions>();

@@ -14,7 +14,9 @@ pub enum Operation {
     ResetBranch,
     DeleteBranch,
     RestoreBranch,
-    ChangeTenant, MoveTenant, ReplaceClient,
+    ChangeTenant,
+    MoveTenant,
+    ReplaceClient,
 }
 
 /// The relative frequencies of the operations, before each scenario scales them.
@@ -31,6 +33,7 @@ pub const OPERATION_WEIGHTS: [(Operation, u32); 15] = [
     (Operation::ResetBranch, 20),
     (Operation::DeleteBranch, 40),
     (Operation::RestoreBranch, 20),
-    (Operation::ChangeTenant, 2), (Operation::MoveTenant, 15),
+    (Operation::ChangeTenant, 2),
+    (Operation::MoveTenant, 15),
     (Operation::ReplaceClient, 3),
 ];

@@ -39,6 +39,7 @@ fn match_the_model_without_faults() {
         "staged_commits",
         "storage_collections",
         "storage_compactions",
+        "tenant_moves",
         "tenant_restorations",
     ];
     check_seeds(Mode::Model, 0..16, &expected_events);
@@ -56,6 +57,7 @@ fn keep_the_guarantees_under_faults() {
         "repeated_requests",
         "replaced_segment_replicas",
         "storage_repairs",
+        "tenant_moves",
     ];
     check_seeds(Mode::Faults, 0..16, &expected_events);
 }

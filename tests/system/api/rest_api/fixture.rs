@@ -2,6 +2,7 @@ use std::fmt::Debug;
 
 use pagefork_protocol::{
     record::{AppendRecord, Fork, IdempotencyKey, Record},
+    routing::Routed,
     tenant::{Position, Principal},
 };
 use pagefork_sdk::{
@@ -179,6 +180,7 @@ pub async fn append_log_record(
         release_lock: None,
         known_lsn: None,
     };
+    let request = Routed { partition_id: tenant_id.get_initial_partition_id(), request };
     let cluster = &fixture.cluster;
     let mut node_ids = cluster.list_node_ids(NodeRole::Log).into_iter().cycle();
     let append_record = async || {

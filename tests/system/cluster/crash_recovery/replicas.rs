@@ -80,13 +80,13 @@ async fn falsify_next_commit(cluster: &TestCluster, node_id: u32) {
     let tenant_id = TenantId(cluster.client.get_tenant("acme").await.unwrap().id);
     let (segment, partition_id) =
         (SegmentKey { tenant_id, index: SegmentIndex(0) }, tenant_id.get_initial_partition_id());
-    let request = GetRetention { tenants: vec![(tenant_id, Default::default())] };
+    let request = GetRetention { partition_id, tenants: vec![(tenant_id, Default::default())] };
     let Retention::Changed(snapshot) =
         peers.query_partition(partition_id, &request).await.unwrap().0.remove(0)
     else {
         panic!("the tenant has no retention snapshot");
     };
-    let request = ListSegments { start: segment, limit: 1 };
+    let request = ListSegments { partition_id, start: segment, limit: 1 };
     let record = SegmentRecord {
         segment,
         layout: pagefork_controller::ControllerConfig::default().tenant_layout,

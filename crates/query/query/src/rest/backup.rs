@@ -12,7 +12,7 @@ use axum::{
     extract::{Request, State},
     routing::post,
 };
-use futures_util::{TryFutureExt, future::try_join_all};
+use futures_util::TryFutureExt;
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request as Message,

@@ -96,13 +96,13 @@ async fn fetch_branches(
     if !deleted {
         let after = after.map(|(name, _)| name);
         let request = ListBranches { tenant_id, principal, after, limit };
-        let branches = cluster.query_tenant( &request).await?;
+        let branches = cluster.query_tenant(&request).await?;
         let branches = branches.into_iter().map(|info| describe_branch(context, tenant, info));
         return Ok((branches.collect(), permit, context.create_token_lease(access)));
     }
     let after = after.map(|(name, id)| (name, TimelineId(id)));
     let request = ListDeletedBranches { tenant_id, principal, after, limit };
-    let branches = cluster.query_tenant( &request).await?.into_iter().map(|info| {
+    let branches = cluster.query_tenant(&request).await?.into_iter().map(|info| {
         let deletion = Deletion {
             replaced: info.was_replaced,
             deleted_at: convert_to_api_time(info.deleted_at),

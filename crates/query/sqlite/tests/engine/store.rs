@@ -8,7 +8,7 @@ use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
     batch::*, cluster::*, confirmation::Confirmation, lookup::*, record::*,
-    retention::TimelineLink, storage::ReadPages, tenant::*,
+    retention::TimelineLink, routing::Routed, storage::ReadPages, tenant::*,
 };
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_sqlite::{EngineConfig, Session, SqliteEngine};
@@ -255,17 +255,26 @@ impl TestStore {
         state.lock().versions.insert(Lsn::ZERO, Version::default());
         state.lock().create_branch("main", None);
         let mut router = Router::default();
-        router.add_route(state.clone(), open_snapshot);
+        router.add_route(state.clone(), |state, Routed { request, .. }| {
+            open_snapshot(state, request)
+        });
         router.add_route(state.clone(), answer_batch);
-        router.add_route(state.clone(), append_record);
-        router.add_route(state.clone(), lock_and_append);
+        router.add_route(state.clone(), |state, Routed { request, .. }| {
+            append_record(state, request)
+        });
+        router.add_route(state.clone(), |state, Routed { request, .. }| {
+            lock_and_append(state, request)
+        });
         router.add_route(state.clone(), read_pages);
         router.add_route((), |(), _: GetSessionGeneration| async { Ok(0) });
-        router.add_route((), |(), _: RenewLock| async { Ok(()) });
-        router.add_route(state.clone(), |state, request: ReleaseLock| async move {
-            state.lock().locks.remove(&request.owner);
-            Ok(())
-        });
+        router.add_route((), |(), _: Routed<RenewLock>| async { Ok(()) });
+        router.add_route(
+            state.clone(),
+            |state, Routed::<ReleaseLock> { request, .. }| async move {
+                state.lock().locks.remove(&request.owner);
+                Ok(())
+            },
+        );
         let listener = Environment::from_os().network.listen("127.0.0.1:0").await.unwrap();
         let descriptor = NodeDescriptor {
             role: NodeRole::Log,

@@ -6,6 +6,7 @@ mod delayed_requests;
 mod deleted_branches;
 mod fixture;
 mod idempotency;
+mod moves;
 mod nested_names;
 mod nested_runs;
 mod ownership;

@@ -42,6 +42,10 @@ async fn store_chunk(node: Arc<LogNode>, chunk: StoreTenantChunk) -> Result<()> 
     partition.propose_move_step(MoveStep::StoreChunk(chunk)).await?;
     let copy = partition.machine.0.read().catalog.get_incoming_copy(tenant_move);
     let Some(copy) = copy.filter(IncomingCopy::is_complete) else { return Ok(()) };
+    // The account from the tenant's previous time in this partition has outdated counters.
+    if partition.machine.0.read().catalog.get_tenant(tenant_move.tenant_id).is_none() {
+        partition.accounts.remove_tenant(tenant_move.tenant_id);
+    }
     node.context.environment.run_blocking(move || copy.decode_tenant().map(drop)).await
 }
 

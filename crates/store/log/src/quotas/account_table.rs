@@ -16,6 +16,10 @@ impl Accounts {
         self.0.lock().clear();
     }
 
+    pub fn remove_tenant(&self, tenant_id: TenantId) {
+        self.0.lock().remove(&tenant_id);
+    }
+
     /// Returns zeros for a tenant without an account.
     pub fn get_counters(&self, tenant_id: TenantId) -> UsageCounters {
         self.0.lock().get(&tenant_id).map(|account| account.counters).unwrap_or_default()

@@ -18,6 +18,7 @@ use pagefork_protocol::{
         GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention, RetentionCursor,
         RetentionSnapshot, RetentionUpdate,
     },
+    routing::Routed,
     storage::{
         ApproveRemovals, GetSegmentStatus, IngestRecords, SegmentRecord, SegmentStatus,
         SegmentStatusResponse,
@@ -140,11 +141,12 @@ fn describe_retention(snapshot: RetentionSnapshot, cursor: RetentionCursor) -> R
 
 fn create_log_router(log: &SharedLog) -> Router {
     let mut router = Router::default();
-    router.add_route(log.clone(), async |log, GetAncestry { tenant_id, timeline_id }| {
+    router.add_route(log.clone(), async |log, Routed { request, .. }| {
+        let GetAncestry { tenant_id, timeline_id } = request;
         let links = log.lock().tenants[&tenant_id].get_ancestry(timeline_id);
         links.ok_or_else(|| error!(PositionNotRetained, "timeline_id={timeline_id} was removed"))
     });
-    router.add_route(log.clone(), async |log, GetRetention { tenants }| {
+    router.add_route(log.clone(), async |log, GetRetention { tenants, .. }| {
         let delay = log.lock().retention_delay;
         if !delay.is_zero() {
             time::sleep(delay).await;
@@ -173,7 +175,7 @@ fn create_log_router(log: &SharedLog) -> Router {
         time::sleep(delay).await;
         Ok(copies.into_iter().map(|(key, _)| key).collect())
     });
-    router.add_route((), async |(), ListReplicas { .. }| Ok(STORAGE_NODE_IDS.into()));
+    router.add_route((), async |(), _: Routed<ListReplicas>| Ok(STORAGE_NODE_IDS.into()));
     router
 }
 

@@ -29,7 +29,7 @@ use tokio::{
 };
 
 pub(crate) use self::reporter::Quotas;
-use self::{connections::ConnectionCounts, reporter::ReportQueue};
+use self::{connections::ConnectionCounts, metrics::QuotaMetrics, reporter::ReportQueue};
 pub use self::{connections::ConnectionPermit, lists::ListPermit};
 
 const BURST_DURATION: Duration = Duration::from_secs(1);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pagefork_types::{Error, ErrorCode, PartitionId, Timestamp, TenantId};
+use pagefork_types::{Error, ErrorCode, PartitionId, TenantId, Timestamp};
 use parking_lot::Mutex;
 
 use super::Interval;
@@ -27,9 +27,9 @@ pub struct FaultRecord {
     /// The faults that can separate a client from a log that is up: its pauses, and those of the network.
     client_fault_intervals: Mutex<Vec<Interval>>,
     /// In the order of their responses.
-acknowledged_records: Mutex<Vec<(TenantId, ClientHostId, Interval)>>,
-/// Each tenant's moves, oldest first, with the partition that held it afterwards.
-moves: Mutex<BTreeMap<TenantId, Vec<(Interval, PartitionId)>>>,
+    acknowledged_records: Mutex<Vec<(TenantId, ClientHostId, Interval)>>,
+    /// Each tenant's moves, oldest first, with the partition that held it afterwards.
+    moves: Mutex<BTreeMap<TenantId, Vec<(Interval, PartitionId)>>>,
 }
 
 fn has_overlap(intervals: &Mutex<Vec<Interval>>, interval: Interval) -> bool {
@@ -58,25 +58,41 @@ impl FaultRecord {
         self.client_fault_intervals.lock().push(interval);
     }
 
-    pub fn add_acknowledged_record(&self, tenant_id: TenantId, host_id: ClientHostId, interval: Interval) {
-self.acknowledged_records.lock().push((tenant_id, host_id, interval)); }
+    pub fn add_acknowledged_record(
+        &self,
+        tenant_id: TenantId,
+        host_id: ClientHostId,
+        interval: Interval,
+    ) {
+        self.acknowledged_records.lock().push((tenant_id, host_id, interval));
+    }
 
-/// The moves of one tenant must not overlap.
-pub fn add_move(&self, tenant_id: TenantId, interval: Interval, partition_id: PartitionId) {
-self.moves.lock().entry(tenant_id).or_default().push((interval, partition_id)); }
+    /// The moves of one tenant must not overlap.
+    pub fn add_move(&self, tenant_id: TenantId, interval: Interval, partition_id: PartitionId) {
+        self.moves.lock().entry(tenant_id).or_default().push((interval, partition_id));
+    }
 
-/// Returns `None` if a move of the tenant overlaps `interval`.
-pub fn find_partition(&self, tenant_id: TenantId, interval: Interval) -> Option<PartitionId> {
-let moves = self.moves.lock();
-match moves.get(&tenant_id).into_iter().flatten().rfind(|(it, _)| it.start < interval.end) {
-Some(&(last_move, partition_id)) => (!last_move.overlaps(interval)).then_some(partition_id),
-None => Some(tenant_id.get_initial_partition_id()), } }
+    /// Returns `None` if a move of the tenant overlaps `interval`.
+    pub fn find_partition(&self, tenant_id: TenantId, interval: Interval) -> Option<PartitionId> {
+        let moves = self.moves.lock();
+        match moves.get(&tenant_id).into_iter().flatten().rfind(|(it, _)| it.start < interval.end) {
+            Some(&(last_move, partition_id)) => {
+                (!last_move.overlaps(interval)).then_some(partition_id)
+            }
+            None => Some(tenant_id.get_initial_partition_id()),
+        }
+    }
 
-/// Returns the acknowledged records of the tenant, and of others that certainly shared its partition.
-fn list_partition_records(&self, tenant_id: TenantId) -> Vec<(ClientHostId, Interval)> {
-let is_in_partition = |&&(other_id, _, interval): &&_| { other_id == tenant_id || (self.find_partition(tenant_id, interval)).is_some_and(|id| self.find_partition(other_id, interval) == Some(id)) };
-let records = self.acknowledged_records.lock();
-records.iter().filter(is_in_partition).map(|&(_, host_id, it)| (host_id, it)).collect() }
+    /// Returns the acknowledged records of the tenant, and of others that certainly shared its partition.
+    fn list_partition_records(&self, tenant_id: TenantId) -> Vec<(ClientHostId, Interval)> {
+        let is_in_partition = |&&(other_id, _, interval): &&_| {
+            other_id == tenant_id
+                || (self.find_partition(tenant_id, interval))
+                    .is_some_and(|id| self.find_partition(other_id, interval) == Some(id))
+        };
+        let records = self.acknowledged_records.lock();
+        records.iter().filter(is_in_partition).map(|&(_, host_id, it)| (host_id, it)).collect()
+    }
 
     /// Returns whether the injected faults explain `error`.
     pub fn is_caused_by_faults(&self, error: &Error, interval: Interval) -> bool {
@@ -106,7 +122,9 @@ records.iter().filter(is_in_partition).map(|&(_, host_id, it)| (host_id, it)).co
 
     /// Returns the latest time to which outages of the partition postpone the cutoff at `deadline`. Each
     /// starts its `grace_period` again.
-    pub fn compute_postponed_deadline(&self, tenant_id: TenantId,
+    pub fn compute_postponed_deadline(
+        &self,
+        tenant_id: TenantId,
         deadline: Timestamp,
         grace_period: Duration,
     ) -> Timestamp {
@@ -134,12 +152,15 @@ records.iter().filter(is_in_partition).map(|&(_, host_id, it)| (host_id, it)).co
     }
 
     /// Returns the parts of `interval` without an acknowledged record of `host_id`, or else of any host.
-    fn list_service_gaps(&self, tenant_id: TenantId,
+    fn list_service_gaps(
+        &self,
+        tenant_id: TenantId,
         host_id: Option<ClientHostId>,
         interval: Interval,
         min_duration: Duration,
     ) -> Vec<Interval> {
-        let records = self.list_partition_records(tenant_id); let records = (records.iter())
+        let records = self.list_partition_records(tenant_id);
+        let records = (records.iter())
             .filter(|(id, record)| host_id.is_none_or(|it| it == *id) && record.end < interval.end)
             .map(|&(_, record)| record);
         let mut start = interval.start;

@@ -282,8 +282,8 @@ impl<'a> History<'a> {
         let epoch_end = self.get_max_apply_time(next_commit.interval.end + EPOCH_DURATION);
         let cutoff_deadline = epoch_end + self.model.retention + RETENTION_GRACE_PERIOD;
         let compute_postponed_deadline = || {
-            
-            self.model.faults.compute_postponed_deadline(self.model.id,
+            self.model.faults.compute_postponed_deadline(
+                self.model.id,
                 cutoff_deadline,
                 RETENTION_GRACE_PERIOD,
             )

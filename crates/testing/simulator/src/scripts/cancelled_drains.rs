@@ -89,12 +89,8 @@ impl<'b> ScriptRunner<'_, 'b> {
     }
 
     async fn list_replicas(&self, segment: SegmentKey) -> Vec<NodeId> {
-        let (partition_id, request) =
-            (segment.tenant_id.get_initial_partition_id(), ListReplicas { segment });
-        wait_until("the log lists replicas", || {
-            self.cluster.query_partition(partition_id, &request)
-        })
-        .await
+        let request = ListReplicas { segment };
+        wait_until("the log lists replicas", || self.cluster.query_tenant(&request)).await
     }
 
     async fn drain_source(&self, &SegmentMove { segment, source, .. }: &SegmentMove<'_>) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     record::{AppendRecord, BulkPurge, Fork, IdempotencyKey, Record, RecordOutcome},
+    routing::Routed,
     tenant::{Position, Principal},
 };
 use pagefork_types::{ErrorCode, Result, TimelineId};
@@ -144,25 +145,35 @@ impl Worker {
         idempotency_key: Option<IdempotencyKey>,
     ) -> (Interval, Result<RecordOutcome>) {
         self.workload.write_started.notify_waiters();
-        self.last_request_id.sequence_number += 1;
-        self.last_request_id.acknowledged_below += 1;
-        let partition_id = tenant.id.get_initial_partition_id();
-        self.last_request_id.generation =
-            *self.workload.session_generations.lock().entry(partition_id).or_default();
-        let request = AppendRecord {
+        let create_request = |request_id| AppendRecord {
             tenant_id: tenant.id,
             principal: Principal::Admin,
-            request_id: Some(self.last_request_id),
+            request_id: Some(request_id),
             idempotency_key,
             record: record.clone(),
             undelete_lsn: None,
             release_lock: None,
             known_lsn: None,
         };
-        let append = || self.cluster.submit_to_partition(partition_id, &request);
-        let (interval, result) = self.workload.retry_until_definite(append).await;
-        if let Ok(response) = &result {
-            self.workload.session_generations.lock().insert(partition_id, response.generation);
+        let Self { workload, cluster, last_request_id, .. } = &*self;
+        let append_to_partition = |partition_id| async move {
+            let request_id = {
+                let mut id = last_request_id.lock();
+                id.sequence_number += 1;
+                id.acknowledged_below += 1;
+                id.generation =
+                    *workload.session_generations.lock().entry(partition_id).or_default();
+                *id
+            };
+            let request = Routed { partition_id, request: create_request(request_id) };
+            let append = || cluster.submit_to_partition(partition_id, &request);
+            let response = workload.retry_until_definite(append).await.1?;
+            workload.session_generations.lock().insert(partition_id, response.generation);
+            Ok(response)
+        };
+        let append = || cluster.route_to_tenant(tenant.id, append_to_partition);
+        let (interval, result) = workload.retry_until_definite(append).await;
+        if result.is_ok() {
             self.record_acknowledgement(tenant, interval);
         }
         (interval, result.map(|response| response.outcome))

@@ -62,7 +62,8 @@ pub struct Tenant {
     pub name: String,
     pub model: Mutex<TenantModel>,
     /// Serializes changes to branch names.
-    branch_lock: tokio::sync::Mutex<()>, move_lock: tokio::sync::Mutex<()>,
+    branch_lock: tokio::sync::Mutex<()>,
+    move_lock: tokio::sync::Mutex<()>,
 }
 
 impl Workload {
@@ -138,7 +139,7 @@ pub struct Worker {
     environment: Environment,
     client: Client,
     random: SeededRandom,
-    last_request_id: RequestId,
+    last_request_id: Mutex<RequestId>,
     held_snapshots: Vec<OpenedSnapshot>,
     closed_snapshots: Vec<late_reads::ClosedSnapshot>,
 }
@@ -172,7 +173,8 @@ impl Worker {
                     sequence_number: 0,
                     acknowledged_below: 0,
                     generation: 0,
-                },
+                }
+                .into(),
                 held_snapshots: Vec::new(),
                 closed_snapshots: Vec::new(),
             }
@@ -221,7 +223,8 @@ impl Worker {
             Operation::DeleteBranch => self.delete_branch(&tenant, name).await,
             Operation::RestoreBranch => self.restore_branch(&tenant).await,
             Operation::ChangeTenant => self.change_tenant(&tenant).await,
-            Operation::MoveTenant => self.move_tenant(&tenant).await, Operation::ReplaceClient => self.replace_client(),
+            Operation::MoveTenant => self.move_tenant(&tenant).await,
+            Operation::ReplaceClient => self.replace_client(),
         }
     }
 

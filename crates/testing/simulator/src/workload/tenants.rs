@@ -2,9 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_protocol::{Request, directory::{CreateTenant, DeleteTenant, ResolveTenant, RestoreTenant}, lookup::GetBranch, quota::{Quota, Rate}, tenant::{Engine, Principal, TenantSettings}, tenant_moves::MoveTenant};
+use pagefork_protocol::{
+    Request,
+    directory::{CreateTenant, DeleteTenant, ResolveTenant, RestoreTenant},
+    lookup::GetBranch,
+    quota::{Quota, Rate},
+    tenant::{Engine, Principal, TenantSettings},
+    tenant_moves::MoveTenant,
+};
 use pagefork_types::{ErrorCode, MAIN_BRANCH, Result};
-use rand::{RngExt, seq::{IndexedRandom, IteratorRandom}};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use tokio::time;
 
 use super::{Tenant, Worker};
@@ -78,26 +88,46 @@ impl Worker {
     }
 
     /// Sometimes chooses the tenant's own partition.
-pub(super) async fn move_tenant(&mut self, tenant: &Tenant) {
-let Ok(_guard) = tenant.move_lock.try_lock() else { return };
-let map = self.cluster.get_map();
-let Some(target) = map.list_founded_partitions().choose(&mut self.random) else { return };
-let request = MoveTenant { request_key: self.random.random(), name: tenant.name.clone(), tenant_id: Some(tenant.id), partition_id: Some(target.id) };
-self.workload.write_started.notify_waiters();
-let (interval, result) = self.submit_to_controller(&request).await;
-tracing::debug!(?request, ?interval, ?result);
-let faults = &self.workload.faults;
-let partition_id = match result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}")) {
-Ok(_) => { self.workload.count_event("tenant_moves"); tenant.model.lock().accesses.push((interval, true)); target.id }
-Err(error) => {
-if matches!(error.code, ErrorCode::TenantNotFound | ErrorCode::PreconditionFailed) { tenant.model.lock().accesses.push((interval, false)); } else {
-assert!(faults.is_caused_by_faults(&error, interval), "{request:?} in {interval:?} failed without a fault: {error:?}");
-self.workload.count_event("cancelled_tenant_moves"); }
-let start = Interval { end: interval.start, ..interval };
-faults.find_partition(tenant.id, start).expect("move_lock excludes other moves") } };
-faults.add_move(tenant.id, interval, partition_id); }
+    pub(super) async fn move_tenant(&mut self, tenant: &Tenant) {
+        let Ok(_guard) = tenant.move_lock.try_lock() else { return };
+        let map = self.cluster.get_map();
+        let Some(target) = map.list_founded_partitions().choose(&mut self.random) else { return };
+        let request = MoveTenant {
+            request_key: self.random.random(),
+            name: tenant.name.clone(),
+            tenant_id: Some(tenant.id),
+            partition_id: Some(target.id),
+        };
+        self.workload.write_started.notify_waiters();
+        let (interval, result) = self.submit_to_controller(&request).await;
+        tracing::debug!(?request, ?interval, ?result);
+        let faults = &self.workload.faults;
+        let partition_id = match result
+            .unwrap_or_else(|error| panic!("{request:?} returned {error:?}"))
+        {
+            Ok(_) => {
+                self.workload.count_event("tenant_moves");
+                tenant.model.lock().accesses.push((interval, true));
+                target.id
+            }
+            Err(error) => {
+                if matches!(error.code, ErrorCode::TenantNotFound | ErrorCode::PreconditionFailed) {
+                    tenant.model.lock().accesses.push((interval, false));
+                } else {
+                    assert!(
+                        faults.is_caused_by_faults(&error, interval),
+                        "{request:?} in {interval:?} failed without a fault: {error:?}"
+                    );
+                    self.workload.count_event("cancelled_tenant_moves");
+                }
+                let start = Interval { end: interval.start, ..interval };
+                faults.find_partition(tenant.id, start).expect("move_lock excludes other moves")
+            }
+        };
+        faults.add_move(tenant.id, interval, partition_id);
+    }
 
-pub async fn delete_tenant(&mut self, tenant: &Tenant, purge: bool) {
+    pub async fn delete_tenant(&mut self, tenant: &Tenant, purge: bool) {
         self.check_tenant_name(tenant).await;
         let name = tenant.name.clone();
         let request = DeleteTenant { request_key: self.random.random(), name, purge };

@@ -24,7 +24,7 @@ fn use_a_cached_map_whose_first_read_failed() {
         time::sleep(Duration::from_secs(5)).await;
         reboot_and_erase_first_node(&cluster.controllers);
         reboot_and_erase_first_node(&cluster.log_nodes);
-        let TestNode { host, config } = &cluster.log_nodes[1];
+        let TestNode { host, config, .. } = &cluster.log_nodes[1];
         host.get_disk().mark_file_unreadable(&config.data_directory.join(MAP_FILE_NAME));
         time::sleep(RECOVERY_TIMEOUT).await;
         let request = ResolveTenant { name: entry.name.clone() };

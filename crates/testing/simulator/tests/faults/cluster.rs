@@ -27,6 +27,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct TestNode {
     pub host: Host,
     pub config: NodeConfig,
+    pub controller_config: ControllerConfig,
+    pub log_config: LogConfig,
 }
 
 impl TestNode {
@@ -46,22 +48,27 @@ impl TestNode {
             memory_budget_bytes: 64 << 20,
             isolation: Default::default(),
         };
-        Self { host: simulation.add_host(&name), config }
+        Self {
+            host: simulation.add_host(&name),
+            config,
+            controller_config: ControllerConfig::default(),
+            log_config: LogConfig::default(),
+        }
     }
 
     /// A query node only joins the cluster.
     pub fn start_process(&self) -> tokio::task::JoinHandle<Cluster> {
         let (environment, config) = (self.host.start_process(), self.config.clone());
+        let Self { controller_config, log_config, .. } = self.clone();
         self.host.spawn_task(async move {
             let listener = environment.network.listen(&config.descriptor.address).await.unwrap();
             let role = config.descriptor.role;
             let cluster = if role == NodeRole::Controller {
-                start_controller_node(environment, listener, config, ControllerConfig::default())
-                    .await
+                start_controller_node(environment, listener, config, controller_config).await
             } else {
                 start_node(environment, listener, config, async move |context, router| {
                     if role == NodeRole::Log {
-                        start_log_node(context.clone(), LogConfig::default(), router).await?;
+                        start_log_node(context.clone(), log_config, router).await?;
                     } else if role == NodeRole::Storage {
                         start_storage_node(context.clone(), StorageConfig::default(), router)
                             .await?;
@@ -97,14 +104,25 @@ impl TestCluster {
 
     /// `isolation` applies to every node but the query node.
     pub async fn start_with_isolation(simulation: &Simulation, isolation: Isolation) -> Self {
+        Self::start_with_nodes(simulation, 3, |node| node.config.isolation = isolation).await
+    }
+
+    /// `configure_node` applies to every node but the query node.
+    pub async fn start_with_nodes(
+        simulation: &Simulation,
+        log_node_count: usize,
+        configure_node: impl Fn(&mut TestNode),
+    ) -> Self {
         let create_node = |role, index| {
             let mut node = TestNode::new(simulation, role, index);
-            node.config.isolation = isolation;
+            configure_node(&mut node);
             node
         };
         let [controllers, log_nodes, storage_nodes] =
-            [NodeRole::Controller, NodeRole::Log, NodeRole::Storage]
-                .map(|role| (0..3).map(|index| create_node(role, index)).collect::<Vec<_>>());
+            [(NodeRole::Controller, 3), (NodeRole::Log, log_node_count), (NodeRole::Storage, 3)]
+                .map(|(role, count)| {
+                    (0..count).map(|index| create_node(role, index)).collect::<Vec<_>>()
+                });
         join_all(
             [&controllers, &log_nodes, &storage_nodes]
                 .into_iter()

@@ -188,8 +188,10 @@ fn move_partitions_from_lost_log_nodes_to_spare_ones() {
             node.host.crash_process();
             TestNode::new(&simulation, NodeRole::Log, 3 + index).start_process();
             let is_replica = || {
-                let addresses =
-                    cluster.cluster.get_map().list_replica_addresses(entry.id.get_initial_partition_id());
+                let addresses = cluster
+                    .cluster
+                    .get_map()
+                    .list_replica_addresses(entry.id.get_initial_partition_id());
                 addresses.contains(&node.config.descriptor.address)
             };
             time::sleep(replacement_timeout).await;

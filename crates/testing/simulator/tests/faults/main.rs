@@ -19,6 +19,7 @@ mod quotas;
 mod revivals;
 mod segment_replicas;
 mod tenant;
+mod tenant_moves;
 mod token_keys;
 mod upgrades;
 mod writers;

@@ -22,14 +22,14 @@ const SEED_COUNT: u64 = 4;
 /// Exceeds the time after an outage in which no lease expires.
 const SETTLING_TIME: Duration = Duration::from_secs(20);
 
-struct QueryNode {
-    host: Host,
-    address: String,
-    client: Client,
+pub struct QueryNode {
+    pub host: Host,
+    pub address: String,
+    pub client: Client,
 }
 
 impl QueryNode {
-    async fn start(simulation: &Simulation, index: usize) -> Self {
+    pub async fn start(simulation: &Simulation, index: usize) -> Self {
         let node = TestNode::new(simulation, NodeRole::Query, index);
         let cluster = node.start_process().await.unwrap();
         let (host, address) = (node.host.clone(), node.config.descriptor.address.clone());
@@ -46,7 +46,7 @@ impl QueryNode {
     }
 
     /// Requests the ownership regardless of the owner's lease, until the leader grants it.
-    fn take_ownership(&self, branch: &BranchAddress) -> JoinHandle<(Snapshot, NodeLease)> {
+    pub fn take_ownership(&self, branch: &BranchAddress) -> JoinHandle<(Snapshot, NodeLease)> {
         let (client, address, branch) = (self.client.clone(), self.address.clone(), branch.clone());
         self.host.spawn_task(async move {
             let lease = client.hold_node_lease(branch.tenant_id, &address);
@@ -321,11 +321,7 @@ fn expire_a_lease_between_short_logins_and_stop_idle_renewals() {
         time::sleep(2 * SETTLING_TIME).await;
         assert_eq!(get_lease_state().await, NodeLeaseState::Overdue);
 
-        drop(
-            other_node
-                .client
-                .hold_node_lease(branch.tenant_id, &other_node.address),
-        );
+        drop(other_node.client.hold_node_lease(branch.tenant_id, &other_node.address));
         time::sleep(2 * NODE_LEASE_DURATION).await;
         assert_eq!(get_lease_state().await, NodeLeaseState::Expired);
     });
@@ -336,9 +332,7 @@ fn notify_a_forwarding_node_of_the_expiry() {
     run_simulation(1, async |simulation| {
         let (_, branch, [owner, other_node]) = start_cluster(&simulation).await;
         let _ownership = owner.take_ownership(&branch).await.unwrap();
-        let lease = other_node
-            .client
-            .hold_node_lease(branch.tenant_id, &other_node.address);
+        let lease = other_node.client.hold_node_lease(branch.tenant_id, &other_node.address);
         let wait_for_expiry =
             |timeout| time::timeout(timeout, lease.wait_for_peer_expiry(&owner.address));
         wait_for_expiry(SETTLING_TIME).await.unwrap_err();

@@ -61,8 +61,7 @@ impl Fixture {
 
     async fn fetch_counters(&self) -> UsageCounters {
         let request = GetTenant { tenant_id: self.tenant_id, principal: Principal::Admin };
-        let partition_id = self.tenant_id.get_initial_partition_id();
-        self.cluster.cluster.query_partition(partition_id, &request).await.unwrap().0.usage.counters
+        self.cluster.cluster.query_tenant(&request).await.unwrap().0.usage.counters
     }
 }
 

@@ -85,9 +85,8 @@ impl Fixture {
     }
 
     async fn is_replica(&self, node_id: NodeId) -> bool {
-        let (segment, partition_id) = (self.segment, self.segment.tenant_id.get_initial_partition_id());
         let node_ids =
-            self.nodes.cluster.query_partition(partition_id, &ListReplicas { segment }).await;
+            self.nodes.cluster.query_tenant(&ListReplicas { segment: self.segment }).await;
         node_ids.unwrap().contains(&node_id)
     }
 
@@ -245,7 +244,9 @@ impl Fixture {
         let partition_id = self.segment.tenant_id.get_initial_partition_id();
         let tenants = join_all((2..34).map(|index| TestTenant::create(&self.nodes, index))).await;
         (tenants.into_iter())
-            .find(|tenant| tenant.get_main_address().tenant_id.get_initial_partition_id() == partition_id)
+            .find(|tenant| {
+                tenant.get_main_address().tenant_id.get_initial_partition_id() == partition_id
+            })
             .unwrap()
     }
 
@@ -501,8 +502,10 @@ fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
             fixture.force_recovery(&log_disks).await;
             time::sleep(SETTLING_DURATION).await;
             assert_eq!(fixture.nodes.is_live_in_partition(tenant_id).await, is_restored);
-            let request = GetRetention { tenants: vec![(tenant_id, Default::default())] };
-            let response = fixture.nodes.cluster.query_tenant(&request);
+            let partition_id = tenant_id.get_initial_partition_id();
+            let request =
+                GetRetention { partition_id, tenants: vec![(tenant_id, Default::default())] };
+            let response = fixture.nodes.cluster.query_partition(partition_id, &request);
             assert_eq!(
                 matches!(response.await.unwrap().0[0], Retention::TenantPurged),
                 !is_restored
@@ -938,6 +941,7 @@ fn approve_no_removal_for_a_node_that_knows_other_log_replicas() {
         let (cluster, partition_id) =
             (&fixture.nodes.cluster, fixture.segment.tenant_id.get_initial_partition_id());
         let mut request = ApproveRemovals {
+            partition_id,
             node_id: NodeId(99),
             copies: vec![(fixture.segment, SegmentStatus::default())],
             partition_addresses: cluster.get_map().list_replica_addresses(partition_id),

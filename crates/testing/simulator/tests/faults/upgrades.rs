@@ -54,7 +54,7 @@ async fn start_upgraded_cluster(simulation: &Simulation) -> TestCluster {
         });
     }
     time::sleep(Duration::from_secs(5)).await;
-    for TestNode { host, config } in &controllers {
+    for TestNode { host, config, .. } in &controllers {
         host.crash_process();
         let content =
             (config.cluster_id, NodeRole::Controller, &config.descriptor.address, BOOTSTRAP_ID);

@@ -13,7 +13,7 @@ use pagefork_protocol::ownership::{
     MAX_RENEWAL_GAP, NODE_LEASE_RENEWAL_INTERVAL, NodeCondition, OwnershipClaim, OwnershipCursor,
     RenewNodeLease, ReplicaReport,
 };
-use pagefork_types::{NodeId, PartitionId};
+use pagefork_types::{NodeId, PartitionId, TenantId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
