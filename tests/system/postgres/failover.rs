@@ -1,4 +1,4 @@
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures_util::future::join_all;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
@@ -136,5 +136,38 @@ pub async fn fork_without_the_paused_owner(major_version: u8) -> TestResult {
     };
     tokio::time::timeout(TEST_TIMEOUT, create_forks).await.unwrap();
     assert_eq!(run_query(&fixture.connect(0, "fork99").await, "TABLE items").await, "1");
+    Ok(())
+}
+
+pub async fn keep_sessions_while_the_tenant_moves(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_log_nodes(major_version, &[], 3).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE commits (id serial)").await;
+    let (commit_count, is_done) = (AtomicUsize::new(0), AtomicBool::new(false));
+    // The second session is forwarded to the owner.
+    let write_rows = async |node_index| {
+        let session = fixture.connect(node_index, "main").await;
+        run_query(&session, "CREATE TEMPORARY TABLE session_state AS SELECT 7 AS value").await;
+        while !is_done.load(Ordering::Relaxed) {
+            run_query(&session, "BEGIN; INSERT INTO commits DEFAULT VALUES").await;
+            assert_eq!(run_query(&session, "SELECT value FROM session_state").await, "7");
+            run_query(&session, "COMMIT").await;
+            commit_count.fetch_add(1, Ordering::Relaxed);
+        }
+    };
+    let move_repeatedly = async {
+        for _ in 0..7 {
+            fixture.admin.move_tenant(TENANT, &Default::default()).await.unwrap();
+            let min_count = commit_count.load(Ordering::Relaxed) + 50;
+            wait_until(async || commit_count.load(Ordering::Relaxed) >= min_count, TEST_TIMEOUT)
+                .await;
+        }
+        is_done.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(write_rows(0), write_rows(1), move_repeatedly);
+
+    fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+    let row_count =
+        run_query(&fixture.connect(1, "main").await, "SELECT count(*) FROM commits").await;
+    assert_eq!(row_count, commit_count.into_inner().to_string());
     Ok(())
 }

@@ -132,6 +132,7 @@ fn main() -> ExitCode {
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fork_without_the_paused_owner: [15],
         failover::fence_paused_owner: [15, 18],
+        failover::keep_sessions_while_the_tenant_moves: [15, 18],
         failover::release_locks_of_killed_forwarder: [15],
         failover::recover_record_above_half_of_the_memory_limit: [15, 18],
         import_properties::keep_locale_and_settings: [15, 18],

@@ -47,6 +47,7 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("PATCH /v1/tenants/{tenant}", Admin, r#"{"retention_seconds": 5000}"#),
     ("DELETE /v1/tenants/{tenant}", Admin, ""),
     ("POST /v1/tenants/{tenant}/undelete", Admin, ""),
+    ("POST /v1/tenants/{tenant}/move", Admin, r#"{"partition_id": 1}"#),
     ("GET /v1/tenants/{tenant}/usage", Owner, ""),
     ("POST /v1/tenants/{tenant}/tokens", Owner, r#"{"access": "read", "branch": "target"}"#),
     ("GET /v1/tenants/{tenant}/tokens", Owner, ""),

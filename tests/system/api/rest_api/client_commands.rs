@@ -242,3 +242,16 @@ async fn stream_large_script_and_result() {
     let output = child.wait_with_output().await.unwrap();
     assert_eq!((output.status.code(), &output.stderr[..]), (Some(141), &b""[..]));
 }
+
+#[tokio::test]
+async fn move_a_tenant() {
+    let fixture = Fixture::start().await;
+    for partition_id in [3, 1] {
+        let arguments = format!("tenant move {TENANT} --partition {partition_id}");
+        for arguments in [arguments, format!("tenant show {TENANT}")] {
+            assert_eq!(run_json_command(&fixture, &arguments).await["partition_id"], partition_id);
+        }
+    }
+    let output = run_command(&fixture, &format!("tenant move {TENANT} --partition 9")).await;
+    output.expect_failure("no log partition with partition_id=9");
+}

@@ -10,5 +10,6 @@ mod nested_names;
 mod preconditions;
 mod quotas;
 mod restore;
+mod tenant_moves;
 mod tenants;
 mod tokens;

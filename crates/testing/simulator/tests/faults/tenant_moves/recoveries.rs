@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::ClusterHealth;
-use pagefork_protocol::directory::{DeleteTenant, RestoreTenant};
+use pagefork_protocol::{
+    cluster::NodeRole,
+    directory::{DeleteTenant, RestoreTenant},
+};
 use pagefork_simulated_platform::{DiskCopy, run_simulation};
 use pagefork_storage::StorageConfig;
 use pagefork_types::ErrorCode;
@@ -17,7 +20,14 @@ const SETTLING_DURATION: Duration = Duration::from_secs(8);
 
 /// Continues the group of `nodes` from the first one's `disk_copy`.
 fn force_recovery(nodes: &[TestNode], disk_copy: &DiskCopy) {
-    nodes.iter().for_each(|node| node.host.get_disk().wipe_content());
+    for node in nodes {
+        node.host.get_disk().lose_power();
+        // A log node without its cached map could not start while the controllers are down.
+        match node.config.descriptor.role {
+            NodeRole::Log => node.host.get_disk().remove_directory("/data/raft".as_ref()),
+            _ => node.host.get_disk().wipe_content(),
+        }
+    }
     nodes[0].host.get_disk().restore_copy(disk_copy);
     for mut node in nodes.iter().cloned() {
         node.log_config.adjust_replication = Arc::new(|it| it.force_recovery = Some(Vec::new()));
