@@ -3,10 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::ClusterHealth;
-use pagefork_protocol::{
-    cluster::NodeRole,
-    directory::{DeleteTenant, RestoreTenant},
-};
+use pagefork_protocol::directory::{DeleteTenant, RestoreTenant};
 use pagefork_simulated_platform::{DiskCopy, run_simulation};
 use pagefork_storage::StorageConfig;
 use pagefork_types::ErrorCode;
@@ -20,12 +17,13 @@ const SETTLING_DURATION: Duration = Duration::from_secs(8);
 
 /// Continues the group of `nodes` from the first one's `disk_copy`.
 fn force_recovery(nodes: &[TestNode], disk_copy: &DiskCopy) {
-    for node in nodes {
-        node.host.get_disk().lose_power();
+    for disk in nodes.iter().map(|node| node.host.get_disk()) {
+        disk.lose_power();
         // A log node without its cached map could not start while the controllers are down.
-        match node.config.descriptor.role {
-            NodeRole::Log => node.host.get_disk().remove_directory("/data/raft".as_ref()),
-            _ => node.host.get_disk().wipe_content(),
+        for (path, _) in disk.list_files() {
+            if path.starts_with("/data/raft") || path.starts_with("/data/replication") {
+                disk.get_file_system().remove_file(&path).unwrap();
+            }
         }
     }
     nodes[0].host.get_disk().restore_copy(disk_copy);
