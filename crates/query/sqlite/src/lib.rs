@@ -65,11 +65,12 @@ pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};
 pub use session::{
     Session, SessionState,
+    speculation::{AttemptOutcome, Speculation, is_repeatable_transaction},
     transaction_state::{Abort, AccessMode, TransactionEvent, TransactionState},
 };
 pub use spill_file::SpillFile;
 pub use sql_text::{
-    ControlStatement, classify_control_statement, is_query, is_write, may_commit,
+    ControlStatement, classify_control_statement, is_query, is_repeatable, is_write, may_commit,
     split_first_statement,
 };
 pub use statement::{Row, RowVisitor};

@@ -174,7 +174,10 @@ pub(crate) async fn admit_and_append(
     // A tenant that was purged or moved meanwhile has no update. An error would deny that the record was applied.
     let update = known_lsn.and_then(|known_lsn| {
         let event_filter = match outcome {
-            RecordOutcome::Committed(lsn) => EventFilter::Commit(lsn),
+            RecordOutcome::Committed(lsn) => EventFilter::Commits { first_lsn: lsn, last_lsn: lsn },
+            RecordOutcome::GroupCommitted { ref lsns, .. } => {
+                EventFilter::Commits { first_lsn: lsns[0], last_lsn: lsns[lsns.len() - 1] }
+            }
             _ => EventFilter::All,
         };
         state.create_update(tenant_id, known_lsn, event_filter)
@@ -186,8 +189,7 @@ pub(crate) async fn admit_and_append(
 async fn wait_until_writable(partition: &Partition, command: &RecordCommand) -> Result<()> {
     let RecordCommand { tenant_id, ref record, .. } = *command;
     partition.wait_for_move(tenant_id).await;
-    if let Some(pages) = record.get_pages() {
-        let page_bytes = pages.as_bytes().len();
+    if let Some(page_bytes) = record.get_page_bytes() {
         ensure!(
             page_bytes <= MAX_RECORD_PAGE_BYTES,
             TooLarge,

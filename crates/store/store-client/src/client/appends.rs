@@ -168,9 +168,7 @@ impl Client {
         attempts: &mut Attempts,
     ) -> Outcome<AppendResponse> {
         let request = append.get_record();
-
-        let is_bulk = request.record.get_pages().map(|pages| pages.as_bytes().len())
-            > Some(MAX_SMALL_RECORD_BYTES);
+        let is_bulk = request.record.get_page_bytes() > Some(MAX_SMALL_RECORD_BYTES);
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
         match append {
             _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
