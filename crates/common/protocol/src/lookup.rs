@@ -79,8 +79,8 @@ pub struct SnapshotInfo {
 pub struct GetTenantUpdate {
     pub tenant_id: TenantId,
     pub known_lsn: Lsn,
-    /// Present if the record was a commit.
-    pub commit_lsn: Option<Lsn>,
+    /// See [`crate::record::RecordOutcome::get_commit_lsns`].
+    pub commit_lsns: Option<(Lsn, Lsn)>,
 }
 define_tenant_request!(296, GetTenantUpdate => Option<TenantUpdate>);
 

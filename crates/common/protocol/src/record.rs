@@ -442,3 +442,14 @@ pub enum RecordOutcome {
         rejection: Option<Box<pagefork_types::Error>>,
     },
 }
+
+impl RecordOutcome {
+    /// Returns the LSNs of the record's first and last commit.
+    pub fn get_commit_lsns(&self) -> Option<(Lsn, Lsn)> {
+        match self {
+            &Self::Committed(lsn) => Some((lsn, lsn)),
+            Self::GroupCommitted { lsns, .. } => Some((*lsns.first()?, *lsns.last()?)),
+            _ => None,
+        }
+    }
+}

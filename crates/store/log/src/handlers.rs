@@ -106,8 +106,8 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         state.catalog.find_tenant(tenant_id, principal)?.get_branch(principal, &name)
     });
     add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
-        let GetTenantUpdate { tenant_id, known_lsn, commit_lsn } = request;
-        let event_filter = commit_lsn.map_or(EventFilter::All, EventFilter::Commit);
+        let GetTenantUpdate { tenant_id, known_lsn, commit_lsns } = request;
+        let event_filter = EventFilter::from_commit_lsns(commit_lsns);
         Ok(state.create_update(tenant_id, known_lsn, event_filter))
     });
     router.add_route(node.clone(), get_ancestry);
@@ -173,13 +173,7 @@ pub(crate) async fn admit_and_append(
     let state = partition.machine.0.read();
     // A tenant that was purged or moved meanwhile has no update. An error would deny that the record was applied.
     let update = known_lsn.and_then(|known_lsn| {
-        let event_filter = match outcome {
-            RecordOutcome::Committed(lsn) => EventFilter::Commits { first_lsn: lsn, last_lsn: lsn },
-            RecordOutcome::GroupCommitted { ref lsns, .. } => {
-                EventFilter::Commits { first_lsn: lsns[0], last_lsn: lsns[lsns.len() - 1] }
-            }
-            _ => EventFilter::All,
-        };
+        let event_filter = EventFilter::from_commit_lsns(outcome.get_commit_lsns());
         state.create_update(tenant_id, known_lsn, event_filter)
     });
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })

@@ -64,11 +64,8 @@ impl Client {
             redirects.follow_redirect(&self.0.cluster, error).await?;
         };
         if let Some(known_lsn) = known_lsn.filter(|_| response.update.is_none()) {
-            let commit_lsn = match response.outcome {
-                RecordOutcome::Committed(lsn) => Some(lsn),
-                _ => None,
-            };
-            let request = GetTenantUpdate { tenant_id, known_lsn, commit_lsn };
+            let commit_lsns = response.outcome.get_commit_lsns();
+            let request = GetTenantUpdate { tenant_id, known_lsn, commit_lsns };
             response.update = Box::pin(self.fetch_tenant_update(request, policy)).await?;
         }
         Ok(response)
