@@ -384,7 +384,7 @@ define_request!(190, GetCachedMap => Option<Arc<ClusterMap>>);
 /// Counts are totals since the node started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeLoad {
-    Log { request_counts: Vec<(PartitionId, u64)>, is_space_low: bool },
+    Log { request_counts: Vec<(PartitionId, u64)>, is_space_low: bool, worker_count: u32 },
     Storage { used_bytes: u64, available_bytes: u64, lacks_move_space: bool, page_read_count: u64 },
 }
 

@@ -107,3 +107,18 @@ pub struct TenantMoveList {
     /// The targets of the moves in progress.
     pub pending_target_ids: Vec<PartitionId>,
 }
+
+/// Returns a partition's load since the previous such request to its leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakePartitionLoad {
+    pub partition_id: PartitionId,
+}
+define_request!(297, TakePartitionLoad => PartitionLoad);
+
+/// Each rate is in records and lookups per second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionLoad {
+    pub request_rate: f64,
+    /// The busiest of the tenants that a move would pause only briefly, by descending rate.
+    pub tenant_rates: Vec<(TenantId, f64)>,
+}

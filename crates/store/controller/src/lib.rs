@@ -16,6 +16,7 @@ mod partition_moves;
 mod reported_members;
 mod state;
 mod state_machine;
+mod tenant_balancing;
 mod ticket_service;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
@@ -27,6 +28,7 @@ use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{BootstrapId, NodeId, Result, TenantLayout, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 
 pub use crate::partition_count::PartitionCount;
 use crate::{
@@ -57,6 +59,8 @@ pub struct ControllerConfig {
     pub failure_timeout: Duration,
     /// A node is lost, and its replicas are replaced, after it has been unreachable for this long.
     pub replacement_timeout: Duration,
+    /// Tenants move away from a partition only above this many requests a second for each core of its leader.
+    pub min_balanced_request_rate: f64,
     /// Adjusts the replication settings, for tests and for the operator's override.
     pub adjust_replication: Arc<dyn Fn(&mut ReplicationConfig) + Send + Sync>,
 }
@@ -76,10 +80,14 @@ impl Default for ControllerConfig {
             },
             failure_timeout: Duration::from_secs(5),
             replacement_timeout: Duration::from_secs(5 * 60),
+            min_balanced_request_rate: 2000.0,
             adjust_replication: Arc::new(|_| ()),
         }
     }
 }
+
+/// The worker threads of each log node. A node without an entry takes no part in balancing.
+type LogCapacities = FxHashMap<NodeId, u32>;
 
 struct Controller {
     state_machine: Arc<ControllerStateMachine>,
@@ -97,6 +105,8 @@ struct Controller {
     missed_check_counts: Mutex<FxHashMap<NodeId, u32>>,
     /// On the leader, what the heartbeats have reported.
     load_tracker: Mutex<LoadTracker>,
+    /// What the log nodes have reported in this replica's terms.
+    log_capacities: watch::Sender<LogCapacities>,
     reported_members: Arc<Mutex<ReportedMembers>>,
     /// On the leader, the number from which its term assigns tenant IDs, once it is chosen.
     min_tenant_number: Mutex<Option<u32>>,
@@ -152,6 +162,7 @@ pub async fn start_controller(
         reported_bootstrap_ids: Mutex::default(),
         missed_check_counts: Mutex::default(),
         load_tracker: Mutex::default(),
+        log_capacities: watch::Sender::default(),
         reported_members,
         min_tenant_number: Mutex::default(),
     });
@@ -178,6 +189,7 @@ async fn run_leader_tasks(controller: Arc<Controller>) {
                 controller.publish_loads(),
                 controller.found_partitions(),
                 controller.move_partitions(),
+                controller.balance_tenants(),
                 controller.complete_operations(),
                 controller.expire_deadlines(),
             )

@@ -79,7 +79,7 @@ pub(crate) struct LoadTracker {
 impl LoadTracker {
     pub fn record_load(&mut self, node_id: NodeId, load: NodeLoad, now: Instant) {
         match load {
-            NodeLoad::Log { request_counts, is_space_low } => {
+            NodeLoad::Log { request_counts, is_space_low, .. } => {
                 self.low_space_flags.insert(node_id, is_space_low);
                 for (partition_id, count) in request_counts {
                     self.request_counts.record_count((partition_id, node_id), count, now);
@@ -242,7 +242,7 @@ mod tests {
                 let leader_id = NodeId((self.get_leader_id)(self.check_count));
                 self.tracker.record_load(
                     leader_id,
-                    NodeLoad::Log { request_counts, is_space_low: false },
+                    NodeLoad::Log { request_counts, is_space_low: false, worker_count: 1 },
                     now,
                 );
                 for id in 2..=5 {

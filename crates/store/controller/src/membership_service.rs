@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
     AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, IsMapOfOtherHistory,
-    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeRole, NodeState, RemoveNode, RemoveNodeOnce,
-    SendHeartbeat,
+    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeLoad, NodeRole, NodeState, RemoveNode,
+    RemoveNodeOnce, SendHeartbeat,
 };
 use pagefork_protocol::ticket::{Ticket, Ticketed};
 use pagefork_rpc::Router;
@@ -74,6 +74,10 @@ impl Controller {
         };
         self.record_upgraded_node(node_id, &request).await?;
         self.missed_check_counts.lock().remove(&node_id);
+        if let Some(NodeLoad::Log { worker_count, .. }) = request.load {
+            self.log_capacities
+                .send_if_modified(|it| it.insert(node_id, worker_count) != Some(worker_count));
+        }
         if let Some(load) = request.load {
             self.load_tracker.lock().record_load(node_id, load, Instant::now());
         }

@@ -24,6 +24,12 @@ pub(crate) async fn answer_batch(
         reads.as_ref().map_or(0, |reads| reads.lookups.len() + reads.claims.len().min(1));
     let partition = node.find_partition_for_batch(partition_id, read_count + appends.len())?;
     partition.check_is_serving()?;
+    let reader_ids = reads.iter().flat_map(|reads| {
+        let owner_ids = reads.claims.iter().map(|claim| claim.tenant_id);
+        reads.lookups.iter().map(|lookup| lookup.tenant_id).chain(owner_ids)
+    });
+    let writer_ids = appends.iter().map(|append| append.get_record().tenant_id);
+    partition.tenant_loads.count_requests(reader_ids.chain(writer_ids));
     let interval =
         node.batch_pacing.record_batch(partition_id, sender_id, appends.len(), Instant::now());
     if interval.is_some() && !appends.is_empty() {

@@ -24,6 +24,8 @@ pub struct LogConfig {
     pub batch_interval_per_sender: Duration,
     /// The rate from which a partition is busy.
     pub min_paced_records_per_second: u32,
+    /// The node's capacity, by which the controller gives it partitions. `None` is the runtime's worker threads.
+    pub worker_count: Option<usize>,
     /// Checks the catalog and its retention updates after each entry. Only the simulator sets it, because the
     /// check's time grows with the catalog. See journal/decisions/deleted-branches.md.
     pub checks_invariants: bool,
@@ -39,6 +41,7 @@ impl Default for LogConfig {
             max_new_timeline_count: MAX_NEW_TIMELINES_PER_RESPONSE,
             batch_interval_per_sender: Duration::from_millis(1),
             min_paced_records_per_second: 600,
+            worker_count: None,
             checks_invariants: false,
         }
     }

@@ -13,7 +13,7 @@ use pagefork_protocol::{
     },
     record::{
         AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
-        Record, RecordOutcome,
+        Record,
     },
     retention::{
         GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention, RetentionCursor,

@@ -27,6 +27,7 @@ mod quotas;
 mod replica_status;
 mod snapshots;
 mod startup;
+mod tenant_loads;
 mod tenant_routes;
 mod token_keys;
 

@@ -26,6 +26,7 @@ use crate::{
     ended_ownerships::EndedOwnerships,
     locks::LockTable,
     quotas::Accounts,
+    tenant_loads::TenantLoads,
 };
 
 pub(crate) struct Partition {
@@ -35,6 +36,7 @@ pub(crate) struct Partition {
     pub locks: LockTable,
     pub admission: Admission,
     pub accounts: Accounts,
+    pub tenant_loads: TenantLoads,
     /// The moves that a task of this process is performing.
     pub running_moves: Mutex<BTreeMap<TenantId, TenantMove>>,
 }

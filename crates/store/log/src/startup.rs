@@ -86,7 +86,9 @@ pub async fn start_log_node(
         })
     });
     let mut map_receiver = context.cluster.subscribe_to_map();
-    let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+    let worker_count = config
+        .worker_count
+        .unwrap_or_else(|| tokio::runtime::Handle::current().metrics().num_workers());
     let node = Arc::new(LogNode {
         context,
         max_new_timeline_count: config.max_new_timeline_count,
@@ -99,6 +101,7 @@ pub async fn start_log_node(
     node.context.cluster.set_load_source(move || NodeLoad::Log {
         request_counts: measured_node.list_led_request_counts(),
         is_space_low: measured_host.is_space_low(),
+        worker_count: worker_count as u32,
     });
 
     let handle = LogNodeHandle { node: node.clone(), host: host.clone() };
@@ -184,6 +187,7 @@ impl PartitionOpener {
                     locks: LockTable::default(),
                     admission: Admission::new(context.isolation),
                     accounts: Accounts::default(),
+                    tenant_loads: Default::default(),
                     running_moves: Default::default(),
                 });
                 tokio::spawn(run_leader_terms(

@@ -22,7 +22,7 @@ pub enum Operation {
 }
 
 /// The relative frequencies of the operations, before each scenario scales them.
-pub const OPERATION_WEIGHTS: [(Operation, u32); 16] = [
+pub const OPERATION_WEIGHTS: [(Operation, u32); 17] = [
     (Operation::Read, 300),
     (Operation::HoldSnapshot, 10),
     (Operation::ReadHeldSnapshot, 40),

@@ -15,6 +15,10 @@ pub(crate) struct OutcomeCopy {
 }
 
 impl OutcomeStore {
+    pub fn get_tenant_bytes(&self, tenant_id: TenantId) -> u64 {
+        self.tenants.get(&tenant_id).map_or(0, |tenant| tenant.size_bytes)
+    }
+
     pub fn copy_tenant(&self, tenant_id: TenantId) -> OutcomeCopy {
         let expiries = self.expiries.iter().filter(|&&(_, id, _)| id == tenant_id);
         let pairs = (tenant_id, TenantId(0))..=(tenant_id, TenantId(u64::MAX));

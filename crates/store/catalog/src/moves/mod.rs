@@ -20,6 +20,9 @@ use self::state::{IncomingCopy, TenantCopy};
 use crate::{Catalog, Effects, FORMAT_VERSION, MoveStep, UsageUpdate, tenant::Lifecycle};
 
 const CHUNK_BYTES: usize = 256 << 10;
+/// The approximate encoded sizes of a timeline with its index entries.
+const TIMELINE_BYTES: u64 = 128;
+const PACKED_TIMELINE_BYTES: u64 = 48;
 
 impl Catalog {
     /// Fails with `TenantMoved` if another partition answers for the tenant. The absence of a tenant means
@@ -78,6 +81,18 @@ impl Catalog {
         } else {
             MoveDecision::Cancelled
         }
+    }
+
+    /// Returns `None` if the catalog does not hold the tenant. The estimate omits the backlog, which a move flushes first.
+    pub fn estimate_copy_bytes(&self, tenant_id: TenantId) -> Option<u64> {
+        let tenant = self.get_tenant(tenant_id)?;
+        let trees = tenant.retention.list_pinned_trees().chain([tenant.timelines.get_unpacked()]);
+        Some(
+            trees.map(|tree| tree.len() as u64 * TIMELINE_BYTES).sum::<u64>()
+                + tenant.timelines.get_packed_count() * PACKED_TIMELINE_BYTES
+                + tenant.retention.get_head_index_bytes()
+                + self.outcomes.get_tenant_bytes(tenant_id),
+        )
     }
 
     /// Takes time proportional to the tenant's size.

@@ -1,5 +1,5 @@
 //! Moves the replicas and leaders of log partitions: away from lost and draining nodes, and from
-//! nodes with more load to nodes with less.
+//! nodes with more load for their capacity to nodes with less.
 //!
 //! A move takes two changes of the map. The first lists the new node before the one that it replaces, which
 //! comes last. The partition's leader swaps the two voters, and the second change drops one node. Invariants:
@@ -19,8 +19,8 @@ use pagefork_types::NodeId;
 use tokio::time;
 
 use crate::{
-    Controller,
-    state::{Command, LogNodeLoads, can_join_replicas, has_domain_excess},
+    Controller, LogCapacities,
+    state::{Command, LogNodeLoad, LogNodeLoads, can_join_replicas, has_domain_excess},
 };
 
 const STEP_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,12 +48,17 @@ impl Controller {
 
     async fn perform_moves(&self) {
         let mut maps = self.state_machine.subscribe_to_map();
+        let mut capacities = self.log_capacities.subscribe();
         loop {
             time::sleep(STEP_INTERVAL).await;
             let map = maps.borrow_and_update().clone();
-            let steps = plan_steps(&map);
+            let steps = plan_steps(&map, capacities.borrow_and_update().clone());
             if steps.is_empty() {
-                maps.changed().await.expect("self holds the sender");
+                tokio::select! {
+                    biased;
+                    _ = maps.changed() => {}
+                    _ = capacities.changed() => {}
+                }
             }
             let perform_step =
                 |(index, step)| self.perform_step(&map, &map.partitions[index], step);
@@ -85,8 +90,8 @@ fn is_moving(map: &ClusterMap, partition: &PartitionInfo) -> bool {
 }
 
 /// Returns each step with the index of its partition. Each assumes that the earlier ones succeed.
-fn plan_steps(map: &ClusterMap) -> Vec<(usize, Step)> {
-    let mut planner = Planner { map: map.clone(), loads: LogNodeLoads::compute(map) };
+fn plan_steps(map: &ClusterMap, capacities: LogCapacities) -> Vec<(usize, Step)> {
+    let mut planner = Planner { map: map.clone(), loads: LogNodeLoads::compute(map), capacities };
     let (moving_indexes, mut idle_indexes): (Vec<_>, Vec<_>) =
         (0..map.partitions.len()).partition(|&index| is_moving(map, &map.partitions[index]));
     let mut steps: Vec<_> = moving_indexes.into_iter().map(|index| (index, Step::Finish)).collect();
@@ -110,6 +115,7 @@ fn plan_steps(map: &ClusterMap) -> Vec<(usize, Step)> {
 struct Planner {
     map: ClusterMap,
     loads: LogNodeLoads,
+    capacities: LogCapacities,
 }
 
 impl Planner {
@@ -127,11 +133,32 @@ impl Planner {
                 || has_domain_excess(&self.map, node, &replicas)
         });
         old_nodes.sort_by_key(|node| node.state == NodeState::Healthy);
-        old_nodes.into_iter().find_map(|old_node| self.plan_move(&replicas, old_node, u32::MAX))
+        old_nodes.into_iter().find_map(|old_node| self.plan_move(&replicas, old_node, None))
     }
 
-    /// Every step lowers the sum of the squared replica weights, or keeps it and lowers that of the
-    /// leader weights, so balancing ends.
+    /// Returns whether moving `weight` lowers the sum over all nodes of the squared weight divided by the capacity.
+    /// That sum is lowest when the weights are proportional to the capacities.
+    fn is_improvement(
+        &self,
+        weight: u32,
+        nodes: [&NodeInfo; 2],
+        get_weight: fn(LogNodeLoad) -> u32,
+    ) -> bool {
+        let [old_weight, new_weight] = nodes.map(|node| get_weight(self.loads.get_load(node)));
+        let [Some(old_capacity), Some(new_capacity)] =
+            nodes.map(|node| self.capacities.get(&node.id))
+        else {
+            return false;
+        };
+        (2 * new_weight + weight) * old_capacity < (2 * old_weight - weight) * new_capacity
+    }
+
+    /// Scales `weight` to that of a node with one worker thread, in thousandths.
+    fn scale_weight(&self, node: &NodeInfo, weight: u32) -> u32 {
+        weight * 1000 / self.capacities.get(&node.id).unwrap_or(&1)
+    }
+
+    /// Every step improves the replica weights, or keeps them and improves the leader weights, so balancing ends.
     fn plan_balancing(&self, partition: &PartitionInfo) -> Option<Vec<NodeId>> {
         let replicas = list_replicas(&self.map, partition);
         if !replicas.iter().all(|node| node.is_assignable()) {
@@ -142,28 +169,35 @@ impl Planner {
         let move_replica = || {
             // Among equally loaded nodes, a follower moves before the leader.
             let mut old_nodes: Vec<_> = replicas.iter().copied().rev().collect();
-            old_nodes.sort_by_key(|node| Reverse(get_load(node).replica_weight));
-            old_nodes.into_iter().find_map(|old_node| {
-                self.plan_move(&replicas, old_node, get_load(old_node).replica_weight - weight)
-            })
+            old_nodes.sort_by_key(|node| {
+                Reverse(self.scale_weight(node, get_load(node).replica_weight))
+            });
+            old_nodes
+                .into_iter()
+                .find_map(|old_node| self.plan_move(&replicas, old_node, Some(weight)))
         };
         let move_leader = || {
-            let leader_weights = replicas.iter().map(|node| get_load(node).leader_weight);
-            let (lowest_weight, index) = leader_weights.zip(0..).min()?;
+            let (index, _) = (replicas.iter().enumerate())
+                .filter(|(_, node)| {
+                    self.is_improvement(weight, [replicas[0], node], |it| it.leader_weight)
+                })
+                .min_by_key(|(_, node)| {
+                    self.scale_weight(node, get_load(node).leader_weight + weight)
+                })?;
             let mut node_ids = partition.replicas.clone();
             node_ids.swap(0, index);
-            (lowest_weight + weight < get_load(replicas[0]).leader_weight).then_some(node_ids)
+            Some(node_ids)
         };
         move_replica().or_else(move_leader)
     }
 
-    /// Returns the list that replaces `old_node` with the least loaded node below `weight_limit`. A node
-    /// that is low on space is the last choice, and only without a limit.
+    /// Returns the list that replaces `old_node` with the least loaded node. With `balancing_weight`, the move must
+    /// be an improvement. A node that is low on space is the last choice, and only without `balancing_weight`.
     fn plan_move(
         &self,
         replicas: &[&NodeInfo],
         old_node: &NodeInfo,
-        weight_limit: u32,
+        balancing_weight: Option<u32>,
     ) -> Option<Vec<NodeId>> {
         let map = &self.map;
         let mut nodes: Vec<_> =
@@ -173,15 +207,17 @@ impl Planner {
             moving_partitions.filter(|partition| partition.replicas.contains(&node.id)).count()
         };
         let candidates = map.list_nodes(NodeRole::Log).filter(|node| {
-            self.loads.get_load(node).replica_weight < weight_limit
-                && node.id != old_node.id
-                && (weight_limit == u32::MAX || !node.assignment.is_disk_full)
+            balancing_weight.is_none_or(|weight| {
+                !node.assignment.is_disk_full
+                    && self.is_improvement(weight, [old_node, node], |it| it.replica_weight)
+            }) && node.id != old_node.id
                 && can_join_replicas(map, node, &nodes)
                 && count_moves(node) < MAX_MOVES_PER_NODE
         });
         nodes.extend([
             candidates.min_by_key(|it| {
-                (it.assignment.is_disk_full, self.loads.get_load(it).replica_weight)
+                let weight = self.loads.get_load(it).replica_weight + balancing_weight.unwrap_or(1);
+                (it.assignment.is_disk_full, self.scale_weight(it, weight))
             })?,
             old_node,
         ]);

@@ -15,12 +15,18 @@ fn create_status(map: &ClusterMap, partition: &PartitionInfo, lagging_ids: &[u32
     status
 }
 
+/// A node whose failure domain is in upper case has eight worker threads, and any other has one.
+fn list_capacities(map: &ClusterMap) -> LogCapacities {
+    let is_large = |node: &NodeInfo| node.descriptor.failure_domain.contains(char::is_uppercase);
+    map.nodes.iter().map(|node| (node.id, if is_large(node) { 8 } else { 1 })).collect()
+}
+
 /// Performs steps until none is approved. Returns the number of replicas that were added.
 fn run_steps(fixture: &mut Fixture, lagging_ids: &[u32]) -> usize {
     let mut added_count = 0;
     for _ in 0..1000 {
         let map = fixture.get_map().clone();
-        for (index, step) in plan_steps(&map) {
+        for (index, step) in plan_steps(&map, list_capacities(&map)) {
             let partition = &map.partitions[index];
             let status = create_status(&map, partition, lagging_ids);
             if let Some(replicas) = approve_step(&map, partition, step, &status) {
@@ -135,7 +141,27 @@ fn replace_a_lost_replica_that_a_cancelled_move_has_swapped_out() {
     let map = fixture.get_map();
     let mut status = create_status(map, &map.partitions[0], &[1]);
     status.voters.push("former-target:1".to_owned());
-    let (_, step) = plan_steps(map).pop().unwrap();
+    let (_, step) = plan_steps(map, list_capacities(map)).pop().unwrap();
     let replicas = approve_step(map, &map.partitions[0], step, &status);
     assert_eq!(replicas, Some([2, 3, 4, 1].map(NodeId).to_vec()));
+}
+
+#[test]
+fn lead_the_busiest_partitions_on_the_largest_nodes() {
+    for hot_ids in
+        (1..=9).flat_map(|first| (1..first).map(move |second| [first, second].map(PartitionId)))
+    {
+        let mut fixture = Fixture::new(3, None);
+        fixture.add_log_nodes(&["a", "b", "c", "d", "e", "F", "g", "H", "i"]);
+        run_steps(&mut fixture, &[]);
+        for partition_id in hot_ids {
+            let change = LoadChange::Partition { partition_id, requests_per_second: 20_000 };
+            fixture.apply_command(Command::ChangeLoad(change)).unwrap();
+        }
+        run_steps(&mut fixture, &[]);
+        let mut leader_ids =
+            hot_ids.map(|id| fixture.get_map().get_partition(id).unwrap().replicas[0].0);
+        leader_ids.sort();
+        assert_eq!(leader_ids, [6, 8], "hot_ids={hot_ids:?}");
+    }
 }

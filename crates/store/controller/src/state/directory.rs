@@ -165,6 +165,11 @@ impl Directory {
         entry.ok_or_else(|| error!(TenantNotFound, "tenant {name:?} does not exist"))
     }
 
+    /// Visits every live tenant.
+    pub fn find_tenant_name(&self, tenant_id: TenantId) -> Option<String> {
+        Some(self.live_tenants.values().find(|entry| entry.id == tenant_id)?.name.clone())
+    }
+
     pub fn list_tenants(&self, request: ListTenants) -> Result<Vec<DirectoryEntry>> {
         let limit = request.limit as usize;
         ensure!(

@@ -33,7 +33,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use directory::{Directory, DirectoryChange, Operation, PartitionAction, RecordResult};
 pub(crate) use membership::{ClusterSettings, Membership};
-pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
+pub(crate) use placement::{
+    LogNodeLoad, LogNodeLoads, can_join_replicas, has_domain_excess, is_partition_stable,
+};
 pub(crate) use tenant_numbers::choose_first_tenant_number;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

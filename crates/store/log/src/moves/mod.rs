@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use pagefork_catalog::{Command, MoveStep};
 use pagefork_membership::{Cluster, NodeContext};
-use pagefork_protocol::Request;
+use pagefork_protocol::{Request, tenant_moves::TakePartitionLoad};
 use pagefork_rpc::Router;
 use pagefork_types::{PartitionId, Result, TenantId, error};
 use tokio::time::{self, Instant};
@@ -29,6 +29,11 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     source::add_routes(node, router);
     target::add_routes(node, router);
     router.add_route(node.clone(), recovery::list_tenant_locations);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: TakePartitionLoad| {
+        let partition = node.find_led_partition(request.partition_id)?;
+        let catalog = partition.machine.0.read().catalog.clone();
+        Ok(partition.tenant_loads.take_load(&catalog))
+    });
 }
 
 impl Partition {

@@ -9,10 +9,7 @@ use pagefork_protocol::{
     batch::Append,
     lookup::{GetTenantUpdate, LockAndAppend, TenantUpdate},
     ownership::TakeOwnership,
-    record::{
-        AppendRecord, AppendResponse, GetSessionGeneration, Record, RecordOutcome,
-        SessionGeneration,
-    },
+    record::{AppendRecord, AppendResponse, GetSessionGeneration, Record, SessionGeneration},
     routing::Routed,
 };
 use pagefork_types::{Error, ErrorCode, PartitionId, Result};

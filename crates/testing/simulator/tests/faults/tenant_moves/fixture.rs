@@ -1,3 +1,5 @@
+//! One tenant, and two partitions that share no log node.
+
 use std::{cell::Cell, time::Duration};
 
 use pagefork_controller::PartitionCount;

@@ -1,5 +1,6 @@
-//! Moves of a tenant between two partitions that share no log node.
+//! Moves of tenants between log partitions.
 
+mod balancing;
 mod fixture;
 mod interruptions;
 mod recoveries;
