@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, time::Duration};
 
+use pagefork_protocol::tenant_moves::ListTenantMoves;
 use pagefork_simulated_platform::{Simulation, run_simulation};
 use tokio::time::{self, Instant};
 
@@ -95,10 +96,16 @@ fn interrupt_each_step(victims: Victims, fault: Fault) {
             cancellation_count += u32::from(expected_id == source_id);
             let info = fixture.check_location(expected_id).await;
             assert_eq!(info.usage.commit_count, u64::from(version) + 1, "step_index={step_index}");
+            let moves = fixture.nodes.submit_request(&ListTenantMoves).await.unwrap();
+            let location =
+                moves.locations.first().map_or(info.id.get_initial_location(), |it| it.1);
             assert_eq!(
-                fixture.nodes.cluster.get_map().locate_tenant(info.id).partition_id,
-                expected_id
+                (location.partition_id, moves.pending_target_ids),
+                (expected_id, Vec::new())
             );
+            let mut maps = fixture.nodes.cluster.subscribe_to_map();
+            let publication = maps.wait_for(|map| map.locate_tenant(info.id) == location);
+            time::timeout(FAULT_DURATION, publication).await.unwrap().unwrap();
             tenant.verify_pages().await;
             if !was_interrupted {
                 assert!(
