@@ -88,6 +88,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Tokens and tenant names](decisions/tokens.md)
 - [Version lookup](decisions/version-lookup.md)
 - [Wire format and transport](decisions/wire-format.md)
+- [Moving tenants between log partitions](decisions/tenant-moves.md)
 
 ## Measurements and audits
 

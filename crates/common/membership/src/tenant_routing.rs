@@ -21,8 +21,8 @@ const MAX_REDIRECT_DELAY: Duration = Duration::from_millis(50);
 /// The redirects of one request.
 #[derive(Default)]
 pub struct Redirects {
-    /// Starts with the first redirect.
-    attempts: Option<Attempts>,
+    /// The latest location in a redirect, and the timeout that began with it.
+    last_location: Option<(TenantLocation, Attempts)>,
     delay: Duration,
 }
 
@@ -31,8 +31,12 @@ impl Redirects {
     pub async fn follow_redirect(&mut self, cluster: &Cluster, error: Error) -> Result<()> {
         let ErrorCode::TenantMoved { tenant_id, location } = error.code else { return Err(error) };
         cluster.record_tenant_location(tenant_id, location);
+        // A wait for a lock can span several moves.
+        self.last_location.take_if(|(last_location, _)| *last_location < location);
+        let (_, attempts) =
+            self.last_location.get_or_insert_with(|| (location, Attempts::default()));
         ensure!(
-            !self.attempts.get_or_insert_default().has_timed_out(),
+            !attempts.has_timed_out(),
             Unavailable,
             "the tenant is moving to log partition {}, which does not serve it yet",
             cluster.locate_tenant(tenant_id)

@@ -27,6 +27,7 @@ fn keep_a_lock_its_waiter_and_a_stage() {
             for page_number in 0..2000 {
                 commit.write_page(page_number, generate_page(page_number, 1)).await.unwrap();
                 if page_number % 600 == 599 {
+                    time::sleep(Duration::from_secs(12)).await;
                     fixture.move_tenant().await.unwrap();
                 }
             }
