@@ -45,6 +45,7 @@ const MAX_LOAD_LEVEL: f64 = 3.0;
 
 /// The start delays of one tenant since the last update.
 struct DelaySamples {
+    partition_id: PartitionId,
     count: f64,
     sum_seconds: f64,
     min_seconds: f64,
@@ -98,7 +99,13 @@ impl ForkAdmission {
         }
     }
 
-    pub fn record_start_delay(&mut self, now: Instant, tenant_id: TenantId, delay: Duration) {
+    pub fn record_start_delay(
+        &mut self,
+        now: Instant,
+        tenant_id: TenantId,
+        partition_id: PartitionId,
+        delay: Duration,
+    ) {
         let is_after_stall =
             delay >= MIN_STALL_DURATION && now - self.update_time >= MIN_STALL_DURATION;
         if is_after_stall {
@@ -106,7 +113,8 @@ impl ForkAdmission {
         }
         self.update_rates(now);
         let seconds = delay.as_secs_f64();
-        let empty_samples = DelaySamples { count: 0.0, sum_seconds: 0.0, min_seconds: seconds };
+        let empty_samples =
+            DelaySamples { partition_id, count: 0.0, sum_seconds: 0.0, min_seconds: seconds };
         let samples = self.samples.entry(tenant_id).or_insert(empty_samples);
         samples.count += 1.0;
         samples.sum_seconds += seconds;
@@ -171,10 +179,8 @@ impl ForkAdmission {
         let (mut delay_ratios, mut node_queue_length) = (Vec::new(), 0.0);
         let mut tenant_pressures = FxHashMap::default();
         for (tenant_id, samples) in self.samples.drain() {
-            let minimums = self
-                .min_delay_seconds
-                .entry(tenant_id.get_initial_partition_id())
-                .or_insert([f64::INFINITY; 2]);
+            let minimums =
+                self.min_delay_seconds.entry(samples.partition_id).or_insert([f64::INFINITY; 2]);
             minimums[0] = minimums[0].min(samples.min_seconds);
             let min_seconds = minimums[0].min(minimums[1]).min(MAX_PATH_SECONDS);
             let queue_seconds = (samples.sum_seconds / samples.count - min_seconds).max(0.0);
@@ -277,7 +283,12 @@ mod tests {
                 self.now += STEP;
                 for _ in 0..self.queue.len().min(self.reads_per_step) {
                     let (tenant_id, arrival_time, read_count) = self.queue.pop_front().unwrap();
-                    self.admission.record_start_delay(self.now, tenant_id, self.now - arrival_time);
+                    self.admission.record_start_delay(
+                        self.now,
+                        tenant_id,
+                        tenant_id.get_initial_partition_id(),
+                        self.now - arrival_time,
+                    );
                     outcome.max_delay = outcome.max_delay.max(self.now - arrival_time);
                     self.queue
                         .extend((read_count > 1).then(|| (tenant_id, self.now, read_count - 1)));
@@ -356,7 +367,7 @@ mod tests {
             for run_step_count in [30, 45, 60, 90, 150] {
                 let mut now = Instant::now();
                 let mut admission = ForkAdmission::new(now);
-                admission.record_start_delay(now, TenantId(0), STEP);
+                admission.record_start_delay(now, TenantId(0), PartitionId(0), STEP);
                 let mut arrival_times = VecDeque::from([now; 200]);
                 for _ in 0..30 {
                     now += STEP * 300;
@@ -364,7 +375,7 @@ mod tests {
                         now += STEP;
                         for _ in 0..reads_per_step {
                             let delay = now - arrival_times.pop_front().unwrap();
-                            admission.record_start_delay(now, TenantId(0), delay);
+                            admission.record_start_delay(now, TenantId(0), PartitionId(0), delay);
                             arrival_times.push_back(now);
                         }
                     }
@@ -388,7 +399,12 @@ mod tests {
             for (tenant_id, delay) in
                 [(quiet_id, STEP), (noisy_id, STEP * 500), (distant_id, STEP * 80)]
             {
-                admission.record_start_delay(now, tenant_id, delay);
+                admission.record_start_delay(
+                    now,
+                    tenant_id,
+                    tenant_id.get_initial_partition_id(),
+                    delay,
+                );
             }
             assert!(admission.try_admit_fork(now, quiet_id));
             assert!(admission.try_admit_fork(now, distant_id));

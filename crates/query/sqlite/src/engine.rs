@@ -62,7 +62,13 @@ impl EngineState {
     /// Called when a read that began its lookup at `start_time` can run.
     pub fn record_read_start(&self, tenant_id: TenantId, start_time: Instant) {
         let now = Instant::now();
-        self.fork_admission.lock().record_start_delay(now, tenant_id, now - start_time);
+        let partition_id = self.client.locate_tenant(tenant_id);
+        self.fork_admission.lock().record_start_delay(
+            now,
+            tenant_id,
+            partition_id,
+            now - start_time,
+        );
     }
 }
 

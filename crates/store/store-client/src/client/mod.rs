@@ -136,6 +136,10 @@ impl Client {
         self.0.quotas.get_tenant_quota(tenant_id)
     }
 
+    pub fn locate_tenant(&self, tenant_id: TenantId) -> PartitionId {
+        self.0.cluster.locate_tenant(tenant_id)
+    }
+
     /// Opens a snapshot. At `Position::Head` it contains every commit acknowledged before the call.
     pub async fn open_snapshot(
         &self,
