@@ -95,6 +95,16 @@ pub struct ListTenantLocations {
 }
 define_request!(295, ListTenantLocations => Vec<(TenantId, TenantLocation)>);
 
+/// Asks the partition of `location` to cede a tenant that it has lost to `holder_id`, which has an earlier copy.
+/// The result is `location` if that partition holds or has purged the tenant, and otherwise a later location.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReclaimTenant {
+    pub tenant_id: TenantId,
+    pub location: TenantLocation,
+    pub holder_id: PartitionId,
+}
+define_request!(298, ReclaimTenant => TenantLocation);
+
 /// A linearizable read at the controller.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTenantMoves;

@@ -83,7 +83,7 @@ impl TenantId {
     }
 
     pub fn get_initial_location(self) -> TenantLocation {
-        TenantLocation { epoch: 0, partition_id: self.get_initial_partition_id() }
+        TenantLocation { epoch: 0, reclaim_count: 0, partition_id: self.get_initial_partition_id() }
     }
 }
 
@@ -92,6 +92,8 @@ impl TenantId {
 pub struct TenantLocation {
     /// The `directory_version` of the move to the partition, or 0 for the initial location.
     pub epoch: u64,
+    /// How often a forced recovery has returned the tenant to an earlier partition since that move.
+    pub reclaim_count: u32,
     pub partition_id: PartitionId,
 }
 

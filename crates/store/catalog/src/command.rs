@@ -10,7 +10,7 @@ use pagefork_protocol::{
     record::{IdempotencyKey, Record, RequestId},
     storage::SegmentRecord,
     tenant::Principal,
-    tenant_moves::{StoreTenantChunk, TenantMove},
+    tenant_moves::{ReclaimTenant, StoreTenantChunk, TenantMove},
 };
 use pagefork_types::{CellId, Lsn, NodeId, PartitionId, SegmentKey, TenantId, TenantLocation};
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,7 @@ pub enum MoveStep {
         partition_id: PartitionId,
         locations: Vec<(TenantId, TenantLocation)>,
     },
+    Reclaim(ReclaimTenant),
 }
 
 /// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.

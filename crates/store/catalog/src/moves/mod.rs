@@ -10,7 +10,7 @@ pub(crate) mod state;
 
 use pagefork_protocol::{
     quota::UsageCounters,
-    tenant_moves::{MoveDecision, StoreTenantChunk, TenantMove},
+    tenant_moves::{MoveDecision, ReclaimTenant, StoreTenantChunk, TenantMove},
 };
 use pagefork_types::{
     Error, ErrorCode, PartitionId, Result, TenantId, TenantLocation, Timestamp, codec, ensure,
@@ -64,11 +64,11 @@ impl Catalog {
         entries.map(|(&tenant_id, &location)| (tenant_id, location))
     }
 
-    /// Returns the epoch of the tenant's last move into or out of this catalog, or 0.
-    pub fn get_location_epoch(&self, tenant_id: TenantId) -> u64 {
+    /// Returns the last location of the tenant that this catalog knows.
+    pub fn get_location(&self, tenant_id: TenantId) -> TenantLocation {
         let location =
             self.moves.arrivals.get(&tenant_id).or(self.moves.departures.get(&tenant_id));
-        location.map_or(0, |location| location.epoch)
+        location.copied().unwrap_or(tenant_id.get_initial_location())
     }
 
     /// This catalog must be the source, and must have frozen the tenant for `tenant_move`.
@@ -145,6 +145,7 @@ impl Catalog {
             MoveStep::Discard(tenant_move) => {
                 effects.needs_erasure |= self.moves.incoming.remove(&tenant_move).is_some();
             }
+            MoveStep::Reclaim(request) => self.cede_lost_tenant(request, effects)?,
             MoveStep::CorrectLocations { partition_id, locations } => {
                 self.correct_locations(partition_id, locations, effects);
             }
@@ -157,7 +158,9 @@ impl Catalog {
         let may_move = (self.get_tenant(tenant_id))
             .is_some_and(|it| it.lifecycle == Lifecycle::Live && it.directory_version < epoch);
         ensure!(
-            may_move && !self.is_frozen(tenant_id),
+            may_move
+                && !self.is_frozen(tenant_id)
+                && tenant_move.destination > self.get_location(tenant_id),
             Unavailable,
             "the move with epoch={epoch} was interrupted, or the tenant is deleted"
         );
@@ -207,7 +210,7 @@ impl Catalog {
     ) -> Result<()> {
         // Delayed duplicates of the chunks can form a second copy.
         ensure!(
-            destination.epoch > self.get_location_epoch(tenant_id) && !self.is_purged(tenant_id),
+            destination > self.get_location(tenant_id) && !self.is_purged(tenant_id),
             AlreadyExists,
             "tenant_id={tenant_id} has already reached {destination:?}"
         );
@@ -248,6 +251,33 @@ impl Catalog {
         self.moves.needs_location_check
     }
 
+    fn cede_lost_tenant(
+        &mut self,
+        ReclaimTenant { tenant_id, location, holder_id }: ReclaimTenant,
+        effects: &mut Effects,
+    ) -> Result<()> {
+        ensure!(
+            !self.has_incoming_copy(tenant_id),
+            Unavailable,
+            "a move of tenant_id={tenant_id} awaits its decision"
+        );
+        if location < self.get_location(tenant_id) {
+            return Ok(());
+        }
+        if self.get_tenant(tenant_id).is_some() || self.is_purged(tenant_id) {
+            // The caller now drops its copy, so no earlier location may drop this one.
+            self.moves.arrivals.insert(tenant_id, location);
+        } else {
+            let reclaim_count = location.reclaim_count + 1;
+            self.record_departure(
+                tenant_id,
+                TenantLocation { reclaim_count, partition_id: holder_id, ..location },
+                effects,
+            );
+        }
+        Ok(())
+    }
+
     fn correct_locations(
         &mut self,
         own_id: PartitionId,
@@ -255,12 +285,12 @@ impl Catalog {
         effects: &mut Effects,
     ) {
         for (tenant_id, location) in locations {
-            if location.epoch <= self.get_location_epoch(tenant_id) {
+            if location <= self.get_location(tenant_id) {
                 continue;
             }
             if location.partition_id != own_id {
                 self.record_departure(tenant_id, location, effects);
-            } else if self.list_incoming_moves().all(|it| it.destination != location) {
+            } else {
                 // The arrival is lost. Two tombstones would redirect to each other.
                 self.moves.departures.remove(&tenant_id);
                 self.moves.arrivals.insert(tenant_id, location);

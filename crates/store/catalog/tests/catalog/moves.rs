@@ -24,7 +24,8 @@ fn create_target() -> Fixture {
 }
 
 fn create_move(epoch: u64) -> TenantMove {
-    let destination = TenantLocation { epoch, partition_id: PartitionId(epoch as u32) };
+    let destination =
+        TenantLocation { epoch, reclaim_count: 0, partition_id: PartitionId(epoch as u32) };
     TenantMove { tenant_id: TENANT_ID, destination, source_id: PartitionId(0), nonce: 0 }
 }
 

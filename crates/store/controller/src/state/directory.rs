@@ -111,7 +111,7 @@ pub(crate) enum PartitionAction {
 
 fn create_destination(operation_id: u64, partition_id: Option<PartitionId>) -> TenantLocation {
     let partition_id = partition_id.expect("begin_change has chosen the partition");
-    TenantLocation { epoch: operation_id, partition_id }
+    TenantLocation { epoch: operation_id, reclaim_count: 0, partition_id }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     source::add_routes(node, router);
     target::add_routes(node, router);
     router.add_route(node.clone(), recovery::list_tenant_locations);
+    router.add_route(node.clone(), recovery::cede_tenant);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: TakePartitionLoad| {
         let partition = node.find_led_partition(request.partition_id)?;
         let catalog = partition.machine.0.read().catalog.clone();

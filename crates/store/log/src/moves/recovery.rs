@@ -1,14 +1,18 @@
 //! Finds the moves that a partition's log has lost.
 //!
-//! Invariant: after a forced recovery, the partition serves and delivers nothing until it has dropped each tenant
-//! that has moved away. The records of its stale copy would replace that tenant's newer pages on storage nodes.
+//! Invariants:
+//! - After a forced recovery, the partition serves and delivers nothing until it has dropped each tenant that has
+//!   moved away. The records of its stale copy would replace that tenant's newer pages on storage nodes.
+//! - It drops a tenant only once another partition has stated that it holds or has purged that tenant.
 
 use std::{sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
 use pagefork_catalog::MoveStep;
 use pagefork_membership::Cluster;
-use pagefork_protocol::tenant_moves::{ListTenantLocations, ListTenantMoves, TenantMoveList};
+use pagefork_protocol::tenant_moves::{
+    ListTenantLocations, ListTenantMoves, ReclaimTenant, TenantMoveList,
+};
 use pagefork_types::{PartitionId, Result, TenantId, TenantLocation, ensure};
 use tokio::time;
 
@@ -30,17 +34,31 @@ async fn try_correct_locations(partition: &Partition, cluster: &Cluster) -> Resu
     // Old disks can revive a log without a forced recovery.
     let mut locations = Vec::from_iter(cluster.get_map().list_tenant_locations());
     if catalog.needs_location_check() {
+        ensure!(
+            catalog.list_incoming_moves().next().is_none(),
+            Unavailable,
+            "a move to the partition awaits its decision"
+        );
         locations.extend(fetch_locations(cluster, partition.id).await?);
     } else {
         locations.retain(|&(tenant_id, _)| catalog.get_tenant(tenant_id).is_some());
     }
-    locations
-        .retain(|&(tenant_id, location)| location.epoch > catalog.get_location_epoch(tenant_id));
+    locations.retain(|&(tenant_id, location)| location > catalog.get_location(tenant_id));
     if locations.is_empty() && !catalog.needs_location_check() {
         return Ok(());
     }
     locations.sort_by(|left, right| right.cmp(left));
     locations.dedup_by_key(|&mut (tenant_id, _)| tenant_id);
+    for (tenant_id, location) in &mut locations {
+        let (tenant_id, holder_id) = (*tenant_id, partition.id);
+        while catalog.get_tenant(tenant_id).is_some() && location.partition_id != holder_id {
+            let request = ReclaimTenant { tenant_id, location: *location, holder_id };
+            *location = query_peer(cluster, location.partition_id, &request).await?;
+            if *location == request.location {
+                break;
+            }
+        }
+    }
     partition
         .propose_move_step(MoveStep::CorrectLocations { partition_id: partition.id, locations })
         .await
@@ -78,4 +96,14 @@ pub(super) async fn list_tenant_locations(
         "a move from partition {source_id} to partition {partition_id} awaits its decision"
     );
     Ok(catalog.list_tenant_locations().collect())
+}
+
+/// Like [`list_tenant_locations`], this precedes the partition's own check.
+pub(super) async fn cede_tenant(
+    node: Arc<LogNode>,
+    request: ReclaimTenant,
+) -> Result<TenantLocation> {
+    let partition = node.find_partition(request.location.partition_id)?;
+    partition.propose_move_step(MoveStep::Reclaim(request)).await?;
+    Ok(partition.machine.0.read().catalog.get_location(request.tenant_id))
 }

@@ -82,7 +82,7 @@ async fn activate_tenant(
     {
         // After a concurrent activation, the holders may have released their locks.
         let catalog = &partition.machine.0.read().catalog;
-        if catalog.get_location_epoch(tenant_move.tenant_id) < tenant_move.destination.epoch {
+        if catalog.get_location(tenant_move.tenant_id) < tenant_move.destination {
             // The holders and owners get one lease duration to find this partition.
             for (timeline_id, owner) in lock_holders {
                 let _ = partition.locks.try_lock((tenant_move.tenant_id, timeline_id), owner);

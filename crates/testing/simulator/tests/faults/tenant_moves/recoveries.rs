@@ -34,17 +34,17 @@ fn force_recovery(nodes: &[TestNode], disk_copy: &DiskCopy) {
     }
 }
 
-/// Moves the tenant, and returns the disk of `node` as it was after `step_index` round trips, and whether the
+/// Moves the tenant, and returns the disks of `nodes` as they were after `step_index` round trips, and whether the
 /// move had ended by then.
-async fn copy_disk_during_move(
+async fn copy_disks_during_move<const COUNT: usize>(
     fixture: &Fixture,
-    node: &TestNode,
+    nodes: [&TestNode; COUNT],
     step_index: u32,
-) -> (DiskCopy, bool) {
+) -> ([DiskCopy; COUNT], bool) {
     let copy_time = time::Instant::now() + 2 * NETWORK_DELAY * step_index;
     let copy_disk = async {
         time::sleep_until(copy_time).await;
-        node.host.get_disk().create_copy()
+        nodes.map(|node| node.host.get_disk().create_copy())
     };
     let move_tenant = async {
         fixture.move_tenant().await.unwrap();
@@ -60,8 +60,8 @@ fn drop_the_tenant_from_a_recovered_source() {
             let (fixture, mut tenant) = Fixture::start(&simulation).await;
             let [source_id, target_id] = fixture.get_partition_ids();
             let nodes = fixture.list_replicas(source_id);
-            let (disk_copy, is_last_step) =
-                copy_disk_during_move(&fixture, &nodes[0], step_index).await;
+            let ([disk_copy], is_last_step) =
+                copy_disks_during_move(&fixture, [&nodes[0]], step_index).await;
             tenant.write_pages(0..32, 1).await.unwrap();
             // Without the controller, the source asks the other partition.
             let stopped_nodes = &fixture.nodes.controllers[..step_index as usize % 2 * 3];
@@ -95,8 +95,8 @@ fn start_a_new_history_in_a_recovered_target() {
         run_simulation(0, async |simulation| {
             let (fixture, mut tenant) = Fixture::start(&simulation).await;
             let nodes = fixture.list_replicas(fixture.get_partition_ids()[1]);
-            let (disk_copy, is_last_step) =
-                copy_disk_during_move(&fixture, &nodes[0], step_index).await;
+            let ([disk_copy], is_last_step) =
+                copy_disks_during_move(&fixture, [&nodes[0]], step_index).await;
             tenant.write_pages(0..32, 1).await.unwrap();
             time::sleep(Duration::from_secs(1)).await;
             force_recovery(&nodes, &disk_copy);
@@ -117,6 +117,42 @@ fn start_a_new_history_in_a_recovered_target() {
     outcomes.dedup();
     // A log that has lost the whole copy has lost the tenant, as it would lose a newly created one.
     assert_eq!(outcomes, [Err(ErrorCode::TenantNotFound), Ok(())]);
+}
+
+#[test]
+fn keep_the_tenant_if_both_partitions_are_recovered() {
+    let mut outcomes = Vec::new();
+    let run_step = |step_index| {
+        run_simulation(0, async |simulation| {
+            let (fixture, mut tenant) = Fixture::start(&simulation).await;
+            let groups = fixture.get_partition_ids().map(|id| fixture.list_replicas(id));
+            let survivors = groups.each_ref().map(|nodes| &nodes[0]);
+            let (disk_copies, is_last_step) =
+                copy_disks_during_move(&fixture, survivors, step_index).await;
+            // The controller's location is then the source in every second run.
+            for _ in 0..step_index % 2 {
+                fixture.move_tenant().await.unwrap();
+            }
+            tenant.write_pages(0..32, 1).await.unwrap();
+            time::sleep(Duration::from_secs(1)).await;
+            groups.iter().zip(&disk_copies).for_each(|(nodes, copy)| force_recovery(nodes, copy));
+            time::sleep(SETTLING_DURATION).await;
+
+            tenant.set_versions(0..32, 0);
+            for version in 2..5 {
+                tenant.write_pages(0..1, version).await.unwrap();
+                tenant.verify_pages().await;
+                let partition_id = fixture.get_partition_ids()[0];
+                fixture.check_location(partition_id).await;
+                outcomes.extend((version == 2 && step_index % 2 == 0).then_some(partition_id.0));
+                fixture.move_tenant().await.unwrap();
+            }
+            is_last_step
+        })
+    };
+    assert!((0..100).any(run_step));
+    outcomes.dedup();
+    assert_eq!(outcomes, [1, 2]);
 }
 
 #[test]
