@@ -11,6 +11,7 @@ use pagefork_protocol::{
         GetBranch, GetTenantUpdate, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants,
         ReleaseLock, RenewLock,
     },
+    metrics::GetRoleMetrics,
     record::{
         AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
         Record,
@@ -54,6 +55,9 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, GetRoleMetrics| {
+        Ok(node.list_samples())
+    });
     add_tenant_route(node, router, Consistency::Local, |_, state, request: RequestDelivery| {
         if let Some(leader) = &state.leader {
             leader.delivery.request_delivery(request.node_id);

@@ -164,13 +164,15 @@ impl Client {
         let request = append.get_record();
         let is_bulk = request.record.get_page_bytes() > Some(MAX_SMALL_RECORD_BYTES);
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
+        // A staged commit waits for a second entry, which would delay the rest of its batch.
+        let is_staged = request.record.list_commits().any(|commit| commit.stage_id.is_some());
         match append {
             _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
                 let request =
                     Routed { partition_id, request: TakeOwnership { append: request.clone() } };
                 Box::pin(cluster.call_partition(partition_id, &request, attempts)).await
             }
-            _ if may_join_batch && !is_bulk => {
+            _ if may_join_batch && !is_bulk && !is_staged => {
                 self.append_in_batch(partition_id, append.clone()).await
             }
             Append::Record(request) => {

@@ -104,10 +104,17 @@ impl TestCluster {
 
     /// `isolation` applies to every node but the query node.
     pub async fn start_with_isolation(simulation: &Simulation, isolation: Isolation) -> Self {
-        Self::start_with_nodes(simulation, 3, |node| node.config.isolation = isolation).await
+        Self::start_with_configuration(simulation, |node| node.config.isolation = isolation).await
     }
 
-    /// `configure_node` applies to every node but the query node.
+    /// `configure_node` is called for every node but the query node.
+    pub async fn start_with_configuration(
+        simulation: &Simulation,
+        configure_node: impl Fn(&mut TestNode),
+    ) -> Self {
+        Self::start_with_nodes(simulation, 3, configure_node).await
+    }
+
     pub async fn start_with_nodes(
         simulation: &Simulation,
         log_node_count: usize,
