@@ -55,5 +55,8 @@ tuned on real machines, and the gain in throughput was not measured.
 The random simulator runs move tenants among their other operations. Their faults rarely hit a move: 100 seeds completed 1,529 moves and cancelled one.
 Nine directed tests therefore each inject one kind of fault after every round trip of a move, and three more force a recovery from disks copied at such points.
 
+One random seed found that an optimistic commit which reached the target just before the activation failed with `HeadMoved`. The leader had looked
+for its branch before it waited for the move.
+
 A review found that the first version erased a tenant when both partitions were recovered from disks older than its move. The source dropped its copy
 because the controller named the target, which had nothing. A location is no evidence of a copy, so the source now asks the target's log (`ReclaimTenant`).

@@ -337,7 +337,7 @@ mod tests {
         let measure_level = |delay_ms| {
             let start_time = Instant::now();
             let mut admission = ForkAdmission::new(start_time);
-            admission.record_start_delay(start_time, TenantId(0), STEP * 5);
+            admission.record_start_delay(start_time, TenantId(0), PartitionId(0), STEP * 5);
             for step in 0..3000 {
                 admission.record_start_delay(
                     start_time + STEP * step,

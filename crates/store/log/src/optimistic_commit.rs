@@ -27,6 +27,10 @@ pub(crate) async fn lock_and_append(
         return Err(error!(InvalidArgument, "LockAndAppend requires a commit and a lock owner"));
     };
 
+    // The check below needs an arriving tenant's names. The other mode refuses the record during a move.
+    if matches!(mode, AdmissionMode::Wait) {
+        partition.wait_for_move(append.tenant_id).await;
+    }
     let is_named = (partition.machine.0.read().catalog.get_tenant(append.tenant_id))
         .is_some_and(|tenant| tenant.get_timeline_id(&branch) == Some(commit.timeline_id));
     if !is_named || partition.locks.try_lock((append.tenant_id, commit.timeline_id), owner).is_err()

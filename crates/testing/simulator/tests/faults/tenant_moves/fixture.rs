@@ -58,10 +58,13 @@ impl Fixture {
         [source_id, map.partitions.iter().find(|it| it.id != source_id).unwrap().id]
     }
 
+    /// The preferred leader is the first.
     pub fn list_replicas(&self, partition_id: PartitionId) -> Vec<TestNode> {
         let addresses = self.nodes.cluster.get_map().list_replica_addresses(partition_id);
-        let is_replica = |node: &&TestNode| addresses.contains(&node.config.descriptor.address);
-        self.nodes.log_nodes.iter().filter(is_replica).cloned().collect()
+        let find_node = |address| {
+            self.nodes.log_nodes.iter().find(|it| it.config.descriptor.address == address)
+        };
+        addresses.into_iter().filter_map(find_node).cloned().collect()
     }
 
     pub async fn find_leader(&self, partition_id: PartitionId) -> TestNode {

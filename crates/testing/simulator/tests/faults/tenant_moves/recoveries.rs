@@ -126,6 +126,7 @@ fn keep_the_tenant_if_both_partitions_are_recovered() {
         run_simulation(0, async |simulation| {
             let (fixture, mut tenant) = Fixture::start(&simulation).await;
             let groups = fixture.get_partition_ids().map(|id| fixture.list_replicas(id));
+            // A target's follower can lack chunks that precede the source's tombstone, which loses the tenant.
             let survivors = groups.each_ref().map(|nodes| &nodes[0]);
             let (disk_copies, is_last_step) =
                 copy_disks_during_move(&fixture, survivors, step_index).await;
