@@ -60,3 +60,5 @@ for its branch before it waited for the move.
 
 A review found that the first version erased a tenant when both partitions were recovered from disks older than its move. The source dropped its copy
 because the controller named the target, which had nothing. A location is no evidence of a copy, so the source now asks the target's log (`ReclaimTenant`).
+The test for that then lost a tenant whose target was recovered from a follower that lagged by a few milliseconds. The target now waits up to 200 ms
+for all replicas, while it decodes the copy. Keeping the copy at the source would close the case of a replica that is down too, but a later purge could not erase it there.

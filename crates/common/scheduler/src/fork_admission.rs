@@ -342,6 +342,7 @@ mod tests {
                 admission.record_start_delay(
                     start_time + STEP * step,
                     TenantId(0),
+                    PartitionId(0),
                     STEP * delay_ms,
                 );
             }

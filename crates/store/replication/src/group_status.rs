@@ -1,8 +1,8 @@
 //! Tells the controller and the operator which voters a group can rely on.
 
-use openraft::async_runtime::WatchReceiver;
+use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use pagefork_protocol::cluster::GroupStatus;
-use pagefork_types::Result;
+use pagefork_types::{Result, error};
 
 use crate::{Group, StateMachine, messages::Trust, raft_types::get_address};
 
@@ -10,6 +10,20 @@ use crate::{Group, StateMachine, messages::Trust, raft_types::get_address};
 const MAX_READY_LAG_ENTRIES: u64 = 64;
 
 impl<S: StateMachine> Group<S> {
+    /// Returns once every replica has acknowledged the entries that this leader has now. Has no timeout.
+    pub async fn wait_for_all_replicas(&self) -> Result<()> {
+        let mut metrics = self.proposer.group.get_replica()?.get_raft()?.metrics();
+        let last_index = metrics.borrow_watched().last_log_index;
+        loop {
+            let has_lagging_replica = (metrics.borrow_watched().replication.iter().flatten())
+                .any(|(_, matched)| matched.index() < last_index);
+            if !has_lagging_replica {
+                return Ok(());
+            }
+            metrics.changed().await.map_err(|_| error!(Unavailable, "the replica has stopped"))?;
+        }
+    }
+
     /// Asks every voter. Fails unless this node leads the group and no change of members is uncommitted.
     pub async fn get_status(&self) -> Result<GroupStatus> {
         let group = &self.proposer.group;

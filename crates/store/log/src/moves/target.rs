@@ -1,6 +1,6 @@
 //! The target's part of a move: it stores the copy, and activates or discards it as the source has decided.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::{IncomingCopy, MoveStep};
 use pagefork_membership::NodeContext;
@@ -13,9 +13,13 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp};
+use tokio::time;
 
 use super::query_peer;
 use crate::{node::LogNode, partition::Partition};
+
+/// How long a complete copy waits for the replicas outside the quorum.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetPartitionTime| {
@@ -46,7 +50,10 @@ async fn store_chunk(node: Arc<LogNode>, chunk: StoreTenantChunk) -> Result<()> 
     if partition.machine.0.read().catalog.get_tenant(tenant_move.tenant_id).is_none() {
         partition.accounts.remove_tenant(tenant_move.tenant_id);
     }
-    node.context.environment.run_blocking(move || copy.decode_tenant().map(drop)).await
+    let decoding = node.context.environment.run_blocking(move || copy.decode_tenant().map(drop));
+    // A forced recovery from a replica without the copy would lose the whole tenant.
+    let replication = time::timeout(FOLLOWER_TIMEOUT, partition.group.wait_for_all_replicas());
+    tokio::join!(biased; decoding, replication).0
 }
 
 /// Does nothing while the source has not decided.

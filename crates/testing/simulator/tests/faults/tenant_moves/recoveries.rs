@@ -121,12 +121,17 @@ fn start_a_new_history_in_a_recovered_target() {
 
 #[test]
 fn keep_the_tenant_if_both_partitions_are_recovered() {
+    [1, 2].into_iter().for_each(recover_both_partitions);
+}
+
+fn recover_both_partitions(follower_index: usize) {
     let mut outcomes = Vec::new();
     let run_step = |step_index| {
         run_simulation(0, async |simulation| {
             let (fixture, mut tenant) = Fixture::start(&simulation).await;
-            let groups = fixture.get_partition_ids().map(|id| fixture.list_replicas(id));
-            // A target's follower can lack chunks that precede the source's tombstone, which loses the tenant.
+            let mut groups = fixture.get_partition_ids().map(|id| fixture.list_replicas(id));
+            // The source's leader has the tombstone first, and a follower of the target has the chunks last.
+            groups[1].swap(0, follower_index);
             let survivors = groups.each_ref().map(|nodes| &nodes[0]);
             let (disk_copies, is_last_step) =
                 copy_disks_during_move(&fixture, survivors, step_index).await;
