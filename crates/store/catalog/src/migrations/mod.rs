@@ -9,7 +9,8 @@
 //! | A struct of a command gains a field | A new variant at the end of `Command` or `Record`, because entries have no version |
 //!
 //! A moving tenant is stored in the target's entries and snapshots as an `IncomingCopy`, with its own format
-//! version. `moves` must apply every later conversion when it activates one.
+//! version. `moves` must apply every later conversion when it activates one. A new rules version must first
+//! cancel the outgoing moves, because `modify_all_tenants` skips a frozen tenant.
 //!
 //! The first such change after a release adds a version. Later ones share it until the next release.
 
