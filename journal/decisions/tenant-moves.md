@@ -2,7 +2,7 @@
 
 ## Problem
 
-A tenant's partition was the upper half of its ID, and about 70 places derived it from there. New log nodes therefore helped only new tenants, and
+A tenant's partition was the upper half of its ID, and code in many crates derived it from there. New log nodes therefore helped only new tenants, and
 the neighbors of a busy tenant shared its leader for life. The ID cannot change, because page checksums, tokens and segment keys contain it.
 [Tenant moves](../../docs/internals/tenant-moves.md) describes the result.
 
