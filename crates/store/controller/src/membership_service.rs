@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
     AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, IsMapOfOtherHistory,
-    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeRole, NodeState, RemoveNode, RemoveNodeOnce,
-    SendHeartbeat,
+    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeLoad, NodeRole, NodeState, RemoveNode,
+    RemoveNodeOnce, SendHeartbeat,
 };
 use pagefork_protocol::ticket::{Ticket, Ticketed};
 use pagefork_rpc::Router;
@@ -74,6 +74,10 @@ impl Controller {
         };
         self.record_upgraded_node(node_id, &request).await?;
         self.missed_check_counts.lock().remove(&node_id);
+        if let Some(NodeLoad::Log { worker_count, .. }) = request.load {
+            self.log_capacities
+                .send_if_modified(|it| it.insert(node_id, worker_count) != Some(worker_count));
+        }
         if let Some(load) = request.load {
             self.load_tracker.lock().record_load(node_id, load, Instant::now());
         }
@@ -172,6 +176,16 @@ impl Controller {
         {
             return Err(error!(NodeRequired, "cannot remove node {node_id}: {reason}"));
         }
+        // Neither partition may have counted the segments of a moving tenant.
+        let state = self.state_machine.read_state();
+        ensure!(
+            node.descriptor.role != NodeRole::Storage
+                || (state.directory.list_pending_move_targets().is_empty()
+                    && state.membership.get_map().moved_tenants
+                        == membership.get_map().moved_tenants),
+            Unavailable,
+            "a tenant moved while the replicas of node {node_id} were counted"
+        );
         tracing::info!(%node_id, address = node.descriptor.address, "removing a node");
         Ok(Command::RemoveNode { node_id, version: node.version })
     }

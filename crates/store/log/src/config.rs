@@ -24,6 +24,8 @@ pub struct LogConfig {
     pub batch_interval_per_sender: Duration,
     /// The rate from which a partition is busy.
     pub min_paced_records_per_second: u32,
+    /// The node's capacity, by which the controller gives it partitions. `None` is the runtime's worker threads.
+    pub worker_count: Option<usize>,
     /// Replaces a smaller measured delay of tasks. Only the simulator sets it, because its timers are never late.
     pub min_scheduling_delay: Duration,
     /// Checks the catalog and its retention updates after each entry. Only the simulator sets it, because the
@@ -42,6 +44,7 @@ impl Default for LogConfig {
             batch_interval_per_sender: Duration::from_millis(2),
             min_paced_records_per_second: 300,
             min_scheduling_delay: Duration::ZERO,
+            worker_count: None,
             checks_invariants: false,
         }
     }

@@ -159,7 +159,7 @@ fn drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery() {
         assert_eq!(names.map(|name| open_head(name).attributes.page_count), expected_counts);
         assert_eq!(fixture.apply_command(command).is_ok(), is_confirmed);
         let request = pagefork_protocol::record::FindOutcome {
-            partition_id: TENANT_ID.get_partition_id(),
+            partition_id: TENANT_ID.get_initial_partition_id(),
             tenant_ids: vec![TENANT_ID],
             principal: fixture.principal,
             key_hash: 1,

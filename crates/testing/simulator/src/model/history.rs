@@ -314,9 +314,8 @@ impl<'a> History<'a> {
         let epoch_end = self.get_max_apply_time(next_commit.interval.end + EPOCH_DURATION);
         let cutoff_deadline = epoch_end + self.model.retention + RETENTION_GRACE_PERIOD;
         let compute_postponed_deadline = || {
-            let partition_id = self.model.id.get_partition_id();
             self.model.faults.compute_postponed_deadline(
-                partition_id,
+                self.model.id,
                 cutoff_deadline,
                 RETENTION_GRACE_PERIOD,
             )
@@ -327,7 +326,7 @@ impl<'a> History<'a> {
     }
 
     fn get_max_apply_time(&self, deadline: Timestamp) -> Timestamp {
-        self.model.faults.get_max_apply_time(self.model.id.get_partition_id(), deadline)
+        self.model.faults.get_max_apply_time(self.model.id, deadline)
     }
 
     fn may_be_bound(&self, binding: &Binding, interval: Interval) -> bool {
@@ -513,7 +512,7 @@ impl<'a> History<'a> {
     /// to renew it, while the log was up. The log cannot distinguish it from a dead client.
     fn may_disconnection_end_lease(&self, read: &FailedRead) -> bool {
         let has_gap = |interval, min_duration| {
-            let route = (self.model.id.get_partition_id(), read.host_id);
+            let route = (self.model.id, read.host_id);
             self.model.faults.may_host_be_disconnected(route, interval, min_duration)
         };
         let start = read.opened_at + MAX_LEASE_DELAY;

@@ -43,8 +43,7 @@ async fn list_cells(trial: &Trial, tenant_id: TenantId) -> BTreeSet<CellId> {
     let (node, cluster) = trial.get_observer();
     let (map, cluster) = (cluster.get_map(), cluster.clone());
     let request = GetTenant { tenant_id, principal: Principal::Admin };
-    let query =
-        async move { cluster.query_partition(tenant_id.get_partition_id(), &request).await };
+    let query = async move { cluster.query_tenant(&request).await };
     let mut cell_ids = BTreeSet::new();
     for segment in node.host.run_task(query).await.unwrap().1 {
         let nodes = segment.replicas.iter().map(|&node_id| map.get_node(node_id).unwrap());
@@ -93,7 +92,7 @@ fn split_a_cell_and_drain_its_first_nodes_under_an_open_snapshot() {
         let map = cluster.get_map();
         assert_eq!(list_cells(&trial, large_id).await.len(), 2);
         for &tenant_id in small_ids {
-            let cell_id = map.get_partition(tenant_id.get_partition_id()).unwrap().cell_id;
+            let cell_id = map.get_partition(tenant_id.get_initial_partition_id()).unwrap().cell_id;
             assert_eq!(list_cells(&trial, tenant_id).await, [cell_id].into());
         }
 
