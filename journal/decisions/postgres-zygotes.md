@@ -31,3 +31,31 @@ The checkpoint stays because two rules rely on it. A recovery is persisted only 
 | Siblings shared a network namespace, and so its abstract sockets | Each clone has its own |
 | The control file was validated, and then read again for use | The bytes that are installed are checked |
 | The processes to defer were known only by the order of the first three forks | The server's message for each refused `fork` must name one of them, or the deferral ends |
+
+## Measurements
+
+Milliseconds of CPU per job in three alternating runs, with the seeds 1 to 3, of `bench branch-jobs --engine postgres --postgres-version 15 --tenants 1
+--data-megabytes 20 --depth 3 --lifetime-scale 0.2 --warm-up 5 --duration 15 --rate 4`. The builds have no LTO. The machine's load average was 70 to 125 on
+32 cores, so latencies are omitted. No answer was wrong, and one job of the first build failed. The later builds also have unrelated changes to the nodes.
+
+| Build | Instances | Query nodes | All roles |
+|---|---|---|---|
+| Without zygotes | 144, 135, 120 | 107, 112, 112 | 336, 330, 316 |
+| Zygotes, before the deferral of processes worked | 116, 112, 104 | 123, 129, 109 | 336, 337, 294 |
+| Also the deferral and the [data path](postgres-data-path.md), at 545ab65c | 76, 78, 84 | 78, 87, 92 | 219, 234, 244 |
+
+Zygotes alone save 17% of the instances' CPU, which is within the noise of the total. The deferral was not measured alone.
+In a profile of the last build's instances, 65% is in the kernel. Page faults take 13%, `fork` 12%, reads 13%, `open` 7%, copying shared memory 5%,
+listing directories 2% and the namespaces 1.5%.
+
+**The target of 200 jobs/s at 10 per core-second is not shown.** These runs have 4.1 to 4.6 jobs per core-second, at a rate where the nodes' fixed costs
+weigh more. The highest rate within the limits is unknown: in the one attempt on another machine, its vCPUs waited for their host about as long as they ran,
+and no build kept the limits at 60 jobs/s. The standard data set had all its tenants after about 205 s there, and the run was ended at 330 s without a result.
+
+## Not built
+
+Skipping the checkpoint that ends recovery, copying shared memory on demand, starting clones ahead, and giving a disconnected backend to the next login.
+
+## Versions
+
+The system tests run on clones of versions 15 and 18. On 16 and 17, `zygotes::`, `failover::`, `isolate_forks` and `fork_deeply_under_load` passed once, before the data path was added.
