@@ -74,16 +74,14 @@ impl Deployment {
     async fn recover_admin_token(&self) -> String {
         let (secret_path, addresses) =
             (self.get_path("join-secret"), self.controller_addresses.join(","));
-        let mut process = Process::spawn_pagefork(&[
-            "key",
-            "recover",
-            "--secret-file",
-            &secret_path,
-            "--join",
-            &addresses,
-        ]);
-        assert!(process.wait_for_exit().await.success(), "{}", process.read_output());
-        process.read_output().trim().to_owned()
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_pagefork"));
+        command.args(["key", "recover", "--secret-file", &secret_path, "--join", &addresses]);
+        // Standard error can have warnings while the controllers start.
+        pagefork_test_support::capture_output(command.kill_on_drop(true))
+            .await
+            .unwrap()
+            .trim()
+            .to_owned()
     }
 }
 
