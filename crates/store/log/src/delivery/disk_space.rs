@@ -18,6 +18,11 @@ use crate::partition::PartitionMachine;
 
 /// Exceeds the age of a node's report: it measures its disk every 250 ms, and is polled every 500 ms.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(800);
+/// Exceeds the age of a report during a bulk write to a nearly full disk, which is measured every 50 ms and
+/// polled every 40 ms. A stage has at most 3 MiB in flight, so it advances by that much between two checks.
+const RATIONED_STAGING_DELAY: Duration = Duration::from_millis(150);
+/// A flush or a collection can end a restriction briefly, so the delay applies for this much longer.
+const RATIONED_STAGING_DURATION: Duration = Duration::from_secs(30);
 
 impl PartitionMachine {
     /// Fails with `StorageFull`, which a client does not take as final while an earlier attempt may be applied.
@@ -25,6 +30,9 @@ impl PartitionMachine {
     ///
     /// A refusal that depends on a new report waits, because the other nodes may have freed space before it.
     pub async fn check_disk_space(&self, tenant_id: TenantId, record: &Record) -> Result<()> {
+        if self.needs_staging_delay(tenant_id, record) {
+            time::sleep(RATIONED_STAGING_DELAY).await;
+        }
         let check_reports = |min_low_duration| {
             let state = self.0.read();
             state.leader.as_ref().map_or(Ok(()), |leader| {
@@ -37,6 +45,25 @@ impl PartitionMachine {
         check_reports(CONFIRMATION_DELAY)?;
         time::sleep(CONFIRMATION_DELAY).await;
         check_reports(Duration::ZERO)
+    }
+
+    /// PostgreSQL persists buffered pages after its statements are refused. A stage that was committed between
+    /// two reports could use up all of the tenant's shares, and the WAL of `DROP` would then never be admitted.
+    fn needs_staging_delay(&self, tenant_id: TenantId, record: &Record) -> bool {
+        if !matches!(record, Record::AddStageChunk { .. })
+            && record.list_commits().all(|commit| commit.stage_id.is_none())
+        {
+            return false;
+        }
+        let state = self.0.read();
+        let (Some(leader), Some(tenant)) = (&state.leader, state.catalog.get_tenant(tenant_id))
+        else {
+            return false;
+        };
+        let restricted_time = leader.delivery.last_restricted_times.lock().get(&tenant_id).copied();
+        (restricted_time.is_some_and(|time| time.elapsed() < RATIONED_STAGING_DURATION)
+            || leader.delivery.is_tenant_rationed(tenant_id, tenant))
+            && !tenant.get_info().engine.get_policy().tolerates_io_errors
     }
 }
 
@@ -100,6 +127,11 @@ impl Delivery {
         }
         tracing::warn!(%node_id, ?status, "a storage node's disk status changed");
         let mut nodes = self.low_space_nodes.write();
+        if let Some((previous_status, _)) = nodes.get(&node_id) {
+            let (mut times, now) = (self.last_restricted_times.lock(), Instant::now());
+            times.retain(|_, time| now - *time < RATIONED_STAGING_DURATION);
+            times.extend(previous_status.tenant_restrictions.keys().map(|&id| (id, now)));
+        }
         let low_since = nodes.remove(&node_id).map_or_else(Instant::now, |(_, time)| time);
         nodes.extend(status.map(|status| (node_id, (status, low_since))));
     }

@@ -36,7 +36,7 @@ use pagefork_protocol::storage::SegmentRecord;
 use pagefork_protocol::storage::{DiskSpaceStatus, IngestLimits};
 use pagefork_replication::RequiredPeers;
 use pagefork_scheduler::Isolation;
-use pagefork_types::{NodeId, SegmentKey};
+use pagefork_types::{NodeId, SegmentKey, TenantId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::Notify, time};
@@ -57,6 +57,8 @@ pub(crate) struct Delivery {
     queues: RwLock<FxHashMap<NodeId, Arc<NodeQueue>>>,
     /// The storage nodes that last reported low disk space.
     low_space_nodes: RwLock<FxHashMap<NodeId, (DiskSpaceStatus, time::Instant)>>,
+    /// When a report that restricted the tenant was last replaced.
+    last_restricted_times: Mutex<FxHashMap<TenantId, time::Instant>>,
     /// The replicas whose divergence is confirmed. Its lock is taken last.
     fenced_replicas: RwLock<FxHashSet<(SegmentKey, NodeId)>>,
     /// Its lock is taken last.
