@@ -14,6 +14,8 @@ pub(crate) struct Commits {
     pub data: CommitQueue,
     /// Whether a commit record must reach the log before its token's last confirmation expires.
     pub is_urgent: watch::Sender<bool>,
+    /// Whether an attempt of the pending commit of the `Data` domain has failed with `StorageFull`.
+    pub is_data_refused: watch::Sender<bool>,
 }
 
 /// Commits are numbered from 1.
@@ -38,7 +40,12 @@ impl Default for CommitQueue {
 
 /// Identifies the commit that contains all of a domain's writes up to some instant.
 #[derive(Clone, Copy)]
-pub(crate) struct CommitTicket(pub Domain, pub u64);
+pub(crate) struct CommitTicket {
+    pub domain: Domain,
+    pub count: u64,
+    /// The wait only limits the dirty pages, and also ends with [`Commits::is_data_refused`].
+    pub is_throttle: bool,
+}
 
 impl Commits {
     pub fn get_queue(&self, domain: Domain) -> &CommitQueue {
@@ -66,6 +73,6 @@ impl Commits {
         if queue.requested_count.fetch_max(count, Relaxed) < count {
             queue.has_request.notify_one();
         }
-        CommitTicket(domain, count)
+        CommitTicket { domain, count, is_throttle: false }
     }
 }

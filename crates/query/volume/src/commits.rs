@@ -88,10 +88,21 @@ impl Branch {
         Ok(self.state.lock().head.get_lsn())
     }
 
-    pub async fn wait_for_commit(&self, CommitTicket(domain, count): CommitTicket) -> Result<()> {
+    pub async fn wait_for_commit(&self, ticket: CommitTicket) -> Result<()> {
+        let CommitTicket { domain, count, is_throttle } = ticket;
         let mut receiver = self.commits.get_queue(domain).committed_count.subscribe();
         let is_done = |result: &Result<u64>| !result.as_ref().is_ok_and(|&done| done < count);
-        receiver.wait_for(is_done).await.expect("the branch holds the sender").clone().map(drop)
+        // A scan that sets hint bits must end, or it would block the `DROP` that frees space.
+        let wait_for_refusal = async {
+            drop(self.commits.is_data_refused.subscribe().wait_for(|&is_refused| is_refused).await);
+        };
+        tokio::select! {
+            biased;
+            result = receiver.wait_for(is_done) => {
+                result.expect("the branch holds the sender").clone().map(drop)
+            }
+            () = wait_for_refusal, if is_throttle => Ok(()),
+        }
     }
 
     /// Starts the commits that a write makes due. Returns one that the write must wait for.
@@ -109,9 +120,11 @@ impl Branch {
             }
             Domain::Data => {
                 let urgency = state.policy.assess_urgency(&state.file_system);
+                let is_throttle = urgency == Urgency::Throttling;
                 (urgency != Urgency::NotDue)
                     .then(|| self.commits.request_commit(state, domain))
-                    .filter(|_| urgency == Urgency::Blocking)
+                    .filter(|_| urgency != Urgency::Due)
+                    .map(|ticket| CommitTicket { is_throttle, ..ticket })
             }
             Domain::Local => None,
         }
@@ -148,11 +161,13 @@ impl Branch {
                 self.state.lock().file_system.release_changes(domain);
             } else {
                 let commit = self.retry_or_fence(|| {
-                    delay_restaging(
-                        domain,
-                        changes.pages.get_size_bytes(),
-                        self.commit_changes(domain, &changes),
-                    )
+                    delay_restaging(domain, changes.pages.get_size_bytes(), async {
+                        let result = self.commit_changes(domain, &changes).await;
+                        if domain == Domain::Data {
+                            self.record_data_attempt(&result);
+                        }
+                        result
+                    })
                 });
                 let wal_commit_number = if domain == Domain::Wal { count } else { 0 };
                 self.run_while_authorized(wal_commit_number, commit).await?;
@@ -167,6 +182,12 @@ impl Branch {
             queue.committed_count.send_modify(|result| {
                 result.iter_mut().for_each(|committed_count| *committed_count = count);
             });
+        }
+    }
+
+    fn record_data_attempt(&self, result: &Result<()>) {
+        if result.as_ref().err().is_none_or(|error| error.code == ErrorCode::StorageFull) {
+            self.commits.is_data_refused.send_replace(result.is_err());
         }
     }
 

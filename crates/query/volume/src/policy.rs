@@ -34,6 +34,8 @@ pub(crate) enum Phase {
 pub(crate) enum Urgency {
     NotDue,
     Due,
+    /// The write waits until it is persisted, or until storage nodes have no space for a persist.
+    Throttling,
     /// The write must not return before it is persisted.
     Blocking,
 }
@@ -110,7 +112,7 @@ impl PersistPolicy {
         } else if self.phase != Phase::Persisting || self.is_recovering {
             Urgency::NotDue
         } else if dirty_bytes >= MAX_DIRTY_BYTES {
-            Urgency::Blocking
+            Urgency::Throttling
         } else if dirty_bytes >= PERSIST_DIRTY_BYTES
             || control.redo_position != self.frozen_control.redo_position
         {

@@ -11,26 +11,34 @@ use crate::branch::Branch;
 const MAX_EXCESS_WAL_BYTES: u64 = 64 << 20;
 
 impl Branch {
+    /// Writes are not throttled during a refused persist, so statements must not add pages then.
+    fn get_storage_state(&self) -> StorageState {
+        if *self.commits.is_data_refused.borrow() {
+            return StorageState::ReserveExhausted;
+        }
+        self.quota.get_storage_state()
+    }
+
     /// Returns the state by which the process accepts or refuses a writing statement.
     pub fn begin_backend_write(&self, pid: u32, is_freeing_space: bool) -> StorageState {
         let Some(backend) = self.backends.find_backend(pid) else {
             return StorageState::WithinQuota;
         };
         backend.is_freeing_space.store(is_freeing_space, Relaxed);
-        self.quota.get_storage_state()
+        self.get_storage_state()
     }
 
     /// Returns whether the process must not extend relations, which ends a statement that was accepted
     /// within the quota.
     pub fn is_growth_refused(&self, pid: u32) -> bool {
-        self.quota.get_storage_state() != StorageState::WithinQuota
+        self.get_storage_state() != StorageState::WithinQuota
             && (self.backends.find_backend(pid))
                 .is_some_and(|backend| !backend.is_freeing_space.load(Relaxed))
     }
 
     /// Bounds a statement that was accepted within the quota, and extends no relation.
     pub fn record_wal_write(&self, pid: u32, size_bytes: u64) {
-        if self.quota.get_storage_state() == StorageState::ReserveExhausted
+        if self.get_storage_state() == StorageState::ReserveExhausted
             && let Some(backend) = self.backends.find_backend(pid)
             && !backend.is_freeing_space.load(Relaxed)
             && backend.excess_wal_bytes.fetch_add(size_bytes, Relaxed) >= MAX_EXCESS_WAL_BYTES
