@@ -15,3 +15,4 @@ Processes on one machine share a kernel, have equal speed, and pay little for a 
 1. On about 20 one-core machines with one partition: do batches relieve the leader, do homes balance query machines of unequal speed, and which role limits the rate? The prototype reached 23 jobs/s a machine.
 2. On the same number: do a logarithmic load level, fewer load reports and a lower floor of admission stop the slowest query machine from collecting the jobs? Does a leader with four cores shorten the lookups?
 3. On 100 machines with the standard data set and five partitions: does a query machine keep the 28 jobs/s that it has among 20, so that 70 of them reach 2,000? Do skewed partitions and hot segments saturate a few machines first? Does a failure at half the peak give a wrong answer?
+4. The same again, because the generators' reports were lost and the trials had cold caches: which rate keeps the limits for the standard 180 s?

@@ -26,14 +26,14 @@ list_hosts() {
 }
 
 # Each line has the time, the machine's busy, stolen and total CPU ticks, the ticks of process $1,
-# and the bytes and packets that the machine has received and sent.
+# and the bytes and packets that each network interface has received and sent.
 sample_load() {
   while sleep "$SAMPLE_INTERVAL_SECONDS"; do
     awk -v time="$EPOCHREALTIME" '
       $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; stolen = $9; total = busy + stolen + $5 + $6 }
       FILENAME ~ /[0-9]/ { process = $14 + $15 }
-      FILENAME ~ /dev$/ && sub(/:/, " ") && $1 != "lo" && $3 > packets { packets = $3; network = $2 " " $3 " " $10 " " $11 }
-      END { printf "%s %.0f %.0f %.0f %.0f %s\n", time, busy, stolen, total, process, packets ? network : "0 0 0 0" }
+      FILENAME ~ /dev$/ && sub(/:/, " ") && $1 != "lo" { network = network " " $2 " " $3 " " $10 " " $11 }
+      END { printf "%s %.0f %.0f %.0f %.0f %s\n", time, busy, stolen, total, process, network }
     ' /proc/stat /proc/net/dev ${1:+"/proc/$1/stat"}
   done
 }

@@ -23,7 +23,9 @@ def compute_load(directory, start_time, end_time):
         return None
     seconds, busy, stolen, total, process, *network = (last - first for first, last in zip(samples[0], samples[-1]))
     shares = [100 * ticks / total for ticks in (busy, stolen, process)]
-    return shares + [count / seconds / unit for count, unit in zip(network, (1e6, 1, 1e6, 1))]
+    # The interface that received most. A sum would count a tunnel's packets twice.
+    counts = max((network[index : index + 4] for index in range(0, len(network), 4)), default=[0] * 4)
+    return shares + [count / seconds / unit for count, unit in zip(counts, (1e6, 1, 1e6, 1))]
 
 
 def print_period(period, machines_by_role):
