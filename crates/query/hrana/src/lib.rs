@@ -7,6 +7,7 @@
 //! - A statement that the client sent inside a transaction never runs outside it because of a
 //!   failure of this system.
 
+mod activity;
 mod baton;
 mod client_kind;
 mod connection_table;
@@ -30,6 +31,7 @@ mod websocket;
 
 use std::sync::Arc;
 
+pub use activity::{Activity, ListActivity, SessionPhase, SessionReport, TerminateSession};
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
 pub use limits::MAX_REQUEST_BYTES;
 use pagefork_auth::{Authenticator, TokenLease};
@@ -55,6 +57,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct HranaConfig {
     pub engine: SqliteEngine,
+    pub activity: Arc<Activity>,
     pub authenticator: Authenticator,
     pub cluster: Cluster,
     pub homes: Arc<Homes>,
@@ -71,6 +74,7 @@ pub struct HranaConfig {
 }
 
 struct Service {
+    activity: Arc<Activity>,
     engine: SqliteEngine,
     authenticator: Authenticator,
     cluster: Cluster,
@@ -128,6 +132,7 @@ impl HranaService {
 /// Tokio runtime.
 pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> HranaService {
     let HranaConfig {
+        activity,
         engine,
         authenticator,
         cluster,
@@ -140,6 +145,7 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         work_tracker,
     } = config;
     let service = Arc::new(Service {
+        activity,
         engine,
         authenticator,
         cluster,
