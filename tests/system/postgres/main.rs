@@ -5,6 +5,7 @@ mod autovacuum;
 mod backup;
 mod benchmarks;
 mod branches;
+mod bulk_writes;
 mod clients;
 mod collations;
 mod commands;
@@ -106,6 +107,7 @@ fn main() -> ExitCode {
         branches::stop_idle_instances: [15],
         branches::bound_instances_and_connections: [15],
         branches::explain_missing_installation: [15],
+        bulk_writes::keep_pages_that_are_written_after_a_checkpoint: [15, 18],
         clients::run_stock_tools: [15, 18],
         clients::run_psycopg: [15, 18],
         clients::run_neon_driver: [15],
@@ -150,6 +152,7 @@ fn main() -> ExitCode {
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fork_without_the_paused_owner: [15],
         failover::fence_paused_owner: [15, 18],
+        failover::keep_sessions_while_the_tenant_moves: [15, 18],
         failover::release_locks_of_killed_forwarder: [15],
         failover::recover_record_above_half_of_the_memory_limit: [15, 18],
         import_properties::keep_locale_and_settings: [15, 18],

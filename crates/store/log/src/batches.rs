@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_protocol::batch::{Append, BatchResponse, PartitionBatch};
-use pagefork_types::{Result, ensure};
+use pagefork_types::Result;
 use tokio::time::Instant;
 
 use crate::{
@@ -22,17 +22,14 @@ pub(crate) async fn answer_batch(
     let PartitionBatch { partition_id, sender_id, appends, reads } = batch;
     let read_count =
         reads.as_ref().map_or(0, |reads| reads.lookups.len() + reads.claims.len().min(1));
-    let partition = node.find_partition_for_batch(partition_id, read_count)?;
-    partition.group.check_leadership()?;
-    // An entry of another partition would not confirm this one's leader.
-    for append in &appends {
-        let tenant_id = append.get_record().tenant_id;
-        ensure!(
-            tenant_id.get_partition_id() == partition_id,
-            InvalidArgument,
-            "tenant_id={tenant_id} is not in partition_id={partition_id}"
-        );
-    }
+    let partition = node.find_partition_for_batch(partition_id, read_count + appends.len())?;
+    partition.check_is_serving()?;
+    let reader_ids = reads.iter().flat_map(|reads| {
+        let owner_ids = reads.claims.iter().map(|claim| claim.tenant_id);
+        reads.lookups.iter().map(|lookup| lookup.tenant_id).chain(owner_ids)
+    });
+    let writer_ids = appends.iter().map(|append| append.get_record().tenant_id);
+    partition.tenant_loads.count_requests(reader_ids.chain(writer_ids));
     let interval =
         node.batch_pacing.record_batch(partition_id, sender_id, appends.len(), Instant::now());
     if interval.is_some() && !appends.is_empty() {
@@ -41,8 +38,8 @@ pub(crate) async fn answer_batch(
     let mode = AdmissionMode::Immediate;
     let appends = join_all(appends.into_iter().map(|append| async {
         match append {
-            Append::Record(request) => admit_and_append(&node, request, mode).await,
-            Append::WithLock(request) => lock_and_append(&node, request, mode).await,
+            Append::Record(request) => admit_and_append(&node, &partition, request, mode).await,
+            Append::WithLock(request) => lock_and_append(&node, &partition, request, mode).await,
         }
     }))
     .await;

@@ -97,7 +97,7 @@ impl Scenario {
             controller_count: 3,
             log_node_count,
             log_replica_count,
-            partition_count: Some(random.random_range(1..=2)),
+            partition_count: Some(choose_value(&[1, 2, 2, 3], random)),
             has_operator: random.random_bool(0.4),
             storage_node_count: random.random_range(3..=5),
             client_count: random.random_range(2..=3),

@@ -131,7 +131,7 @@ fn check_repair(log_memory_bytes: u64, pages_per_commit: u32) {
             BranchAddress { tenant_id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
         write_pages(&client, &branch, PAGE_COUNT).await;
 
-        let partition_id = tenant_id.get_partition_id();
+        let partition_id = tenant_id.get_initial_partition_id();
         let write_and_count_degraded = async |duration_seconds| {
             for _ in 0..duration_seconds / 5 {
                 write_pages(&client, &branch, pages_per_commit).await;

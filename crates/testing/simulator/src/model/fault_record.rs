@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pagefork_types::{Error, ErrorCode, PartitionId, Timestamp};
+use pagefork_types::{Error, ErrorCode, PartitionId, TenantId, Timestamp};
 use parking_lot::Mutex;
 
 use super::Interval;
@@ -26,8 +26,10 @@ pub struct FaultRecord {
     full_disk_intervals: Mutex<Vec<Interval>>,
     /// The faults that can separate a client from a log that is up: its pauses, and those of the network.
     client_fault_intervals: Mutex<Vec<Interval>>,
-    /// Each partition's acknowledged records, in the order of their responses.
-    acknowledged_records: Mutex<BTreeMap<PartitionId, Vec<(ClientHostId, Interval)>>>,
+    /// In the order of their responses.
+    acknowledged_records: Mutex<Vec<(TenantId, ClientHostId, Interval)>>,
+    /// Each tenant's moves, oldest first, with the partition that held it afterwards.
+    moves: Mutex<BTreeMap<TenantId, Vec<(Interval, PartitionId)>>>,
 }
 
 fn has_overlap(intervals: &Mutex<Vec<Interval>>, interval: Interval) -> bool {
@@ -58,11 +60,38 @@ impl FaultRecord {
 
     pub fn add_acknowledged_record(
         &self,
-        partition_id: PartitionId,
+        tenant_id: TenantId,
         host_id: ClientHostId,
         interval: Interval,
     ) {
-        self.acknowledged_records.lock().entry(partition_id).or_default().push((host_id, interval));
+        self.acknowledged_records.lock().push((tenant_id, host_id, interval));
+    }
+
+    /// The moves of one tenant must not overlap.
+    pub fn add_move(&self, tenant_id: TenantId, interval: Interval, partition_id: PartitionId) {
+        self.moves.lock().entry(tenant_id).or_default().push((interval, partition_id));
+    }
+
+    /// Returns `None` if a move of the tenant overlaps `interval`.
+    pub fn find_partition(&self, tenant_id: TenantId, interval: Interval) -> Option<PartitionId> {
+        let moves = self.moves.lock();
+        match moves.get(&tenant_id).into_iter().flatten().rfind(|(it, _)| it.start < interval.end) {
+            Some(&(last_move, partition_id)) => {
+                (!last_move.overlaps(interval)).then_some(partition_id)
+            }
+            None => Some(tenant_id.get_initial_partition_id()),
+        }
+    }
+
+    /// Returns the acknowledged records of the tenant, and of others that certainly shared its partition.
+    fn list_partition_records(&self, tenant_id: TenantId) -> Vec<(ClientHostId, Interval)> {
+        let is_in_partition = |&&(other_id, _, interval): &&_| {
+            other_id == tenant_id
+                || (self.find_partition(tenant_id, interval))
+                    .is_some_and(|id| self.find_partition(other_id, interval) == Some(id))
+        };
+        let records = self.acknowledged_records.lock();
+        records.iter().filter(is_in_partition).map(|&(_, host_id, it)| (host_id, it)).collect()
     }
 
     /// Returns whether the injected faults explain `error`.
@@ -78,15 +107,14 @@ impl FaultRecord {
 
     /// Returns a time by which the partition has applied a deadline at `deadline`. That takes a log
     /// entry, so an outage delays it, but only until the next acknowledged record.
-    pub fn get_max_apply_time(&self, partition_id: PartitionId, deadline: Timestamp) -> Timestamp {
+    pub fn get_max_apply_time(&self, tenant_id: TenantId, deadline: Timestamp) -> Timestamp {
         let timer = Interval { start: deadline, end: deadline + MAX_TIMER_DELAY };
         let outage = self.get_outage_interval();
         let outage = Interval { end: outage.end + MAX_ELECTION_DURATION, ..outage };
         if !outage.overlaps(timer) {
             return timer.end;
         }
-        let partitions = self.acknowledged_records.lock();
-        let records = partitions.get(&partition_id).map_or(&[][..], Vec::as_slice);
+        let records = self.list_partition_records(tenant_id);
         let later_records = &records[records.partition_point(|(_, it)| it.end < deadline)..];
         let next_record = later_records.iter().find(|(_, record)| record.start > deadline);
         next_record.map_or(outage.end, |(_, record)| record.end.min(outage.end)).max(timer.end)
@@ -96,7 +124,7 @@ impl FaultRecord {
     /// starts its `grace_period` again.
     pub fn compute_postponed_deadline(
         &self,
-        partition_id: PartitionId,
+        tenant_id: TenantId,
         deadline: Timestamp,
         grace_period: Duration,
     ) -> Timestamp {
@@ -105,7 +133,7 @@ impl FaultRecord {
             return deadline;
         }
         let outage = Interval { end: outage.end + MAX_ELECTION_DURATION, ..outage };
-        let gaps = self.list_service_gaps(partition_id, None, outage, MAX_TIMER_DELAY);
+        let gaps = self.list_service_gaps(tenant_id, None, outage, MAX_TIMER_DELAY);
         gaps.into_iter().fold(deadline, |deadline, gap| {
             if gap.start <= deadline { deadline.max(gap.end + grace_period) } else { deadline }
         })
@@ -115,24 +143,24 @@ impl FaultRecord {
     /// the partition acknowledged no record of the host.
     pub fn may_host_be_disconnected(
         &self,
-        (partition_id, host_id): (PartitionId, ClientHostId),
+        (tenant_id, host_id): (TenantId, ClientHostId),
         interval: Interval,
         min_duration: Duration,
     ) -> bool {
-        let gaps = self.list_service_gaps(partition_id, Some(host_id), interval, min_duration);
+        let gaps = self.list_service_gaps(tenant_id, Some(host_id), interval, min_duration);
         gaps.into_iter().any(|gap| has_overlap(&self.client_fault_intervals, gap))
     }
 
     /// Returns the parts of `interval` without an acknowledged record of `host_id`, or else of any host.
     fn list_service_gaps(
         &self,
-        partition_id: PartitionId,
+        tenant_id: TenantId,
         host_id: Option<ClientHostId>,
         interval: Interval,
         min_duration: Duration,
     ) -> Vec<Interval> {
-        let partitions = self.acknowledged_records.lock();
-        let records = (partitions.get(&partition_id).into_iter().flatten())
+        let records = self.list_partition_records(tenant_id);
+        let records = (records.iter())
             .filter(|(id, record)| host_id.is_none_or(|it| it == *id) && record.end < interval.end)
             .map(|&(_, record)| record);
         let mut start = interval.start;

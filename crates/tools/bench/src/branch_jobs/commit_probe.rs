@@ -33,7 +33,7 @@ impl CommitProbes {
             let id = client.create_tenant(&CreateTenantRequest::new(&name)).await?.tenant.id;
             let sql = "CREATE TABLE counter AS SELECT 0 AS value";
             client.execute_sql(&name, MAIN_BRANCH, sql).await?;
-            tenant_names.insert(TenantId(id).get_partition_id(), name);
+            tenant_names.insert(TenantId(id).get_initial_partition_id(), name);
         }
         ensure!(tenant_names.len() == partition_count, "two probes share a log partition");
         Ok(Self { client, tenant_names: tenant_names.into_values().collect() })

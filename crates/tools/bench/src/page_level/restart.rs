@@ -152,7 +152,7 @@ impl LoadedCluster {
         let (tenant_count, mut newest_branches) = (self.tenants.len() as u64, BTreeMap::new());
         for index in self.branch_count..self.branch_count + tenant_count {
             let (tenant, branch) = self.get_branch(index);
-            newest_branches.insert(tenant.id.get_partition_id(), (tenant, branch));
+            newest_branches.insert(tenant.id.get_initial_partition_id(), (tenant, branch));
         }
         let nodes = &self.cluster.temporary.nodes;
         let node_ids: Vec<_> = nodes.get_description().nodes.iter().map(|node| node.id).collect();
