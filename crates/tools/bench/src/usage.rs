@@ -120,6 +120,12 @@ impl PageReadHistogram {
         Ok(histogram)
     }
 
+    pub fn add_histogram(&mut self, other: Self) {
+        for (bound, count) in other.0 {
+            *self.0.entry(bound).or_default() += count;
+        }
+    }
+
     pub fn subtract_histogram(&self, earlier: &Self) -> Self {
         let subtract_bucket = |(&bound, count): (&u64, &u64)| {
             (bound, count.saturating_sub(earlier.0.get(&bound).copied().unwrap_or(0)))
@@ -151,9 +157,7 @@ impl PageReadTotals {
         let Some(previous) = self.last_samples.insert(node_index, sample.clone()) else { return };
         let has_restarted = sample.get_count() < previous.get_count();
         let added_reads = if has_restarted { sample } else { sample.subtract_histogram(&previous) };
-        for (bound, count) in added_reads.0 {
-            *self.total.0.entry(bound).or_default() += count;
-        }
+        self.total.add_histogram(added_reads);
     }
 
     pub fn get_total(&self) -> PageReadHistogram {

@@ -64,9 +64,10 @@ impl WindowSamples {
 
 /// Converts consecutive windows.
 pub fn restore_windows(period: Vec<WindowSamples>) -> Vec<Window> {
-    let mut end = Instant::now();
+    let (mut end, mut usage) = (Instant::now(), UsageSample::default());
     let restore_window = |mut samples: WindowSamples| {
-        let start = end;
+        let (start, usage_at_start) = (end, usage.clone());
+        usage.page_reads.add_histogram(samples.page_reads);
         end += samples.phase.duration;
         samples.statistics.last_active_end = Some(start + samples.busy_duration);
         Window {
@@ -74,12 +75,35 @@ pub fn restore_windows(period: Vec<WindowSamples>) -> Vec<Window> {
             start,
             start_time: samples.start_time,
             statistics: Arc::new(samples.statistics.into()),
-            usage_at_start: UsageSample::default(),
-            usage_at_end: UsageSample { page_reads: samples.page_reads, ..UsageSample::default() },
+            usage_at_start,
+            usage_at_end: usage.clone(),
             generator_cpu_seconds: samples.generator_cpu_seconds,
             machine_cpu_seconds: samples.machine_cpu_seconds,
             live_job_count: samples.live_job_count,
         }
     };
     period.into_iter().map(restore_window).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accumulate_the_page_reads_of_consecutive_windows() {
+        let create_samples = |read_count| WindowSamples {
+            phase: Phase { rate: 1.0, duration: Duration::from_secs(1) },
+            start_time: SystemTime::UNIX_EPOCH,
+            busy_duration: Duration::ZERO,
+            statistics: Statistics::default(),
+            page_reads: serde_json::from_str(&format!(r#"{{"1000":{read_count}}}"#)).unwrap(),
+            generator_cpu_seconds: 0.0,
+            machine_cpu_seconds: 0.0,
+            live_job_count: 0,
+        };
+        let windows = restore_windows([3, 4].map(create_samples).into());
+        let get_counts =
+            |it: Window| [it.usage_at_start, it.usage_at_end].map(|it| it.page_reads.get_count());
+        assert_eq!(Vec::from_iter(windows.into_iter().map(get_counts)), [[0, 3], [3, 7]]);
+    }
 }
