@@ -32,7 +32,7 @@ The caches were still warming, which favors fewer nodes for each tenant. No job 
 
 With two query nodes at 150 jobs/s, one run on a busy machine had 23.0 storage reads a job instead of 26.5, and no gain in CPU.
 In one run of `bench failover` at 100 jobs/s, the last fork named a killed home after 86 ms and a paused one after 202 ms. Two jobs and one job failed.
-Unequal machines and overload were not measured.
+[Later runs](../measurements/scale-out.md) cover unequal machines and overload, and changed the load level and the interval of reports.
 
 ### Behind a load balancer
 
