@@ -218,7 +218,7 @@ pub async fn confirm_tokens_after_a_pause_of_the_owner(major_version: u8) -> Tes
     run_query(&observer, "CREATE TABLE items (id integer)").await;
     let (url, token) =
         (fixture.format_url(0, "main"), fixture.create_token(TokenAccess::Write, None).await);
-    let (session, _) = open_session(&url, &token.token).await;
+    let (session, connection) = open_session(&url, &token.token).await;
     let (_idle_session, idle_connection) = open_session(&url, &token.token).await;
 
     fixture.cluster.pause_node(fixture.get_node_id(0)).unwrap();
@@ -229,7 +229,12 @@ pub async fn confirm_tokens_after_a_pause_of_the_owner(major_version: u8) -> Tes
         admin.get_tenant(TENANT).await.unwrap();
         fixture.cluster.resume_node(fixture.get_node_id(0)).unwrap();
     });
-    assert_contains(&describe_error(result), "28P01");
+    // If the client's task is delayed, it reads the error before it has sent the statement, and returns it instead.
+    let error_text = match result {
+        Err(error) if error.is_closed() => describe_error(connection.await.unwrap()),
+        result => describe_error(result),
+    };
+    assert_contains(&error_text, "28P01");
     assert_contains(&describe_error(idle_connection.await.unwrap()), "28P01");
     wait_for_row_count(&observer, "pg_stat_activity WHERE usename = 'postgres'", 1).await;
     assert_eq!(run_query(&observer, "SELECT count(*) FROM items").await, "0");
