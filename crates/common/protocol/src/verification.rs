@@ -2,20 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use pagefork_types::{Lsn, NodeId, PartitionId, SegmentKey};
+use pagefork_types::{Lsn, NodeId, PartitionId, SegmentKey, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::{define_request, retention::TimelineLink};
 
 /// A linearizable read of a partition's segments from `start` on, in key order. It includes those of
-/// restorable tenants.
+/// restorable tenants. Fails with `TenantMoved` if another partition answers for the tenant of `start`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSegments {
     pub partition_id: PartitionId,
     pub start: SegmentKey,
     pub limit: u16,
 }
-define_request!(231, ListSegments => Vec<SegmentPlacement>);
+define_request!(231, ListSegments => SegmentListing);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentListing {
+    /// The cluster's first `limit` segments between `start` and `end_tenant_id`.
+    pub segments: Vec<SegmentPlacement>,
+    /// Exclusive. Another partition may answer for this tenant.
+    pub end_tenant_id: TenantId,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SegmentPlacement {

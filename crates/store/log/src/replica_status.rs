@@ -8,7 +8,7 @@ use pagefork_membership::{Cluster, NodeContext};
 use pagefork_protocol::{
     cluster::{GetPartitionStatus, NodeState},
     storage::{GetSegmentStatus, SegmentStatus},
-    verification::{CountSegments, ListSegments, SegmentCounts, SegmentPlacement},
+    verification::{CountSegments, ListSegments, SegmentCounts, SegmentListing, SegmentPlacement},
 };
 use pagefork_rpc::Router;
 use pagefork_types::{NodeId, Result, SegmentKey};
@@ -34,7 +34,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     });
 }
 
-async fn list_segments(node: Arc<LogNode>, request: ListSegments) -> Result<Vec<SegmentPlacement>> {
+async fn list_segments(node: Arc<LogNode>, request: ListSegments) -> Result<SegmentListing> {
     let partition = node.confirm_partition(request.partition_id).await?;
     let catalog = partition.machine.0.read().catalog.clone();
     let describe_segment = |(key, segment): (SegmentKey, &Segment)| SegmentPlacement {
@@ -42,8 +42,11 @@ async fn list_segments(node: Arc<LogNode>, request: ListSegments) -> Result<Vec<
         last_write_lsn: segment.last_write_lsn,
         replicas: segment.list_serving_replicas().to_vec(),
     };
-    let segments = catalog.list_segments_from(request.start).take(request.limit.into());
-    Ok(segments.map(describe_segment).collect())
+    let end_tenant_id = catalog.find_residence_end(partition.id, request.start.tenant_id)?;
+    let segments = (catalog.list_segments_from(request.start))
+        .take_while(|(key, _)| key.tenant_id < end_tenant_id)
+        .take(request.limit.into());
+    Ok(SegmentListing { segments: segments.map(describe_segment).collect(), end_tenant_id })
 }
 
 async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<SegmentCounts> {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use pagefork_sdk::{CreateBranchRequest, MoveTenantRequest, TokenAccess};
+use pagefork_sdk::{CreateBranchRequest, MoveTenantRequest, TokenAccess, Verification};
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 
 use crate::rest_api::fixture::*;
@@ -47,6 +47,11 @@ async fn fail_no_transaction_or_branch_job() {
             fixture.owners[1].delete_branch(TENANT, &name, true).await.unwrap();
         }
     };
+    let run_verifications = async {
+        while !is_done.get() {
+            assert_eq!(fixture.admins[1].verify_cluster(|_| ()).await.unwrap().segment_count, 1);
+        }
+    };
     let move_repeatedly = async {
         let mut partition_id = fixture.admins[0].get_tenant(TENANT).await.unwrap().partition_id;
         for _ in 0..MOVE_COUNT {
@@ -58,7 +63,12 @@ async fn fail_no_transaction_or_branch_job() {
         }
         is_done.set(true);
     };
-    tokio::join!(join_all((0..4).map(run_transactions)), run_jobs, move_repeatedly);
+    tokio::join!(
+        join_all((0..4).map(run_transactions)),
+        run_jobs,
+        run_verifications,
+        move_repeatedly
+    );
 
     fixture.restart_caching_nodes().await;
     let mut stored_items = fixture.list_items("main").await;
@@ -66,6 +76,37 @@ async fn fail_no_transaction_or_branch_job() {
     assert_eq!(stored_items, Vec::from_iter(items.take()));
     let verification = fixture.admins[0].verify_cluster(|_| ()).await.unwrap();
     assert_eq!((verification.segment_count, verification.problems.len()), (1, 0));
+}
+
+#[tokio::test]
+async fn verify_a_tenant_once_if_it_moves_between_responses() {
+    let fixture = Fixture::start().await;
+    fixture.insert_item("main", "first").await;
+    let initial_id = fixture.admins[0].get_tenant(TENANT).await.unwrap().partition_id;
+    let other_id = move_tenant(&fixture, None).await;
+    for move_index in 0..3 {
+        for target_id in [initial_id, other_id] {
+            let (mut total, mut pending_target_id) = (Verification::default(), Some(target_id));
+            for response_index in 0.. {
+                let cursor = total.next_cursor.take().unwrap_or_default();
+                let path = format!("/v1/cluster/verify?cursor={cursor}");
+                let (_, body) = send_request(&fixture.admins[1], "GET", &path, "").await;
+                total.append_page(serde_json::from_value(body).unwrap());
+                let is_complete = total.next_cursor.is_none();
+                if pending_target_id.is_some() && (response_index == move_index || is_complete) {
+                    move_tenant(&fixture, pending_target_id.take()).await;
+                }
+                if is_complete {
+                    break;
+                }
+            }
+            assert_eq!(
+                (total.segment_count, total.problems.len()),
+                (1, 0),
+                "move_index={move_index} target_id={target_id}"
+            );
+        }
+    }
 }
 
 #[tokio::test]

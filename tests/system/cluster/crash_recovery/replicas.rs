@@ -90,7 +90,7 @@ async fn falsify_next_commit(cluster: &TestCluster, node_id: u32) {
     let record = SegmentRecord {
         segment,
         layout: pagefork_controller::ControllerConfig::default().tenant_layout,
-        previous_lsn: peers.query_partition(partition_id, &request).await.unwrap()[0]
+        previous_lsn: peers.query_partition(partition_id, &request).await.unwrap().segments[0]
             .last_write_lsn,
         lsn: Lsn(snapshot.lsn.0 + 1),
         change: SegmentChange::Commit {

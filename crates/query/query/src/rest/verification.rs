@@ -2,6 +2,8 @@
 //!
 //! The positions come from one retention snapshot, so they are the same on every replica: each live or
 //! restorable timeline's head, fork point and oldest retained position, and every lease.
+//!
+//! The cursor is a segment key and names no partition, so a tenant that moves is verified exactly once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,12 +19,12 @@ use pagefork_protocol::{
     retention::{GetRetention, Retention, RetentionSnapshot, SnapshotBuilder},
     verification::{
         ComputeDigests, DigestRange, ListSegments, MAX_RANGES_PER_DIGEST_REQUEST, ReplicaDigests,
-        ScrubSegment, SegmentPlacement,
+        ScrubSegment, SegmentListing, SegmentPlacement,
     },
 };
 use pagefork_types::{
-    ErrorCode, Lsn, NodeId, PartitionId, Result, SegmentIndex, SegmentKey, TenantId, TimelineId,
-    ensure, error,
+    Error, ErrorCode, Lsn, NodeId, Result, SegmentIndex, SegmentKey, TenantId, TimelineId, ensure,
+    error,
 };
 use tokio::{sync::OnceCell, time::Instant};
 
@@ -49,11 +51,11 @@ pub(super) async fn verify_cluster(
     let cluster = &context.state.cluster;
     let start = match query.cursor.as_deref().filter(|cursor| !cursor.is_empty()) {
         Some(cursor) => Some(parse_cursor(cluster, cursor)?),
-        None => find_partition_after(cluster, None),
+        None => find_start_key(cluster, TenantId(0)),
     };
-    let Some((partition_id, start)) = start else { return Ok(Json(Verification::default())) };
-    let segments =
-        list_segments(cluster, partition_id, start, MAX_SEGMENTS_PER_RESPONSE + 1).await?;
+    let Some(start) = start else { return Ok(Json(Verification::default())) };
+    let SegmentListing { segments, end_tenant_id } =
+        list_segments(cluster, start, MAX_SEGMENTS_PER_RESPONSE + 1).await?;
     let keys: Vec<_> = segments.iter().map(|segment| segment.key).collect();
 
     let ranges = BTreeMap::from_iter(keys.iter().map(|key| (key.tenant_id, SharedRanges::new())));
@@ -61,88 +63,83 @@ pub(super) async fn verify_cluster(
     let mut results = stream::iter(keys.clone())
         .take(MAX_SEGMENTS_PER_RESPONSE.into())
         .take_while(|_| std::future::ready(Instant::now() < deadline))
-        .map(|key| verify_segment(cluster, partition_id, key, &ranges[&key.tenant_id]))
+        .map(|key| verify_segment(cluster, key, &ranges[&key.tenant_id]))
         .buffered(MAX_CONCURRENT_SEGMENTS);
     let (mut total, mut next_index) = (Verification::default(), 0);
     while let Some(result) = results.next().await {
         total.append_page(result?);
         next_index += 1;
     }
-    let next_start = (keys.get(next_index).map(|&key| (partition_id, key)))
-        .or_else(|| find_partition_after(cluster, Some(partition_id)));
-    total.next_cursor = next_start.map(|(id, key)| format!("{id}-{}-{}", key.tenant_id, key.index));
+    let next_start =
+        keys.get(next_index).copied().or_else(|| find_start_key(cluster, end_tenant_id));
+    total.next_cursor = next_start.map(|key| format!("{}-{}", key.tenant_id, key.index));
     Ok(Json(total))
 }
 
-fn parse_cursor(cluster: &Cluster, cursor: &str) -> Result<(PartitionId, SegmentKey)> {
-    let parse_key = |(partition_id, key): (&str, &str)| {
-        let partition_id =
-            cluster.get_map().get_partition(PartitionId(partition_id.parse().ok()?))?.id;
-        let (tenant_id, index) = key.split_once('-')?;
+fn parse_cursor(cluster: &Cluster, cursor: &str) -> Result<SegmentKey> {
+    let parse_key = |(tenant_id, index): (&str, &str)| {
         let (tenant_id, index) =
             (TenantId(tenant_id.parse().ok()?), SegmentIndex(index.parse().ok()?));
-        Some((partition_id, SegmentKey { tenant_id, index }))
+        cluster.get_map().get_partition(tenant_id.get_initial_partition_id())?;
+        Some(SegmentKey { tenant_id, index })
     };
     (cursor.split_once('-').and_then(parse_key))
         .ok_or_else(|| error!(InvalidArgument, "cursor must be a response's next_cursor"))
 }
 
-/// Returns the lowest key of the next partition.
-fn find_partition_after(
-    cluster: &Cluster,
-    partition_id: Option<PartitionId>,
-) -> Option<(PartitionId, SegmentKey)> {
-    let map = cluster.get_map();
-    let partition = map.partitions.iter().find(|partition| Some(partition.id) > partition_id)?;
-    Some((partition.id, SegmentKey { tenant_id: TenantId(0), index: SegmentIndex(0) }))
+/// Returns the lowest key from `min_tenant_id` on whose initial partition exists.
+fn find_start_key(cluster: &Cluster, min_tenant_id: TenantId) -> Option<SegmentKey> {
+    let (map, min_partition_id) = (cluster.get_map(), min_tenant_id.get_initial_partition_id());
+    let partition = map.partitions.iter().find(|partition| partition.id >= min_partition_id)?;
+    let tenant_id = min_tenant_id.max(TenantId::new(partition.id, 0));
+    Some(SegmentKey { tenant_id, index: SegmentIndex(0) })
 }
 
-async fn list_segments(
-    cluster: &Cluster,
-    partition_id: PartitionId,
-    start: SegmentKey,
-    limit: u16,
-) -> Result<Vec<SegmentPlacement>> {
-    let request = ListSegments { partition_id, start, limit };
-    cluster.query_partition(partition_id, &request).await
+async fn list_segments(cluster: &Cluster, start: SegmentKey, limit: u16) -> Result<SegmentListing> {
+    let send_request = |partition_id| async move {
+        cluster.query_partition(partition_id, &ListSegments { partition_id, start, limit }).await
+    };
+    cluster.route_to_tenant(start.tenant_id, send_request).await
 }
 
-/// Returns `None` if the partition does not have the tenant.
+/// Returns `None` if the tenant does not exist.
 async fn fetch_digest_ranges(
     cluster: &Cluster,
-    partition_id: PartitionId,
     tenant_id: TenantId,
 ) -> Result<Option<Vec<DigestRange>>> {
-    let mut builder = SnapshotBuilder::default();
-    loop {
-        let request =
-            GetRetention { partition_id, tenants: vec![(tenant_id, builder.get_cursor())] };
-        let (mut responses, _) = cluster.query_partition(partition_id, &request).await?;
-        let Some(Retention::Changed(update)) = responses.pop() else { return Ok(None) };
-        if let Some(snapshot) = builder.apply_update(update)? {
-            return Ok(Some(list_digest_ranges(&snapshot)));
+    let fetch_ranges = |partition_id| async move {
+        let mut builder = SnapshotBuilder::default();
+        loop {
+            let request =
+                GetRetention { partition_id, tenants: vec![(tenant_id, builder.get_cursor())] };
+            let update = match cluster.query_partition(partition_id, &request).await?.0.pop() {
+                Some(Retention::Changed(update)) => update,
+                Some(Retention::TenantMoved(location)) => {
+                    let code = ErrorCode::TenantMoved { tenant_id, location };
+                    return Err(Error::new(code, format!("tenant_id={tenant_id} has moved")));
+                }
+                _ => return Ok(None),
+            };
+            if let Some(snapshot) = builder.apply_update(update)? {
+                return Ok(Some(list_digest_ranges(&snapshot)));
+            }
         }
-    }
+    };
+    cluster.route_to_tenant(tenant_id, fetch_ranges).await
 }
 
-/// Returns an empty result if the tenant has been purged or moved meanwhile.
+/// Returns an empty result if the tenant has been purged meanwhile.
 async fn verify_segment(
     cluster: &Cluster,
-    partition_id: PartitionId,
     key: SegmentKey,
     shared_ranges: &SharedRanges,
 ) -> Result<Verification> {
     let find_placement = async || {
-        Ok::<_, pagefork_types::Error>(
-            list_segments(cluster, partition_id, key, 1)
-                .await?
-                .pop()
-                .filter(|segment| segment.key == key),
-        )
+        let mut segments = list_segments(cluster, key, 1).await?.segments;
+        Ok::<_, Error>(segments.pop().filter(|segment| segment.key == key))
     };
-    let ranges = shared_ranges
-        .get_or_try_init(|| fetch_digest_ranges(cluster, partition_id, key.tenant_id))
-        .await?;
+    let ranges =
+        shared_ranges.get_or_try_init(|| fetch_digest_ranges(cluster, key.tenant_id)).await?;
     // The placement is read second, so that its `last_write_lsn` covers the snapshot's positions.
     let (Some(ranges), Some(placement)) = (ranges, find_placement().await?) else {
         return Ok(Verification::default());

@@ -38,6 +38,16 @@ impl Catalog {
         })
     }
 
+    /// Returns the first tenant ID after `start_id` for which another partition than `own_id` may answer.
+    pub fn find_residence_end(&self, own_id: PartitionId, start_id: TenantId) -> Result<TenantId> {
+        self.check_residence(start_id)?;
+        if start_id.get_initial_partition_id() != own_id {
+            return Ok(TenantId(start_id.0.saturating_add(1)));
+        }
+        let end_id = TenantId::new(PartitionId(own_id.0 + 1), 0);
+        Ok(self.moves.departures.range(start_id..end_id).next().map_or(end_id, |(&id, _)| id))
+    }
+
     pub fn is_frozen(&self, tenant_id: TenantId) -> bool {
         self.moves.outgoing.contains_key(&tenant_id)
     }
