@@ -62,3 +62,8 @@ A review found that the first version erased a tenant when both partitions were 
 because the controller named the target, which had nothing. A location is no evidence of a copy, so the source now asks the target's log (`ReclaimTenant`).
 The test for that then lost a tenant whose target was recovered from a follower that lagged by a few milliseconds. The target now waits up to 200 ms
 for all replicas, while it decodes the copy. Keeping the copy at the source would close the case of a replica that is down too, but a later purge could not erase it there.
+
+A second review recovered the two partitions 8 s apart, from disks between `Commit` and `Activate`, after the tenant had moved back. That erased the tenant
+at 3 of 28 copy times, in either order. The source replaced its tombstone with the controller's later location, and then answered `Cancelled` to the target,
+which had the only copy. The source now waits until the tombstone's partition has no undecided move from it. Its recovery therefore needs that partition
+whenever one of its former tenants has moved again.

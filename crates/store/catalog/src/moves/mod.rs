@@ -74,6 +74,10 @@ impl Catalog {
         entries.map(|(&tenant_id, &location)| (tenant_id, location))
     }
 
+    pub fn get_tombstone(&self, tenant_id: TenantId) -> Option<TenantLocation> {
+        self.moves.departures.get(&tenant_id).copied()
+    }
+
     /// Returns the last location of the tenant that this catalog knows.
     pub fn get_location(&self, tenant_id: TenantId) -> TenantLocation {
         let location =

@@ -4,8 +4,9 @@
 //! - After a forced recovery, the partition serves and delivers nothing until it has dropped each tenant that has
 //!   moved away. The records of its stale copy would replace that tenant's newer pages on storage nodes.
 //! - It drops a tenant only once another partition has stated that it holds or has purged that tenant.
+//! - It replaces a tombstone only once the target of that move has applied the decision.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
 use pagefork_catalog::MoveStep;
@@ -49,8 +50,16 @@ async fn try_correct_locations(partition: &Partition, cluster: &Cluster) -> Resu
     }
     locations.sort_by(|left, right| right.cmp(left));
     locations.dedup_by_key(|&mut (tenant_id, _)| tenant_id);
+    let mut resolved_target_ids = BTreeSet::new();
     for (tenant_id, location) in &mut locations {
         let (tenant_id, holder_id) = (*tenant_id, partition.id);
+        // Without the tombstone, the decision would be `Cancelled`, and a recovered target would discard the only copy.
+        if let Some(TenantLocation { partition_id, .. }) = catalog.get_tombstone(tenant_id) {
+            let request = ListTenantLocations { partition_id, source_id: holder_id };
+            if resolved_target_ids.insert(partition_id) {
+                query_peer(cluster, partition_id, &request).await?;
+            }
+        }
         while catalog.get_tenant(tenant_id).is_some() && location.partition_id != holder_id {
             let request = ReclaimTenant { tenant_id, location: *location, holder_id };
             *location = query_peer(cluster, location.partition_id, &request).await?;

@@ -121,10 +121,23 @@ fn start_a_new_history_in_a_recovered_target() {
 
 #[test]
 fn keep_the_tenant_if_both_partitions_are_recovered() {
-    [1, 2].into_iter().for_each(recover_both_partitions);
+    for follower_index in [1, 2] {
+        recover_both_partitions(follower_index, [Duration::ZERO; 2]);
+    }
 }
 
-fn recover_both_partitions(follower_index: usize) {
+#[test]
+fn keep_the_tenant_if_the_source_is_recovered_before_the_target() {
+    recover_both_partitions(1, [Duration::ZERO, SETTLING_DURATION]);
+}
+
+#[test]
+fn keep_the_tenant_if_the_target_is_recovered_before_the_source() {
+    recover_both_partitions(1, [SETTLING_DURATION, Duration::ZERO]);
+}
+
+/// `downtimes` are those of the source and the target.
+fn recover_both_partitions(follower_index: usize, downtimes: [Duration; 2]) {
     let mut outcomes = Vec::new();
     let run_step = |step_index| {
         run_simulation(0, async |simulation| {
@@ -141,7 +154,14 @@ fn recover_both_partitions(follower_index: usize) {
             }
             tenant.write_pages(0..32, 1).await.unwrap();
             time::sleep(Duration::from_secs(1)).await;
-            groups.iter().zip(&disk_copies).for_each(|(nodes, copy)| force_recovery(nodes, copy));
+            let recover_group = async |index: usize| {
+                if !downtimes[index].is_zero() {
+                    groups[index].iter().for_each(|node| node.host.crash_process());
+                    time::sleep(downtimes[index]).await;
+                }
+                force_recovery(&groups[index], &disk_copies[index]);
+            };
+            tokio::join!(biased; recover_group(0), recover_group(1));
             time::sleep(SETTLING_DURATION).await;
 
             tenant.set_versions(0..32, 0);
