@@ -5,6 +5,7 @@
 //! seeded simulation.
 
 mod file_system;
+mod gradual_removal;
 mod metadata_file;
 mod network;
 mod os_async_reader;

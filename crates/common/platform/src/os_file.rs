@@ -6,11 +6,18 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::File;
+use crate::{File, gradual_removal::release_handle};
 
 pub(crate) struct OsFile {
     pub file: fs::File,
     pub path: PathBuf,
+}
+
+impl Drop for OsFile {
+    fn drop(&mut self) {
+        // After a failure, a removed file is freed at once.
+        let _ = release_handle(&self.file);
+    }
 }
 
 pub(crate) fn add_path<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {

@@ -7,9 +7,13 @@ use std::{
 
 use crate::{
     AsyncReader, File, FileSystem, IoMode,
+    gradual_removal::register_handle,
     os_async_reader::OsAsyncReader,
     os_file::{OsFile, add_path},
 };
+
+/// An attempt fails only if the file is replaced at the same time.
+const MAX_OPEN_ATTEMPTS: usize = 100;
 
 /// The operating system's file system. Errors name the path, and have the kind `InvalidData` if the
 /// stored data is unreadable. New files and directories are private to the user.
@@ -21,8 +25,13 @@ fn open_os_file(path: &Path, mode: IoMode, create: bool) -> io::Result<Arc<dyn F
     if mode == IoMode::Direct {
         options.custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32);
     }
-    let file = add_path(options.open(path), "open", path)?;
-    Ok(Arc::new(OsFile { file, path: path.to_owned() }))
+    for _ in 0..MAX_OPEN_ATTEMPTS {
+        let file = add_path(options.open(path), "open", path)?;
+        if add_path(register_handle(&file), "lock", path)? {
+            return Ok(Arc::new(OsFile { file, path: path.to_owned() }));
+        }
+    }
+    add_path(Err(io::Error::other("the opened file has a link count of 0")), "open", path)
 }
 
 impl FileSystem for OsFileSystem {
@@ -39,6 +48,8 @@ impl FileSystem for OsFileSystem {
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
+        // Dropping the last handle frees the file gradually.
+        let _file = self.open_file(path, IoMode::Buffered);
         add_path(fs::remove_file(path), "remove", path)
     }
 
