@@ -19,6 +19,7 @@ mod full_disks;
 mod import_properties;
 mod imports;
 mod local_server;
+mod page_index;
 mod regression;
 mod roles;
 mod sandbox;
@@ -31,8 +32,11 @@ mod templates;
 mod throwaways;
 mod unlogged;
 mod workflow;
+mod write_batches;
+mod zygote_faults;
+mod zygotes;
 
-use std::process::ExitCode;
+use std::{env, process::ExitCode};
 
 use libtest_mimic::{Arguments, Completion, Trial};
 use pagefork_test_support::create_trial_with_requirements;
@@ -41,12 +45,18 @@ use crate::fixture::{MissingRequirement, TestResult};
 
 /// Of the whole suite. Most tests need only PostgreSQL and FUSE.
 const REQUIREMENTS: [&str; 6] = ["PostgreSQL", "FUSE", "root", "Node.js", "Python", "downloads"];
+/// Names a major version on which to run the tests of version 18.
+const VERSION_VARIABLE: &str = "PAGEFORK_TEST_POSTGRES_VERSION";
 
 fn create_trial<F: Future<Output = TestResult>>(
     name: &str,
     major_version: u8,
     test: impl FnOnce(u8) -> F + Send + 'static,
 ) -> Trial {
+    let major_version = match env::var(VERSION_VARIABLE) {
+        Ok(text) if major_version == 18 => text.parse().expect(VERSION_VARIABLE),
+        _ => major_version,
+    };
     let name = format!("{name}::version_{major_version}");
     create_trial_with_requirements(name, &REQUIREMENTS, async move || {
         test(major_version).await.map_err(|MissingRequirement(message)| message)?;
@@ -150,6 +160,7 @@ fn main() -> ExitCode {
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
+        page_index::read_no_outdated_page_or_size: [15, 18],
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],
@@ -216,6 +227,13 @@ fn main() -> ExitCode {
         workflow::copy_without_original_values: [15, 18],
         workflow::diff_branches_and_run_the_example_pipeline: [15, 18],
         workflow::run_migration_tools: [18],
+        write_batches::flush_unlogged_rows_at_a_clean_stop: [15, 18],
+        write_batches::show_batches_to_other_sessions_and_forks: [15, 18],
+        zygote_faults::start_forks_while_zygotes_are_killed_and_paused: [15, 18],
+        zygotes::share_no_state_between_clones: [15, 18],
+        zygotes::refuse_an_invalid_control_file: [15, 18],
+        zygotes::replace_zygote_after_an_upgrade: [15],
+        zygotes::start_background_processes_on_demand: [15, 18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
 }

@@ -50,14 +50,21 @@ pub async fn keep_rows_after_failed_start(major_version: u8) -> TestResult {
     Ok(())
 }
 
-/// The fork's volume is attached and released, because its sandbox cannot execute PostgreSQL.
+/// The fork's volume is attached and released, because PostgreSQL cannot create its shared memory.
 pub async fn empty_fork_after_failed_start(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     run_query(&fixture.connect(0, "main").await, CREATE_TABLE).await;
     wait_until_stopped(&fixture).await;
-    fixture.fork_branch("main", "fork", None).await;
+    for name in ["fork", "sibling"] {
+        fixture.fork_branch("main", name, None).await;
+    }
+    assert_eq!(count_rows(&fixture, 0, "sibling").await, "0");
+    wait_until_stopped(&fixture).await;
+    let limit = Rlimit { current: Some(0), maximum: Some(0) };
+    for pid in fixture.list_zygotes() {
+        prlimit(Some(pid), Resource::Fsize, limit).unwrap();
+    }
     for pid in fixture.wait_for_prepared_sandboxes().await {
-        let limit = Rlimit { current: Some(0), maximum: Some(0) };
         prlimit(Some(pid), Resource::Nofile, limit).unwrap();
     }
     let result = connect_url(&fixture.format_url(0, "fork"), &fixture.token).await;
@@ -97,13 +104,9 @@ pub async fn keep_rows_after_a_stop_during_the_start(major_version: u8) -> TestR
     drop(session);
     wait_until_stopped(&fixture).await;
 
-    let is_ready = |number: u32| {
-        let path = get_mount_point(&fixture).join(format!("{number}/postmaster.pid"));
-        fs::read_to_string(path).is_ok_and(|text| text.contains("ready"))
-    };
     tokio::select! {
         _ = fixture.connect(0, "main") => panic!("the index was not rebuilt"),
-        () = wait_until(async || (1..20).any(is_ready), TEST_TIMEOUT) => {}
+        () = wait_until(async || fixture.has_postmaster_status("ready"), TEST_TIMEOUT) => {}
     }
     cluster.stop_node(node_id).await.unwrap();
     cluster.add_node_option(node_id, "--postgres-memory-limit=512MiB");

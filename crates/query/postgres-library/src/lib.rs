@@ -18,7 +18,9 @@ mod global;
 mod hooks;
 mod libc;
 mod node_calls;
+mod relation_files;
 mod server;
+mod zygote;
 
 use std::mem;
 
