@@ -4,6 +4,7 @@
 //! blocks its thread, and every sync on the disk, for a time that grows with the file.
 //!
 //! Invariant: a file is truncated only if it has no name and no other handle. Each handle holds a shared `flock`.
+//! After a crash, that needs a file system whose journal orders the removal before the truncation, as ext4 and XFS do.
 
 use std::{
     fs, io,
