@@ -10,6 +10,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Backups](decisions/backup.md)
 - [Repairing many small segments](decisions/batched-repair.md)
 - [Batches and pacing](decisions/batches-and-pacing.md)
+- [What the slowest forks and commits wait for](decisions/log-stalls.md)
 - [How the branch job checks every answer](decisions/benchmark-model.md)
 - [Branch ownership](decisions/branch-ownership.md)
 - [Bulk work beside quiet requests, and overload](decisions/bulk-interference.md)

@@ -41,3 +41,7 @@ first run with 50 processes, the VM waited for its host for 97 to 595 s, so only
 
 With 50 processes, loopback packets fell from 258 to 114 per arrived job, including the client's 34, and the disk's cache flushes from 5,083 to 1,056 a second.
 On 20 one-core machines at 223 jobs/s, the leader handled 2,300 packets a second each way, and its followers about 400.
+
+**With the final schedule, 50 processes on 32 cores miss the goal of 35 RPCs and 90 packets.** Their leaders have CPU to spare, so they prefer latency.
+Two runs completed all 800 jobs/s with 85 and 88 RPCs, 246 and 251 packets, and a median first row of 9.6 and 8.6 ms.
+The standard cluster takes 27 RPCs and 92 to 96 packets at 1,500 jobs/s. The packet counts include the client's.
