@@ -10,6 +10,7 @@ use pagefork_protocol::{
         ChangeTokenKeys, ChangedTokenKeys, GetCachedTokenKeys, GetTokenKeys, KeyKind, TokenKeys,
     },
     lookup::GetBranch,
+    routing::Routed,
     tenant::{Principal, TokenScope},
     ticket::{IssueTicket, Ticket, Ticketed},
 };
@@ -50,9 +51,11 @@ async fn start_log_node(simulation: &Simulation, is_revoked: Arc<Mutex<bool>>) {
     router.add_route(TokenKeys::default(), async |keys, GetCachedTokenKeys| {
         Ok((keys.clone(), Some(keys.version)))
     });
-    router.add_route(is_revoked, async |is_revoked, _: GetBranch| match *is_revoked.lock() {
-        true => Err(error!(Unauthenticated, "the token was revoked")),
-        false => Err(error!(BranchNotFound, "main was deleted")),
+    router.add_route(is_revoked, async |is_revoked, _: Routed<GetBranch>| {
+        match *is_revoked.lock() {
+            true => Err(error!(Unauthenticated, "the token was revoked")),
+            false => Err(error!(BranchNotFound, "main was deleted")),
+        }
     });
     start_server(simulation, "log", router).await;
 }

@@ -274,7 +274,7 @@ impl PostgresService {
             }
             Record::ResetToParent { name } => {
                 let request = GetBranch { tenant_id, principal, name: name.clone() };
-                let lookup = self.0.cluster.query_partition(tenant_id.get_partition_id(), &request);
+                let lookup = self.0.cluster.query_tenant(&request);
                 Box::pin(lookup).await.ok().and_then(|branch| branch.parent)
             }
             _ => None,

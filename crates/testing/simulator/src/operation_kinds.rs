@@ -17,11 +17,12 @@ pub enum Operation {
     RestoreBranch,
     ChangeTokens,
     ChangeTenant,
+    MoveTenant,
     ReplaceClient,
 }
 
 /// The relative frequencies of the operations, before each scenario scales them.
-pub const OPERATION_WEIGHTS: [(Operation, u32); 16] = [
+pub const OPERATION_WEIGHTS: [(Operation, u32); 17] = [
     (Operation::Read, 300),
     (Operation::HoldSnapshot, 10),
     (Operation::ReadHeldSnapshot, 40),
@@ -37,5 +38,6 @@ pub const OPERATION_WEIGHTS: [(Operation, u32); 16] = [
     (Operation::RestoreBranch, 20),
     (Operation::ChangeTokens, 10),
     (Operation::ChangeTenant, 2),
+    (Operation::MoveTenant, 15),
     (Operation::ReplaceClient, 3),
 ];

@@ -226,7 +226,7 @@ fn refuse_keys_until_the_last_entry_of_earlier_rules_leaves_the_window() {
 
     let accepts_keys = |fixture: &Fixture| {
         let request = FindOutcome {
-            partition_id: fixture.tenant_id.get_partition_id(),
+            partition_id: fixture.tenant_id.get_initial_partition_id(),
             tenant_ids: vec![fixture.tenant_id],
             principal: Principal::Admin,
             key_hash: 1,

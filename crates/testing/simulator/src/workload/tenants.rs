@@ -8,9 +8,13 @@ use pagefork_protocol::{
     lookup::GetBranch,
     quota::{Quota, Rate},
     tenant::{Engine, Principal, TenantSettings},
+    tenant_moves::MoveTenant,
 };
 use pagefork_types::{ErrorCode, MAIN_BRANCH, Result};
-use rand::{RngExt, seq::IndexedRandom};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use tokio::time;
 
 use super::{Tenant, Worker};
@@ -48,7 +52,7 @@ impl Worker {
 
         let request =
             GetBranch { tenant_id: id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
-        let get_branch = || self.cluster.query_partition(id.get_partition_id(), &request);
+        let get_branch = || self.cluster.query_tenant(&request);
         let (_, result) = self.workload.retry_until_definite(get_branch).await;
         let main = result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}"));
         assert!(main.protected && main.logical_bytes == 0, "a new tenant has {main:?}");
@@ -62,8 +66,8 @@ impl Worker {
         model.add_binding(MAIN_BRANCH, &main, interval);
         let mut tenants = self.workload.tenants.lock();
         assert!(tenants.iter().all(|tenant| tenant.id != id), "tenant_id={id} was reused");
-        let (name, branch_lock) = (name.to_owned(), tokio::sync::Mutex::default());
-        tenants.push(Arc::new(Tenant { id, name, model: model.into(), branch_lock }));
+        let (name, (branch_lock, move_lock)) = (name.to_owned(), Default::default());
+        tenants.push(Arc::new(Tenant { id, name, model: model.into(), branch_lock, move_lock }));
     }
 
     /// Deletes the tenant, and after a delay restores it or creates another with its name.
@@ -81,6 +85,46 @@ impl Worker {
         if !((must_restore || self.random.random_bool(0.7)) && self.restore_tenant(tenant).await) {
             self.create_tenant(&tenant.name).await;
         }
+    }
+
+    /// Sometimes chooses the tenant's own partition.
+    pub(super) async fn move_tenant(&mut self, tenant: &Tenant) {
+        let Ok(_guard) = tenant.move_lock.try_lock() else { return };
+        let map = self.cluster.get_map();
+        let Some(target) = map.list_founded_partitions().choose(&mut self.random) else { return };
+        let request = MoveTenant {
+            request_key: self.random.random(),
+            name: tenant.name.clone(),
+            tenant_id: Some(tenant.id),
+            partition_id: Some(target.id),
+        };
+        self.workload.write_started.notify_waiters();
+        let (interval, result) = self.submit_to_controller(&request).await;
+        tracing::debug!(?request, ?interval, ?result);
+        let faults = &self.workload.faults;
+        let partition_id = match result
+            .unwrap_or_else(|error| panic!("{request:?} returned {error:?}"))
+        {
+            Ok(_) => {
+                self.workload.count_event("tenant_moves");
+                tenant.model.lock().accesses.push((interval, true));
+                target.id
+            }
+            Err(error) => {
+                if matches!(error.code, ErrorCode::TenantNotFound | ErrorCode::PreconditionFailed) {
+                    tenant.model.lock().accesses.push((interval, false));
+                } else {
+                    assert!(
+                        faults.is_caused_by_faults(&error, interval),
+                        "{request:?} in {interval:?} failed without a fault: {error:?}"
+                    );
+                    self.workload.count_event("cancelled_tenant_moves");
+                }
+                let start = Interval { end: interval.start, ..interval };
+                faults.find_partition(tenant.id, start).expect("move_lock excludes other moves")
+            }
+        };
+        faults.add_move(tenant.id, interval, partition_id);
     }
 
     pub async fn delete_tenant(&mut self, tenant: &Tenant, purge: bool) {

@@ -106,7 +106,7 @@ fn find_the_leader_after_its_address_has_passed_to_a_storage_node() {
         let tenant_id = cluster.submit_request(&create_request(1, "acme")).await.unwrap().id;
         assert!(cluster.is_live_in_partition(tenant_id).await);
         let map = cluster.cluster.get_map();
-        let address = &map.list_replica_addresses(tenant_id.get_partition_id())[0];
+        let address = &map.list_replica_addresses(tenant_id.get_initial_partition_id())[0];
         TestNode::new(&simulation, NodeRole::Log, 3).start_process().await.unwrap();
         drain_and_remove(&cluster, address).await;
 

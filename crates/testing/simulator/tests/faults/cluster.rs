@@ -27,6 +27,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct TestNode {
     pub host: Host,
     pub config: NodeConfig,
+    pub controller_config: ControllerConfig,
     pub log_config: LogConfig,
 }
 
@@ -47,19 +48,23 @@ impl TestNode {
             memory_budget_bytes: 64 << 20,
             isolation: Default::default(),
         };
-        Self { host: simulation.add_host(&name), config, log_config: LogConfig::default() }
+        Self {
+            host: simulation.add_host(&name),
+            config,
+            controller_config: ControllerConfig::default(),
+            log_config: LogConfig::default(),
+        }
     }
 
     /// A query node only joins the cluster.
     pub fn start_process(&self) -> tokio::task::JoinHandle<Cluster> {
         let (environment, config) = (self.host.start_process(), self.config.clone());
-        let log_config = self.log_config.clone();
+        let Self { controller_config, log_config, .. } = self.clone();
         self.host.spawn_task(async move {
             let listener = environment.network.listen(&config.descriptor.address).await.unwrap();
             let role = config.descriptor.role;
             let cluster = if role == NodeRole::Controller {
-                start_controller_node(environment, listener, config, ControllerConfig::default())
-                    .await
+                start_controller_node(environment, listener, config, controller_config).await
             } else {
                 start_node(environment, listener, config, async move |context, router| {
                     if role == NodeRole::Log {
@@ -107,14 +112,24 @@ impl TestCluster {
         simulation: &Simulation,
         configure_node: impl Fn(&mut TestNode),
     ) -> Self {
+        Self::start_with_nodes(simulation, 3, configure_node).await
+    }
+
+    pub async fn start_with_nodes(
+        simulation: &Simulation,
+        log_node_count: usize,
+        configure_node: impl Fn(&mut TestNode),
+    ) -> Self {
         let create_node = |role, index| {
             let mut node = TestNode::new(simulation, role, index);
             configure_node(&mut node);
             node
         };
         let [controllers, log_nodes, storage_nodes] =
-            [NodeRole::Controller, NodeRole::Log, NodeRole::Storage]
-                .map(|role| (0..3).map(|index| create_node(role, index)).collect::<Vec<_>>());
+            [(NodeRole::Controller, 3), (NodeRole::Log, log_node_count), (NodeRole::Storage, 3)]
+                .map(|(role, count)| {
+                    (0..count).map(|index| create_node(role, index)).collect::<Vec<_>>()
+                });
         join_all(
             [&controllers, &log_nodes, &storage_nodes]
                 .into_iter()
@@ -162,7 +177,7 @@ impl TestCluster {
 
     pub async fn is_live_in_partition(&self, tenant_id: TenantId) -> bool {
         let request = GetTenant { tenant_id, principal: Principal::Admin };
-        let result = self.cluster.query_partition(tenant_id.get_partition_id(), &request).await;
+        let result = self.cluster.query_tenant(&request).await;
         result.inspect_err(|error| assert_eq!(error.code, ErrorCode::TenantNotFound)).is_ok()
     }
 }

@@ -1,0 +1,7 @@
+//! Moves of tenants between log partitions.
+
+mod balancing;
+mod fixture;
+mod interruptions;
+mod recoveries;
+mod sessions;
