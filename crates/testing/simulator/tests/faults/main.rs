@@ -22,6 +22,7 @@ mod segment_replicas;
 mod tenant;
 mod tenant_moves;
 mod token_keys;
+mod trimming;
 mod upgrades;
 mod writers;
 mod written_pages;
