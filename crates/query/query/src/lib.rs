@@ -6,6 +6,7 @@ mod console;
 mod limited_input;
 mod local_connector;
 mod node_load;
+mod park_delay;
 mod postgres_http;
 mod postgres_tunnel;
 mod readiness;
