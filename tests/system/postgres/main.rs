@@ -5,6 +5,7 @@ mod autovacuum;
 mod backup;
 mod benchmarks;
 mod branches;
+mod bulk_writes;
 mod clients;
 mod collations;
 mod commands;
@@ -19,6 +20,7 @@ mod full_disks;
 mod import_properties;
 mod imports;
 mod local_server;
+mod page_index;
 mod regression;
 mod roles;
 mod sandbox;
@@ -31,6 +33,8 @@ mod templates;
 mod throwaways;
 mod unlogged;
 mod workflow;
+mod write_batches;
+mod zygote_faults;
 mod zygotes;
 
 use std::{env, process::ExitCode};
@@ -103,6 +107,7 @@ fn main() -> ExitCode {
         branches::stop_idle_instances: [15],
         branches::bound_instances_and_connections: [15],
         branches::explain_missing_installation: [15],
+        bulk_writes::keep_pages_that_are_written_after_a_checkpoint: [15, 18],
         clients::run_stock_tools: [15, 18],
         clients::run_psycopg: [15, 18],
         clients::run_neon_driver: [15],
@@ -147,6 +152,7 @@ fn main() -> ExitCode {
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fork_without_the_paused_owner: [15],
         failover::fence_paused_owner: [15, 18],
+        failover::keep_sessions_while_the_tenant_moves: [15, 18],
         failover::release_locks_of_killed_forwarder: [15],
         failover::recover_record_above_half_of_the_memory_limit: [15, 18],
         import_properties::keep_locale_and_settings: [15, 18],
@@ -157,6 +163,7 @@ fn main() -> ExitCode {
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
+        page_index::read_no_outdated_page_or_size: [15, 18],
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],
@@ -223,6 +230,9 @@ fn main() -> ExitCode {
         workflow::copy_without_original_values: [15, 18],
         workflow::diff_branches_and_run_the_example_pipeline: [15, 18],
         workflow::run_migration_tools: [18],
+        write_batches::flush_unlogged_rows_at_a_clean_stop: [15, 18],
+        write_batches::show_batches_to_other_sessions_and_forks: [15, 18],
+        zygote_faults::start_forks_while_zygotes_are_killed_and_paused: [15, 18],
         zygotes::share_no_state_between_clones: [15, 18],
         zygotes::refuse_an_invalid_control_file: [15, 18],
         zygotes::replace_zygote_after_an_upgrade: [15],

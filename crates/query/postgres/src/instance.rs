@@ -89,8 +89,7 @@ async fn try_run_instance(
     let paced_processes =
         runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
     let (user_id, group_id) = sandbox.get_owner_ids();
-    let _node_lease =
-        service.client.hold_node_lease(tenant.id.get_partition_id(), &service.address);
+    let _node_lease = service.client.hold_node_lease(tenant.id, &service.address);
     let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
 
     let extra_memory_bytes = AtomicU64::new(EXTRA_RECOVERY_BYTES);
@@ -103,7 +102,8 @@ async fn try_run_instance(
                 .await?;
         }
         let program = create_program(service, installation, &volume, info);
-        let mut log = ServerLog::new(sandbox.start_program(&program, cgroup).await?);
+        let shared_files = Box::pin(volume.create_shared_files(sandbox.is_clone())).await?;
+        let mut log = ServerLog::new(sandbox.start_program(&program, cgroup, shared_files).await?);
         let read_start = async {
             let collation_versions =
                 add_char_signedness(log.read_until(VERSIONS_LINE_PREFIX).await?);

@@ -43,8 +43,6 @@ pub(crate) struct Branch {
     /// Held while a commit record is in flight, because each is built on the one before.
     pub writer: tokio::sync::Mutex<OwnerWriter<Domain>>,
     pub backends: ClientBackends,
-    /// Held during an ownership check, so that concurrent callers share the next one.
-    pub check_lock: tokio::sync::Mutex<()>,
     pub fenced: CancellationToken,
     fence_cause: OnceLock<Error>,
     scans: Mutex<ScanDetector>,
@@ -121,7 +119,6 @@ impl Branch {
             state: Mutex::new(state),
             commits: Commits::default(),
             backends: ClientBackends::default(),
-            check_lock: tokio::sync::Mutex::new(()),
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),
             scans: Mutex::default(),
@@ -246,6 +243,39 @@ impl Branch {
     ) -> OperationResult<T> {
         self.run_operation(|file_system, _, source| file_system.run_transaction(source, &operation))
             .await
+    }
+
+    /// Returns the items for which `read` succeeds, in any order. The pages that they lack are fetched
+    /// together. A failed fetch is not repeated, and does not fence the branch.
+    pub async fn read_in_batches<I, T>(
+        &self,
+        mut items: Vec<I>,
+        read: impl Fn(&Transaction<'_>, &I) -> FileResult<T>,
+    ) -> Result<Vec<(I, T)>> {
+        let (mut fetched, mut outputs) = (FetchedPages::default(), Vec::new());
+        loop {
+            let mut page_numbers = Vec::new();
+            for item in std::mem::take(&mut items) {
+                let result = self.try_operation(&fetched, |file_system, _, source| {
+                    file_system.run_transaction(source, |files| read(files, &item))
+                });
+                match result? {
+                    Ok(output) => outputs.push((item, output)),
+                    Err(FileError::MissingPages(numbers)) => {
+                        page_numbers.extend(numbers);
+                        items.push(item);
+                    }
+                    Err(_) => {}
+                }
+            }
+            if items.is_empty() {
+                return Ok(outputs);
+            }
+            page_numbers.sort_unstable();
+            page_numbers.dedup();
+            let (snapshot, pages) = self.fetch_pages(&page_numbers).await?;
+            fetched.add_pages(&snapshot, &page_numbers, pages);
+        }
     }
 
     pub fn get_snapshot(&self) -> Snapshot {

@@ -28,6 +28,13 @@ pub(crate) enum EventFilter {
     UnsentToReader(u64),
 }
 
+impl EventFilter {
+    /// Returns the filter for the response to a record.
+    pub fn from_commit_lsns(lsns: Option<(Lsn, Lsn)>) -> Self {
+        lsns.map_or(Self::All, |(first_lsn, last_lsn)| Self::Commits { first_lsn, last_lsn })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ChangeFeed {
     tenant_events: FxHashMap<TenantId, VecDeque<(Lsn, TimelineEvent)>>,

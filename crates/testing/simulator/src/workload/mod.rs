@@ -65,6 +65,7 @@ pub struct Tenant {
     pub model: Mutex<TenantModel>,
     /// Serializes changes to branch names.
     branch_lock: tokio::sync::Mutex<()>,
+    move_lock: tokio::sync::Mutex<()>,
 }
 
 impl Workload {
@@ -140,7 +141,7 @@ pub struct Worker {
     environment: Environment,
     client: Client,
     random: SeededRandom,
-    last_request_id: RequestId,
+    last_request_id: Mutex<RequestId>,
     held_snapshots: Vec<OpenedSnapshot>,
     closed_snapshots: Vec<late_reads::ClosedSnapshot>,
 }
@@ -174,7 +175,8 @@ impl Worker {
                     sequence_number: 0,
                     acknowledged_below: 0,
                     generation: 0,
-                },
+                }
+                .into(),
                 held_snapshots: Vec::new(),
                 closed_snapshots: Vec::new(),
             }
@@ -225,13 +227,13 @@ impl Worker {
             Operation::RestoreBranch => self.restore_branch(&tenant).await,
             Operation::ChangeTokens => self.change_tokens(&tenant, name).await,
             Operation::ChangeTenant => self.change_tenant(&tenant).await,
+            Operation::MoveTenant => self.move_tenant(&tenant).await,
             Operation::ReplaceClient => self.replace_client(),
         }
     }
 
     fn record_acknowledgement(&self, tenant: &Tenant, interval: Interval) {
-        let partition_id = tenant.id.get_partition_id();
-        self.workload.faults.add_acknowledged_record(partition_id, self.host_id, interval);
+        self.workload.faults.add_acknowledged_record(tenant.id, self.host_id, interval);
     }
 
     /// Continues with an empty cache and no knowledge of any tenant.

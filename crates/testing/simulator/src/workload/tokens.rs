@@ -26,7 +26,7 @@ impl Worker {
             after: None,
             limit: u32::MAX,
         };
-        let list_tokens = || self.cluster.query_partition(tenant_id.get_partition_id(), &request);
+        let list_tokens = || self.cluster.query_tenant(&request);
         let (interval, result) = self.workload.retry_until_definite(list_tokens).await;
         let mut model = tenant.model.lock();
         model.accesses.push((interval, result.is_ok()));

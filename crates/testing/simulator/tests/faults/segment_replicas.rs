@@ -85,14 +85,13 @@ impl Fixture {
     }
 
     async fn is_replica(&self, node_id: NodeId) -> bool {
-        let (segment, partition_id) = (self.segment, self.segment.tenant_id.get_partition_id());
         let node_ids =
-            self.nodes.cluster.query_partition(partition_id, &ListReplicas { segment }).await;
+            self.nodes.cluster.query_tenant(&ListReplicas { segment: self.segment }).await;
         node_ids.unwrap().contains(&node_id)
     }
 
     async fn count_segments(&self) -> SegmentCounts {
-        let partition_id = self.segment.tenant_id.get_partition_id();
+        let partition_id = self.segment.tenant_id.get_initial_partition_id();
         let request = CountSegments { partition_id };
         self.nodes.cluster.query_partition(partition_id, &request).await.unwrap()
     }
@@ -149,7 +148,7 @@ impl Fixture {
     /// Writes the commit's record to the leader's disk alone, and makes the leader the survivor.
     async fn commit_on_isolated_leader(&mut self, commit: CommitBuilder) {
         let request =
-            GetPartitionStatus { partition_id: self.segment.tenant_id.get_partition_id() };
+            GetPartitionStatus { partition_id: self.segment.tenant_id.get_initial_partition_id() };
         // The chunks must be acknowledged, and the client must know the leader.
         time::sleep(Duration::from_secs(1)).await;
         self.nodes.cluster.query_partition(request.partition_id, &request).await.unwrap();
@@ -242,10 +241,12 @@ impl Fixture {
     }
 
     async fn create_tenant_in_same_partition(&self) -> TestTenant {
-        let partition_id = self.segment.tenant_id.get_partition_id();
+        let partition_id = self.segment.tenant_id.get_initial_partition_id();
         let tenants = join_all((2..34).map(|index| TestTenant::create(&self.nodes, index))).await;
         (tenants.into_iter())
-            .find(|tenant| tenant.get_main_address().tenant_id.get_partition_id() == partition_id)
+            .find(|tenant| {
+                tenant.get_main_address().tenant_id.get_initial_partition_id() == partition_id
+            })
             .unwrap()
     }
 
@@ -501,9 +502,10 @@ fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
             fixture.force_recovery(&log_disks).await;
             time::sleep(SETTLING_DURATION).await;
             assert_eq!(fixture.nodes.is_live_in_partition(tenant_id).await, is_restored);
-            let request = GetRetention { tenants: vec![(tenant_id, Default::default())] };
-            let response =
-                fixture.nodes.cluster.query_partition(tenant_id.get_partition_id(), &request);
+            let partition_id = tenant_id.get_initial_partition_id();
+            let request =
+                GetRetention { partition_id, tenants: vec![(tenant_id, Default::default())] };
+            let response = fixture.nodes.cluster.query_partition(partition_id, &request);
             assert_eq!(
                 matches!(response.await.unwrap().0[0], Retention::TenantPurged),
                 !is_restored
@@ -693,7 +695,7 @@ fn report_a_log_that_reuses_lsns_and_keep_both_histories() {
             let response = fixture.nodes.cluster.send_to_node(node_id, &request).await;
             assert_eq!(response, Ok(ReplicaDigests::Diverged));
             assert!(storage_nodes.iter().map(list_layer_files).eq(layer_files));
-            let partition_id = fixture.segment.tenant_id.get_partition_id();
+            let partition_id = fixture.segment.tenant_id.get_initial_partition_id();
             let request = GetPartitionStatistics { partition_id };
             let statistics = fixture.nodes.cluster.query_partition(partition_id, &request).await;
             assert!(statistics.unwrap().backlog_bytes >= 4096 * u64::from(new_commit_count));
@@ -937,8 +939,9 @@ fn approve_no_removal_for_a_node_that_knows_other_log_replicas() {
     run_simulation(1, async |simulation| {
         let fixture = Fixture::start(&simulation).await;
         let (cluster, partition_id) =
-            (&fixture.nodes.cluster, fixture.segment.tenant_id.get_partition_id());
+            (&fixture.nodes.cluster, fixture.segment.tenant_id.get_initial_partition_id());
         let mut request = ApproveRemovals {
+            partition_id,
             node_id: NodeId(99),
             copies: vec![(fixture.segment, SegmentStatus::default())],
             partition_addresses: cluster.get_map().list_replica_addresses(partition_id),
