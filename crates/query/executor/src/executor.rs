@@ -31,6 +31,7 @@ pub(crate) const FOREGROUND: PoolConfig = PoolConfig {
     slice: Duration::from_millis(1),
     max_queue_length: 4,
 };
+const DELAYED_FOREGROUND: PoolConfig = PoolConfig { max_queue_length: 16, ..FOREGROUND };
 /// A foreground thread has about nine times the weight of one of these.
 pub(crate) const BACKGROUND: PoolConfig = PoolConfig {
     thread_name: "sql-background",
@@ -65,9 +66,14 @@ struct TenantOverruns {
 
 impl Executor {
     /// Each pool has up to `thread_count` threads. Requires a Tokio runtime.
-    pub fn start(isolation: Isolation, thread_count: usize) -> Result<Arc<Self>> {
+    pub fn start(
+        isolation: Isolation,
+        thread_count: usize,
+        delays_wakeups: bool,
+    ) -> Result<Arc<Self>> {
+        let foreground = if delays_wakeups { DELAYED_FOREGROUND } else { FOREGROUND };
         let executor = Arc::new(Self {
-            foreground: ThreadPool::new(FOREGROUND, isolation, thread_count),
+            foreground: ThreadPool::new(foreground, isolation, thread_count),
             background: ThreadPool::new(BACKGROUND, isolation, thread_count),
             overruns: Mutex::default(),
             overrun_count: 0.into(),

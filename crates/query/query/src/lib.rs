@@ -33,6 +33,7 @@ use tokio::net::TcpListener;
 
 pub use crate::{
     local_connector::LocalConnector,
+    park_delay::delay_park_if_busy,
     rest::{DiffFunction, DiffJob, DiffResult},
     shutdown::QueryNode,
 };
@@ -60,6 +61,8 @@ pub struct QueryConfig {
     /// Replaces the page cache's share of the memory budget.
     pub page_cache_bytes: Option<u64>,
     pub sql_thread_count: usize,
+    /// See [`EngineConfig::delays_wakeups`].
+    pub delays_wakeups: bool,
     /// Transfers the pages of scans and large commits.
     pub bulk_runtime: tokio::runtime::Handle,
     pub postgres: PostgresOptions,
@@ -87,6 +90,7 @@ pub async fn start_query_node(
         join_secret,
         page_cache_bytes,
         sql_thread_count,
+        delays_wakeups,
         bulk_runtime,
         postgres,
         run_diff_job,
@@ -107,6 +111,7 @@ pub async fn start_query_node(
     let engine_config = EngineConfig {
         isolation,
         thread_count: sql_thread_count,
+        delays_wakeups,
         ..EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE))
     };
     let authenticator =

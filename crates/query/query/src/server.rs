@@ -21,7 +21,6 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
 use pagefork_hrana::{ConnectionOwner, ConnectionSlot, ConnectionTable, HranaService};
 use pagefork_postgres::PostgresService;
-use pagefork_rpc::absorb_self_wakes;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
@@ -41,6 +40,7 @@ use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
 
 use crate::{
     limited_input::{HeaderAllowance, LimitedInput},
+    park_delay::PendingRequest,
     postgres_http,
     postgres_tunnel::{self, ClientConnection},
     request_routing::route_request,
@@ -227,6 +227,7 @@ async fn serve_connection(
         }
         let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIMEOUT, body)));
         async move {
+            let _pending_request = PendingRequest::new();
             slot.set_owner(server.identify_owner(request.headers()).await);
             let is_http_10 = request.version() == Version::HTTP_10;
             let mut response = route_request(&server.hrana, router, request).await;
@@ -274,8 +275,7 @@ async fn serve_connection(
         .with_upgrades();
     let result = tokio::select! {
         biased;
-        // hyper wakes its own task when it passes a request body to the handler.
-        result = absorb_self_wakes(&mut connection) => result,
+        result = &mut connection => result,
         // SAFETY: `connection` owns the descriptor until it completes.
         () = wait_for_disconnect(unsafe { BorrowedFd::borrow_raw(descriptor) }) => return Ok(()),
         _ = close_receiver => {

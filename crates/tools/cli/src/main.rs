@@ -127,8 +127,10 @@ fn run_command(command: Command) -> Result<ExitCode> {
         process::raise_open_file_limit()?;
     }
     memory::delay_memory_release();
-    let runtime =
-        process::create_runtime(node_options.map(|options| options.get_runtime_thread_count()))?;
+    let runtime = process::create_runtime(
+        node_options.map(|options| options.get_runtime_thread_count()),
+        node_options.is_some_and(|options| options.delay_wakeups),
+    )?;
     let result = runtime.block_on(async {
         match command {
             Command::Demo(command) => command.run().await?,

@@ -85,9 +85,10 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             let page_cache_bytes = options.get_page_cache_bytes();
             let sql_thread_count = options.get_worker_thread_count().get();
             // The runtime serves until the process exits.
-            let bulk_runtime = std::mem::ManuallyDrop::new(process::create_runtime(Some(
-                options.get_runtime_thread_count(),
-            ))?);
+            let bulk_runtime = std::mem::ManuallyDrop::new(process::create_runtime(
+                Some(options.get_runtime_thread_count()),
+                false,
+            )?);
             let public_url = options.public_url;
             let query_config = QueryConfig {
                 http_listener,
@@ -96,6 +97,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 join_secret,
                 page_cache_bytes,
                 sql_thread_count,
+                delays_wakeups: options.delay_wakeups,
                 bulk_runtime: bulk_runtime.handle().clone(),
                 postgres: options.postgres,
                 run_diff_job: crate::diff_job::run_diff_job,
