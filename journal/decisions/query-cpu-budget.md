@@ -42,6 +42,9 @@ No item explains the difference from the stand-in. Sibling forks already share p
 | A request's future is boxed before it is wrapped, and a transaction is boxed. The future has 7 kB, and the code had a dozen copies of it | Copying memory 5.4% to 3.8%, in separate runs |
 | A connection lists its large blocks without a hash set, a journal starts with 16 KiB, and headers are freed before the request waits | Side by side: SQLite's allocator 2.5% to 2.1%, journals 0.4% to 0.3%, and freeing headers 0.4% to 0.2% |
 
+With seed 2 and 300 tables, side by side at 50 jobs/s, parsing fell from 11.2% to 8.4% of the profile, but the total did not: 23.9 and 24.1 ms. The newer binary also has
+group commit, the session list and more metrics, and makes 9% more allocations.
+
 Keeping the schema was once [deleted as a bug fix](../bugs/sqlite/stale-view-statement-cache.md). The bug was in the statements, which each schema change now discards.
 A transaction in which a schema change was followed by an error or a `ROLLBACK TO` still closes its connection.
 
@@ -94,6 +97,7 @@ first VM. Those changes therefore show no gain in total that exceeds the differe
 
 The bold row takes the cluster from 87 to 104 jobs per core-second. Every such gain costs latency, and the p99 limit decides the highest rate, so it became
 `--delay-wakeups`, which is off by default. The option sleeps only while each thread has 8 pending requests and 2,000 a second. That version was not timed on the quiet VM.
+Side by side on the busy one, where both clusters were overloaded and failed over half of their jobs, it cost 11.4 against 13.0 ms per completed job.
 
 ## What is left
 

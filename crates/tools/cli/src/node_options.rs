@@ -87,7 +87,7 @@ pub struct NodeOptions {
     #[arg(long, value_name = "URL", help_heading = "Query node")]
     pub public_url: Option<String>,
     /// Under load, wake threads less often. It saves CPU and adds latency.
-    // It saves a quiet cluster about 15% of its CPU. It is off because it adds 2 to 4 ms to the p99 of a commit, and
+    // Its prototype saved up to 15% of the CPU. It is off because it adds 2 to 4 ms to the p99 of a commit, and
     // more on a contended host. Turn it on where CPU costs more than that. See journal/decisions/query-cpu-budget.md.
     #[arg(long, help_heading = "Query node")]
     pub delay_wakeups: bool,
