@@ -32,16 +32,10 @@ One binary without LTO ran alternately with the change off and on, with `--rate 
 
 The change cannot explain the lower median, so a part of the lower p99 is probably the quieter host.
 
-## The backlog is trimmed in steps
-
-Storage nodes flush every 15 s, and one `TrimBacklog` command then dropped all records of that time while it held the catalog.
-The leader now proposes at most 1,024 records at a time, unless a tenant's backlog is nearly full. Each step uses the current reports.
-
-In one run each on a busy machine, the longest trim took 6.5 ms of CPU at 192 jobs/s before, and 1.3 ms at 290 jobs/s after. Only one other command took over 1 ms.
-The effect on the p99 at 1,500 jobs/s was not measured.
-
 ## What is left
 
+- Storage nodes flush every 15 s, and one `TrimBacklog` command then drops all records of that time while it holds the catalog. At 192 jobs/s, that took
+  up to 6.5 ms of CPU, and no other command took over 1 ms.
 - At 1,500 jobs/s, the log costs 1.2 ms of CPU per job and storage 1.9 ms, against goals of 0.7 and 0.8. In profiles at 184 jobs/s, thread switches took about 14% of each,
   and no function of Pagefork took over 4%. Storage's cost follows the 22 page reads per job.
 - A median fork takes 6 ms at that rate, and 2 ms when idle. Storage nodes make 12,000 reads a second from the log's disk.

@@ -13,9 +13,6 @@ use super::Delivery;
 use crate::{LogConfig, partition::Partition};
 
 const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
-/// Bounds the time for which one command holds the catalog, except for a backlog under pressure.
-const MAX_RECORDS_PER_TRIM: usize = 1024;
-const TRIM_STEP_INTERVAL: Duration = Duration::from_millis(4);
 /// A record is never dropped before this many replicas, or all if there are fewer, hold it durably.
 pub(crate) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
 /// From this backlog share on, only `MIN_DURABLE_REPLICA_COUNT` replicas are awaited, so that a slow or
@@ -38,26 +35,21 @@ pub(super) async fn run_trimmer(
 ) {
     loop {
         delivery.status_reported.notified().await;
-        let (trim_points, is_partial) =
-            list_trim_points(partition, delivery, &cluster.get_map(), config);
+        let trim_points = list_trim_points(partition, delivery, &cluster.get_map(), config);
         if !trim_points.is_empty() {
             // After a failure, the next report produces the same points again.
             let _ = partition.group.propose(Command::TrimBacklog(trim_points)).await;
         }
-        if is_partial {
-            delivery.status_reported.notify_one();
-        }
-        time::sleep(if is_partial { TRIM_STEP_INTERVAL } else { MIN_TRIM_INTERVAL }).await;
+        time::sleep(MIN_TRIM_INTERVAL).await;
     }
 }
 
-/// Also returns whether `MAX_RECORDS_PER_TRIM` has left candidates for the next call.
 fn list_trim_points(
     partition: &Partition,
     delivery: &Delivery,
     map: &ClusterMap,
     config: &LogConfig,
-) -> (Vec<TrimPoint>, bool) {
+) -> Vec<TrimPoint> {
     let keys = std::mem::take(&mut *delivery.trim_candidates.lock());
     let catalog = partition.machine.0.read().catalog.clone();
     let now = time::Instant::now();
@@ -103,24 +95,9 @@ fn list_trim_points(
             durable_lsn = durable_lsn.min(compute_domain_limit(domain_lsns));
         }
         let point = TrimPoint { segment: key, epoch: segment.placement_epoch, durable_lsn };
-        (durable_lsn > segment.trimmed_lsn).then_some((point, segment, is_under_pressure))
+        (durable_lsn > segment.trimmed_lsn).then_some(point)
     };
-    let (mut points, mut deferred_keys) = (Vec::new(), Vec::new());
-    let mut remaining_count = MAX_RECORDS_PER_TRIM;
-    for (mut point, segment, is_under_pressure) in keys.into_iter().filter_map(find_trim_point) {
-        if !is_under_pressure {
-            let mut lsns = segment.list_backlog_lsns(point.durable_lsn);
-            let last_lsn =
-                lsns.by_ref().take(remaining_count).inspect(|_| remaining_count -= 1).max();
-            if lsns.next().is_some() {
-                point.durable_lsn = last_lsn.unwrap_or(segment.trimmed_lsn);
-                deferred_keys.push(point.segment);
-            }
-        }
-        points.extend((point.durable_lsn > segment.trimmed_lsn).then_some(point));
-    }
-    delivery.trim_candidates.lock().extend(&deferred_keys);
-    (points, !deferred_keys.is_empty())
+    keys.into_iter().filter_map(find_trim_point).collect()
 }
 
 /// Returns the highest LSN that is durable on every replica that has not stalled, and on at least

@@ -22,7 +22,6 @@ mod segment_replicas;
 mod tenant;
 mod tenant_moves;
 mod token_keys;
-mod trimming;
 mod upgrades;
 mod writers;
 mod written_pages;
