@@ -19,6 +19,7 @@ mod full_disks;
 mod import_properties;
 mod imports;
 mod local_server;
+mod logs;
 mod regression;
 mod roles;
 mod sandbox;
@@ -150,6 +151,8 @@ fn main() -> ExitCode {
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
+        logs::show_errors_slow_statements_and_stops: [18],
+        logs::analyze_without_warnings_about_catalogs: [15, 18],
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],

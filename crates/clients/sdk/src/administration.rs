@@ -58,6 +58,10 @@ impl ApiClient {
         self.get_json(&add_query(&format_branch_path(tenant, branch, "/history"), options)).await
     }
 
+    pub async fn list_logs(&self, tenant: &str, branch: &str) -> Result<BranchLogs> {
+        self.get_json(&format_branch_path(tenant, branch, "/logs")).await
+    }
+
     pub async fn list_changed_pages(
         &self,
         tenant: &str,

@@ -11,7 +11,7 @@ use std::{
 use pagefork_protocol::ownership::OwnerInfo;
 use pagefork_sandbox::{EXTRA_RECOVERY_BYTES, Program, Sandbox};
 use pagefork_scheduler::Priority;
-use pagefork_types::{Error, Result, error};
+use pagefork_types::{Error, ErrorCode, Result, error};
 use pagefork_volume::Volume;
 use rustix::process::Signal;
 use tokio::{
@@ -22,6 +22,7 @@ use tokio::{
 
 use crate::{
     Service,
+    branch_logs::LogKey,
     collations::{VERSIONS_LINE_PREFIX, add_char_signedness, update_indexes},
     extensions::add_preloaded_extensions,
     fork_preparation::run_checkpoints,
@@ -44,7 +45,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(600);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Within a tenant, an unprotected branch gets a third of the CPU weight of a protected one.
 const UNPROTECTED_NICE_INCREMENT: i32 = 5;
-const MAX_LINE_BYTES: u64 = 500;
+const MAX_LINE_BYTES: u64 = 2000;
 const RETAINED_LINE_COUNT: usize = 6;
 const MAX_LINES_PER_MILLISECOND: u64 = 32;
 
@@ -57,6 +58,13 @@ pub async fn run_instance(
 ) {
     if let Err(error) = try_run_instance(service, tenant, info, instance).await {
         instance.set_stop_reason(error);
+    }
+    // The routine stops of throwaways would evict the logs of other branches.
+    if let Some(reason) = instance.get_stop_reason()
+        && (!info.is_throwaway || reason.code == ErrorCode::QuotaExceeded)
+    {
+        let line = format!("LOG:  instance stopped: {}", reason.message);
+        service.branch_logs.add_line(LogKey(tenant.id, info.snapshot.timeline.id), &line);
     }
 }
 
@@ -111,6 +119,9 @@ async fn try_run_instance(
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
         let server =
             Server::new(volume.clone(), info.snapshot.undelete_lsn, socket_file, major_version);
+        let record_line = |line: &str| {
+            service.branch_logs.add_line(LogKey(tenant.id, info.snapshot.timeline.id), line)
+        };
         let run_server = async {
             extra_memory_bytes.store(0, Relaxed);
             sandbox.lower_memory_limit().await?;
@@ -118,17 +129,22 @@ async fn try_run_instance(
                 result = update_indexes(&server, &collation_versions) => result?,
                 () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(None),
             }
+            if !info.is_throwaway {
+                record_line("LOG:  instance started");
+            }
             instance.set_server(server.clone());
+            let count_operations =
+                || if info.is_throwaway { 0 } else { volume.get_operation_count() };
             let instance_count = service.metrics.count_instance(started_at.elapsed());
             tokio::select! {
-                () = instance.wait_until_stopping(service.get_idle_timeout(info)) => Ok(Some(instance_count)),
+                () = instance.wait_until_stopping_after_work(service.get_idle_timeout(info), count_operations) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
             }
         };
         // A server that has started is shut down cleanly, even if it has accepted no session.
         let _instance_count = tokio::select! {
             result = run_server => result.map_err(|error| instance.set_stop_reason(error)),
-            () = log.discard_lines() => return Err(log.create_error("PostgreSQL exited")),
+            () = log.forward_lines(record_line) => return Err(log.create_exit_error()),
         };
         Ok(stop_server(&sandbox, &volume, &mut log).await)
     };
@@ -197,7 +213,7 @@ async fn stop_server(sandbox: &Sandbox, volume: &Volume, log: &mut ServerLog) ->
     };
     let has_exited = tokio::select! {
         biased;
-        () = log.discard_lines() => true,
+        () = log.forward_lines(|_| {}) => true,
         () = wait_for_timeout => false,
     };
     has_exited && log.last_lines.back().is_some_and(|line| line == CLEAN_STOP_LINE)
@@ -221,7 +237,6 @@ impl ServerLog {
         let mut reader = (&mut self.reader).take(MAX_LINE_BYTES);
         reader.read_until(b'\n', &mut line).await.ok().filter(|&byte_count| byte_count > 0)?;
         let line = String::from_utf8_lossy(line.trim_ascii_end()).into_owned();
-        tracing::debug!(?line, "PostgreSQL");
         if self.last_lines.len() == RETAINED_LINE_COUNT {
             self.last_lines.pop_front();
         }
@@ -238,15 +253,22 @@ impl ServerLog {
     }
 
     /// Returns once every process has exited. A full pipe slows a server that floods its log.
-    async fn discard_lines(&mut self) {
+    async fn forward_lines(&mut self, handle_line: impl Fn(&str)) {
         for line_count in 1u64.. {
-            if self.read_line().await.is_none() {
-                return;
-            }
+            let Some(line) = self.read_line().await else { return };
+            handle_line(line);
             if line_count % MAX_LINES_PER_MILLISECOND == 0 {
                 time::sleep(Duration::from_millis(1)).await;
             }
         }
+    }
+
+    /// The last lines can have the statements of any session, so only `branch logs` shows them.
+    fn create_exit_error(&mut self) -> Error {
+        self.last_lines.retain(|line| {
+            line.starts_with("PANIC:  ") || line.starts_with("LOG:  ") && line.contains(" (PID ")
+        });
+        self.create_error("PostgreSQL exited")
     }
 
     fn create_error(&mut self, summary: &str) -> Error {

@@ -11,6 +11,7 @@
 //! - The node itself never accesses the page file system's mount, because it also serves it.
 
 mod backend;
+mod branch_logs;
 mod cancellation;
 mod collations;
 mod extensions;
@@ -62,11 +63,13 @@ use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    cancellation::CancelKeys, fork_preparation::SilentOwners, forwarding::ForwardedSessions,
-    metrics::Metrics, owner_link::OwnerLinks, registry::Registry, role_login::RoleLogins,
-    runtime::Runtime, session_request::SessionRequest, start_queue::StartQueue,
+    branch_logs::BranchLogs, cancellation::CancelKeys, fork_preparation::SilentOwners,
+    forwarding::ForwardedSessions, metrics::Metrics, owner_link::OwnerLinks, registry::Registry,
+    role_login::RoleLogins, runtime::Runtime, session_request::SessionRequest,
+    start_queue::StartQueue,
 };
 pub use crate::{
+    branch_logs::LogEntry,
     extensions::DEFAULT_EXTENSIONS,
     installation::{Installation, find_installations, select_installation},
     options::PostgresOptions,
@@ -121,6 +124,7 @@ struct Service {
     runtime: OnceCell<Runtime>,
     registry: Registry,
     cancel_keys: CancelKeys,
+    branch_logs: BranchLogs,
     forwarded_sessions: ForwardedSessions,
     owner_links: OwnerLinks,
     silent_owners: SilentOwners,
@@ -173,12 +177,14 @@ impl PostgresService {
             runtime: OnceCell::new(),
             registry: Registry::default(),
             cancel_keys: CancelKeys::new(),
+            branch_logs: BranchLogs::new(),
             forwarded_sessions: ForwardedSessions::default(),
             owner_links: OwnerLinks::default(),
             silent_owners: SilentOwners::default(),
             sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
             metrics: Metrics::register(registry),
         });
+        branch_logs::add_routes(&service, router);
         cancellation::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
@@ -214,6 +220,11 @@ impl PostgresService {
             &self.0, stream, client_ip, has_tls, set_tenant,
         ))
         .await;
+    }
+
+    /// Returns the entries, oldest first, and the number of query nodes that have not responded.
+    pub async fn list_log_entries(&self, branch: &BranchAddress) -> Result<(Vec<LogEntry>, u32)> {
+        branch_logs::collect_entries(&self.0, branch).await
     }
 
     /// Returns a branch's URL. `http_host` is the `Host` header of a request to the same port, and

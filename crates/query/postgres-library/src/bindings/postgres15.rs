@@ -1809,6 +1809,14 @@ pub struct AlterDatabaseSetStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct VacuumStmt {
+    pub type_: NodeTag,
+    pub options: *mut List,
+    pub rels: *mut List,
+    pub is_vacuumcmd: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct LockStmt {
     pub type_: NodeTag,
     pub relations: *mut List,

@@ -11,6 +11,9 @@ use crate::{
 
 /// The prefixes that are not the name of a file in the module directory.
 const RESERVED_PREFIXES: [&str; 2] = ["pagefork", "pltclu"];
+/// These built-in settings are treated alike. They only add to the branch's own logs and statistics.
+const DIAGNOSTIC_SETTINGS: [&str; 3] =
+    ["log_min_duration_statement", "log_lock_waits", "track_io_timing"];
 
 pub unsafe fn grant_stored_settings(statement: *mut Node) {
     let options = match (*statement).type_ {
@@ -46,7 +49,9 @@ unsafe fn grant_setting(statement: *const VariableSetStmt) {
 
 unsafe fn is_custom_setting(name: &CStr) -> bool {
     let name = name.to_string_lossy().to_ascii_lowercase();
-    let Some((prefix, _)) = name.split_once('.') else { return false };
+    let Some((prefix, _)) = name.split_once('.') else {
+        return DIAGNOSTIC_SETTINGS.contains(&&*name);
+    };
     let module_directory = CStr::from_ptr((&raw const pkglib_path).cast()).to_string_lossy();
     // A file name can have a version, as in `postgis-3.so`.
     let has_prefix = |file: fs::DirEntry| {

@@ -3,9 +3,10 @@
 
 use std::{
     ffi::{c_char, c_int},
-    ptr,
+    ptr, slice,
 };
 
+use super::vacuum_warnings::is_notice_suppressed;
 use crate::{bindings::*, global::Global, libc::EOF};
 
 const MESSAGE_HEADER_BYTES: usize = 5;
@@ -35,6 +36,11 @@ unsafe extern "C" fn put_whole_message(
     else {
         unreachable!("the server defines every method of a socket")
     };
+    if message_type as u8 == b'N'
+        && is_notice_suppressed(slice::from_raw_parts(body.cast(), body_bytes))
+    {
+        return 0;
+    }
     let message_bytes = MESSAGE_HEADER_BYTES + body_bytes;
     if BUFFERED_BYTES.get() + message_bytes > SEND_BUFFER_BYTES && flush() != 0 {
         return EOF;

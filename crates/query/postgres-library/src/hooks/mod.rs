@@ -14,6 +14,7 @@ mod read_only;
 mod relation_access;
 mod schema_changes;
 mod storage_quota;
+mod vacuum_warnings;
 mod verifier_access;
 
 use std::{
@@ -146,6 +147,7 @@ unsafe extern "C" fn process_utility(
     }
     custom_settings::grant_stored_settings((*statement).utilityStmt);
     let execute = || extensions::run_command((*statement).utilityStmt, execute);
+    let execute = || vacuum_warnings::run_command((*statement).utilityStmt, execute);
     schema_changes::run_command(statement, context, || {
         copied_pages::run_command(command, || storage_quota::run_command(command, context, execute))
     });

@@ -7,6 +7,11 @@ use tokio::{sync::watch, time::Instant};
 
 use crate::server::Server;
 
+/// Background work, such as autovacuum, delays an idle stop by at most this time.
+const MAX_WORK_DELAY: Duration = Duration::from_secs(600);
+/// A server has no such work if it accesses no file for this fraction of the idle timeout.
+const WORK_INTERVAL_DIVISOR: u32 = 12;
+
 /// Clones share the state.
 #[derive(Clone)]
 pub struct Instance(pub(super) watch::Sender<InstanceState>);
@@ -41,7 +46,7 @@ impl Drop for Reservation {
 
 impl InstanceLease {
     pub fn get_stop_reason(&self) -> Option<Error> {
-        self.reservation.0.0.borrow().stop_reason.clone()
+        self.reservation.0.get_stop_reason()
     }
 }
 
@@ -75,6 +80,10 @@ impl Instance {
         self.0.send_modify(|state| state.server = Some(server));
     }
 
+    pub fn get_stop_reason(&self) -> Option<Error> {
+        self.0.borrow().stop_reason.clone()
+    }
+
     /// Keeps an earlier reason.
     pub fn set_stop_reason(&self, reason: Error) {
         self.0.send_modify(|state| state.stop_reason = state.stop_reason.take().or(Some(reason)));
@@ -94,16 +103,48 @@ impl Instance {
 
     /// Returns once it has a stop reason. It gets one after `idle_timeout` without a lease.
     pub async fn wait_until_stopping(&self, idle_timeout: Duration) {
+        self.wait_until_stopping_after_work(idle_timeout, || 0).await;
+    }
+
+    /// Like [`Self::wait_until_stopping`], but an idle stop also waits while `count_operations` increases.
+    pub async fn wait_until_stopping_after_work(
+        &self,
+        idle_timeout: Duration,
+        count_operations: impl Fn() -> u64,
+    ) {
+        let (interval, mut delay) = (idle_timeout / WORK_INTERVAL_DIVISOR, Duration::ZERO);
         let stop_when_idle = async {
-            while !self.stop_if_idle(idle_timeout) {
+            while !self.stop_if_idle(idle_timeout + delay) {
                 self.wait_until(|state| state.lease_count == 0).await;
-                let deadline = self.0.borrow().idle_since + idle_timeout;
+                let deadline = self.0.borrow().idle_since + idle_timeout - interval;
                 tokio::time::sleep_until(deadline).await;
+                if !interval.is_zero() {
+                    let previous_count = count_operations();
+                    tokio::time::sleep(interval).await;
+                    delay = MAX_WORK_DELAY * u32::from(count_operations() != previous_count);
+                }
             }
         };
         tokio::select! {
             () = stop_when_idle => {}
             () = self.wait_until(|state| state.stop_reason.is_some()) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn delay_an_idle_stop_for_bounded_work() {
+        for (work_seconds, expected_seconds) in [(0, 60), (100, 105), (9000, 660)] {
+            let start_time = Instant::now();
+            let count_operations = || start_time.elapsed().as_secs().min(work_seconds);
+            Instance::new()
+                .wait_until_stopping_after_work(Duration::from_secs(60), count_operations)
+                .await;
+            assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
         }
     }
 }

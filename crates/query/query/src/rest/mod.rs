@@ -16,6 +16,7 @@ mod idempotency;
 mod import_key;
 mod keys;
 mod legacy_tokens;
+mod logs;
 mod nodes;
 mod operations;
 mod page_response;
@@ -124,6 +125,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::read_page))
         .routes(routes!(transfer::import_database, transfer::export_database))
         .routes(routes!(history::list_history))
+        .routes(routes!(logs::list_logs))
         .routes(routes!(diff::diff_branch))
         .routes(routes!(changed_pages::list_changed_pages))
         .routes(routes!(nodes::get_cluster_status))

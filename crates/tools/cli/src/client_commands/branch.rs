@@ -126,6 +126,8 @@ pub enum SingleBranchCommand {
         #[arg(long, value_name = "N", default_value_t = 50)]
         limit: u32,
     },
+    /// Show a PostgreSQL branch's recent errors, slow statements, starts and stops, oldest first.
+    Logs { tenant: String, branch: String },
     /// Change a branch's TTL or protection.
     #[command(group(ArgGroup::new("changes").required(true).multiple(true)))]
     Update {
@@ -227,6 +229,15 @@ impl SingleBranchCommand {
                     eprintln!("note: --limit={limit} omits older entries");
                 }
                 return Ok(output.print_list(&entries, &fields)?);
+            }
+            Self::Logs { tenant, branch } => {
+                let logs = client.list_logs(&tenant, &branch).await?;
+                if let count @ 1.. = logs.unreachable_node_count {
+                    eprintln!("warning: entries may be missing: unreachable_node_count={count}");
+                }
+                let lines =
+                    logs.entries.iter().map(|entry| format!("{:.3} {}", entry.time, entry.message));
+                return Ok(output.print_message(&logs, &Vec::from_iter(lines).join("\n"))?);
             }
             Self::Update { tenant, branch, ttl, no_ttl, protected } => {
                 let request =

@@ -1,0 +1,71 @@
+use pagefork_sdk::TokenAccess;
+
+use crate::{
+    fixture::*,
+    storage::{STOP_AT_ONCE, wait_until_stopped},
+};
+
+pub async fn show_errors_slow_statements_and_stops(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, "ALTER DATABASE postgres SET log_min_duration_statement = '5s'").await;
+    run_query(&session, "SELECT pg_sleep(1)").await;
+    try_query(&session, "SELECT 1\n/ 0").await.unwrap_err();
+    try_query(&session, "ALTER ROLE missing PASSWORD\n'secret'").await.unwrap_err();
+    drop(session);
+    wait_until_stopped(&fixture).await;
+    try_query(&fixture.connect(1, "main").await, "TABLE second_owner").await.unwrap_err();
+
+    let logs =
+        run_command(&mut fixture.create_pagefork_command(&["branch", "logs", TENANT, "main"]))
+            .await;
+    let mut rest = logs.as_str();
+    for text in [
+        "instance started",
+        "statement: SELECT pg_sleep(1)",
+        "division by zero",
+        "/ 0",
+        "[redacted]",
+        "is idle",
+        "second_owner",
+    ] {
+        rest = rest
+            .split_once(text)
+            .unwrap_or_else(|| panic!("expected {text:?} in order in: {logs}"))
+            .1;
+    }
+    assert!(!logs.contains("secret"), "{logs}");
+    fixture.fork_branch("main", "fork", None).await;
+    assert_eq!(fixture.admin.list_logs(TENANT, "fork").await.unwrap().entries, []);
+    for (access, branch) in
+        [(TokenAccess::Read, "main"), (TokenAccess::Fork, "main"), (TokenAccess::Write, "fork")]
+    {
+        let client = fixture
+            .admin
+            .with_token(&fixture.create_token(access, Some(branch)).await.token)
+            .unwrap();
+        assert!(matches!(
+            client.list_logs(TENANT, "main").await.unwrap_err().get_status(),
+            Some(403 | 404)
+        ));
+    }
+    fixture.cluster.kill_node(fixture.get_node_id(1)).await;
+    let logs = fixture.admin.list_logs(TENANT, "main").await.unwrap();
+    assert!(logs.unreachable_node_count == 1 && !logs.entries.is_empty(), "{logs:?}");
+    Ok(())
+}
+
+pub async fn analyze_without_warnings_about_catalogs(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    for (sql, expected_count) in [("ANALYZE", 0), ("VACUUM", 0), ("ANALYZE pg_authid", 1)] {
+        let mut psql = fixture.create_command("psql");
+        let output =
+            psql.args(["-Xc", sql, &fixture.format_url(0, "main")]).output().await.unwrap();
+        assert_eq!(
+            String::from_utf8_lossy(&output.stderr).lines().count(),
+            expected_count,
+            "{output:?}"
+        );
+    }
+    Ok(())
+}
