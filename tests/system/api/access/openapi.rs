@@ -95,8 +95,10 @@ async fn answer_every_operation_as_documented() {
         }
 
         let response = route.send_request(&cluster.client, "acme", &tenant.token_id).await;
-        assert!(response.status.is_success(), "{name}: {response:?}");
-        let description = &operation["responses"][response.status.as_str()];
+        let requires_postgres = route.template.ends_with("/logs");
+        assert_eq!(response.status.is_success(), !requires_postgres, "{name}: {response:?}");
+        let status = if requires_postgres { "default" } else { response.status.as_str() };
+        let description = &operation["responses"][status];
         assert_eq!(check_response(&document, description, &response), Ok(()), "{name}");
         if route.caller != Caller::Anyone {
             let response = route.send_request(&anonymous, "acme", &tenant.token_id).await;

@@ -58,6 +58,7 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("GET /v1/tenants/{tenant}/branches/{branch}/changed-pages", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/diff", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/history", Owner, ""),
+    ("GET /v1/tenants/{tenant}/branches/{branch}/logs", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/pages/{page_number}", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/database", Owner, ""),
     ("PUT /v1/tenants/{tenant}/branches/{branch}/database", Owner, ""),
