@@ -61,6 +61,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)
 - [Passwords of PostgreSQL roles](decisions/postgres-role-logins.md)
 - [PostgreSQL extensions](decisions/postgres-extensions.md)
+- [PostgreSQL logs, autovacuum and memory](decisions/postgres-logs-and-idle-work.md)
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)

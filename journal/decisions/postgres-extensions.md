@@ -27,3 +27,10 @@ That does not stop SQL injection. A reading of PostGIS 3.3's scripts found two p
 
 Three new forks each, with an unoptimized node at a load average of 70 on 32 cores: `CREATE EXTENSION postgis` took 1.3 to 1.6 s, and
 `vector` 98 to 233 ms. The effect of the mounts and the preloading on an instance's start was not measured.
+
+## The system call filter
+
+More native code now parses a tenant's input, so the sandbox has a seccomp filter. A list of refused calls lost, because it misses new calls
+and the x32 ABI. The filter is installed before `execve`, and a zygote's clones inherit it, so no start waits for it. The price is that
+it must permit `mount`, new namespaces other than user namespaces, and `setresuid`, which only the loss of capabilities then prevents. The first list lacked `getuid`, and
+`initdb` failed. ARM64 was neither compiled nor run.

@@ -39,3 +39,22 @@ an owner that lacks `CREATE`, against 2.9, 3.8 and 3.4 s when owners were skippe
 round trips to five. The dump of the regression suite's database imports, except for a view whose refresh is built to fail.
 
 The test compares `pg_dump`'s output with that of a local server, on which a superuser ran the same input with `psql -f`.
+
+## Scripts that create a database, and `--check`
+
+`pg_dump --create` and Chinook's script create a database and connect to it. Creating that database lost: it cannot be part of the
+transaction, and the branch's URL would still name an empty one. The target takes its place, as it already did for an archive.
+
+`--check` runs the dump on a temporary fork. A static check would repeat the server's rules and miss those inside `DO` blocks, and a
+rolled-back transaction on the target would take its locks and could not replace its locale.
+
+Each of these ran once on version 18, with an unoptimized node at a load average of 50 to 150 on 32 cores. Then `pg_dump` of the branch was
+compared with that of a local server.
+
+| Input | `psql` on a local server | `import` | Difference |
+|---|---|---|---|
+| Chinook | 0.6 s | 1.7 s | None |
+| Pagila, with pgvector | 3.5 s | 8.2 s | The physical order of a few rows |
+| 5,000 tables with a vector column, a policy and a grant | 122 s | 611 s | None |
+
+The last is slow. Each definition takes several round trips, and each `GRANT` a query for its owner.

@@ -169,6 +169,7 @@ fn main() -> ExitCode {
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::create_no_tenant_if_initdb_fails: [15],
         sandbox::refuse_installation_below_tmp: [15],
+        sandbox::refuse_logins_near_the_memory_limit: [18],
         sandbox::separate_instances: [15],
         sandbox::inherit_no_descriptor_of_the_node: [15],
         sandbox::limit_memory_and_cpu: [15],

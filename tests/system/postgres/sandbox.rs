@@ -1,5 +1,6 @@
 use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
+use futures_util::future::join_all;
 use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::{
@@ -161,9 +162,9 @@ async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
     // Each of these sessions is within the limit of a process, but their sum exceeds the instance's.
     run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
     let fill_memory = "SELECT set_config('test.value', repeat('x', 20000000), false) IS NULL";
+    let mut idle_sessions = join_all((0..10).map(|_| fixture.connect(0, "main"))).await;
     let mut sessions = Vec::new();
-    while sessions.len() < 10
-        && let Ok(session) = connect_url(&fixture.format_url(0, "main"), &fixture.token).await
+    while let Some(session) = idle_sessions.pop()
         && try_query(&session, fill_memory).await.is_ok()
         && !sessions.iter().any(tokio_postgres::Client::is_closed)
     {
@@ -192,6 +193,36 @@ async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
         charged_millis as f64 / 1000.0 > fixture.read_metric("cpu_seconds_total").await + 0.01
     };
     wait_until(is_file_system_charged, TEST_TIMEOUT).await;
+    Ok(())
+}
+
+pub async fn refuse_logins_near_the_memory_limit(major_version: u8) -> TestResult {
+    for option in ["--postgres-extensions=default", "--postgres-no-cgroups"] {
+        let fixture = Fixture::start_with_arguments(
+            major_version,
+            &["--postgres-memory-limit=256MiB", option],
+        )
+        .await?;
+        let mut sessions = Vec::new();
+        let result = loop {
+            match connect_url(&fixture.format_url(0, "main"), &fixture.token).await {
+                Ok(session) => {
+                    let fill_memory =
+                        "SELECT set_config('test.value', repeat('x', 6000000), false) IS NULL";
+                    run_query(sessions.push_mut(session), fill_memory).await
+                }
+                result => break result,
+            };
+        };
+        assert_contains(
+            &describe_error(result),
+            "53300 too many sessions for the instance's memory",
+        );
+        assert!(sessions.len() >= 10, "session_count={}", sessions.len());
+        join_all(sessions.iter().map(|session| run_query(session, "SELECT 1"))).await;
+        let [postmaster] = list_node_postmasters(&fixture).try_into().unwrap();
+        assert_contains(&fs::read_to_string(postmaster.join("status")).unwrap(), "Seccomp:\t2");
+    }
     Ok(())
 }
 

@@ -126,8 +126,13 @@ async fn try_run_instance(
         };
         drop(start_permit);
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
-        let server =
-            Server::new(volume.clone(), info.snapshot.undelete_lsn, socket_file, major_version);
+        let server = Server::new(
+            volume.clone(),
+            info.snapshot.undelete_lsn,
+            socket_file,
+            major_version,
+            sandbox.create_memory_gauge()?,
+        );
         let record_line = |line: &str| {
             service.branch_logs.add_line(LogKey(tenant.id, info.snapshot.timeline.id), line)
         };

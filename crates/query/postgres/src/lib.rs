@@ -19,6 +19,7 @@ mod fork_preparation;
 mod forwarding;
 mod forwarding_protocol;
 mod handshake;
+mod host_restrictions;
 mod installation;
 mod instance;
 mod metrics;

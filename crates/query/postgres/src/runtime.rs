@@ -11,6 +11,7 @@ use tokio::{sync::Mutex, task};
 use crate::{
     Service,
     extensions::list_control_file_suffixes,
+    host_restrictions::{add_apparmor_hint, check_id_maps},
     installation::{Installation, find_installations, list_sandbox_paths},
     templates::Templates,
     zygotes::Zygotes,
@@ -32,6 +33,7 @@ impl Runtime {
         let bin_directories = service.options.bin_directories.clone();
         let installations = task::spawn_blocking(move || find_installations(&bin_directories));
         let installations = installations.await.map_err(io::Error::from)??;
+        check_id_maps()?;
         let [root_directory, volumes_directory, spill_directory] =
             ["sandbox-root", "volumes", "spill"].map(|name| service.directory.join(name));
         fs::create_dir_all(&root_directory)?;
@@ -43,7 +45,7 @@ impl Runtime {
         };
         // Precedes the mount, which starts a process.
         let own_cgroup = (!service.options.has_no_cgroups).then(Cgroup::find_own_cgroup);
-        let mount = Mount::new(service.client.clone(), mount_config)?;
+        let mount = Mount::new(service.client.clone(), mount_config).map_err(add_apparmor_hint)?;
         let report_cause = |cause: &anyhow::Error| {
             tracing::info!(
                 "PostgreSQL instances are limited by pausing their processes, because the node \
@@ -95,9 +97,9 @@ impl Runtime {
 }
 
 fn create_sandbox_error(cause: io::Error) -> Error {
-    error!(
+    add_apparmor_hint(error!(
         Unavailable,
         "cannot create a sandbox for PostgreSQL: {cause}; the query node needs Linux 5.12, and \
          either root with CAP_SYS_ADMIN or permission to create user namespaces"
-    )
+    ))
 }

@@ -5,6 +5,7 @@ use std::{os::fd::OwnedFd, sync::Arc};
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, Shared};
 use pagefork_protocol::tenant::{Principal, TokenScope};
+use pagefork_sandbox::MemoryGauge;
 use pagefork_types::{Error, Lsn, Result, ensure, error};
 use pagefork_volume::Volume;
 use parking_lot::Mutex;
@@ -37,6 +38,7 @@ const ADMIN_SETTINGS: [(&str, &str); 14] = [
     ("client_encoding", "SQL_ASCII"),
     ("client_min_messages", "error"),
 ];
+const MAX_LOGIN_MEMORY_PERCENT: u64 = 80;
 /// In a `DataRow`, the column count and the value's length come first.
 const FIRST_VALUE_OFFSET: usize = 6;
 /// A row can contain the text of a constraint.
@@ -109,6 +111,7 @@ pub struct Server {
     pub checkpoint: Mutex<Option<Shared<BoxFuture<'static, ()>>>>,
     socket_file: OwnedFd,
     major_version: u8,
+    memory_gauge: MemoryGauge,
 }
 
 pub struct Login {
@@ -125,6 +128,7 @@ impl Server {
         undelete_lsn: Option<Lsn>,
         socket_file: OwnedFd,
         major_version: u8,
+        memory_gauge: MemoryGauge,
     ) -> Arc<Self> {
         Arc::new(Self {
             volume,
@@ -132,7 +136,19 @@ impl Server {
             checkpoint: Mutex::default(),
             socket_file,
             major_version,
+            memory_gauge,
         })
+    }
+
+    /// Exceeding `limit_bytes` would end every session, so a new one needs some free memory.
+    pub async fn check_free_memory(&self, limit_bytes: u64) -> Result<()> {
+        let used_bytes = self.memory_gauge.clone().measure_bytes().await.unwrap_or(0);
+        ensure!(
+            used_bytes < limit_bytes / 100 * MAX_LOGIN_MEMORY_PERCENT,
+            QuotaExceeded,
+            "too many sessions for the instance's memory: used_bytes={used_bytes}, limit_bytes={limit_bytes}"
+        );
+        Ok(())
     }
 
     /// A read token may read every database, but no predefined role includes `CONNECT`. So its role is

@@ -174,7 +174,14 @@ impl Cgroup {
         static SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
         let sequence_number = SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed);
         self.set_up_root()?;
-        Ok(TenantCgroup(self.create_child(&format!("tenant-{}-{sequence_number}", id.0))?))
+        let tenant =
+            TenantCgroup(self.create_child(&format!("tenant-{}-{sequence_number}", id.0))?);
+        // Swap would extend an instance's memory limit. The file is absent if the kernel has no swap.
+        let name = if self.is_version_2 { "memory.swap.max" } else { "memory.swappiness" };
+        if tenant.0.memory_directory.join(name).exists() {
+            write_value(&tenant.0.memory_directory, name, 0)?;
+        }
+        Ok(tenant)
     }
 }
 
@@ -199,7 +206,13 @@ impl TenantCgroup {
             );
         }
         write_value(directory, "cpu.cfs_period_us", CPU_PERIOD_MICROS)?;
-        write_value(directory, "cpu.cfs_quota_us", quota_micros)
+        match write_value(directory, "cpu.cfs_quota_us", quota_micros) {
+            // Cgroup v1 refuses a limit above that of an ancestor, which then applies.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                write_value(directory, "cpu.cfs_quota_us", -1)
+            }
+            result => result,
+        }
     }
 
     /// Also returns the files to which a single-threaded process writes `0` to join.

@@ -7,9 +7,11 @@
 
 mod cgroups;
 mod channel;
+mod memory_gauge;
 mod process_tree;
 mod root;
 mod spawner;
+mod system_call_filter;
 mod zygote;
 
 use std::{
@@ -39,6 +41,7 @@ use self::{
 pub use self::{
     cgroups::{Cgroup, TenantCgroup},
     channel::{Program, SpawnerConfig},
+    memory_gauge::MemoryGauge,
     process_tree::ProcessTree,
     root::{DATA_DIRECTORY, FILES_DIRECTORY},
     spawner::run_sandbox_spawner,
@@ -54,6 +57,9 @@ const PREPARED_SANDBOX_COUNT: usize = 8;
 const FIRST_USER_ID: u32 = 0x7000_0000;
 const USER_IDS_PER_NODE: u32 = 1 << 16;
 const USER_ID_RANGE_COUNT: u32 = 2048;
+/// The user and group IDs that a privileged node can give its sandboxes.
+pub const SANDBOX_USER_IDS: std::ops::Range<u32> =
+    FIRST_USER_ID..FIRST_USER_ID + USER_ID_RANGE_COUNT * USER_IDS_PER_NODE;
 /// Leaves user IDs for the prepared sandboxes.
 pub const MAX_SANDBOXES: u32 = USER_IDS_PER_NODE / 2;
 
@@ -264,6 +270,15 @@ impl Sandbox {
         match FileType::from_raw_mode(rustix::fs::fstat(&file)?.st_mode) {
             FileType::Socket => Ok(file),
             file_type => Err(io::Error::other(format!("{name} is a {file_type:?}, not a socket"))),
+        }
+    }
+
+    pub fn create_memory_gauge(&self) -> io::Result<MemoryGauge> {
+        match &self.cgroup {
+            Some(cgroup) => {
+                Ok(MemoryGauge::Cgroup(cgroup.memory_limit_path.with_file_name("memory.stat")))
+            }
+            None => self.get_process_tree().map(MemoryGauge::Processes),
         }
     }
 

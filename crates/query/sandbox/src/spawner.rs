@@ -32,6 +32,7 @@ use crate::{
         send_message,
     },
     root::{DATA_DIRECTORY, enter_root, mount_placeholder_volume, mount_temporary_directory},
+    system_call_filter::install_filter,
 };
 
 /// Runs the spawner on the channel in standard input. The process must have one thread.
@@ -156,6 +157,7 @@ fn run_sandbox(
     if !is_zygote {
         mount_temporary_directory(user_id, config.memory_limit_bytes)?;
     }
+    install_filter()?;
     let pidfd = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
     let directory = rustix::fs::open("/tmp", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     send_message(channel, &Status::Ok(()), &[pidfd.as_fd(), directory.as_fd()])?;

@@ -1,0 +1,29 @@
+//! Measures the memory of a sandbox that counts against its limit, and that the kernel cannot reclaim.
+
+use std::{fs, io, path::PathBuf};
+
+use crate::process_tree::ProcessTree;
+
+/// Anonymous memory in `memory.stat` of cgroup v1 and v2, and shared memory in both.
+const RESIDENT_FIELDS: [&str; 3] = ["rss", "anon", "shmem"];
+
+#[derive(Clone)]
+pub enum MemoryGauge {
+    /// The path of `memory.stat`.
+    Cgroup(PathBuf),
+    Processes(ProcessTree),
+}
+
+impl MemoryGauge {
+    pub async fn measure_bytes(self) -> io::Result<u64> {
+        let measure_bytes = move || match self {
+            Self::Processes(processes) => Ok(processes.measure_usage().private_bytes),
+            Self::Cgroup(path) => Ok((fs::read_to_string(path)?.lines())
+                .filter_map(|line| line.split_once(' '))
+                .filter(|(name, _)| RESIDENT_FIELDS.contains(name))
+                .flat_map(|(_, value)| value.parse::<u64>())
+                .sum()),
+        };
+        tokio::task::spawn_blocking(measure_bytes).await?
+    }
+}

@@ -1,0 +1,119 @@
+//! The system calls of a sandbox. Any other fails with `ENOSYS`, for which libraries have a fallback.
+//! That keeps an extension's native code away from io_uring, BPF, `ptrace`, keyrings, user namespaces
+//! and network protocols.
+
+use std::{collections::BTreeMap, env, io};
+
+use anyhow::{Result, ensure};
+use libc::*;
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
+
+#[rustfmt::skip]
+const PERMITTED_CALLS: &[c_long] = &[
+    // Files
+    SYS_chdir, SYS_close, SYS_close_range, SYS_copy_file_range, SYS_dup, SYS_dup3, SYS_faccessat,
+    SYS_faccessat2, SYS_fallocate, SYS_fchdir, SYS_fchmod, SYS_fchmodat, SYS_fchown, SYS_fchownat,
+    SYS_fcntl, SYS_fdatasync, SYS_flock, SYS_fstat, SYS_fstatfs, SYS_fsync, SYS_ftruncate, SYS_getcwd,
+    SYS_getdents64, SYS_ioctl, SYS_linkat, SYS_lseek, SYS_mkdirat, SYS_newfstatat, SYS_openat,
+    SYS_pipe2, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_read,
+    SYS_readlinkat, SYS_readv, SYS_renameat2, SYS_statfs, SYS_statx, SYS_symlinkat, SYS_syncfs,
+    SYS_truncate, SYS_umask, SYS_unlinkat, SYS_utimensat, SYS_write, SYS_writev,
+    // Memory
+    SYS_brk, SYS_futex, SYS_madvise, SYS_membarrier, SYS_memfd_create, SYS_mmap, SYS_mprotect,
+    SYS_mremap, SYS_msync, SYS_munmap, SYS_semctl, SYS_semget, SYS_semop, SYS_semtimedop, SYS_shmat,
+    SYS_shmctl, SYS_shmdt, SYS_shmget,
+    // Processes
+    SYS_execve, SYS_exit, SYS_exit_group, SYS_getcpu, SYS_getegid, SYS_geteuid, SYS_getgid,
+    SYS_getgroups, SYS_getpgid, SYS_getpid, SYS_getppid, SYS_getpriority, SYS_getrandom, SYS_getresgid,
+    SYS_getresuid, SYS_getrusage, SYS_gettid, SYS_getuid, SYS_pidfd_open, SYS_prctl, SYS_prlimit64,
+    SYS_getsid, SYS_rseq, SYS_sched_getparam, SYS_sched_getscheduler, SYS_sched_setaffinity,
+    SYS_sched_getaffinity, SYS_sched_yield, SYS_set_robust_list, SYS_set_tid_address, SYS_setpgid,
+    SYS_setpriority, SYS_setsid, SYS_sysinfo, SYS_times, SYS_uname, SYS_wait4, SYS_waitid,
+    // Signals, events and time
+    SYS_clock_getres, SYS_clock_gettime, SYS_clock_nanosleep, SYS_epoll_create1, SYS_epoll_ctl,
+    SYS_epoll_pwait, SYS_eventfd2, SYS_getitimer, SYS_gettimeofday, SYS_kill, SYS_nanosleep, SYS_ppoll,
+    SYS_pselect6, SYS_restart_syscall, SYS_rt_sigaction, SYS_rt_sigpending, SYS_rt_sigprocmask,
+    SYS_rt_sigreturn, SYS_rt_sigsuspend, SYS_rt_sigtimedwait, SYS_setitimer, SYS_sigaltstack,
+    SYS_signalfd4, SYS_tgkill,
+    // Sockets
+    SYS_accept, SYS_accept4, SYS_bind, SYS_getpeername, SYS_getsockname, SYS_getsockopt, SYS_listen,
+    SYS_recvfrom, SYS_recvmsg, SYS_sendmsg, SYS_sendto, SYS_setsockopt, SYS_shutdown,
+    // The setup of a sandbox. They need capabilities, which it drops before it reads its volume.
+    SYS_capget, SYS_capset, SYS_mount, SYS_setgroups, SYS_setresgid, SYS_setresuid, SYS_umount2,
+];
+#[cfg(target_arch = "x86_64")]
+#[rustfmt::skip]
+const ARCHITECTURE_CALLS: &[c_long] = &[
+    SYS_access, SYS_alarm, SYS_arch_prctl, SYS_chmod, SYS_chown, SYS_dup2, SYS_epoll_wait,
+    SYS_fadvise64, SYS_fork, SYS_getpgrp, SYS_getrlimit, SYS_link, SYS_lstat, SYS_mkdir, SYS_open,
+    SYS_pipe, SYS_poll, SYS_readlink, SYS_rename, SYS_renameat, SYS_rmdir, SYS_select, SYS_setrlimit,
+    SYS_stat, SYS_symlink, SYS_sync_file_range, SYS_time, SYS_unlink, SYS_utime, SYS_vfork,
+];
+/// `renameat`, `sync_file_range` and `fadvise64` in the kernel's generic table, which `libc` does not name.
+#[cfg(not(target_arch = "x86_64"))]
+const ARCHITECTURE_CALLS: &[c_long] = &[38, 84, 223];
+
+/// Applies to the calling thread and all that it starts. Requires `CAP_SYS_ADMIN` or `no_new_privs`.
+pub fn install_filter() -> Result<()> {
+    let mut program = compile_filter()?;
+    let header = sock_fprog { len: program.len().try_into()?, filter: program.as_mut_ptr().cast() };
+    // Without this flag, Linux before 5.16 disables speculative stores for the process.
+    let flags = SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    // SAFETY: `header` describes `program`, which the kernel copies.
+    let result = unsafe { syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &raw const header) };
+    ensure!(result == 0, "cannot install the system call filter: {}", io::Error::last_os_error());
+    Ok(())
+}
+
+fn compile_filter() -> Result<BpfProgram> {
+    let numbers = PERMITTED_CALLS.iter().chain(ARCHITECTURE_CALLS);
+    let mut rules = BTreeMap::from_iter(numbers.map(|&number| (number, Vec::new())));
+    for (number, operator, first_argument) in [
+        (SYS_clone, SeccompCmpOp::MaskedEq(CLONE_NEWUSER as u64), 0),
+        (SYS_unshare, SeccompCmpOp::MaskedEq(CLONE_NEWUSER as u64), 0),
+        (SYS_socket, SeccompCmpOp::Eq, AF_UNIX as u64),
+        (SYS_socketpair, SeccompCmpOp::Eq, AF_UNIX as u64),
+    ] {
+        let condition =
+            SeccompCondition::new(0, SeccompCmpArgLen::Dword, operator, first_argument)?;
+        rules.insert(number, vec![SeccompRule::new(vec![condition])?]);
+    }
+    let refusal = SeccompAction::Errno(ENOSYS as u32);
+    Ok(SeccompFilter::new(rules, refusal, SeccompAction::Allow, env::consts::ARCH.try_into()?)?
+        .try_into()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_calls_that_the_server_does_not_need() {
+        let check_calls = || {
+            rustix::thread::set_no_new_privs(true).unwrap();
+            install_filter().unwrap();
+            for (number, first_argument, expected_errno) in [
+                (SYS_socket, AF_UNIX, EINVAL),
+                (SYS_socket, AF_NETLINK, ENOSYS),
+                (SYS_connect, -1, ENOSYS),
+                (SYS_clone, CLONE_FS | CLONE_NEWNS, EINVAL),
+                (SYS_clone, CLONE_FS | CLONE_NEWUSER, ENOSYS),
+                (SYS_unshare, -1, ENOSYS),
+                (SYS_ptrace, -1, ENOSYS),
+                (SYS_io_uring_setup, 0, ENOSYS),
+            ] {
+                // SAFETY: the arguments are invalid, so each call fails without the filter too.
+                assert_eq!(unsafe { syscall(number, first_argument, -1isize, 0usize) }, -1);
+                assert_eq!(
+                    io::Error::last_os_error().raw_os_error(),
+                    Some(expected_errno),
+                    "number={number}"
+                );
+            }
+        };
+        std::thread::spawn(check_calls).join().unwrap();
+    }
+}
