@@ -1,6 +1,7 @@
 //! The handle of an attached branch.
 
 use std::{
+    os::fd::OwnedFd,
     path::{Path, PathBuf},
     sync::Arc,
     time::Instant,
@@ -57,6 +58,17 @@ impl Volume {
     /// Fills an empty volume before any process has accessed it. Nothing is committed.
     pub async fn copy_template(&self, template: &Template, system_identifier: u64) -> Result<()> {
         self.0.branch.copy_template(template, system_identifier).await
+    }
+
+    /// Returns the table of commits and, with `has_page_index`, that index. Call it once, before any
+    /// process has accessed the volume.
+    pub async fn create_shared_files(&self, has_page_index: bool) -> Result<Vec<OwnedFd>> {
+        let Attachment { mount, branch, .. } = &*self.0;
+        let mut files = vec![branch.backends.create_commit_table()?];
+        if has_page_index {
+            files.push(mount.get_access_histories().create_index(branch).await?);
+        }
+        Ok(files)
     }
 
     /// Returns up to one page of a file in the data directory.
@@ -130,6 +142,11 @@ impl Volume {
     /// a commit or another check began after `since`.
     pub async fn confirm_ownership(&self, since: Instant) -> Result<()> {
         self.0.branch.confirm_ownership(since).await
+    }
+
+    /// Returns whether [`Self::confirm_ownership`] needs no request.
+    pub fn is_confirmed_after(&self, time: Instant) -> bool {
+        self.0.branch.is_confirmed_after(time)
     }
 
     /// Marks a process as a client's backend. The caller keeps the result until the process has exited.

@@ -8,7 +8,8 @@ use std::{
     ptr,
 };
 
-pub const STANDARD_INPUT: RawFd = 0;
+pub use crate::libc::{STANDARD_INPUT, syscall};
+
 pub const SYS_CLONE: c_long = cfg_select! {
     target_arch = "x86_64" => 56,
     any(target_arch = "aarch64", target_arch = "riscv64") => 220,
@@ -16,10 +17,6 @@ pub const SYS_CLONE: c_long = cfg_select! {
 pub const SYS_KILL: c_long = cfg_select! {
     target_arch = "x86_64" => 62,
     any(target_arch = "aarch64", target_arch = "riscv64") => 129,
-};
-const SYS_MMAP: c_long = cfg_select! {
-    target_arch = "x86_64" => 9,
-    any(target_arch = "aarch64", target_arch = "riscv64") => 222,
 };
 pub const SYS_PIDFD_OPEN: c_long = 434;
 pub const CLONE_PARENT: c_long = 0x8000;
@@ -36,13 +33,6 @@ pub const MNT_DETACH: c_int = 2;
 pub const PR_SET_DUMPABLE: c_int = 4;
 pub const PR_SET_NAME: c_int = 15;
 pub const CAPABILITY_VERSION_3: u32 = 0x2008_0522;
-pub const PROT_NONE: c_int = 0;
-pub const PROT_READ: c_int = 1;
-pub const PROT_WRITE: c_int = 2;
-pub const MAP_SHARED: c_int = 1;
-pub const MAP_PRIVATE: c_int = 2;
-pub const MAP_FIXED: c_int = 0x10;
-pub const MAP_ANONYMOUS: c_int = 0x20;
 pub const IPC_PRIVATE: c_int = 0;
 pub const SHM_REMAP: c_int = 0o40000;
 pub const SEEK_DATA: c_int = 3;
@@ -53,12 +43,11 @@ pub const F_GETFD: c_int = 1;
 pub const F_SETFD: c_int = 2;
 pub const F_GETFL: c_int = 3;
 pub const F_SETFL: c_int = 4;
-pub const RTLD_NEXT: isize = -1;
 const SOL_SOCKET: c_int = 1;
 const SCM_RIGHTS: c_int = 1;
 const MSG_CTRUNC: c_int = 8;
 const MSG_TRUNC: c_int = 0x20;
-const MAX_DESCRIPTORS: usize = 4;
+const MAX_DESCRIPTORS: usize = 8;
 const MAX_MESSAGE_BYTES: usize = 8192;
 
 pub type SignalSet = [u64; 16];
@@ -90,7 +79,6 @@ const CONTROL_HEADER_BYTES: usize = mem::offset_of!(ControlMessage, descriptors)
 unsafe extern "C" {
     pub fn _exit(status: c_int) -> !;
     pub fn capset(header: &[u32; 2], sets: &[u32; 6]) -> c_int;
-    pub fn dlsym(handle: isize, name: *const c_char) -> *mut c_void;
     pub fn dup2(source: RawFd, target: RawFd) -> c_int;
     pub fn fcntl(descriptor: RawFd, command: c_int, ...) -> c_int;
     pub fn fflush(stream: *mut c_void) -> c_int;
@@ -110,24 +98,10 @@ unsafe extern "C" {
     pub fn setresuid(real_id: u32, effective_id: u32, saved_id: u32) -> c_int;
     pub fn shmat(id: c_int, address: *mut c_void, flags: c_int) -> isize;
     pub fn shmget(key: c_int, size_bytes: usize, flags: c_int) -> c_int;
-    pub fn syscall(number: c_long, ...) -> c_long;
     pub fn umount2(target: *const c_char, flags: c_int) -> c_int;
     pub fn unshare(flags: c_int) -> c_int;
     fn recvmsg(socket: RawFd, header: *mut c_void, flags: c_int) -> isize;
     fn sendmsg(socket: RawFd, header: *const c_void, flags: c_int) -> isize;
-}
-
-/// The original `mmap`, which the library interposes.
-pub unsafe fn map_memory(
-    address: *mut c_void,
-    size_bytes: usize,
-    protection: c_int,
-    flags: c_int,
-    descriptor: RawFd,
-    offset: i64,
-) -> isize {
-    let [protection, flags, descriptor] = [protection, flags, descriptor].map(c_long::from);
-    syscall(SYS_MMAP, address, size_bytes, protection, flags, descriptor, offset) as isize
 }
 
 /// Converts the result of the C function `name`, for which -1 means failure.

@@ -14,9 +14,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use pagefork_api::{self as api, AuditEventList, AuditOptions};
-use pagefork_auth::{Actor, redact_tokens};
+use pagefork_auth::{Actor, DataRead, redact_tokens};
 use pagefork_protocol::audit::{AuditEvent, ListAuditEvents};
-use pagefork_types::{ErrorCode, RequestScope, error};
+use pagefork_types::{ErrorCode, RequestScope, TenantId, error};
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 use tokio::sync::oneshot;
 
@@ -31,6 +31,8 @@ use super::{
     token_id::format_token_id,
 };
 
+/// No tenant has this ID. It gives reads their own share of the log, so that they evict no administrative action.
+const READER_ACTOR_ID: TenantId = TenantId(u64::MAX);
 const MAX_FIELD_BYTES: usize = 512;
 const MAX_METHOD_BYTES: usize = 16;
 /// Covers the longest tenant name and the longest branch name with every byte encoded.
@@ -76,10 +78,7 @@ pub(super) async fn audit_request(
         return RestError::from(error).into_response();
     }
     let event = create_event(&state, actor, method, uri);
-    let completion = state.audit_queue.clone().begin_event(event.clone()).await;
-    let (durability_sender, durability) = oneshot::channel();
-    let channels = Some((completion, durability_sender));
-    let mut pending = PendingEvent { state, event, note: Arc::default(), channels };
+    let (mut pending, durability) = PendingEvent::begin(state, event).await;
     request.extensions_mut().insert(pending.note.clone());
     let response = run_request(request).await;
     pending.event.outcome =
@@ -87,6 +86,16 @@ pub(super) async fn audit_request(
     drop(pending);
     let _ = durability.await;
     response
+}
+
+impl PendingEvent {
+    /// The receiver resolves once the completed event is durable.
+    async fn begin(state: Arc<RestState>, event: AuditEvent) -> (Self, oneshot::Receiver<()>) {
+        let completion = state.audit_queue.clone().begin_event(event.clone()).await;
+        let (durability_sender, durability) = oneshot::channel();
+        let channels = Some((completion, durability_sender));
+        (Self { state, event, note: Arc::default(), channels }, durability)
+    }
 }
 
 impl Drop for PendingEvent {
@@ -107,14 +116,34 @@ impl Drop for PendingEvent {
     }
 }
 
-/// Returns the event of a request that has not ended.
-fn create_event(state: &RestState, actor: Actor, method: &Method, uri: &Uri) -> AuditEvent {
-    let (actor_tenant_id, actor) = match actor {
-        Actor::Admin { key_id } => (None, format!("admin:{key_id}")),
+fn describe_actor(actor: Actor) -> (Option<TenantId>, String) {
+    match actor {
+        Actor::Admin { name: Some(name), .. } => (None, format!("admin:{name}")),
+        Actor::Admin { key_id, name: None } => (None, format!("admin:{key_id}")),
         Actor::Token { tenant_id, token_id } => {
             (Some(tenant_id), format!("token:{}", format_token_id(tenant_id, token_id)))
         }
+    }
+}
+
+pub(super) async fn record_read(state: Arc<RestState>, read: DataRead) {
+    let event = AuditEvent {
+        time: state.environment.clock.get_time(),
+        actor_tenant_id: Some(READER_ACTOR_ID),
+        actor: describe_actor(read.actor).1,
+        tenant: Some(read.tenant_name),
+        action: read.action.to_owned(),
+        detail: None,
+        outcome: "ok".to_owned(),
     };
+    let (pending, durability) = PendingEvent::begin(state, event).await;
+    drop(pending);
+    let _ = durability.await;
+}
+
+/// Returns the event of a request that has not ended.
+fn create_event(state: &RestState, actor: Actor, method: &Method, uri: &Uri) -> AuditEvent {
+    let (actor_tenant_id, actor) = describe_actor(actor);
     // The path and the query are normalized, so that no spelling of a request hides a part of it.
     let encode_text =
         |text: &str| utf8_percent_encode(&redact_tokens(text), ENCODED_CHARACTERS).to_string();
