@@ -19,3 +19,6 @@ With an idle timeout below 45 s, autovacuum still needs a longer session.
 The 82nd session on a real schema exceeded the limit, which ended all sessions. A fixed session count cannot prevent that, because a session's
 memory follows the schema. A login now reads the instance's anonymous and shared memory, and fails above 80%. The cgroup's total was rejected,
 because page cache fills it. Sessions that grow after their login can still end the instance.
+
+Without cgroups, the first version refused the 93rd idle session of a 1 GiB instance. The sum counted 9 MB for each, mostly pages shared with the
+postmaster. Those now count once, also for the kill at the limit.

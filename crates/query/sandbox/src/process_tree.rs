@@ -21,7 +21,8 @@ pub struct ProcessTree {
 pub struct ResourceUsage {
     /// Includes the processes that have exited.
     pub cpu_time: Duration,
-    /// The sum of the processes' resident anonymous memory.
+    /// The sum of the processes' resident anonymous memory. The program's own counts once, because its
+    /// children share those pages, which include the code of a zygote's clone.
     pub private_bytes: u64,
 }
 
@@ -48,13 +49,15 @@ impl ProcessTree {
 
     /// A child that is reaped during this call is missing from the result, and is in the next one.
     pub fn measure_usage(self) -> ResourceUsage {
-        let mut usage = ResourceUsage::default();
+        let (mut usage, mut inherited_bytes) = (ResourceUsage::default(), None);
         self.visit_processes(|process| {
             if let (Ok(stat), Ok(memory)) = (process.stat(), process.statm()) {
                 let ticks = stat.utime + stat.stime + (stat.cutime + stat.cstime) as u64;
                 usage.cpu_time += Duration::from_secs(ticks) / procfs::ticks_per_second() as u32;
-                usage.private_bytes +=
+                let size_bytes =
                     memory.resident.saturating_sub(memory.shared) * procfs::page_size();
+                usage.private_bytes += size_bytes.saturating_sub(inherited_bytes.unwrap_or(0));
+                inherited_bytes.get_or_insert(size_bytes);
             }
         });
         usage
