@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::session_generation::{MIN_GENERATION_DURATION, SessionGeneration};
 use crate::{
     backup::{PinAction, PinId, RestoreStep},
-    define_request,
+    define_request, define_tenant_request,
     lookup::{LockOwner, TenantUpdate},
     retention::LeaseId,
     tenant::{
@@ -126,7 +126,7 @@ pub struct AppendRecord {
     /// because concurrent commits would each repeat the events of all others.
     pub known_lsn: Option<Lsn>,
 }
-define_request!(200, AppendRecord => AppendResponse);
+define_tenant_request!(200, AppendRecord => AppendResponse);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendResponse {
@@ -441,4 +441,15 @@ pub enum RecordOutcome {
         lsns: Vec<Lsn>,
         rejection: Option<Box<pagefork_types::Error>>,
     },
+}
+
+impl RecordOutcome {
+    /// Returns the LSNs of the record's first and last commit.
+    pub fn get_commit_lsns(&self) -> Option<(Lsn, Lsn)> {
+        match self {
+            &Self::Committed(lsn) => Some((lsn, lsn)),
+            Self::GroupCommitted { lsns, .. } => Some((*lsns.first()?, *lsns.last()?)),
+            _ => None,
+        }
+    }
 }

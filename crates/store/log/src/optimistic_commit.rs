@@ -7,14 +7,13 @@ use pagefork_protocol::{
 use pagefork_types::{Lsn, Result, error};
 
 use crate::{
-    admission::AdmissionMode,
-    handlers::{admit_and_append, find_led_partition},
-    node::LogNode,
+    admission::AdmissionMode, handlers::admit_and_append, node::LogNode, partition::Partition,
 };
 
 /// Needs no confirmation of leadership: a deposed leader cannot commit the record.
 pub(crate) async fn lock_and_append(
     node: &LogNode,
+    partition: &Partition,
     request: LockAndAppend,
     mode: AdmissionMode,
 ) -> Result<AppendResponse> {
@@ -27,7 +26,11 @@ pub(crate) async fn lock_and_append(
     let (Some(commit), Some(owner)) = (first_commit, append.release_lock) else {
         return Err(error!(InvalidArgument, "LockAndAppend requires a commit and a lock owner"));
     };
-    let partition = find_led_partition(node, append.tenant_id)?;
+
+    // The check below needs an arriving tenant's names. The other mode refuses the record during a move.
+    if matches!(mode, AdmissionMode::Wait) {
+        partition.wait_for_move(append.tenant_id).await;
+    }
     let is_named = (partition.machine.0.read().catalog.get_tenant(append.tenant_id))
         .is_some_and(|tenant| tenant.get_timeline_id(&branch) == Some(commit.timeline_id));
     if !is_named || partition.locks.try_lock((append.tenant_id, commit.timeline_id), owner).is_err()
@@ -35,5 +38,7 @@ pub(crate) async fn lock_and_append(
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);
     }
-    admit_and_append(node, append, mode).await.inspect_err(|_| partition.locks.release_lock(owner))
+    admit_and_append(node, partition, append, mode)
+        .await
+        .inspect_err(|_| partition.locks.release_lock(owner))
 }

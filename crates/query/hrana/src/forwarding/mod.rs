@@ -154,7 +154,7 @@ pub async fn forward_request(
     node_address: String,
     request: &HttpRequest,
 ) -> Result<Reply> {
-    let partition_id = request.target.branch.tenant_id.get_partition_id();
+    let partition_id = service.cluster.locate_tenant(request.target.branch.tenant_id);
     let node_address = service.cluster.find_node_route(node_address, partition_id).await;
     send_request(service, node_address, request).await
 }

@@ -89,20 +89,20 @@ async fn fetch_branches(
     page: &PageRequest,
     deleted: bool,
 ) -> Result<(Vec<Branch>, ListPermit, TokenLease)> {
-    let (cluster, partition_id) = (&context.state.cluster, tenant_id.get_partition_id());
+    let cluster = &context.state.cluster;
     let (after, limit) = (page.after.clone(), page.get_fetch_limit());
     let permit =
         context.state.client.get_tenant_quota(tenant_id).acquire_list_permit(limit).await?;
     if !deleted {
         let after = after.map(|(name, _)| name);
         let request = ListBranches { tenant_id, principal, after, limit };
-        let branches = cluster.query_partition(partition_id, &request).await?;
+        let branches = cluster.query_tenant(&request).await?;
         let branches = branches.into_iter().map(|info| describe_branch(context, tenant, info));
         return Ok((branches.collect(), permit, context.create_token_lease(access)));
     }
     let after = after.map(|(name, id)| (name, TimelineId(id)));
     let request = ListDeletedBranches { tenant_id, principal, after, limit };
-    let branches = cluster.query_partition(partition_id, &request).await?.into_iter().map(|info| {
+    let branches = cluster.query_tenant(&request).await?.into_iter().map(|info| {
         let deletion = Deletion {
             replaced: info.was_replaced,
             deleted_at: convert_to_api_time(info.deleted_at),

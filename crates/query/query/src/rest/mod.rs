@@ -106,6 +106,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(tenants::list_tenants).layer(paging::create_compression_layer()))
         .routes(routes!(tenants::get_tenant, tenants::update_tenant, tenants::delete_tenant))
         .routes(routes!(tenants::undelete_tenant))
+        .routes(routes!(tenants::move_tenant))
         .routes(routes!(usage::get_usage))
         .routes(routes!(sessions::list_sessions))
         .routes(routes!(sessions::terminate_session))

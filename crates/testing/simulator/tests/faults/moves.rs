@@ -55,7 +55,7 @@ fn keep_the_quorum_when_the_domain_of_a_move_fails() {
             let successor = create_successor(&simulation, old_node, 3);
             join_cluster(&cluster, &successor).await;
             drain_node(&cluster, old_node).await;
-            let partition_id = tenant.get_main_address().tenant_id.get_partition_id();
+            let partition_id = tenant.get_main_address().tenant_id.get_initial_partition_id();
             let request = GetPartitionStatus { partition_id };
             let wait_for_promotion = async {
                 while !(cluster.cluster.query_partition(partition_id, &request).await)
@@ -84,7 +84,7 @@ fn leave_a_drained_log_target_that_is_low_on_space() {
         join_cluster(&cluster, &target).await;
         drain_node(&cluster, old_node).await;
         time::sleep(Duration::from_secs(20)).await;
-        let partition_id = tenant.get_main_address().tenant_id.get_partition_id();
+        let partition_id = tenant.get_main_address().tenant_id.get_initial_partition_id();
         let health = ClusterHealth::collect_health(&cluster.cluster).await;
         let status = &health.partitions[&partition_id].group;
         assert_eq!((status.ready_voters.len(), status.learners.len()), (3, 1), "{status:?}");
