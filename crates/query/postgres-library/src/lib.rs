@@ -8,6 +8,8 @@
 //! Invariant: no value with a destructor is live during a call that can raise an error, because the
 //! server leaves such a call with `siglongjmp`.
 
+// `cargo test --lib` builds it despite `test = false`, and cannot link the symbols of the server.
+#![cfg(not(test))]
 #![allow(unsafe_op_in_unsafe_fn, non_upper_case_globals)]
 // A declaration can have different types in different major versions.
 #![allow(clippy::unnecessary_cast)]
