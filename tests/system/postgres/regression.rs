@@ -56,6 +56,11 @@ fn read_output(directory: &Path, file_name: &str) -> String {
         let parts = output.split(prefix).map(|part| part.trim_start_matches(char::is_numeric));
         output = Vec::from_iter(parts).join(prefix);
     }
+    if file_name == "sanity_check.out" {
+        // On a branch, its plain `VACUUM` omits the warning about each shared catalog.
+        let lines = output.lines().filter(|line| !line.starts_with("WARNING:  skipping \"pg_"));
+        output = Vec::from_iter(lines).join("\n");
+    }
     output
 }
 
