@@ -10,6 +10,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Backups](decisions/backup.md)
 - [Repairing many small segments](decisions/batched-repair.md)
 - [Batches and pacing](decisions/batches-and-pacing.md)
+- [What the slowest forks and commits wait for](decisions/log-stalls.md)
 - [How the branch job checks every answer](decisions/benchmark-model.md)
 - [Branch ownership](decisions/branch-ownership.md)
 - [Bulk work beside quiet requests, and overload](decisions/bulk-interference.md)
@@ -63,6 +64,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)
 - [Passwords of PostgreSQL roles](decisions/postgres-role-logins.md)
 - [PostgreSQL extensions](decisions/postgres-extensions.md)
+- [PostgreSQL logs, autovacuum and memory](decisions/postgres-logs-and-idle-work.md)
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)

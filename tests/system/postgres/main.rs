@@ -20,6 +20,7 @@ mod full_disks;
 mod import_properties;
 mod imports;
 mod local_server;
+mod logs;
 mod page_index;
 mod regression;
 mod roles;
@@ -163,6 +164,8 @@ fn main() -> ExitCode {
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
+        logs::show_errors_slow_statements_and_stops: [18],
+        logs::analyze_without_warnings_about_catalogs: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
@@ -173,6 +176,7 @@ fn main() -> ExitCode {
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::create_no_tenant_if_initdb_fails: [15],
         sandbox::refuse_installation_below_tmp: [15],
+        sandbox::refuse_logins_near_the_memory_limit: [18],
         sandbox::separate_instances: [15],
         sandbox::inherit_no_descriptor_of_the_node: [15],
         sandbox::limit_memory_and_cpu: [15],
