@@ -19,11 +19,13 @@ impl AccessHistory {
     pub fn record_instance(&mut self, keys: impl ExactSizeIterator<Item = BlockKey>) {
         self.0.values_mut().for_each(|bits| *bits <<= 1);
         self.0.retain(|_, bits| *bits != 0);
-        // Forgets the keys whose last use is oldest.
+        // Forgets the keys whose last use is oldest, and the predicted ones last.
         let mut recent_bits = u16::MAX;
         while self.0.len() + keys.len() > MAX_KEY_COUNT && recent_bits != 0 {
             recent_bits >>= 1;
-            self.0.retain(|_, bits| *bits & recent_bits != 0);
+            self.0.retain(|_, bits| {
+                *bits & recent_bits != 0 || (recent_bits != 0 && bits.count_ones() >= MIN_USE_COUNT)
+            });
         }
         keys.for_each(|key| *self.0.entry(key).or_default() |= 1);
     }
