@@ -106,6 +106,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Where the branch job's CPU goes](measurements/branch-job-cost.md)
 - [What the correctness fixes cost the branch job](measurements/cost-of-correctness-fixes.md)
 - [What admission, the space ledger and the new collection cost](measurements/cost-of-scaling-fixes.md)
+- [The branch job after batching and zygotes](measurements/batching-and-zygotes.md)
 - [Known failures of similar systems](measurements/known-failures.md)
 - [The load generator's cost, and the counts per job](measurements/load-generator.md)
 - [The log's cost and latency in the branch job](measurements/log-cost.md)
