@@ -8,6 +8,8 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Audit log](decisions/audit-log.md)
 - [Checking a backup against its source, at a cost that follows change](decisions/backup-digests.md)
 - [Backups](decisions/backup.md)
+- [A continuous archive](decisions/continuous-archive.md)
+- [Tokens, encryption and erasure in backups](decisions/backup-tokens-encryption-erasure.md)
 - [Repairing many small segments](decisions/batched-repair.md)
 - [Batches and pacing](decisions/batches-and-pacing.md)
 - [What the slowest forks and commits wait for](decisions/log-stalls.md)
@@ -23,6 +25,9 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Garbage collection whose cost follows change](decisions/collection-cost-follows-change.md)
 - [Loading a large branch tree in the console](decisions/console.md)
 - [The controller, and starting a cluster](decisions/controller.md)
+- [Restarts with a new /dev/shm](decisions/container-restarts.md)
+- [Replacing the join secret](decisions/join-secret-rotation.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Cut links, and the return of a leader](decisions/cut-links.md)
 - [Millions of restorable branches in one tenant](decisions/deleted-branches.md)
 - [When a delta becomes an image](decisions/delta-chains.md)
@@ -37,6 +42,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Hrana batons: where an HTTP stream lives](decisions/hrana-batons.md)
 - [What `close` may discard](decisions/hrana-closing-pipelines.md)
 - [Keeping the sessions of the Rust and Python clients](decisions/hrana-session-urls.md)
+- [Telling B-tree pages from overflow pages in very large SQLite files](decisions/page-kinds-in-large-files.md)
 - [Idempotency keys](decisions/idempotency.md)
 - [Detached branches](decisions/detached-branches.md)
 - [Comparing branches](decisions/branch-diff.md)
@@ -63,12 +69,16 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Atomic PostgreSQL imports that keep a dump's meaning](decisions/postgres-import.md)
 - [Pauses and outages that emptied unlogged tables](decisions/postgres-outages-keep-unlogged-tables.md)
 - [Passwords of PostgreSQL roles](decisions/postgres-role-logins.md)
+- [The transaction pooler](decisions/postgres-pooling.md)
+- [The size of a PostgreSQL instance](decisions/postgres-sizing.md)
+- [Neon's API](decisions/neon-api.md)
 - [PostgreSQL extensions](decisions/postgres-extensions.md)
 - [PostgreSQL logs, autovacuum and memory](decisions/postgres-logs-and-idle-work.md)
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
 - [Cloning PostgreSQL instances from a zygote](decisions/postgres-zygotes.md)
+- [What limits the rate of PostgreSQL starts](decisions/postgres-start-costs.md)
 - [Quotas and fairness on the log](decisions/quotas.md)
 - [Moving segments and partitions](decisions/rebalancing.md)
 - [Forced recovery together with backups and quotas](decisions/recovery-with-backups-and-quotas.md)
@@ -102,6 +112,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 ## Measurements and audits
 
 - [The independent audit](measurements/audit.md)
+- [The audit of 0.2.0](measurements/audit-of-0.2.0.md)
 - [The baseline](measurements/baseline.md)
 - [Where the branch job's CPU goes](measurements/branch-job-cost.md)
 - [What the correctness fixes cost the branch job](measurements/cost-of-correctness-fixes.md)
@@ -114,8 +125,10 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The cost of starting a PostgreSQL instance](measurements/postgres-start-time.md)
 - [The branch job on separate machines](measurements/separate-machines.md)
 - [Scaling out with home nodes and batches](measurements/scale-out.md)
+- [The largest runs](measurements/largest-runs.md)
 - [What a page read costs a storage node](measurements/storage-read-cost.md)
 - [The branch job on inputs that nobody tuned for](measurements/untuned-inputs.md)
+- [The figures of earlier builds](measurements/earlier-builds.md)
 
 ## Bugs
 

@@ -18,8 +18,8 @@ if [[ -z ${PAGEFORK_EXTENSION:-} ]]; then
   (cd "$repository" && cargo build --release --locked --package pagefork-sqlite-extension --target-dir target)
 fi
 
-version=$("$binary" --version)
-name=pagefork-${version##* }-linux-$(uname -m)
+version=$("$binary" --version | cut -d ' ' -f 2)
+name=pagefork-$version-linux-$(uname -m)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 root=$staging_directory/$name

@@ -26,6 +26,29 @@ Wrong guesses:
   A growing queue now starts the limit up to twice as early. A further run then failed no job, but still had 1.3 s.
 - Counting updates instead of time took 20 s or more to detect a log that stalls repeatedly.
 
+## A delay that is no queue
+
+A slow disk or a contended host delays reads by a varying time, whatever the load. The minimum stayed low, so the mean counted as a queue, and the limit fell until only 24 reads waited. One run lost 70% of its forks with idle cores.
+
+| Option | Result |
+|---|---|
+| Refuse only while the node's threads are busy | Reasoned only. It misses an overloaded log, and stolen time looks like busy time |
+| Halve the rate periodically, and compare the delays | Reasoned only. Every real overload would lose goodput |
+| Notice that refusals lowered the rate of reads and left the delay | Chosen. In a real overload that rate stays at the capacity |
+
+`BaseDelay` adopts the delay after two such seconds, and the target then grows as it does for a distant log. The value falls with the delay. It is dropped if forks are still refused six seconds later,
+because a lower capacity looks the same at first. A real overload on top of a slow disk can therefore alternate between the two targets.
+
+These are the refused forks of five tenants in the unit tests' queue model, whose capacity is 1,000 jobs/s. No real slow disk was measured.
+
+| Jobs/s | Added delay (ms) | First 30 s: before, now | Next 60 s: before, now |
+|---|---|---|---|
+| 150 | 0 to 20 | 43%, 2% | 47%, 0 |
+| 500 | 0 to 20 | 76%, 9% | 84%, 0 |
+| 500 | 0 to 100 | 94%, 18% | 97%, 0 |
+
+After the model's capacity falls to a tenth, the longest delay is 26 ms with and without the change.
+
 ## Memory
 
 `MemoryQueue` suspends a statement while over half of the SQL memory is used, until 1 MiB is reserved for it, and again until 8 MiB are if it grows further. Fixed slots for all statements were

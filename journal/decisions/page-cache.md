@@ -62,3 +62,22 @@ chosen differently, two clusters that ran at the same time (200 tenants, 1 GB, 4
 Eviction is global again, with a floor: half of the capacity is divided equally, and a recently used page within that share stays.
 quick_cache can pin entries, but it leaves a pinned entry at the head of its cold queue and passes it again on every eviction, so
 `TenantCache` is our own.
+
+## A miss reads a group of pages
+
+In a large cluster, a node's cache never fills: its tenants are small, and nearly every miss is a first read. Each was one request, and a request costs several
+times as much as a page. A cold connection also read the leaves of its schema one after the other, which set the p99 of the first row.
+
+A miss on a leaf of `sqlite_schema` now reads up to 16 of them. Any other miss reads its aligned group of eight pages, while the whole database would fit in the
+free part of the cache. That condition ends the guesses before they evict anything. A tenant that has used half of its burst of page reads gets no groups,
+because it pays for each page. If a group fails or takes 250 ms, the page is read alone, so that one corrupt page does not hide seven others.
+
+| Per job: one side-by-side run of 20 s after 8 s, 100 jobs/s offered, 1 GB, caches of 1.5 GB, on a saturated VM | Single pages | Groups |
+|---|---|---|
+| Storage reads | 25.4 | 12.3 |
+| RPCs of the query nodes | 37.4 | 22.5 |
+| Storage CPU, ms | 3.39 | 2.32 |
+| Query CPU, ms | 11.6 | 10.9 |
+
+The two rules were not timed singly. The standard run's caches are full, so in its steady state only the first applies. Its misses are
+[the tail of the Zipf distribution](../measurements/storage-read-cost.md#why-the-caches-absorbed-so-little), and a leaf's neighbours are no more likely to be read than other leaves.

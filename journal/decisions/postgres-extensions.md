@@ -19,9 +19,9 @@ That does not stop SQL injection. A reading of PostGIS 3.3's scripts found two p
 
 | Option | Result |
 |---|---|
-| On every instance | Not built. Each short-lived fork would initialize its hash table |
+| **On every instance, with tracking off until the database has the extension** | Chosen. A zygote initializes the hash table once, and other sessions pay one catalog lookup |
 | Once a file in the branch records the extension | Not built. It needs a restart of the instance, and the server's command is chosen before the volume is readable |
-| **On branches without a TTL, with tracking off until the database has the extension** | Chosen. Other sessions pay one catalog lookup |
+| Only on branches without a TTL | Built first. The view failed on the other branches, which also needed a zygote of their own |
 
 ## Times
 

@@ -58,3 +58,37 @@ compared with that of a local server.
 | 5,000 tables with a vector column, a policy and a grant | 122 s | 611 s | None |
 
 The last is slow. Each definition takes several round trips, and each `GRANT` a query for its owner.
+
+## A second comparison
+
+These are single runs of an optimized node on 32 cores, at a load average of 45 to 95. An instance yields the CPU to other processes and a local server does not, so the load inflates the ratios.
+
+| Input | `psql` on a local server | `import` | Difference in the schema and the sorted rows |
+|---|---|---|---|
+| Chinook | 0.4 s | 1.0 s | None |
+| Pagila | 2.7 s | 6.0 s | None |
+| PostGIS on version 15, 105,000 rows | 1.0 s | 2.0 s | The owner of the extension's `spatial_ref_sys` |
+| The 5,000 tables, with commit add4b200 | 5.1 s | 416 s | Not compared again |
+
+Sending each definition with its follow-up requests reduced three round trips to one, but showed no gain, and was reverted. At a load average of 110 to 130, 300 tables took 10.8, 22.2 and 9.2 s
+without it, and 19.4, 22.0 and 13.6 s with it. It was not timed on a quiet machine.
+
+## The 5,000 tables on 0.2.0
+
+These are single runs of an optimized build of commit 2549bae0 on version 18, with all data on tmpfs. The 32 cores were busy, at a load average of 19 to 110.
+Each table has a primary key, three rows, a vector column, a policy and a grant.
+
+| Command | 50 tables | 5,000 tables |
+|---|---|---|
+| `psql` on a local server | 0.12 s | 9.7 s |
+| The same in one transaction | | 6.8 s |
+| The same with a savepoint for each statement (`ON_ERROR_ROLLBACK`) | | 43 s |
+| `psql` on a branch, with a commit for each statement | | 131 s |
+| `import` | 4.8 s, and 2.1 s in a second run | 214 s, of which the final `ANALYZE` took 18 s |
+| `import --check` | 4.2 s | 206 s |
+
+After the large import, the 260,045 lines of `pg_dump` were equal to those of the local server, except for the random `\restrict` key.
+
+The import's backend used about 120 s of CPU time. One cause is the savepoint for each definition, which also slows the local server. In a profile of 3 s during `CREATE TABLE`,
+`AtEOSubXact_cleanup`, `AtSubCommit_smgr` and `smgrGetPendingDeletes` had at least 31% of the backend's samples. In that phase the backend also waited for the client in
+at least 37% of 600 samples of `pg_stat_activity`. The later phases of the script, `--check` and `psql` on a branch were not profiled, and nothing was changed.

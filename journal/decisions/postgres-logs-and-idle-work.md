@@ -22,3 +22,12 @@ because page cache fills it. Sessions that grow after their login can still end 
 
 Without cgroups, the first version refused the 93rd idle session of a 1 GiB instance. The sum counted 9 MB for each, mostly pages shared with the
 postmaster. Those now count once, also for the kill at the limit.
+
+## Times
+
+Single runs of an optimized build of commit 2549bae0, at a load average of 50 to 110 on 32 cores:
+
+| Command | Small input | Large input |
+|---|---|---|
+| `branch logs` | 37 ms for 3 entries | 52 ms for 200 |
+| A plain `ANALYZE` | 0.53 s for 50 tables, without a warning. A local server took 0.10 s | 18 s for 5,000, at the end of their import |

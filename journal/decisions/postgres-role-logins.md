@@ -29,3 +29,14 @@ the parent's passwords, so only the tenant token reads them. Encrypting them was
 | A role could replace its own stored `app.org`, which a stock server refuses | The privilege goes to `postgres`, not `PUBLIC` | |
 | A login with a fork's own password gave an address its own limit, also after a reset to the parent's password | The limit's key has the verifier instead of the branch | |
 | Logins with ever new role or tenant names caused unlimited lookups | A limit for each tenant and address precedes the lookup | One for each address: behind a load balancer, one tenant would delay all |
+
+## Times
+
+The mean connection time of 50 logins with `pgbench -C`, to a running instance without TLS. Each ran once on an optimized build of commit 2549bae0, at a load average of about 100 on 32 cores.
+
+| Roles with a password | Token | Role's password |
+|---|---|---|
+| 1 | 17.0 ms | 16.4 ms |
+| 1,001 | 19.6 ms | 19.2 ms |
+
+Creating the 1,000 roles in one transaction took 11 s.

@@ -12,7 +12,7 @@ The first three rows are from a prototype in C: the CPU of a fork's instance for
 | Option | CPU | Verdict |
 |---|---|---|
 | Suspend a postmaster at its first `fork`, with its code in huge pages, and clone it | 114 ms | **Chosen** |
-| Start no background writer, WAL writer or autovacuum launcher, and skip the checkpoint that ends recovery | 129 ms | The three processes are deferred. The checkpoint stays |
+| Start no background writer, WAL writer or autovacuum launcher, and skip the checkpoint that ends recovery | 129 ms | The three processes are deferred. The checkpoint was [omitted later](postgres-start-costs.md) |
 | No OpenSSL generator, no library destructors and no preallocated dynamic shared memory | 129 ms | The first two were **chosen**. Clones have equal process IDs, which would also defeat OpenSSL's detection of a fork |
 | One zygote for all tenants | | No: clones share its address layout and stack canary |
 | Reuse a sibling's instance | | No: it can leak the sibling's data |
@@ -20,7 +20,7 @@ The first three rows are from a prototype in C: the CPU of a fork's instance for
 The earlier entry calls it impossible to give a started server another data directory, because shared memory holds the control file. That was wrong:
 `ShmemInitStruct` returns the address of that copy.
 
-The checkpoint stays because two rules rely on it. A recovery is persisted only once it is complete, and a copied sequence's `log_cnt` is reset without WAL.
+The checkpoint stayed at first because two rules rely on it. A recovery is persisted only once it is complete, and a copied sequence's `log_cnt` is reset without WAL.
 
 ## What the first version got wrong
 
@@ -54,7 +54,7 @@ and no build kept the limits at 60 jobs/s. The standard data set had all its ten
 
 ## Not built
 
-Skipping the checkpoint that ends recovery, copying shared memory on demand, starting clones ahead, and giving a disconnected backend to the next login.
+See [the next entry](postgres-start-costs.md#not-built).
 
 ## Versions
 

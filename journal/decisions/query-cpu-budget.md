@@ -96,10 +96,59 @@ Separate runtimes gain nothing. The rows without a setting include the kept sche
 first VM. Those changes therefore show no gain in total that exceeds the difference between VMs.
 
 The bold row takes the cluster from 87 to 104 jobs per core-second. Every such gain costs latency, and the p99 limit decides the highest rate, so it became
-`--delay-wakeups`, which is off by default. The option sleeps only while each thread has 8 pending requests and 2,000 a second. That version was not timed on the quiet VM.
+`--delay-wakeups`, which was off by default and is now [deleted](#randomized-settings). It slept only while each thread had 8 pending requests and 2,000 a second. That version was not timed on the quiet VM.
 Side by side on the busy one, where both clusters were overloaded and failed over half of their jobs, it cost 11.4 against 13.0 ms per completed job.
+
+## Randomized settings
+
+Runs of one binary differ by more than any remaining change gains. Commit 993bb180 therefore reads its settings from shared memory. Its script switches all of them at random
+every 150 or 300 ms, pairs each window with its complement, and regresses the CPU per request on the settings. The table has three runs of 30 to 75 s on the quiet VM, at 1,900 jobs/s with
+six or eight Tokio threads. The standard error is 0.2 to 0.3 points, and 0.6 for the HTTP server.
+
+| Change | Query CPU | Decision |
+|---|---|---|
+| 16 instead of 4 queued tasks wake a SQL thread | -2.0%, -3.0% | Kept. The mean latency did not rise |
+| An evicted connection is freed in bulk, without `sqlite3_close` | -1.0% | Kept |
+| A small response is copied and written with `send` instead of `writev` | -0.6% | Kept |
+| A small body is copied out of hyper's read buffer | -0.5% | Kept |
+| A minimal HTTP server on `httparse` instead of hyper | -3.9% | Not kept. That is an upper bound: it has no timeouts, chunked bodies, upgrades or detection of a disconnect |
+| Prefetch instructions for a pooled connection and its arena | -0.8% | Not kept: it needs assembly and guesses SQLite's layout |
+| The lookup precedes the decoding, so that one poll on one thread builds and drops a session | -0.2%, +0.2% | No gain |
+| Tokio threads sleep 200 µs before they park; 200 or 400 µs | +0.9%; +1.1% | Deleted. At this rate they seldom park. 400 µs alone is about -0.7% |
+| The same 200 µs on storage nodes; on log nodes | +0.2%; +0.6% of all nodes' CPU | No gain |
+| The monitor wakes a thread only if the queue has not drained | +0.7% | No gain |
+| The SQL thread that completes a request polls its connection, and writes the response | **+6.6%** | Lost |
+
+The last row was our best guess, because it removes a wake-up from every request. It also lost 3% and 7% on the busy VM. The likely causes are that the kernel's TCP code then
+shares a CPU cache with SQLite, and that the connection's state moves between more cores. On the busy VM, prefetching a request's future gave -0.6% with an error of 0.8.
+An interrupt is now an atomic flag instead of a `CancellationToken`, which locks for each clone. That was not timed.
+
+The monitor replaced 2 to 17 SQL threads in each of ten runs, which costs no measurable CPU, and 103 in one. In a profile on the busy VM, the SQL threads had almost no long calls, so the
+likely cause is that their CPU clock includes the time for which the host delays the VM. The rule is unchanged.
+
+## Threads for connections
+
+Four Tokio threads use 3.3 cores at 1,700 jobs/s, so they saturate long before the ten SQL threads. A node now has four for every five SQL threads. Each row is one run of 12 s. The new builds have the
+four kept changes, the prefetches and the monitor's rule.
+
+| Build; Tokio threads | Offered jobs/s | Verified | Per core-second | Query, ms | p99 first row; commit, ms |
+|---|---|---|---|---|---|
+| add4b200; 4, first and last run | 1,800 | 1,797, 1,800 | 92.7, 95.8 | 8.25, 7.95 | 23; 18 and 19; 16 |
+| New; 4 | 1,800 | 1,793 | 95.6 | 7.96 | 27; 24 |
+| New; 6 | 1,800 | 1,796 | 91.2 | 8.31 | 19; 18 |
+| New; 8 | 1,800 | 1,791 | 93.7 | 8.23 | 28; 25 |
+| New; 6, sleep of 200 µs, huge pages on storage nodes | 1,800 | 1,793 | 100.0 | 7.61 | 19; 18 |
+| New; 6, sleep of 400 µs | 1,800 | 1,794 | 105.8 | 7.15 | 19; 17 |
+| New; 6 | 2,500 | 1,870 | 95.5 | 8.21 | 34; 30 |
+| New; 8 | 2,500 | 2,147 | 102.6 | 7.66 | 31; 28 |
+| New; 8, sleep of 200 µs | 2,500 | 2,132 | 100.0 | 7.90 | 31; 28 |
+
+**Whole runs show no gain in CPU.** They follow the host: it delayed the VM's CPUs by 2 s in the two rows with 100 and more at 1,800 jobs/s, and by 65 s in the three above them. The load generator's own cost
+moved with the query node's, whose ratio to it was 5.1 to 5.2 in every new row and 5.3 to 5.4 for add4b200. That agrees with the 4% of the randomized runs.
+But in [three alternating runs](../../docs/reference/performance.md#beside-earlier-versions) at 1,500 jobs/s, the release cost as much as 94ad23a. The added threads probably spend that 4% at this rate.
 
 ## What is left
 
-Even the best row is 2.5 ms over the budget, and no function exceeds 2% by itself. The load generator, which has its own small HTTP client, handles the same 33 requests in
-1.5 ms, where the node's sockets, hyper, Hrana and REST take 2.6. A server of that kind is the largest item that has not been tried.
+The node is over 3 ms above its budget, and no function exceeds 2% by itself. Part of the plan was to rebuild it from a minimal node. Only the HTTP server was rebuilt, and it shows that hyper
+explains at most 0.3 ms. Commit 2b353fa, which cost 6.9 ms at full length, was not timed again, so the regression since then was not separated from warm-up. The features added since then
+have these shares of a profile: the session list 1.5%, erasing free space 0.7%, identifying a connection's owner 0.4% and the audit queue 0.5%.

@@ -57,6 +57,22 @@ Log and storage nodes now turn them off. What that costs in CPU time was not mea
 - In `overload`, scans read 3.3 quotas of pages and complete 0.2. Over 25,000 failed; in shorter runs the error was the query
   node's limit on SQL memory. Statements that fail midway waste their reads, so admission before the first read should level it.
 
+## Bursts
+
+The replicas of a segment flush and merge it at the same time. In a trace of the branch job, three nodes together read and wrote 87 MB in 130 ms, during its slowest first rows.
+The rate limits now start at a quarter, and rise under sustained work. A node also yields its thread after 128 segments of a status report, and [discards are further apart](log-stalls.md#discards-of-several-nodes).
+
+One instrumented run of `--seed 6 --phases many-tenants,overload --phase-seconds 30 --calibration-seconds 3` had all three, and more Tokio threads on query nodes. It had no control run.
+
+| Quiet tenants (ms) | `many-tenants` | `overload` |
+|---|---|---|
+| p99 page read | 8.4 | 7.2 |
+| p99 page request (limit: 20) | 16.3 | **21.6** |
+| Slowest page read. With 78 reads per tenant, that is also the worst tenant's p99 (limit: 20) | 18.7 | **40.4** |
+
+18 of about 310,000 reads took over 20 ms, all within 10 s. In one of the two largest stalls, disk reads took up to 17 ms beside WAL writes and discards.
+In the other, no disk read was slow, and some reads waited for a replica to apply records. The trace does not show whose they were.
+
 ## SQL memory
 
 In `overload`, twenty tenants just below the threshold of a heavy tenant filled the SQL memory that is reserved for light ones, and

@@ -18,6 +18,8 @@ Processes on one machine share a kernel, have equal speed, and pay little for a 
 3. On 100 machines with the standard data set and five partitions: does a query machine keep the 28 jobs/s that it has among 20, so that 70 of them reach 2,000? Do skewed partitions and hot segments saturate a few machines first? Does a failure at half the peak give a wrong answer?
 4. The same again, because the generators' reports were lost and the trials had cold caches: which rate keeps the limits for the standard 180 s?
 
+[Later runs](largest-runs.md) continue this list.
+
 ## Method
 
 `scripts/cluster-benchmark/` ran every figure once, in a build with `opt-level=2` and without LTO or PGO. No report that was kept had a wrong answer.

@@ -4,6 +4,7 @@
 # Usage: machine.sh COMMAND BINARY INVENTORY HOST SECRET_FILE DATA_DIRECTORY OUTPUT_DIRECTORY [FLAG...]
 #   start     Starts the machine's node, with the FLAGs, and a sampler of its load. Both run in the background.
 #   generate  On a generator: waits for the cluster, and runs its shard of `bench branch-jobs` with the FLAGs.
+#   client    Runs BINARY with the FLAGs and the admin token. The FLAG ALL_URLS stands for all query nodes.
 #   stop      Kills what `start` has started.
 #
 # Each line of INVENTORY is "HOST ROLE FAILURE_DOMAIN", and ROLE is controller, log, storage, query or generator.
@@ -48,15 +49,19 @@ start_node() {
     --failure-domain "$failure_domain" --data-dir "$data_directory" --secret-file "$secret_file" "${flags[@]}" "$@"
 }
 
-generate_load() {
-  local urls shard_index
+run_client() {
+  local urls token
   urls=$(list_hosts query "http://%s:$HTTP_PORT" | paste -sd,)
+  token=$("$binary" key recover --secret-file "$secret_file" --join "$controllers")
+  PAGEFORK_URL=${urls%%,*} PAGEFORK_TOKEN=$token "$binary" "${@/#ALL_URLS/$urls}"
+}
+
+generate_load() {
+  local shard_index
   shard_index=$(list_hosts generator | awk -v host="$host" '$1 == host { print NR - 1 }')
-  PAGEFORK_TOKEN=$("$binary" key recover --secret-file "$secret_file" --join "$controllers")
-  export PAGEFORK_TOKEN
-  PAGEFORK_URL=${urls%%,*} "$binary" cluster status --wait=balanced \
+  run_client cluster status --wait=balanced \
     --min-nodes "$(awk 'NF && $2 != "generator"' "$inventory" | wc -l)" >"$output_directory/status.txt"
-  "$binary" bench branch-jobs --url "$urls" --follow-urls --shard "$shard_index/$(list_hosts generator | wc -l)" "$@" \
+  run_client bench branch-jobs --url ALL_URLS --follow-urls --shard "$shard_index/$(list_hosts generator | wc -l)" "$@" \
     >"$output_directory/shard.json"
 }
 
@@ -76,10 +81,11 @@ case $command in
       start_node "$@" >>"$output_directory/node.log" 2>&1 &
       node_pid=$!
     fi
-    sample_load "$node_pid" >"$output_directory/load.txt" 2>/dev/null &
+    sample_load "$node_pid" >>"$output_directory/load.txt" 2>/dev/null &
     echo "$node_pid $!" >"$output_directory/pids"
     ;;
   generate) generate_load "$@" ;;
+  client) run_client "$@" ;;
   stop)
     xargs kill -KILL <"$output_directory/pids" || true
     rm "$output_directory/pids"

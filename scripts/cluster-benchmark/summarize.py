@@ -22,17 +22,20 @@ def compute_load(directory, start_time, end_time):
     if len(samples) < 2:
         return None
     seconds, busy, stolen, total, process, *network = (last - first for first, last in zip(samples[0], samples[-1]))
-    shares = [100 * ticks / total for ticks in (busy, stolen, process)]
+    # The ticks of a restarted node begin at zero.
+    shares = [100 * ticks / total for ticks in (busy, stolen, process if process >= 0 else samples[-1][4])]
     # The interface that received most. A sum would count a tunnel's packets twice.
     counts = max((network[index : index + 4] for index in range(0, len(network), 4)), default=[0] * 4)
     return shares + [count / seconds / unit for count, unit in zip(counts, (1e6, 1, 1e6, 1))]
 
 
 def print_period(period, machines_by_role):
-    rate = period["jobs_per_second"]
+    # The report's own rate divides by the time until the slowest job ended, which distorts a short trial.
+    rate = period["verified_jobs"] / period["seconds"]
     machine_count = sum(len(machines) for role, machines in machines_by_role.items() if role != "generator")
     print(
-        f"{period.get('rate') or period['offered_rate']:.0f} jobs/s offered, {rate:.0f} verified, "
+        f"{period.get('rate') or period['offered_rate']:.0f} jobs/s offered, {rate:.0f} verified "
+        f"({period['jobs_per_second']:.0f} until the slowest ended), "
         f"{rate / machine_count:.1f} for each of {machine_count} machines; "
         f"{period['failed_jobs']} failed, of which {period['refused_jobs']} refused; "
         f"p99 first row {period['first_row_p99_ms']:.0f} ms, commit {period['commit_p99_ms']:.0f}, "

@@ -140,7 +140,8 @@ async fn continue_branch_jobs_after_query_node_exits() {
 
     let report: Value =
         serde_json::from_slice(&child.wait_with_output().await.unwrap().stdout).unwrap();
-    assert_eq!(report["wrong_answers"], 0, "{report}");
+    // A job uses both nodes, so it succeeds only by retrying on the other. A page probe does not retry.
+    assert_jobs_are_verified(&report);
     assert!(report["failed_jobs"].as_u64() > Some(0), "{report}");
     assert!(report["unmet_conditions"].to_string().contains("unreachable"), "{report}");
     let client = cluster.create_client(1, &cluster.get_description().admin_token);
@@ -163,6 +164,17 @@ async fn run_every_noisy_neighbor_phase_at_url_and_remove_tenants() {
     assert!(report["verified_pages"].as_u64() > Some(0), "{report}");
     assert_eq!(report["phases"].as_array().unwrap().len(), 9, "{report}");
     assert_eq!(cluster.client.list_all_tenants(false).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn verify_a_large_database_after_the_loss_of_a_storage_node() {
+    let report = run_page_benchmark(
+        "bench large-database --data-megabytes 8 --quiet-tenants 4 --quiet-rows 4 --quiet-read-rate 50 \
+         --quiet-sql-rate 10 --idle-seconds 0.5 --forks 10",
+    )
+    .await;
+    assert_eq!(report["verified_rows"], 8000, "{report}");
+    assert!(report["storage_loss"]["lost_segments"].as_u64() > Some(0), "{report}");
 }
 
 #[tokio::test]

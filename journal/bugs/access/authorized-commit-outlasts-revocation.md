@@ -21,3 +21,14 @@ in `tests/system/postgres`.
 
 **Cost and limits.** One more FUSE request for each writing transaction. If a token ends while a pause or a log outage holds its commit, the
 branch's sessions end and its unlogged tables are emptied. A request that is already in a connection's send queue or in the network can still arrive late.
+
+## Stock PostgreSQL
+
+On 18.6, a preloaded library stalled the writes to `pg_wal` during one session's `INSERT`. The writes resumed 6 to 7 s after each attempt to stop it.
+
+| Attempt | The commit | An unlogged table with one row |
+|---|---|---|
+| `pg_cancel_backend` and `pg_terminate_backend` | Applied | 1 row |
+| `SIGKILL` of the backend | Discarded | 0 rows |
+
+No attempt gives both. Pagefork keeps the promise that a revocation takes effect within 5 s, because unlogged rows do not survive a crash in any case.

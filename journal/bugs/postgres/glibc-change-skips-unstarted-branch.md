@@ -25,3 +25,11 @@ before it begins, so that even a crash of the server does not repeat it.
 | Indexes that remain after 30 s or a crash | Usually no library has changed, and connections are waiting |
 
 `amcheck` uses a Bloom filter, so it can also miss a single absent entry.
+
+## Stock PostgreSQL
+
+The script's schema was created on stock 18.6 with `C.UTF-8` and glibc 2.36, together with a table that is partitioned by the same condition. After a restart
+with glibc 2.39, the index found 0 rows and a scan 1. The partitioned table returned 0 rows with pruning and 1 without. The server logged no warning.
+
+The case is therefore listed as an inherent limit. Rebuilding every such branch would now lock none out, but would still invalidate working indexes whose functions
+need their session's settings, and each fork of an old position would copy its indexes on text. It was not built again.

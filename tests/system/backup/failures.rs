@@ -44,15 +44,21 @@ pub async fn report_damaged_objects() {
     let id = get_id(&location.run_command(&cluster, "create").await);
     let arguments = format!("restore {id} --tenant acme --as copy");
     let paths = location.list_files("");
-    assert_eq!(paths.len(), 6, "a root, a manifest, and an index and a pack for each segment");
+    assert_eq!(
+        paths.len(),
+        7,
+        "a root, a manifest, the tokens, and an index and a pack for each segment"
+    );
     for path in paths {
         let (bytes, name) = (fs::read(&path).unwrap(), path.file_name().unwrap().to_str().unwrap());
+        let arguments =
+            if name.starts_with("tokens-") { "restore --keep-tokens" } else { &arguments };
         let mut corrupt_bytes = bytes.clone();
         corrupt_bytes[bytes.len() / 2] ^= 1;
         for content in [Some(&corrupt_bytes[..]), Some(&bytes[..bytes.len() - 1]), Some(&[]), None]
         {
             content.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
-            assert_contains(&location.capture_error(&cluster, &arguments).await, name);
+            assert_contains(&location.capture_error(&cluster, arguments).await, name);
             assert_contains(&location.capture_error(&cluster, &format!("verify {id}")).await, name);
             assert!(client.execute_sql("copy", "main", "SELECT 1").await.is_err());
         }

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::*;
 
-async fn start_recovering_cluster() -> TestCluster {
+pub async fn start_recovering_cluster() -> TestCluster {
     let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
         use_single_nodes(config);
         for role_config in [&mut config.controller, &mut config.log] {
@@ -46,19 +46,31 @@ async fn lose_backed_up_changes(
     role: NodeRole,
     change_data: impl AsyncFnOnce(),
 ) -> String {
+    lose_changes(cluster, role, async || {
+        change_data().await;
+        get_id(&location.run_command(cluster, "create").await)
+    })
+    .await
+}
+
+/// Recovers `role` from a copy that precedes `change_data`.
+pub async fn lose_changes<T>(
+    cluster: &TestCluster,
+    role: NodeRole,
+    change_data: impl AsyncFnOnce() -> T,
+) -> T {
     let (node_id, copy) = (cluster.list_node_ids(role)[0], tempfile::tempdir().unwrap());
     cluster.kill_node(node_id).await;
     copy_directory(&cluster.get_node(node_id).data_dir, copy.path());
     cluster.restart_node(node_id).await.unwrap();
     cluster.wait_until_serving().await.unwrap();
     wait_until_readable(cluster).await;
-    change_data().await;
-    let backup_id = get_id(&location.run_command(cluster, "create").await);
+    let output = change_data().await;
     cluster.erase_node(node_id).await.unwrap();
     copy_directory(copy.path(), &cluster.get_node(node_id).data_dir);
     cluster.start_node(node_id).await.unwrap();
     wait_until_readable(cluster).await;
-    backup_id
+    output
 }
 
 /// Returns the ID of the new backup, and those of the deleted ones.
@@ -249,7 +261,7 @@ pub async fn keep_the_last_backup_of_a_reverted_undelete() {
 }
 
 /// Loads the tenants `older` and `second_name` into separate partitions, and returns the replicas of the second.
-async fn start_partitioned_cluster(second_name: &str) -> (TestCluster, Vec<u32>) {
+pub async fn start_partitioned_cluster(second_name: &str) -> (TestCluster, Vec<u32>) {
     let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
         use_single_nodes(config);
         config.log.node_count = Some(2);

@@ -215,7 +215,8 @@ pub async fn omit_a_tenant_that_is_deleted_after_its_listing() {
     begin_restore(&cluster, &location, "acme").await;
     let is_live = Cell::new(true);
     let delete_after_listing = async |request: &ProxiedRequest| {
-        if matches!(request.decode_body(), Some(SummarizeTenants::After(Some(_)))) && is_live.take()
+        if matches!(request.decode_body(), Some(SummarizeTenants::After { cursor: Some(_), .. }))
+            && is_live.take()
         {
             call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
         }

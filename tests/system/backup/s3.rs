@@ -9,7 +9,7 @@ use tokio::process::Command;
 
 use crate::{fixture::*, recovery::lose_cluster_and_restore};
 
-const SECRET_KEY: &str = "secret-key-of-the-test";
+pub const SECRET_KEY: &str = "secret-key-of-the-test";
 /// No outgoing connection takes a port of this address between its selection and the server's start.
 const HOST: &str = "127.0.0.83";
 
@@ -19,7 +19,8 @@ fn find_server() -> Option<PathBuf> {
     directories.map(|directory| directory.join("weed")).find(|path| path.is_file())
 }
 
-pub async fn recover_from_bucket() {
+/// The location lacks `AWS_SECRET_ACCESS_KEY`.
+pub async fn start_bucket() -> (Location, impl Sized) {
     let mut location = Location::create_directory();
     let directory = location.directory.path();
     let credentials = json!([{"accessKey": "key", "secretKey": SECRET_KEY}]);
@@ -29,7 +30,7 @@ pub async fn recover_from_bucket() {
     let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
     let services = ["s3", "master", "volume", "filer"];
     // The server creates these whatever its options are.
-    let _socket_paths = [0, 1, 2, 3].map(|index| {
+    let socket_paths = [0, 1, 2, 3].map(|index| {
         let (service, port) = (services[index], ports[2 * index + 1]);
         tempfile::TempPath::try_from_path(format!("/tmp/seaweedfs-{service}-grpc-{port}.sock"))
             .unwrap()
@@ -37,7 +38,7 @@ pub async fn recover_from_bucket() {
     let port_options = services
         .into_iter()
         .flat_map(|service| [format!("-{service}.port"), format!("-{service}.port.grpc")]);
-    let _server =
+    let server =
         Command::new(find_server().expect("weed is neither on PATH nor in /opt/seaweedfs/bin"))
             .args(["server", "-dir=.", &format!("-ip={HOST}"), "-master.telemetry=false"])
             .args(["-master.peers=none", "-master.volumeSizeLimitMB=64", "-volume.max=32"])
@@ -69,7 +70,11 @@ pub async fn recover_from_bucket() {
         ("AWS_ALLOW_HTTP", "true".into()),
         ("AWS_ACCESS_KEY_ID", "key".into()),
     ];
+    (location, (server, socket_paths))
+}
 
+pub async fn recover_from_bucket() {
+    let (mut location, _server) = start_bucket().await;
     let cluster = start_cluster("1MiB").await;
     let error = location.capture_error(&cluster, "list").await;
     assert_contains(&error, "AWS_SECRET_ACCESS_KEY is not set");

@@ -2,6 +2,7 @@ use pagefork_sdk::TokenAccess;
 
 use crate::{
     fixture::*,
+    pool::format_pooled_url,
     storage::{STOP_AT_ONCE, wait_until_stopped},
 };
 
@@ -67,5 +68,43 @@ pub async fn analyze_without_warnings_about_catalogs(major_version: u8) -> TestR
             "{output:?}"
         );
     }
+    Ok(())
+}
+
+pub async fn list_and_terminate_sessions(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    fixture.fork_branch("main", "fork", None).await;
+    let token = fixture.create_token(TokenAccess::Write, Some("fork")).await;
+    let writer = connect_url(&format_pooled_url(&fixture, 1, "fork"), &token.token).await.unwrap();
+    let sql = "BEGIN; CREATE TABLE größen (a int, b int)";
+    run_query(&writer, sql).await;
+    let reader = fixture.connect(0, "main").await;
+    run_query(&reader, "SELECT 1").await;
+    try_query(&reader, "ALTER ROLE missing PASSWORD 'secret'").await.unwrap_err();
+    assert_eq!(fixture.read_metric("statement_seconds_count").await, 2.0);
+    assert_eq!(fixture.read_metric("statement_errors_total").await, 1.0);
+
+    let sessions = fixture.admin.list_sessions(TENANT).await.unwrap().sessions;
+    let fields = sessions
+        .iter()
+        .map(|it| (&*it.branch, it.token_id.as_ref(), &*it.state, it.holds_write_lock, &*it.sql));
+    let expected_fields = [
+        ("fork", Some(&token.id), "idle_in_transaction", true, sql),
+        (
+            "main",
+            sessions[1].token_id.as_ref(),
+            "idle",
+            false,
+            "ALTER ROLE missing PASSWORD [redacted]",
+        ),
+    ];
+    assert_eq!(Vec::from_iter(fields), expected_fields);
+    fixture.admin.create_tenant(&create_tenant_request("other", major_version)).await.unwrap();
+    assert_eq!(fixture.admin.list_sessions("other").await.unwrap(), Default::default());
+    assert!(!fixture.admin.terminate_session("other", &sessions[0].id).await.unwrap());
+    assert!(fixture.admin.terminate_session(TENANT, &sessions[0].id).await.unwrap());
+    try_query(&writer, "COMMIT").await.unwrap_err();
+    try_query(&fixture.connect(0, "fork").await, "TABLE größen").await.unwrap_err();
+    assert_eq!(run_query(&reader, "SELECT 1").await, "1");
     Ok(())
 }

@@ -19,15 +19,21 @@ mod fixture;
 mod full_disks;
 mod import_properties;
 mod imports;
+mod instance_costs;
 mod local_server;
 mod logs;
+mod neon_api;
 mod page_index;
+mod pool;
+mod pool_protocol;
+mod recovery_checkpoints;
 mod regression;
 mod roles;
 mod sandbox;
 mod sequences;
 mod sessions;
 mod shutdown;
+mod sizing;
 mod storage;
 mod storage_quota;
 mod templates;
@@ -164,9 +170,24 @@ fn main() -> ExitCode {
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
+        instance_costs::count_the_cpu_time_of_killed_clones: [15],
+        instance_costs::refuse_forks_during_a_backlog_of_starts: [18],
+        instance_costs::send_no_request_for_an_idle_session: [15],
         logs::show_errors_slow_statements_and_stops: [18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
+        logs::list_and_terminate_sessions: [15, 18],
+        neon_api::run_neonctl: [18],
+        neon_api::serve_the_create_branch_action: [18],
         page_index::read_no_outdated_page_or_size: [15, 18],
+        pool::run_an_application_as_its_role_on_a_fork: [15, 18],
+        pool::separate_the_state_of_clients: [15, 18],
+        pool::keep_a_backend_with_session_objects: [15, 18],
+        pool::check_tokens_and_logins: [15, 18],
+        pool::serve_many_clients: [18],
+        pool::recover_from_lost_backends: [18],
+        pool_protocol::match_a_direct_session: [15, 18],
+        recovery_checkpoints::empty_an_unlogged_table_that_recovery_creates: [15, 18],
+        recovery_checkpoints::recover_again_without_a_checkpoint: [15, 18],
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],
@@ -198,6 +219,9 @@ fn main() -> ExitCode {
         sessions::serve_requests_while_a_commit_waits_for_a_lock: [15, 18],
         sessions::hold_statements_during_a_log_outage: [15],
         sessions::notice_disconnect_behind_unread_requests: [15, 18],
+        sizing::apply_the_settings_of_tenants_and_branches: [15, 18],
+        sizing::fail_only_the_statement_that_exceeds_the_memory: [15, 18],
+        sizing::use_the_default_database: [15, 18],
         storage::fork_deeply_under_load: [15, 18],
         storage::write_little_in_a_fork_without_recorded_versions: [15, 18],
         storage::write_little_in_a_fork_of_a_busy_parent: [15, 18],
@@ -220,6 +244,7 @@ fn main() -> ExitCode {
         templates::share_neither_identifier_nor_data: [15, 18],
         throwaways::keep_sequences_and_unlogged_rows_across_stops: [15, 18],
         throwaways::stop_early_and_restart_without_copying: [15, 18],
+        throwaways::track_statements: [15, 18],
         unlogged::keep_rows_after_failed_start: [15, 18],
         unlogged::keep_rows_while_clients_reconnect: [15, 18],
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],

@@ -13,11 +13,14 @@ const EVICT_BUFFERS: &str = "SET enable_seqscan = off; SET enable_bitmapscan = o
     SELECT count((SELECT body FROM filler WHERE id = n % 700)) FROM generate_series(1, 5000) AS n";
 
 fn read_entry_count(postmaster: Pid) -> u32 {
+    const ENTRY_COUNT_OFFSET: usize = 4;
     let mut paths =
         fs::read_dir(format!("/proc/{postmaster}/fd")).unwrap().flatten().map(|it| it.path());
     let path =
         paths.find(|it| it.read_link().is_ok_and(|it| it.to_string_lossy().contains("page-index")));
-    u32::from_ne_bytes(*fs::read(path.unwrap()).unwrap().first_chunk().unwrap())
+    u32::from_ne_bytes(
+        *fs::read(path.unwrap()).unwrap()[ENTRY_COUNT_OFFSET..].first_chunk().unwrap(),
+    )
 }
 
 pub async fn read_no_outdated_page_or_size(major_version: u8) -> TestResult {

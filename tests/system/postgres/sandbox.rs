@@ -1,7 +1,7 @@
 use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
 use futures_util::future::join_all;
-use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
+use pagefork_sdk::{QuotaUpdate, UpdateInstanceRequest, UpdateTenantRequest};
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::{
     io::{FdFlags, fcntl_setfd},
@@ -146,9 +146,13 @@ pub async fn limit_memory_and_cpu_without_cgroups(major_version: u8) -> TestResu
 }
 
 async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
-    let mut arguments = vec!["--postgres-memory-limit=128MiB"];
+    let mut arguments = vec!["--postgres-memory-limit=128MiB", "--postgres-max-instances=4"];
     arguments.extend((!uses_cgroups).then_some("--postgres-no-cgroups"));
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
+    // The node may have only one zygote, so this instance is no clone, and its library counts no memory.
+    let request =
+        UpdateInstanceRequest { max_sessions: Some(Some(90)), restart: true, ..Default::default() };
+    fixture.admin.update_instance(TENANT, Some("main"), &request).await.unwrap();
     let session = fixture.connect(0, "main").await;
     let result = try_query(&session, "SELECT length(repeat('x', 200000000))").await;
     assert_contains(&describe_error(result), "53200 out of memory");

@@ -99,3 +99,19 @@ pub async fn keep_sequences_and_unlogged_rows_across_stops(major_version: u8) ->
     }
     Ok(())
 }
+
+pub async fn track_statements(major_version: u8) -> TestResult {
+    const COUNT_CALLS: &str =
+        "SELECT sum(calls) FROM pg_stat_statements WHERE query = 'TABLE items'";
+    let fixture = Fixture::start(major_version).await?;
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, "CREATE EXTENSION pg_stat_statements; CREATE TABLE items (id integer)").await;
+    run_query(&main, "TABLE items").await;
+    create_throwaway(&fixture, run_query(&main, "SELECT pagefork_lsn()").await.parse().unwrap())
+        .await;
+    let session = fixture.connect(0, "job").await;
+    run_query(&session, "SELECT 1").await;
+    run_query(&session, "TABLE items").await;
+    assert_eq!(run_query(&session, COUNT_CALLS).await, "1");
+    Ok(())
+}

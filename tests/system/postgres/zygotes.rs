@@ -20,7 +20,9 @@ use crate::{
 /// Returns a session on a new fork of `main`, and that fork's postmaster.
 pub async fn start_fork(fixture: &Fixture, name: &str) -> (Client, Pid) {
     let list_postmasters = || {
-        let is_postmaster = |&pid: &Pid| read_status_field(pid, "Name:").unwrap() == "postgres";
+        // The postmaster of a deleted fork can exit after it was listed.
+        let is_postmaster =
+            |&pid: &Pid| read_status_field(pid, "Name:").as_deref() == Some("postgres");
         Vec::from_iter(fixture.list_sandboxes().into_iter().filter(is_postmaster))
     };
     let previous_pids = list_postmasters();

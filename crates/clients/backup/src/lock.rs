@@ -2,6 +2,8 @@
 //!
 //! Each side writes its lock and then lists the other's, so at least one of them sees the conflict.
 //! Ages come from the store's clock. A holder stops long before others ignore its lock.
+//!
+//! A follower's lock excludes no command. It keeps `delete` from removing the follower's newest backup.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering},
@@ -10,8 +12,9 @@ use std::{
 
 use anyhow::{Result, anyhow, ensure};
 use object_store::{ObjectStoreExt, path::Path};
+use rustc_hash::FxHashSet;
 
-use crate::Repository;
+use crate::{Repository, format::FollowerId};
 
 pub(crate) const LOCK_DIRECTORY: &str = "locks";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
@@ -22,9 +25,11 @@ const EXPIRY_SECONDS: i64 = 600;
 pub enum LockKind {
     Create,
     Delete,
+    Follow,
 }
 
 pub struct Lock {
+    pub id: u128,
     path: Path,
     start_time: SystemTime,
     /// The time from `start_time` to the start of the last successful write.
@@ -62,11 +67,12 @@ impl Lock {
             own_lock.ok_or_else(|| anyhow!("the store does not list {}", self.path))?.last_modified;
         for lock in &locks {
             let name = lock.location.filename().unwrap_or_default();
-            if !name.starts_with(other_command) {
+            let is_expired = (now - lock.last_modified).num_seconds() > EXPIRY_SECONDS;
+            if !(name.starts_with(other_command) || is_expired && name.starts_with("follow-")) {
                 continue;
             }
             ensure!(
-                (now - lock.last_modified).num_seconds() > EXPIRY_SECONDS,
+                is_expired,
                 "`backup {other_command}` is running on this location. If it was killed, its lock \
                  {} expires {EXPIRY_SECONDS} s later",
                 lock.location
@@ -84,11 +90,13 @@ impl Repository {
         operation: impl AsyncFnOnce(&Lock) -> Result<T>,
     ) -> Result<T> {
         let (command, other_command) = match kind {
-            LockKind::Create => ("create", "delete"),
-            LockKind::Delete => ("delete", "create"),
+            LockKind::Create => ("create", Some("delete")),
+            LockKind::Delete => ("delete", Some("create")),
+            LockKind::Follow => ("follow", None),
         };
-        let path = format!("{LOCK_DIRECTORY}/{command}-{:032x}", rand::random::<u128>()).into();
-        let lock = Lock { path, start_time: SystemTime::now(), renewal_seconds: 0.into() };
+        let id = rand::random();
+        let path = format!("{LOCK_DIRECTORY}/{command}-{id:032x}").into();
+        let lock = Lock { id, path, start_time: SystemTime::now(), renewal_seconds: 0.into() };
         lock.renew_lock(self).await?;
         let renewals = async {
             loop {
@@ -97,7 +105,10 @@ impl Repository {
             }
         };
         let locked_operation = async {
-            lock.check_conflicts(self, other_command).await?;
+            if let Some(other_command) = other_command {
+                lock.check_conflicts(self, other_command).await?;
+                self.refresh_erasures().await?;
+            }
             operation(&lock).await
         };
         let result = tokio::select! {
@@ -106,6 +117,13 @@ impl Repository {
         };
         self.remove_lock(&lock.path).await;
         result
+    }
+
+    /// Includes expired locks, until a `create` or `delete` removes them.
+    pub(crate) async fn list_follower_ids(&self) -> Result<FxHashSet<FollowerId>> {
+        let locks = self.list_directory(LOCK_DIRECTORY).await?;
+        let ids = locks.iter().filter_map(|lock| lock.location.filename()?.strip_prefix("follow-"));
+        Ok(ids.filter_map(|id| FollowerId::from_str_radix(id, 16).ok()).collect())
     }
 
     /// A lock that remains expires, so a failure does not fail the command.
@@ -128,7 +146,7 @@ mod tests {
     #[tokio::test]
     async fn warn_about_a_lock_that_cannot_be_removed() {
         let directory = tempfile::tempdir().unwrap();
-        let repository = Repository::open(directory.path().to_str().unwrap(), false).unwrap();
+        let repository = Repository::open(directory.path().to_str().unwrap(), false, None).unwrap();
         let replace_with_directory = async |lock: &Lock| {
             let path = directory.path().join(lock.path.as_ref());
             fs::remove_file(&path)?;

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use pagefork_protocol::backup::{
     GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantStatus, TenantSummary,
 };
-use pagefork_types::{TenantId, Timestamp};
+use pagefork_types::{PartitionId, TenantId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{self, Instant};
 
@@ -51,8 +51,13 @@ fn is_incomplete(summary: &TenantSummary) -> bool {
 
 impl BackupJob {
     /// Leaves out a tenant that is being restored or that its partition lacks, unless `selection` names it or an
-    /// earlier backup has it.
-    pub async fn begin_pass(&self, selection: &[String], is_first: bool) -> Result<Pass> {
+    /// earlier backup has it. See [`SummarizeTenants::After`] for `partition_ids`.
+    pub async fn begin_pass(
+        &self,
+        selection: &[String],
+        is_first: bool,
+        partition_ids: Option<Vec<PartitionId>>,
+    ) -> Result<Pass> {
         let backup_number = self.repository.get_next_number().await?;
         let start_time = get_current_time()?;
         let map_version = match is_first {
@@ -65,12 +70,13 @@ impl BackupJob {
         loop {
             let request = match selection.get(summaries.len()) {
                 Some(name) => SummarizeTenants::Named(name.clone()),
-                None if selection.is_empty() => SummarizeTenants::After(
-                    summaries
+                None if selection.is_empty() => SummarizeTenants::After {
+                    cursor: summaries
                         .last()
                         .map(|last| (last.name.clone(), last.id))
                         .or(first_cursor.clone()),
-                ),
+                    partition_ids: partition_ids.clone(),
+                },
                 None => break,
             };
             let page = send_read(&self.client, &request).await?;
@@ -109,19 +115,27 @@ impl BackupJob {
         entries: &[TenantEntry],
         failed_tenants: &[FailedTenant],
     ) -> Result<BTreeSet<TenantId>> {
-        let mut omitted_ids = BTreeSet::new();
+        let (mut omitted_ids, mut is_archive_read) = (BTreeSet::new(), false);
         for id in self.repository.list_backup_ids().await? {
             // `--full` must work beside any root. The tenants of an unread one do not count as deleted.
-            if let Ok(root) = self.repository.read_root(&id).await
+            if let Ok(mut root) = self.repository.read_root(&id).await
                 && root.selection == selection
             {
+                // The successor of each earlier archive has confirmed the deletions in that one.
+                if root.archive.is_some() && !std::mem::replace(&mut is_archive_read, true) {
+                    root = self.repository.add_last_copies(&id, root).await?;
+                }
                 omitted_ids.extend(root.tenants.iter().map(|tenant| tenant.key.id));
             }
         }
         for key in entries.iter().map(|it| it.key).chain(failed_tenants.iter().map(|it| it.key)) {
             omitted_ids.remove(&key.id);
         }
-        // An unconfirmed deletion only retains a backup, until a later one confirms it.
+        Ok(self.confirm_deletions(omitted_ids).await)
+    }
+
+    /// An unconfirmed deletion only retains a backup, until a later one confirms it.
+    pub async fn confirm_deletions(&self, omitted_ids: BTreeSet<TenantId>) -> BTreeSet<TenantId> {
         let deleted_ids = stream::iter(omitted_ids)
             .map(|tenant_id| async move {
                 let request = IsTenantDeleted { tenant_id };
@@ -132,7 +146,7 @@ impl BackupJob {
             .buffer_unordered(MAX_CONCURRENT_REQUESTS)
             .take_while(|result| std::future::ready(result.is_ok()))
             .filter_map(|result| std::future::ready(result.ok().flatten()));
-        Ok(deleted_ids.collect().await)
+        deleted_ids.collect().await
     }
 
     /// Gives each of `failed_tenants` that lacks a `restore_source` the one of its previous failure, unless it was
@@ -172,12 +186,22 @@ impl BackupJob {
             return Ok(found_names);
         }
         for id in self.repository.list_backup_ids().await? {
-            let Some(root) = ignore_damage(self.repository.read_root(&id).await)? else { continue };
-            for tenant in root.tenants {
+            let Some(mut root) = ignore_damage(self.repository.read_root(&id).await)? else {
+                continue;
+            };
+            if names.values().flatten().any(|&source| root.is_archived_object(source)) {
+                root = self.repository.add_last_copies(&id, root).await?;
+            }
+            for tenant in &root.tenants {
                 let Some(source) = names.get(&tenant.name) else { continue };
-                if source.is_none_or(|source| source == tenant.manifest_id) {
-                    found_names.insert(tenant.name);
+                if source.is_none_or(|source| {
+                    source == tenant.manifest_id || root.is_archived_object(source)
+                }) {
+                    found_names.insert(tenant.name.clone());
                 }
+            }
+            if found_names.len() == names.len() {
+                break;
             }
         }
         Ok(found_names)

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use pagefork_protocol::{
     backup::{
-        DescribePin, ListPinnedTimelines, PinAction, PinDescription, PinId, PinnedTimeline,
-        PinnedTimelines, TimelineDescription,
+        BranchIdentity, DescribePin, ListPinnedTimelines, PinAction, PinDescription, PinId,
+        PinnedTimeline, PinnedTimelines, TimelineDescription,
     },
     record::Record,
 };
@@ -33,7 +33,7 @@ struct Pin<'a> {
 pub async fn run_with_pin<T, F: Future<Output = Result<T>>>(
     client: &ApiClient,
     tenant_id: TenantId,
-    operation: impl FnOnce(PinDescription) -> F,
+    operation: impl FnOnce(PinDescription, Vec<BranchIdentity>) -> F,
 ) -> Result<T> {
     let pin = Pin { client, tenant_id, pin_id: rand::random() };
     pin.submit_action(PinAction::Create).await.map_err(|error| error.context(PinCreationError))?;
@@ -45,9 +45,9 @@ pub async fn run_with_pin<T, F: Future<Output = Result<T>>>(
         }
     };
     let checked_operation = async {
-        let description = pin.fetch_description().await?;
+        let (description, identities) = pin.fetch_description().await?;
         let lsn = description.lsn;
-        let result = operation(description).await;
+        let result = operation(description, identities).await;
         // Only this shows that nothing of the position was collected meanwhile.
         match (result, pin.list_timelines(lsn, TimelineId(u64::MAX)).await) {
             (_, Err(error)) if has_error_code(&error, "tenant_not_found") => Err(error),
@@ -86,7 +86,7 @@ impl Pin<'_> {
         Ok(listing)
     }
 
-    async fn fetch_description(&self) -> Result<PinDescription> {
+    async fn fetch_description(&self) -> Result<(PinDescription, Vec<BranchIdentity>)> {
         let Self { client, tenant_id, pin_id } = *self;
         let mut description = send_read(client, &DescribePin { tenant_id, pin_id }).await?;
         let (mut timelines, mut next_id) = (Vec::new(), Some(TimelineId(0)));
@@ -96,15 +96,16 @@ impl Pin<'_> {
             next_id = listing.next_id;
         }
         description.tenant.branch_parents = Some(list_branch_parents(&timelines));
+        let identities = timelines.iter().filter_map(|timeline| timeline.identity).collect();
         description.tenant.timelines = select_needed_timelines(timelines);
-        Ok(description)
+        Ok((description, identities))
     }
 }
 
 /// See `TenantDescription::branch_parents`.
 fn list_branch_parents(timelines: &[PinnedTimeline]) -> Vec<(TimelineId, TimelineId)> {
     let timeline_ids: FxHashMap<_, _> = (timelines.iter())
-        .filter_map(|timeline| Some((timeline.branch_id?, timeline.description.link.id)))
+        .filter_map(|timeline| Some((timeline.identity?.id, timeline.description.link.id)))
         .collect();
     (timelines.iter())
         .filter_map(|timeline| {

@@ -37,8 +37,17 @@ impl BackupJob {
         summaries: &[TenantSummary],
         verify_interval: Duration,
     ) -> Result<FxHashMap<TenantKey, TenantEntry>> {
-        let mut entries = (self.find_previous_entries(summaries).await)
+        let entries = (self.find_previous_entries(summaries).await)
             .context("cannot build on the previous backup; --full ignores it")?;
+        Ok(self.verify_due_entries(entries, verify_interval).await)
+    }
+
+    /// Returns `entries` without those whose verification fails.
+    pub async fn verify_due_entries(
+        &self,
+        mut entries: FxHashMap<TenantKey, TenantEntry>,
+        verify_interval: Duration,
+    ) -> FxHashMap<TenantKey, TenantEntry> {
         let due_entries: Vec<_> = (entries.extract_if(|&key, entry| {
             is_verification_due(key, entry.verified_at, self.start_time, verify_interval)
         }))
@@ -59,7 +68,7 @@ impl BackupJob {
                 Err(error) => self.report_unusable_copy(&entry.name, &error),
             }
         }
-        Ok(entries)
+        entries
     }
 
     /// Finds each tenant's newest entry, back to the newest backup of the whole cluster that did not fail for
@@ -77,7 +86,7 @@ impl BackupJob {
                         .add_message(format!("the tenants of backup {id}: {error:#}"));
                     break;
                 }
-                result => result?,
+                result => self.repository.add_last_copies(&id, result?).await?,
             };
             let found_entries = root.tenants.into_iter().filter(|it| missing_keys.remove(&it.key));
             entries.extend(found_entries.map(|entry| (entry.key, entry)));

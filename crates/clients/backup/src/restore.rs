@@ -11,11 +11,13 @@ use tokio::sync::Semaphore;
 use crate::{
     Counter, Repository,
     cluster::{concerns_all_tenants, has_error_code},
+    convert_time,
     format::{Root, TenantEntry},
     job::{MAX_CONCURRENT_BLOCKS, RestoreJob},
-    repository::RestoreSource,
+    selection::{BackupSelector, RestoreSource},
     spawn_task,
     tenant_restore::restore_tenant,
+    tokens::prepare_token_sources,
 };
 
 const MAX_CONCURRENT_TENANTS: usize = 16;
@@ -25,17 +27,20 @@ const MAX_UNAVAILABLE_TENANTS: usize = 4 * MAX_CONCURRENT_TENANTS;
 
 #[derive(Default)]
 pub struct RestoreOptions {
-    /// `None` selects the newest backup that contains `tenants`.
-    pub backup_id: Option<String>,
+    pub selector: BackupSelector,
     /// Empty selects every tenant.
     pub tenants: Vec<String>,
     /// The new name of the only tenant of `tenants`.
     pub new_name: Option<String>,
+    /// Whether the tenants accept the tokens of their sources.
+    pub keeps_tokens: bool,
 }
 
 #[derive(Debug, Serialize)]
 pub struct RestoreReport {
     pub id: String,
+    /// The restore has every commit that was acknowledged before this time, unless a warning names the tenant.
+    pub complete_until: jiff::Timestamp,
     pub restored_tenant_count: u64,
     /// The tenants that an earlier run has restored from the same data.
     pub skipped_tenant_count: u64,
@@ -50,13 +55,14 @@ pub async fn restore_backup(
     repository: &Arc<Repository>,
     options: RestoreOptions,
 ) -> Result<RestoreReport> {
-    let RestoreOptions { backup_id, tenants, new_name } = options;
+    let RestoreOptions { selector, tenants, new_name, keeps_tokens } = options;
     ensure!(new_name.is_none() || tenants.len() == 1, "a new name needs exactly one tenant");
     let start_bytes = repository.downloaded_bytes.get_value();
     let RestoreSource { id, root, source_ids } =
-        repository.select_restore_source(backup_id.as_deref(), &tenants).await?;
+        repository.select_restore_source(&selector, &tenants).await?;
     let restored_names = new_name.clone().map_or(tenants, |name| vec![name]);
-    let restore = restore_tenants(client, repository, id, root, new_name, start_bytes);
+    let restore =
+        restore_tenants(client, repository, id, root, new_name, keeps_tokens, start_bytes);
     repository.run_with_restore_markers(&source_ids, &restored_names, restore).await
 }
 
@@ -66,11 +72,17 @@ async fn restore_tenants(
     id: String,
     root: Root,
     new_name: Option<String>,
+    keeps_tokens: bool,
     start_bytes: u64,
 ) -> Result<RestoreReport> {
+    let token_sources = match keeps_tokens {
+        true => prepare_token_sources(client, repository, &root.tenants).await?,
+        false => Default::default(),
+    };
     let job = Arc::new(RestoreJob {
         client: client.clone(),
         repository: repository.clone(),
+        token_sources,
         blocks: Semaphore::new(MAX_CONCURRENT_BLOCKS),
         verified_pages: Counter::default(),
     });
@@ -119,6 +131,7 @@ async fn restore_tenants(
     }
     Ok(RestoreReport {
         id,
+        complete_until: convert_time(root.created_at),
         restored_tenant_count,
         skipped_tenant_count,
         verified_pages: job.verified_pages.get_value(),

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use pagefork_protocol::backup::{PinDescription, TenantSummary};
+use pagefork_protocol::backup::{BranchIdentity, PinDescription, TenantSummary};
 use pagefork_types::{Lsn, SegmentIndex};
 
 use crate::{
     digests::DigestPlan,
+    expiry::is_tenant_continued,
     format::{Manifest, ObjectKind, SegmentReference, TenantEntry, TenantKey},
     job::BackupJob,
     pin::run_with_pin,
@@ -18,6 +19,10 @@ use crate::{
 };
 
 const MAX_CONCURRENT_SEGMENTS: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+#[error("its log may have been rolled back or recovered by force")]
+pub(crate) struct Discontinuity;
 
 pub(crate) struct TenantCopy {
     pub entry: TenantEntry,
@@ -48,12 +53,12 @@ impl BackupJob {
         previous: Option<TenantEntry>,
     ) -> Result<TenantCopy> {
         let (job, summary) = (&self, &summary);
-        let copy_pinned_tenant = |pin| async move {
+        let copy_pinned_tenant = |pin, identities: Vec<_>| async move {
             let pin = Arc::new(pin);
-            let entry = match job.copy_tenant(summary, &pin, previous).await {
+            let entry = match job.copy_tenant(summary, &pin, &identities, previous).await {
                 Err(error) if is_damage(&error) => {
                     job.report_unusable_copy(&summary.name, &error);
-                    job.copy_tenant(summary, &pin, None).await?
+                    job.copy_tenant(summary, &pin, &identities, None).await?
                 }
                 result => result?,
             };
@@ -66,6 +71,7 @@ impl BackupJob {
         self: &Arc<Self>,
         summary: &TenantSummary,
         pin: &Arc<PinDescription>,
+        identities: &[BranchIdentity],
         previous_entry: Option<TenantEntry>,
     ) -> Result<TenantEntry> {
         let (key, description) = (TenantKey::from(summary), &pin.tenant);
@@ -74,6 +80,10 @@ impl BackupJob {
         let (mut previous, mut verified_at) = (None, self.start_time);
         if let Some(entry) = previous_entry {
             let manifest = self.repository.read_manifest(&entry).await?;
+            ensure!(
+                !self.requires_continuity || is_tenant_continued(&manifest, pin.lsn, description),
+                Discontinuity
+            );
             // A tenant whose log has gone back may have reused LSNs.
             if description.pin_history.contains_history(&manifest.description.pin_history)
                 == Some(true)
@@ -90,6 +100,7 @@ impl BackupJob {
                 verified_at = entry.verified_at;
             }
         }
+        let previous_tokens = previous.as_ref().and_then(|previous| previous.manifest.tokens);
         let job = self.clone();
         let tenant =
             Arc::new(PinnedTenant { job, key, pin: pin.clone(), tree, digest_plan, previous });
@@ -99,12 +110,25 @@ impl BackupJob {
             .try_collect()
             .await?;
 
-        let manifest = Manifest { lsn: pin.lsn, description: description.clone(), segments };
+        let tokens = match previous_tokens.filter(|tokens| tokens.checksum == pin.token_checksum) {
+            Some(tokens) => tokens,
+            None => self.copy_tokens(key, pin.token_checksum).await?,
+        };
+        let manifest = Manifest {
+            lsn: pin.lsn,
+            description: description.clone(),
+            segments,
+            tokens: Some(tokens),
+            branch_identities: identities.to_vec(),
+        };
         Ok(TenantEntry {
             name: summary.name.clone(),
             key,
             fingerprint: pin.version.fingerprint,
-            manifest_id: self.repository.write_object(key, ObjectKind::Manifest, &manifest).await?,
+            manifest_id: self
+                .repository
+                .write_object(key, ObjectKind::Manifest, self.object_tag, &manifest)
+                .await?,
             branch_count: description.timelines.iter().filter(|it| it.branch.is_some()).count()
                 as u64,
             verified_at,

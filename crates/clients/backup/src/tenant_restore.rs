@@ -21,6 +21,7 @@ use pagefork_types::{
     TenantLayout, TimelineId, compute_page_checksum,
 };
 
+use self::tokens::RestoredTokens;
 use crate::{
     blocks::{BlockPart, visit_cluster_pages},
     cluster::{send_first_request, submit_record},
@@ -32,6 +33,7 @@ use crate::{
 
 mod overwrites;
 mod source_digests;
+mod tokens;
 
 const MAX_CONCURRENT_TIMELINES: usize = 16;
 const MAX_CONCURRENT_INDEXES: usize = 8;
@@ -92,7 +94,9 @@ pub async fn restore_tenant(
     entry: TenantEntry,
     name: String,
 ) -> Result<bool> {
-    let Manifest { description, segments, .. } = job.repository.read_manifest(&entry).await?;
+    let manifest = job.repository.read_manifest(&entry).await?;
+    let tokens = RestoredTokens::load(&job, entry.key, &manifest).await?;
+    let Manifest { description, segments, .. } = manifest;
     let (engine, page_size) = (description.engine, description.layout.page_size);
     let request = BeginRestore { name, source: entry.manifest_id, engine, page_size };
     let (tenant_id, RecordOutcome::RestoreBegun { attempt, layout }) =
@@ -132,7 +136,7 @@ pub async fn restore_tenant(
         copied_positions: Mutex::default(),
         source_digests,
     };
-    Arc::new(restore).restore_timelines(description).await?;
+    Arc::new(restore).restore_timelines(description, tokens).await?;
     Ok(true)
 }
 
@@ -156,7 +160,11 @@ impl TenantRestore {
         submit_record(&self.job.client, self.tenant_id, record).await
     }
 
-    async fn restore_timelines(self: Arc<Self>, description: TenantDescription) -> Result<()> {
+    async fn restore_timelines(
+        self: Arc<Self>,
+        description: TenantDescription,
+        tokens: Option<RestoredTokens>,
+    ) -> Result<()> {
         let links = description.timelines.iter().map(|timeline| timeline.link);
         let root_ids: Vec<_> = links.filter(|it| it.parent_id.is_none()).map(|it| it.id).collect();
         let mut pending_copies = self.create_timelines(None, &root_ids).await?;
@@ -180,12 +188,18 @@ impl TenantRestore {
             let step = RestoreStep::CompleteTimelines { attempt, timelines: timelines.collect() };
             self.submit_record(Record::RestoreBackup(step)).await?;
         }
+        for step in tokens.map(|tokens| tokens.create_steps(attempt, &new_ids)).unwrap_or_default()
+        {
+            self.submit_record(Record::RestoreBackup(step)).await?;
+        }
         let branch_parents = description.branch_parents.as_deref();
         for pairs in branch_parents.unwrap_or_default().chunks(MAX_TIMELINES_PER_RESTORE_STEP) {
             let pairs = pairs.iter().map(|(id, parent_id)| (new_ids[id], new_ids[parent_id]));
             let step = RestoreStep::SetParents { attempt, branch_parents: pairs.collect() };
             self.submit_record(Record::RestoreBackup(step)).await?;
         }
+        let step = RestoreStep::SetInstances { attempt, instances: description.instances.into() };
+        self.submit_record(Record::RestoreBackup(step)).await?;
         let settings = description.settings.into();
         let step = match branch_parents {
             Some(_) => RestoreStep::FinishWithKnownParents { attempt, settings },

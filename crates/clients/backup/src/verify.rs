@@ -9,10 +9,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use crate::{
-    Repository,
+    Repository, convert_time,
     format::{BlockLocation, Manifest, ObjectId, Root, TenantEntry},
-    repository::{RestoreSource, ignore_damage},
+    repository::ignore_damage,
     segment_verification::{MAX_CONCURRENT_BLOCKS, verify_segment},
+    selection::{BackupSelector, RestoreSource},
     spawn_task,
     tree::Tree,
 };
@@ -22,6 +23,8 @@ const MAX_CONCURRENT_TENANTS: usize = 8;
 #[derive(Debug, Serialize)]
 pub struct VerifyReport {
     pub id: String,
+    /// See [`crate::RestoreReport::complete_until`].
+    pub complete_until: jiff::Timestamp,
     pub tenant_count: usize,
     pub verified_pages: u64,
 }
@@ -29,11 +32,11 @@ pub struct VerifyReport {
 /// Selects the backup as a restore does.
 pub async fn verify_backup(
     repository: &Arc<Repository>,
-    backup_id: Option<&str>,
+    selector: &BackupSelector,
     tenants: &[String],
 ) -> Result<VerifyReport> {
     let RestoreSource { id, root, .. } =
-        repository.select_restore_source(backup_id, tenants).await?;
+        repository.select_restore_source(selector, tenants).await?;
     let page_counts: Vec<u64> = stream::iter(root.tenants)
         .map(async |entry| {
             let result = spawn_task(verify_tenant(repository.clone(), entry.clone())).await;
@@ -49,6 +52,7 @@ pub async fn verify_backup(
     );
     Ok(VerifyReport {
         id,
+        complete_until: convert_time(root.created_at),
         tenant_count: page_counts.len(),
         verified_pages: page_counts.iter().sum(),
     })
@@ -58,6 +62,7 @@ pub async fn verify_backup(
 pub(crate) async fn verify_tenant(repository: Arc<Repository>, entry: TenantEntry) -> Result<u64> {
     let manifest = repository.read_manifest(&entry).await?;
     let (tree, layout) = (Tree::new(&manifest.description)?, manifest.description.layout);
+    repository.read_tokens(entry.key, manifest.tokens).await?;
     let mut page_count = 0;
     for reference in manifest.segments.values() {
         page_count += verify_segment(&repository, entry.key, layout, &tree, reference).await?;
@@ -116,8 +121,10 @@ async fn verify_new_parts(
     verified_parts: &FxHashSet<VerifiedPart>,
 ) -> Result<Vec<VerifiedPart>> {
     let older_manifest = ignore_damage(repository.read_manifest(older).await)?;
-    let older_segments = older_manifest.map(|manifest| manifest.segments).unwrap_or_default();
-    let Manifest { description, segments, .. } = repository.read_manifest(newer).await?;
+    let (older_segments, older_tokens) =
+        older_manifest.map(|it| (it.segments, it.tokens)).unwrap_or_default();
+    let Manifest { description, segments, tokens, .. } = repository.read_manifest(newer).await?;
+    repository.read_tokens(newer.key, tokens.filter(|_| tokens != older_tokens)).await?;
     let (key, tree, mut new_parts) = (newer.key, Tree::new(&description)?, Vec::new());
     for (index, reference) in segments {
         let older_content = match older_segments.get(&index) {

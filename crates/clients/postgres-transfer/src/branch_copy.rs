@@ -24,11 +24,13 @@ pub async fn copy_postgres_branch(
         async |sql| source.query_scalar::<String, _>(sql, &[]).await.map_err(convert_error);
     let mut statements = list_texts(include_str!("list_role_statements.sql")).await?;
     let databases = list_texts(LIST_DATABASES).await?;
-    let new_databases = databases.iter().filter(|name| *name != "postgres");
+    let target = connect_for_catalog_queries(copy.client, &copy.target.url).await?;
+    let existing_databases =
+        target.query_scalar::<String, _>(LIST_DATABASES, &[]).await.map_err(convert_error)?;
+    let new_databases = databases.iter().filter(|name| !existing_databases.contains(name));
     statements
         .extend(new_databases.map(|name| format!("CREATE DATABASE {}", quote_identifier(name))));
 
-    let target = connect_for_catalog_queries(copy.client, &copy.target.url).await?;
     for statement in statements {
         target.batch_execute(&statement).await.map_err(convert_error).context(statement)?;
     }

@@ -17,11 +17,13 @@ use tokio::{
 };
 
 use crate::properties::{
-    connect_for_catalog_queries, dump_properties, dump_script_header, mark_archive,
+    connect_for_catalog_queries, dump_properties, dump_script_header, has_objects, mark_archive,
 };
 
 const LIST_OTHER_DATABASES: &str = "SELECT string_agg(quote_ident(datname), ', ' ORDER BY datname)
-    FROM pg_catalog.pg_database WHERE datname NOT IN ('postgres', 'template0', 'template1')";
+    FROM pg_catalog.pg_database WHERE datname NOT IN (current_database(), 'postgres', 'template0', 'template1')";
+const FIND_POSTGRES_DATABASE: &str =
+    "SELECT (SELECT datname FROM pg_catalog.pg_database WHERE datname = 'postgres')";
 const LIST_UNLOGGED_RELATIONS: &str =
     "SELECT string_agg(oid::regclass::text, ', ' ORDER BY relname)
     FROM pg_catalog.pg_class WHERE relpersistence = 'u' AND relkind IN ('r', 'S')";
@@ -81,13 +83,23 @@ pub async fn export_dump(
     let url = &select_database(source.url, database);
     let connection = connect_for_catalog_queries(client, url).await?;
     let list_names = async |sql| connection.query_one_scalar::<Option<String>, _>(sql, &[]).await;
-    if database.is_none()
-        && let Some(names) = list_names(LIST_OTHER_DATABASES).await?
-    {
-        bail!(
-            "a dump holds one database, and besides postgres the branch has {names:.500}; export \
-             each with --database"
-        );
+    if database.is_none() {
+        let name: String = connection.query_one_scalar("SELECT current_database()", &[]).await?;
+        let mut other_names = Vec::from_iter(list_names(LIST_OTHER_DATABASES).await?);
+        let unused_url = select_database(url, Some("postgres"));
+        // A tenant with another default database can have dropped this one.
+        if name != "postgres"
+            && list_names(FIND_POSTGRES_DATABASE).await?.is_some()
+            && has_objects(&connect_for_catalog_queries(client, &unused_url).await?).await?
+        {
+            other_names.push("postgres".into());
+        }
+        if !other_names.is_empty() {
+            bail!(
+                "a dump holds one database, and besides {name} the branch has {:.500}; export each with --database",
+                other_names.join(", ")
+            );
+        }
     }
     if source.is_temporary_fork
         && let Some(names) = list_names(LIST_UNLOGGED_RELATIONS).await?

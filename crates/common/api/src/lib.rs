@@ -9,6 +9,7 @@ mod cluster;
 mod database;
 mod diff;
 mod history;
+mod instances;
 mod keys;
 mod logs;
 mod quota;
@@ -25,6 +26,7 @@ pub use cluster::*;
 pub use database::*;
 pub use diff::*;
 pub use history::*;
+pub use instances::*;
 pub use keys::*;
 pub use logs::*;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -111,8 +113,8 @@ fn deserialize_true<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, 
 }
 
 /// Distinguishes a field that is `null` (`Some(None)`) from one that is absent (`None`).
-fn deserialize_nullable<'de, D: Deserializer<'de>>(
+pub fn deserialize_nullable<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
-) -> Result<Option<Option<u64>>, D::Error> {
+) -> Result<Option<Option<T>>, D::Error> {
     Option::deserialize(deserializer).map(Some)
 }

@@ -30,6 +30,9 @@ pub struct CreateTenantRequest {
     /// The major version for the engine `postgres`. The default is the query node's first installation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub postgres_version: Option<u8>,
+    /// For the engine `postgres`, a database to create and to name in every `url`. The default is `postgres`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub database: Option<String>,
     /// How long history and deleted branches are kept. The default is three days.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention_seconds: Option<u64>,
@@ -86,6 +89,9 @@ pub struct Tenant {
     /// The major version, for the engine `postgres`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub postgres_version: Option<u8>,
+    /// The default database, for the engine `postgres`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub database: Option<String>,
     pub page_size: u32,
     /// The log partition that holds the tenant.
     #[serde(default)]

@@ -11,9 +11,10 @@ use std::{
 
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::{
-    ClusterMap, ClusterMapV2, ClusterMapV3, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, MapUpdate,
-    NodeDescriptor, NodeRole, NodeState, SendHeartbeat,
+    ClusterMap, ClusterMapV2, ClusterMapV3, ClusterMapV4, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL,
+    MapUpdate, NodeDescriptor, NodeRole, NodeState, SendHeartbeat,
 };
+use pagefork_protocol::cluster_version::Release;
 use pagefork_rpc::RpcClient;
 use pagefork_types::{BootstrapId, ErrorCode, Result};
 use tokio::sync::watch;
@@ -23,7 +24,8 @@ use crate::{
     peer_map::wait_for_newer_map,
 };
 
-const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 4 };
+const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 5 };
+const MAP_FORMAT_V4: MetadataFormat = MetadataFormat { version: 4, ..MAP_FORMAT };
 const MAP_FORMAT_V3: MetadataFormat = MetadataFormat { version: 3, ..MAP_FORMAT };
 const MAP_FORMAT_V2: MetadataFormat = MetadataFormat { version: 2, ..MAP_FORMAT };
 const LEGACY_MAP_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..MAP_FORMAT };
@@ -35,6 +37,7 @@ pub const MAP_FILE_NAME: &str = "cluster-map";
 pub async fn join_cluster(
     environment: &Environment,
     descriptor: NodeDescriptor,
+    release: Release,
     bootstrap_id: SharedBootstrapId,
     join_addresses: Vec<String>,
     data_directory: &Path,
@@ -49,6 +52,7 @@ pub async fn join_cluster(
         environment: environment.clone(),
         cluster: cluster.clone(),
         descriptor,
+        release,
         bootstrap_id,
         map_sender,
         map_path,
@@ -98,6 +102,9 @@ async fn read_cached_map(environment: &Environment, map_path: &Path) -> Option<C
         if let Ok(Some(map)) = MAP_FORMAT_V3.read_file::<ClusterMapV3>(file_system, &path) {
             return Ok(Some(map.into()));
         }
+        if let Ok(Some(map)) = MAP_FORMAT_V4.read_file::<ClusterMapV4>(file_system, &path) {
+            return Ok(Some(map.into()));
+        }
         MAP_FORMAT.read_file(file_system, &path)
     };
     environment
@@ -111,6 +118,7 @@ struct Heartbeat {
     environment: Environment,
     cluster: Cluster,
     descriptor: NodeDescriptor,
+    release: Release,
     bootstrap_id: SharedBootstrapId,
     map_sender: watch::Sender<Arc<ClusterMap>>,
     map_path: PathBuf,
@@ -127,6 +135,7 @@ impl Heartbeat {
             .find(|partition| known_node_id.is_some_and(|id| partition.replicas.contains(&id)));
         let request = SendHeartbeat {
             descriptor: self.descriptor.clone(),
+            release: self.release.clone(),
             bootstrap_id: self.bootstrap_id.get_id(),
             known_map_version: known_map.version,
             known_node_id,
@@ -168,6 +177,10 @@ impl Heartbeat {
             let map = Arc::new(update.apply_to(&known_map));
             self.bootstrap_id.adopt_id(map.bootstrap_id)?;
             self.map_sender.send_replace(map);
+        }
+        let map = self.cluster.get_map();
+        if map.version > 0 {
+            self.release.check_support(map.cluster_version)?;
         }
         self.store_map().await;
         Ok(())

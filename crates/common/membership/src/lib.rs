@@ -16,6 +16,7 @@ mod route_search;
 mod segment_statuses;
 mod tenant_routing;
 mod token_keys;
+mod upgrade;
 
 use std::path::PathBuf;
 

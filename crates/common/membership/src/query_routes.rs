@@ -1,9 +1,9 @@
 //! Divides the query nodes among the log partitions, in proportion to the partitions' load. A query
 //! node then talks to few leaders, so its requests form large batches. See journal/measurements/separate-machines.md.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BinaryHeap};
 
-use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole};
+use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, PartitionInfo};
 use pagefork_types::{NodeId, PartitionId, TenantId, mix_bits};
 use rustc_hash::FxHashMap;
 
@@ -28,32 +28,22 @@ struct PartitionRoute {
 }
 
 impl QueryRoutes {
-    /// Places the busiest partition first. Each takes as few nodes as have room for it, in the order of
-    /// a rendezvous hash, and leaves its cell only if the whole cell is too small.
     pub fn compute(map: &ClusterMap) -> Self {
-        let nodes = map.list_nodes(NodeRole::Query).filter(|node| node.is_assignable());
-        let mut loads: Vec<(&NodeInfo, f64)> = nodes.map(|node| (node, 0.0)).collect();
-        let mut partitions: Vec<_> = (map.partitions.iter())
-            .map(|it| (it, it.requests_per_second.max(MIN_REQUEST_RATE)))
-            .collect();
-        partitions.sort_by_key(|&(_, rate)| Reverse(rate));
-        let total_rate: f64 = partitions.iter().map(|&(_, rate)| f64::from(rate)).sum();
-        let max_load = total_rate / loads.len() as f64 * MAX_LOAD_RATIO;
-
-        let routes = partitions.into_iter().map(|(partition, rate)| {
-            let is_in_cell = |node: &NodeInfo| node.assignment.cell_id == partition.cell_id;
-            let mut candidates: Vec<_> = loads.iter_mut().collect();
-            let cell_size = candidates.iter().filter(|it| is_in_cell(it.0)).count();
-            if cell_size >= MIN_NODE_COUNT && cell_size as f64 * max_load >= rate.into() {
-                candidates.retain(|it| is_in_cell(it.0));
-            }
-            let hash = mix_bits(partition.id.0.into());
-            candidates.sort_by_key(|it| (!is_in_cell(it.0), hash_node(hash, it.0.id)));
-            let route = PartitionRoute {
-                node_ids: add_load(candidates, rate.into(), max_load),
-                tenant_node_count: MIN_NODE_COUNT + (rate / REQUESTS_PER_NODE) as usize,
-            };
-            (partition.id, route)
+        let nodes = Vec::from_iter(map.list_nodes(NodeRole::Query).filter(|it| it.is_assignable()));
+        let mut partitions = Vec::from_iter(&map.partitions);
+        partitions.sort_by_key(|partition| Reverse(get_rate(partition)));
+        let total_rate: f64 = partitions.iter().map(|it| f64::from(get_rate(it))).sum();
+        let max_load = total_rate / nodes.len() as f64 * MAX_LOAD_RATIO;
+        let node_lists = match apportion_nodes(&partitions, nodes.len(), max_load) {
+            Some(node_counts) => assign_exclusive_nodes(&partitions, &nodes, &node_counts),
+            None => assign_shared_nodes(&partitions, &nodes, max_load),
+        };
+        let routes = partitions.into_iter().zip(node_lists).map(|(partition, node_ids)| {
+            let added_count = (get_rate(partition) / REQUESTS_PER_NODE) as usize;
+            (
+                partition.id,
+                PartitionRoute { node_ids, tenant_node_count: MIN_NODE_COUNT + added_count },
+            )
         });
         Self { routes: routes.collect(), map: map.clone() }
     }
@@ -71,6 +61,88 @@ impl QueryRoutes {
 
 pub(crate) fn hash_node(seed: u64, node_id: NodeId) -> u64 {
     mix_bits(seed ^ u64::from(node_id.0))
+}
+
+fn get_rate(partition: &PartitionInfo) -> u32 {
+    partition.requests_per_second.max(MIN_REQUEST_RATE)
+}
+
+/// Orders a partition's own cell first, and otherwise by a rendezvous hash.
+fn rank_node(partition: &PartitionInfo, node: &NodeInfo) -> (bool, u64) {
+    let hash = hash_node(mix_bits(partition.id.0.into()), node.id);
+    (node.assignment.cell_id != partition.cell_id, hash)
+}
+
+/// Returns each partition's part of `node_count`, or `None` if partitions must share nodes to stay within `max_load`.
+fn apportion_nodes(
+    partitions: &[&PartitionInfo],
+    node_count: usize,
+    max_load: f64,
+) -> Option<Vec<usize>> {
+    let compute_min_count =
+        |&it| MIN_NODE_COUNT.max((f64::from(get_rate(it)) / max_load).ceil() as usize);
+    let mut counts = Vec::from_iter(partitions.iter().map(compute_min_count));
+    let spare_count = node_count.checked_sub(counts.iter().sum())?;
+    let create_entry = |index: usize, count: usize| {
+        ((u64::from(get_rate(partitions[index])) << 16) / count as u64, index)
+    };
+    let mut loads = BinaryHeap::from_iter((0..counts.len()).map(|it| create_entry(it, counts[it])));
+    for _ in 0..spare_count {
+        let (_, index) = loads.pop()?;
+        counts[index] += 1;
+        loads.push(create_entry(index, counts[index]));
+    }
+    Some(counts)
+}
+
+/// Gives each node to one partition, in the order of the pairs' ranks. That order does not depend on the rates,
+/// so a change of load leaves most nodes with the tenants that they have cached.
+fn assign_exclusive_nodes(
+    partitions: &[&PartitionInfo],
+    nodes: &[&NodeInfo],
+    node_counts: &[usize],
+) -> Vec<Vec<NodeId>> {
+    let mut pairs = Vec::with_capacity(partitions.len() * nodes.len());
+    for (partition_index, partition) in partitions.iter().enumerate() {
+        let ranks = nodes.iter().map(|node| rank_node(partition, node)).enumerate();
+        pairs.extend(ranks.map(|(node_index, rank)| Reverse((rank, partition_index, node_index))));
+    }
+    // Most pairs are never reached, so a heap is cheaper than sorting.
+    let mut pairs = BinaryHeap::from(pairs);
+    let mut node_lists = vec![Vec::new(); partitions.len()];
+    let (mut is_assigned, mut free_count) = (vec![false; nodes.len()], nodes.len());
+    while free_count > 0
+        && let Some(Reverse((_, partition_index, node_index))) = pairs.pop()
+    {
+        let node_ids = &mut node_lists[partition_index];
+        if !is_assigned[node_index] && node_ids.len() < node_counts[partition_index] {
+            node_ids.push(nodes[node_index].id);
+            (is_assigned[node_index], free_count) = (true, free_count - 1);
+        }
+    }
+    node_lists
+}
+
+/// Each partition, in order, takes as few nodes as have room for it, and leaves its cell only if the whole cell
+/// is too small.
+fn assign_shared_nodes(
+    partitions: &[&PartitionInfo],
+    nodes: &[&NodeInfo],
+    max_load: f64,
+) -> Vec<Vec<NodeId>> {
+    let mut loads = Vec::from_iter(nodes.iter().map(|&node| (node, 0.0)));
+    let choose_nodes = |partition: &&PartitionInfo| {
+        let rate = f64::from(get_rate(partition));
+        let is_in_cell = |node: &NodeInfo| node.assignment.cell_id == partition.cell_id;
+        let mut candidates: Vec<_> = loads.iter_mut().collect();
+        let cell_size = candidates.iter().filter(|it| is_in_cell(it.0)).count();
+        if cell_size >= MIN_NODE_COUNT && cell_size as f64 * max_load >= rate {
+            candidates.retain(|it| is_in_cell(it.0));
+        }
+        candidates.sort_by_key(|it| rank_node(partition, it.0));
+        add_load(candidates, rate, max_load)
+    };
+    partitions.iter().map(choose_nodes).collect()
 }
 
 /// Adds equal shares of `rate` to the fewest `candidates` that stay within `max_load`, or else closest to
@@ -96,7 +168,7 @@ fn add_load(candidates: Vec<&mut (&NodeInfo, f64)>, rate: f64, max_load: f64) ->
 
 #[cfg(test)]
 mod tests {
-    use pagefork_protocol::cluster::{NodeDescriptor, NodeState, PartitionInfo};
+    use pagefork_protocol::cluster::{NodeDescriptor, NodeState};
 
     use super::*;
 
@@ -137,6 +209,37 @@ mod tests {
             let pair_count = node_lists.concat().len() as u32;
             assert!(pair_count <= node_count * 5 / 4 + 2 * partition_count, "{node_lists:?}");
         }
+    }
+
+    #[test]
+    fn use_every_node_of_unequally_loaded_cells() {
+        for (node_count, partition_count, cell_count) in [(67, 5, 1), (700, 48, 12)] {
+            let rates: Vec<_> = (1..=partition_count).map(|rank| 10_000 + 25_000 / rank).collect();
+            let mut map = create_map(node_count, &rates);
+            let get_cell_id = |id| pagefork_types::CellId(id % cell_count);
+            map.nodes.iter_mut().for_each(|it| it.assignment.cell_id = get_cell_id(it.id.0));
+            map.partitions.iter_mut().for_each(|it| it.cell_id = get_cell_id(it.id.0));
+            let node_lists = list_tenant_nodes(&map);
+            let mut node_ids = node_lists.concat();
+            node_ids.sort();
+            assert_eq!(node_ids, Vec::from_iter((1..=node_count).map(NodeId)));
+            let max_load = rates.iter().sum::<u32>() / node_count * 11 / 10;
+            for (node_ids, rate) in node_lists.iter().zip(rates) {
+                assert!(rate / node_ids.len() as u32 <= max_load, "rate={rate}: {node_ids:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn keep_most_nodes_when_the_order_of_the_rates_changes() {
+        let [old_lists, new_lists] =
+            [[9000, 9200, 9400, 9600, 9800], [9800, 9600, 9400, 9200, 9000]]
+                .map(|rates| list_tenant_nodes(&create_map(67, &rates)));
+        let count_added_nodes = |(old_ids, new_ids): (&Vec<_>, &Vec<_>)| {
+            new_ids.iter().filter(|&id| !old_ids.contains(id)).count()
+        };
+        let moved_count: usize = old_lists.iter().zip(&new_lists).map(count_added_nodes).sum();
+        assert!(moved_count <= 7, "moved_count={moved_count}");
     }
 
     #[test]

@@ -19,8 +19,9 @@ use std::{
 };
 
 const STEP_BYTES: u64 = 2 << 20;
-const PAUSE_PER_STEP_DURATION: u32 = 7;
-const MAX_PAUSE: Duration = Duration::from_millis(15);
+/// Several nodes can share the disk, and a request should not wait for more than one of their steps.
+const MAX_PAUSE_PER_STEP_DURATION: u32 = 24;
+const MAX_PAUSE: Duration = Duration::from_millis(250);
 const MAX_QUEUED_BYTES: u64 = 4 << 30;
 /// With less free space, a file is freed at once, because its remover may need the space.
 const MIN_AVAILABLE_BYTES: u64 = 4 << 30;
@@ -47,7 +48,10 @@ impl QueuedFile {
             }
             let start_time = Instant::now();
             self.file.set_len(step_index * STEP_BYTES)?;
-            thread::sleep(MAX_PAUSE.min(start_time.elapsed() * PAUSE_PER_STEP_DURATION));
+            thread::sleep(compute_pause(
+                start_time.elapsed(),
+                QUEUED_BYTES.load(Ordering::Relaxed),
+            ));
         }
         Ok(())
     }
@@ -57,6 +61,12 @@ impl Drop for QueuedFile {
     fn drop(&mut self) {
         QUEUED_BYTES.fetch_sub(self.length, Ordering::Relaxed);
     }
+}
+
+/// The pause shrinks as the queue fills, because a file that does not fit is freed at once.
+fn compute_pause(step_duration: Duration, queued_bytes: u64) -> Duration {
+    let free_share = MAX_QUEUED_BYTES.saturating_sub(queued_bytes) as f64 / MAX_QUEUED_BYTES as f64;
+    MAX_PAUSE.min(step_duration * MAX_PAUSE_PER_STEP_DURATION).mul_f64(free_share)
 }
 
 fn has_free_space(file: &fs::File) -> io::Result<bool> {
@@ -97,6 +107,14 @@ pub(crate) fn release_handle(file: &fs::File) -> io::Result<()> {
 mod tests {
     use super::*;
     use crate::{FileSystem, IoMode, OsFileSystem};
+
+    #[test]
+    fn shorten_the_pause_as_the_queue_fills() {
+        let step_duration = Duration::from_millis(10);
+        let pauses =
+            [0, 1, 2, 3].map(|halves| compute_pause(step_duration, MAX_QUEUED_BYTES / 2 * halves));
+        assert_eq!(pauses, [240, 120, 0, 0].map(Duration::from_millis));
+    }
 
     #[test]
     fn truncate_only_a_file_without_a_name_or_a_handle() {

@@ -11,6 +11,7 @@ mod network;
 mod os_async_reader;
 mod os_file;
 mod os_file_system;
+mod scheduling_delay;
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -19,6 +20,7 @@ pub use metadata_file::MetadataFormat;
 pub use network::{Listener, Network, Stream, TcpNetwork};
 pub use os_file_system::OsFileSystem;
 use pagefork_types::Timestamp;
+pub use scheduling_delay::SchedulingDelay;
 
 pub trait Clock: Send + Sync + 'static {
     fn get_time(&self) -> Timestamp;

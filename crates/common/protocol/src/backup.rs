@@ -10,17 +10,22 @@ use pagefork_types::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    changes::*,
     pages::*,
     record_submission::{BeginRestore, SubmitRecord},
+    tokens::*,
 };
 use crate::{
     define_request, define_tenant_request,
+    instances::InstancesDescription,
     retention::TimelineLink,
     tenant::{Engine, TenantSettings, TimelineAttributes},
 };
 
+mod changes;
 mod pages;
 mod record_submission;
+mod tokens;
 
 /// A request is a `POST` to this path plus its method number. Both bodies are in the wire encoding.
 pub const HTTP_PATH_PREFIX: &str = "/internal/backup/v1/";
@@ -98,6 +103,9 @@ pub struct TenantDescription {
     /// It may end with a later pin than the described one.
     #[serde(deserialize_with = "codec::deserialize_since::<3, _, _>")]
     pub pin_history: PinHistory,
+    /// It may be newer than the described pin.
+    #[serde(deserialize_with = "codec::deserialize_since::<6, _, _>")]
+    pub instances: InstancesDescription,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,13 +142,15 @@ pub struct PinDescription {
     /// The tenant's last LSN.
     pub lsn: Lsn,
     pub version: TenantVersion,
+    /// A checksum of the current response to [`ExportTokens`].
+    pub token_checksum: u64,
     /// Its `timelines` and `branch_parents` are empty. They follow from [`ListPinnedTimelines`].
     pub tenant: TenantDescription,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantVersion {
-    /// A checksum of the tenant's settings, segments, live branches and pin history.
+    /// A checksum of the tenant's settings, segments, live branches, tokens and pin history.
     pub fingerprint: u64,
     /// Whether the tenant has ever been deleted and undeleted.
     pub is_undeleted: bool,
@@ -171,7 +181,7 @@ pub struct PinnedTimelines {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinnedTimeline {
     pub description: TimelineDescription,
-    pub branch_id: Option<BranchId>,
+    pub identity: Option<BranchIdentity>,
     pub parent_branch_id: Option<BranchId>,
 }
 
@@ -205,14 +215,20 @@ pub struct IsTenantDeleted {
 define_request!(258, IsTenantDeleted => bool);
 define_tenant_request!(258, IsTenantDeleted => bool);
 
-impl TenantDescription {
-    /// See [`TenantVersion::fingerprint`].
-    pub fn compute_fingerprint(&self, timelines: impl Iterator<Item = PinnedTimeline>) -> u64 {
-        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
-        digest.update(&codec::encode(self));
-        timelines.for_each(|timeline| digest.update(&codec::encode(&timeline)));
-        digest.finalize()
+/// The checksum of [`TenantVersion::fingerprint`] and [`PinDescription::token_checksum`].
+pub fn compute_checksum(
+    header: &impl Serialize,
+    items: impl Iterator<Item = impl Serialize>,
+) -> u64 {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+    let mut buffer = codec::encode(header);
+    digest.update(&buffer);
+    for item in items {
+        buffer.clear();
+        codec::encode_into(&item, &mut buffer);
+        digest.update(&buffer);
     }
+    digest.finalize()
 }
 
 pub const MAX_LISTED_VERSIONS: usize = 2 << 20;
@@ -270,13 +286,23 @@ pub enum RestoreStep {
     SetParents { attempt: Lsn, branch_parents: Vec<(TimelineId, TimelineId)> },
     /// Like `Finish`, but infers no parent.
     FinishWithKnownParents { attempt: Lsn, settings: Box<TenantSettings> },
+    /// Precedes `SetParents`. The timelines must be complete. Outcome: `Done`.
+    SetIdentities { attempt: Lsn, identities: Vec<BranchIdentity> },
+    /// Sets the generation and the origins, and extends both lists. Outcome: `Done`.
+    AddTokens { attempt: Lsn, tokens: Box<TenantTokens> },
+    /// The timelines must be complete. Outcome: `Done`.
+    SetInstances { attempt: Lsn, instances: Box<InstancesDescription> },
 }
 
 /// Over HTTP: the tenant called `name`, or the next tenants in the order of their names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SummarizeTenants {
     Named(String),
-    After(Option<(String, TenantId)>),
+    After {
+        cursor: Option<(String, TenantId)>,
+        /// If present, the tenants of other partitions are `Unavailable`, without a wait for their leaders.
+        partition_ids: Option<Vec<PartitionId>>,
+    },
 }
 define_request!(450, SummarizeTenants => Vec<TenantSummary>);
 
@@ -323,6 +349,7 @@ mod tests {
 /// Reports that a backup of all tenants has succeeded. Its only effect is an audit event.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompleteBackup {
-    pub backup_id: String,
+    /// `None` reports that the archive is current.
+    pub backup_id: Option<String>,
 }
 define_request!(515, CompleteBackup => ());

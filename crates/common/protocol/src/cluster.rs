@@ -11,7 +11,11 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{define_request, keys::TokenKeys};
+use crate::{
+    cluster_version::{ClusterVersion, Release},
+    define_request,
+    keys::TokenKeys,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -124,6 +128,9 @@ pub struct ClusterMap {
     /// The result of each tenant's last finished move. The controller's format version 6 added it.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
     pub moved_tenants: Arc<BTreeMap<TenantId, MovedTenant>>,
+    /// The controller's format version 7 added it.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
+    pub cluster_version: ClusterVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +138,19 @@ pub struct MovedTenant {
     /// The version of the map in which this entry last changed.
     pub version: u64,
     pub location: TenantLocation,
+}
+
+/// The stored layout of a [`ClusterMap`] in format version 4.
+#[derive(Deserialize)]
+pub struct ClusterMapV4 {
+    map: ClusterMapV3,
+    moved_tenants: Arc<BTreeMap<TenantId, MovedTenant>>,
+}
+
+impl From<ClusterMapV4> for ClusterMap {
+    fn from(ClusterMapV4 { map, moved_tenants }: ClusterMapV4) -> Self {
+        Self { moved_tenants, ..map.into() }
+    }
 }
 
 /// The stored layout of a [`ClusterMap`] in format version 3.
@@ -185,6 +205,7 @@ impl From<LegacyClusterMap> for ClusterMap {
             unfounded_partition_ids: BTreeSet::new(),
             upgraded_node_ids: BTreeSet::new(),
             moved_tenants: Arc::default(),
+            cluster_version: ClusterVersion::default(),
         }
     }
 }
@@ -345,6 +366,7 @@ const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SendHeartbeat {
     pub descriptor: NodeDescriptor,
+    pub release: Release,
     pub bootstrap_id: BootstrapId,
     pub known_map_version: u64,
     /// The node's ID in that map.
@@ -380,6 +402,11 @@ pub struct GetCachedMap {
     pub known_version: Option<u64>,
 }
 define_request!(190, GetCachedMap => Option<Arc<ClusterMap>>);
+
+/// Returns the map of the controller's confirmed leader.
+#[derive(Serialize, Deserialize)]
+pub struct GetCurrentMap;
+define_request!(198, GetCurrentMap => Arc<ClusterMap>);
 
 /// Counts are totals since the node started.
 #[derive(Clone, Debug, Serialize, Deserialize)]

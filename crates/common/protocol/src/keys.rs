@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use pagefork_types::{Result, Timestamp, ensure, error};
+use pagefork_types::{BootstrapId, Result, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use crate::define_request;
@@ -13,6 +13,7 @@ use crate::define_request;
 const MAX_KEY_COUNT: usize = 16;
 /// Every copy of the cluster map has these keys.
 const MAX_NAMED_KEY_COUNT: usize = 64;
+const MAX_IMPORTED_KEY_COUNT: usize = 256;
 const MAX_NAME_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,11 +24,14 @@ pub enum KeyKind {
     Signing,
     /// Signs one named admin token. It retires with the `Admin` key whose token created it.
     NamedAdmin { name: AdminName, role: AdminRole, creator_key_id: u64 },
+    /// A `Signing` key of another cluster. Its tokens are valid only in the tenants that were restored with them.
+    /// It stays in the list after it has retired, so that a later restore cannot add it again.
+    Imported { cluster_id: BootstrapId, key_id: u64 },
 }
 
 impl KeyKind {
     pub fn is_admin(self) -> bool {
-        self != Self::Signing
+        !matches!(self, Self::Signing | Self::Imported { .. })
     }
 
     pub fn get_name(self) -> Option<AdminName> {
@@ -84,6 +88,16 @@ pub struct TokenKey {
     pub retires_at: Option<Timestamp>,
 }
 
+/// A key of tenants' tokens, as a backup stores it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SigningKey {
+    /// The cluster that created the key.
+    pub cluster_id: BootstrapId,
+    pub key_id: u64,
+    pub salt: u128,
+    pub retires_at: Option<Timestamp>,
+}
+
 /// Invariant: there is an `Admin` and a `Signing` key, and the last of each has no `retires_at`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenKeys {
@@ -135,8 +149,10 @@ impl TokenKeys {
                         "admin token {name} already exists"
                     );
                 }
-                let is_replaced =
-                    |other: KeyKind| other == kind || kind == KeyKind::Admin && other.is_admin();
+                let is_replaced = |other: KeyKind| {
+                    other == kind
+                        || kind.get_name().is_none() && other.is_admin() == kind.is_admin()
+                };
                 let overlap_end = overlap.map(|overlap| now + overlap);
                 for key in keys.iter_mut().filter(|key| is_replaced(key.kind)) {
                     key.retires_at = key.retires_at.into_iter().chain(overlap_end).min();
@@ -151,10 +167,27 @@ impl TokenKeys {
                     retires_at,
                 });
             }
+            ChangeTokenKeys::Import(SigningKey { cluster_id, key_id, salt, retires_at }) => {
+                let (kind, created_at) = (KeyKind::Imported { cluster_id, key_id }, Some(now));
+                if keys.iter().all(|key| key.kind != kind) {
+                    keys.push(TokenKey {
+                        id: version,
+                        kind,
+                        salt,
+                        request_key: 0,
+                        created_at,
+                        retires_at,
+                    });
+                }
+            }
             ChangeTokenKeys::Retire { key_id } | ChangeTokenKeys::RetireOnce { key_id, .. } => {
                 let index = keys.iter().position(|key| key.id == key_id);
                 match index.map(|index| keys.remove(index)) {
                     Some(TokenKey { kind: KeyKind::NamedAdmin { .. }, .. }) => {}
+                    Some(key @ TokenKey { kind: KeyKind::Imported { .. }, .. }) => {
+                        keys.push(TokenKey { retires_at: Some(Timestamp::default()), ..key });
+                        keys.sort_by_key(|key| key.id);
+                    }
                     Some(key) if key.id == self.get_current_key(key.kind).id => {
                         return Err(error!(
                             InvalidArgument,
@@ -172,7 +205,14 @@ impl TokenKeys {
                 });
             }
         }
-        keys.retain(|key| key.retires_at.is_none_or(|time| time > now));
+        let is_imported = |key: &TokenKey| matches!(key.kind, KeyKind::Imported { .. });
+        keys.retain(|key| is_imported(key) || key.retires_at.is_none_or(|time| time > now));
+        let imported_count = keys.iter().filter(|key| is_imported(key)).count();
+        ensure!(
+            imported_count <= MAX_IMPORTED_KEY_COUNT,
+            InvalidArgument,
+            "restores have already added {MAX_IMPORTED_KEY_COUNT} keys to the cluster; omit --keep-tokens"
+        );
         let named_count = keys.iter().filter_map(|key| key.kind.get_name()).count();
         ensure!(
             named_count <= MAX_NAMED_KEY_COUNT,
@@ -180,7 +220,7 @@ impl TokenKeys {
             "the cluster already has {MAX_NAMED_KEY_COUNT} named admin tokens; revoke one first"
         );
         ensure!(
-            keys.len() - named_count <= MAX_KEY_COUNT,
+            keys.len() - named_count - imported_count <= MAX_KEY_COUNT,
             InvalidArgument,
             "the cluster already has {MAX_KEY_COUNT} keys; retire an old one first"
         );
@@ -217,6 +257,7 @@ pub enum ChangeTokenKeys {
         request_key: u64,
         key_id: u64,
     },
+    Import(SigningKey),
 }
 define_request!(152, ChangeTokenKeys => ChangedTokenKeys, needs_ticket = true);
 

@@ -7,9 +7,11 @@ pub mod audit;
 pub mod backup;
 pub mod batch;
 pub mod cluster;
+pub mod cluster_version;
 pub mod confirmation;
 pub mod directory;
 pub mod history;
+pub mod instances;
 pub mod keys;
 pub mod lookup;
 pub mod metrics;
@@ -29,8 +31,9 @@ pub mod verification;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Sent first on every connection. Nodes with different versions refuse each other.
-pub const PROTOCOL_VERSION: u32 = 8;
+/// Sent first on every connection. Nodes with different versions refuse each other, so a release
+/// that changes a message adds a [`cluster_version::ClusterVersion`] instead.
+pub const PROTOCOL_VERSION: u32 = 9;
 
 /// A message that is answered with a `Result<Self::Response>`.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

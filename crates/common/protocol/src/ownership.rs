@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     define_request, define_tenant_request,
+    instances::InstanceSettings,
     lookup::SnapshotInfo,
     record::{AppendRecord, AppendResponse},
     tenant::Principal,
@@ -49,6 +50,7 @@ pub struct OwnerInfo {
     pub owner_lease: NodeLeaseState,
     /// Whether the branch has had a TTL since its creation.
     pub is_throwaway: bool,
+    pub instance_settings: InstanceSettings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

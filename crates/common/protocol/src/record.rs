@@ -14,6 +14,7 @@ pub use self::session_generation::{MIN_GENERATION_DURATION, SessionGeneration};
 use crate::{
     backup::{PinAction, PinId, RestoreStep},
     define_request, define_tenant_request,
+    instances::InstanceSettingsUpdate,
     lookup::{LockOwner, TenantUpdate},
     retention::LeaseId,
     tenant::{
@@ -240,6 +241,10 @@ pub enum Record {
     /// the first `base_lsn` counts. They apply in order until one is rejected. Outcome: `GroupCommitted`,
     /// unless the first is rejected.
     CommitGroup(Vec<(Principal, Commit)>),
+    /// Changes the settings of a branch's instance, or without `branch` the tenant's. Outcome: `Done`.
+    ConfigureInstances { branch: Option<String>, update: Box<InstanceSettingsUpdate> },
+    /// Must precede the tenant's first commit. Idempotent. Outcome: `Done`.
+    SetDefaultDatabase(String),
 }
 
 /// Selects restorable timelines.
@@ -320,6 +325,7 @@ impl Record {
                 | Self::ResetBranch { .. }
                 | Self::ResetToParent { .. }
                 | Self::RegisterToken(_)
+                | Self::ConfigureInstances { .. }
                 | Self::DeleteBranch { .. }
                 | Self::PurgeBranch { .. }
                 | Self::PurgeDeletedBranches(_)

@@ -26,6 +26,7 @@ define_request!(127, MoveTenant => Result<DirectoryEntry>, needs_ticket = true);
 
 /// Makes the source perform a move. The inner result is final for every copy of the request: `Ok` comes from
 /// the target once it serves the tenant, and an error from the source once it has cancelled the move.
+/// That error is `PreconditionFailed` if an earlier attempt was cancelled, as by a change of the source's leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransferTenant {
     pub tenant_id: TenantId,

@@ -16,7 +16,7 @@ use pagefork_types::{PartitionId, TenantId};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::adaptive_rate::AdaptiveRate;
+use crate::{adaptive_rate::AdaptiveRate, base_delay::BaseDelay};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// No read starts during a stall either, so a short absence of samples must not raise a limit.
@@ -26,6 +26,8 @@ const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
 const TARGET_QUEUE_SECONDS: f64 = 0.005;
 /// The pressure exceeds 1 only if on average more reads than this are queued.
 const MIN_QUEUE_LENGTH: f64 = 24.0;
+/// A limit that cannot shorten the delay falls until fewer reads than this wait.
+const MAX_SETTLED_QUEUE_LENGTH: f64 = 2.0 * MIN_QUEUE_LENGTH;
 /// A minimum delay is forgotten after one to two of these, because a log leader can move.
 const MIN_DELAY_WINDOW: Duration = Duration::from_secs(15);
 /// Any delay beyond this is queueing, also on a node that has never seen a shorter one.
@@ -71,6 +73,7 @@ pub struct ForkAdmission {
     window_start: Instant,
     /// Of the current window and the previous one.
     min_delay_seconds: FxHashMap<PartitionId, [f64; 2]>,
+    base_delay: BaseDelay,
     node_rate: AdaptiveRate,
     /// Only of the tenants that have recently exceeded their own target.
     tenant_rates: FxHashMap<TenantId, AdaptiveRate>,
@@ -92,6 +95,7 @@ impl ForkAdmission {
             samples: FxHashMap::default(),
             window_start: now,
             min_delay_seconds: FxHashMap::default(),
+            base_delay: BaseDelay::new(MAX_SETTLED_QUEUE_LENGTH, now),
             node_rate: AdaptiveRate::new(MIN_NODE_FORKS_PER_SECOND, now),
             tenant_rates: FxHashMap::default(),
             fork_counts: FxHashMap::default(),
@@ -142,6 +146,7 @@ impl ForkAdmission {
         if tenant_rate.as_mut().is_some_and(|rate| !rate.check_arrival(now, 0.0))
             || !self.node_rate.check_arrival(now, reserved_share)
         {
+            self.base_delay.record_refusal();
             return false;
         }
         tenant_rate
@@ -173,12 +178,14 @@ impl ForkAdmission {
         let has_pressure = self.node_rate.has_pressure()
             || self.samples.keys().all(|tenant_id| self.tenant_rates.contains_key(tenant_id));
         if now - self.window_start >= MIN_DELAY_WINDOW
-            && (!has_pressure || read_count <= 2.0 * MIN_QUEUE_LENGTH)
+            && (!has_pressure || read_count <= MAX_SETTLED_QUEUE_LENGTH)
         {
             self.window_start = now;
             self.min_delay_seconds.values_mut().for_each(|it| *it = [f64::INFINITY, it[0]]);
         }
-        let (mut delay_ratios, mut node_queue_length) = (Vec::new(), 0.0);
+        // Only `delay_ratios` excludes the base delay. A node that has one still reports it as load, so that other nodes are preferred.
+        let [mut delays, mut load_ratios, mut delay_ratios] = [const { Vec::new() }; 3];
+        let (mut sample_count, mut node_queue_length) = (0.0, 0.0);
         let mut tenant_pressures = FxHashMap::default();
         for (tenant_id, samples) in self.samples.drain() {
             let minimums =
@@ -186,10 +193,16 @@ impl ForkAdmission {
             minimums[0] = minimums[0].min(samples.min_seconds);
             let min_seconds = minimums[0].min(minimums[1]).min(MAX_PATH_SECONDS);
             let queue_seconds = (samples.sum_seconds / samples.count - min_seconds).max(0.0);
-            let delay_ratio = queue_seconds / (TARGET_QUEUE_SECONDS + min_seconds);
+            let target_seconds = TARGET_QUEUE_SECONDS + min_seconds;
+            let base_seconds = self.base_delay.get_seconds().min(MAX_PATH_SECONDS - min_seconds);
+            let delay_ratio =
+                (queue_seconds - base_seconds).max(0.0) / (target_seconds + base_seconds);
             // By Little's law.
             let queue_length = queue_seconds * samples.count / seconds;
+            delays.push(queue_seconds);
+            load_ratios.push(queue_seconds / target_seconds);
             delay_ratios.push(delay_ratio);
+            sample_count += samples.count;
             node_queue_length += queue_length;
             let pressure = delay_ratio.min(queue_length / MIN_QUEUE_LENGTH) / TENANT_TARGET_FACTOR;
             if pressure > 1.0 || self.tenant_rates.contains_key(&tenant_id) {
@@ -198,8 +211,9 @@ impl ForkAdmission {
                 tenant_pressures.insert(tenant_id, pressure);
             }
         }
+        self.base_delay.record_reads(now, sample_count, compute_lower_median(&mut delays));
         // A few slow reads on an idle node are no load.
-        let level = (1.0 + compute_lower_median(&mut delay_ratios).min(node_queue_length)).log2();
+        let level = (1.0 + compute_lower_median(&mut load_ratios).min(node_queue_length)).log2();
         self.load_level +=
             (level.min(MAX_LOAD_LEVEL) - self.load_level) * (seconds / LOAD_LEVEL_SECONDS).min(1.0);
         // A single tenant's delay may come from a queue of its own, so only that tenant's limit reacts to it.
@@ -232,7 +246,7 @@ fn compute_lower_median(values: &mut [f64]) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
+    use std::collections::{BTreeMap, VecDeque};
 
     use super::*;
 
@@ -241,13 +255,20 @@ mod tests {
     const READS_PER_STEP: usize = 30;
     const READS_PER_JOB: u32 = 30;
 
+    /// The tenant, the arrival time and the job's remaining reads.
+    type Read = (TenantId, Instant, u32);
+
     /// A node with one queue. Each admitted job sends its reads one after another.
     struct NodeModel {
         admission: ForkAdmission,
         now: Instant,
-        /// The tenant, the arrival time and the job's remaining reads.
-        queue: VecDeque<(TenantId, Instant, u32)>,
+        queue: VecDeque<Read>,
         reads_per_step: usize,
+        /// Each read first waits for up to this many steps, whatever the load.
+        max_latency_steps: u32,
+        read_count: u32,
+        /// By the end of that wait.
+        delayed_reads: BTreeMap<Instant, Vec<Read>>,
     }
 
     struct Outcome {
@@ -261,7 +282,26 @@ mod tests {
         fn new() -> Self {
             let now = Instant::now();
             let admission = ForkAdmission::new(now);
-            Self { admission, now, queue: VecDeque::new(), reads_per_step: READS_PER_STEP }
+            Self {
+                admission,
+                now,
+                queue: VecDeque::new(),
+                reads_per_step: READS_PER_STEP,
+                max_latency_steps: 0,
+                read_count: 0,
+                delayed_reads: BTreeMap::new(),
+            }
+        }
+
+        fn send_read(&mut self, tenant_id: TenantId, remaining_count: u32) {
+            self.read_count += 1;
+            let read = (tenant_id, self.now, remaining_count);
+            match self.read_count % (self.max_latency_steps + 1) {
+                0 => self.queue.push_back(read),
+                step_count => {
+                    self.delayed_reads.entry(self.now + STEP * step_count).or_default().push(read)
+                }
+            }
         }
 
         fn run_load(&mut self, rates: &[u32], seconds: u32) -> Outcome {
@@ -276,12 +316,13 @@ mod tests {
                     for _ in rate * step / 1000..rate * (step + 1) / 1000 {
                         if self.admission.try_admit_fork(self.now, tenant_id) {
                             outcome.admitted_rates[index] += 1.0 / f64::from(seconds);
-                            self.queue.push_back((tenant_id, self.now, READS_PER_JOB));
+                            self.send_read(tenant_id, READS_PER_JOB);
                         } else {
                             outcome.refusal_count += 1;
                         }
                     }
                 }
+                self.queue.extend(self.delayed_reads.remove(&self.now).unwrap_or_default());
                 self.now += STEP;
                 for _ in 0..self.queue.len().min(self.reads_per_step) {
                     let (tenant_id, arrival_time, read_count) = self.queue.pop_front().unwrap();
@@ -292,8 +333,9 @@ mod tests {
                         self.now - arrival_time,
                     );
                     outcome.max_delay = outcome.max_delay.max(self.now - arrival_time);
-                    self.queue
-                        .extend((read_count > 1).then(|| (tenant_id, self.now, read_count - 1)));
+                    if read_count > 1 {
+                        self.send_read(tenant_id, read_count - 1);
+                    }
                 }
             }
             outcome
@@ -320,6 +362,54 @@ mod tests {
             assert!(node.admission.measure_load(node.now).level < 0.1);
             assert_eq!(node.run_load(&[190; 5], 10).refusal_count, 0);
         }
+    }
+
+    #[test]
+    fn stop_refusing_forks_if_the_delay_does_not_depend_on_the_load() {
+        for max_latency_steps in [20, 40, 100] {
+            for rates in [&[100; 5][..], &[30; 5], &[500]] {
+                let mut node = NodeModel::new();
+                node.run_load(rates, 5);
+                node.max_latency_steps = max_latency_steps;
+                node.run_load(rates, 30);
+                let refusal_count = node.run_load(rates, 60).refusal_count;
+                assert_eq!(
+                    refusal_count, 0,
+                    "max_latency_steps={max_latency_steps} rates={rates:?}"
+                );
+            }
+        }
+    }
+
+    /// See docs/reference/known-issues.md.
+    #[test]
+    #[should_panic(expected = "forks were refused")]
+    fn refuse_nothing_when_a_base_delay_begins() {
+        let mut node = NodeModel { max_latency_steps: 40, ..NodeModel::new() };
+        assert_eq!(node.run_load(&[100; 5], 10).refusal_count, 0, "forks were refused");
+    }
+
+    #[test]
+    fn restore_the_target_when_a_base_delay_ends() {
+        let mut node = NodeModel::new();
+        for (max_latency_steps, rate) in [(40, 100), (40, 600), (0, 600)] {
+            node.max_latency_steps = max_latency_steps;
+            node.run_load(&[rate; 5], 30);
+        }
+        let Outcome { admitted_rates, max_delay, .. } = node.run_load(&[600; 5], 30);
+        assert!(admitted_rates.iter().sum::<f64>() > 970.0, "{admitted_rates:?}");
+        assert!(max_delay < STEP * 20, "max_delay={max_delay:?}");
+    }
+
+    #[test]
+    fn keep_the_target_after_the_capacity_falls() {
+        let mut node = NodeModel::new();
+        node.run_load(&[600; 5], 15);
+        node.reads_per_step = READS_PER_STEP / 10;
+        node.run_load(&[600; 5], 20);
+        let Outcome { admitted_rates, max_delay, .. } = node.run_load(&[600; 5], 120);
+        assert!(admitted_rates.iter().sum::<f64>() > 90.0, "{admitted_rates:?}");
+        assert!(max_delay < STEP * 30, "max_delay={max_delay:?}");
     }
 
     #[test]

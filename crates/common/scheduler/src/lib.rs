@@ -6,6 +6,7 @@
 //! delays statements until their memory is free.
 
 mod adaptive_rate;
+mod base_delay;
 mod fair_queue;
 mod fair_semaphore;
 mod fork_admission;

@@ -32,6 +32,8 @@ use crate::{
     token::{Grant, VerifiedToken, parse_key_id},
 };
 
+mod restored_tokens;
+
 /// About 400 bytes each. Only tokens with a valid signature are cached.
 const MAX_CACHED_TOKENS: usize = 65_536;
 const MAX_CACHED_NAMES: usize = 16_384;
@@ -143,6 +145,11 @@ impl Authenticator {
         Ok(())
     }
 
+    /// Returns the tenant and the principal with which a tenant token last ran, if they are known.
+    pub fn get_local_grant(&self, token: &str) -> Result<Option<(TenantId, Principal)>> {
+        Ok(self.verify_signature(token)?.get_local_grant())
+    }
+
     /// Returns the key that signed `token`.
     pub fn get_key(&self, token: Option<&str>) -> Result<TokenKey> {
         Ok(self.verify_token(token)?.key.clone())
@@ -183,7 +190,7 @@ impl Authenticator {
     /// Authenticates and runs `operation`, without the lookup of [`Self::authenticate`].
     ///
     /// `operation` must send the tenant ID to the catalog and return its `TenantNotFound`. It then
-    /// runs once more if the admin token was used and `tenant_name` now names another tenant.
+    /// runs once more if `tenant_name` now names another tenant, and the token is valid there too.
     pub async fn run_with_access<T, F: Future<Output = Result<T>>>(
         &self,
         token: Option<&str>,
@@ -191,21 +198,26 @@ impl Authenticator {
         operation: impl Fn(Access) -> F,
     ) -> Result<T> {
         self.wait_for_keys(token).await?;
-        let claims = &self.verify_token(token)?.claims;
-        let (mut cached_id, principal) = match &claims.grant {
-            Grant::Tenant(grant) if grant.tenant_name == tenant_name => (
-                Some(grant.tenant_id),
-                Principal::from_token(grant.token_id, grant.scope, grant.creators),
-            ),
+        let token = self.verify_token(token)?;
+        let mut cached_grant = match &token.claims.grant {
+            Grant::Tenant(grant) if grant.tenant_name == tenant_name => token.get_local_grant(),
             Grant::Tenant(_) => return Err(create_missing_tenant_error(tenant_name)),
-            Grant::Admin => (self.0.directory.get_tenant_id(tenant_name), Principal::Admin),
+            Grant::Admin => {
+                self.0.directory.get_tenant_id(tenant_name).map(|id| (id, Principal::Admin))
+            }
         };
-        let expires_at = claims.get_expiry_time();
+        let (expires_at, cached_id) =
+            (token.claims.get_expiry_time(), cached_grant.map(|(id, _)| id));
         loop {
-            let may_be_stale = principal == Principal::Admin && cached_id.is_some();
-            let tenant_id = match cached_id.take() {
-                Some(tenant_id) => tenant_id,
-                None => Box::pin(self.resolve_tenant(tenant_name)).await?,
+            let may_be_stale = cached_grant.is_some();
+            let (tenant_id, principal) = match (cached_grant.take(), &token.claims.grant) {
+                (Some(grant), _) => grant,
+                (None, Grant::Admin) => {
+                    (Box::pin(self.resolve_tenant(tenant_name)).await?, Principal::Admin)
+                }
+                (None, Grant::Tenant(grant)) => {
+                    Box::pin(self.find_restored_grant(&token, grant, cached_id)).await?
+                }
             };
             let result = match self.refuse_revoked_token(tenant_id, principal).await {
                 Ok(()) => operation(Access { tenant_id, principal, expires_at }).await,
@@ -340,7 +352,8 @@ impl Authenticator {
         Some(match &token.claims.grant {
             Grant::Admin => Actor::Admin { key_id: token.key.id, name: token.key.kind.get_name() },
             Grant::Tenant(grant) => {
-                Actor::Token { tenant_id: grant.tenant_id, token_id: grant.token_id }
+                let tenant_id = token.get_local_grant().map(|(id, _)| id).unwrap_or_default();
+                Actor::Token { tenant_id, token_id: grant.token_id }
             }
         })
     }
@@ -350,9 +363,8 @@ impl Authenticator {
     pub async fn check_refusal_limit(&self, token: &str) -> Result<()> {
         let token = self.verify_signature(token)?;
         let mut result = token.check_validity(self.0.clock.get_time());
-        if let (Ok(()), Grant::Tenant(grant)) = (&result, &token.claims.grant) {
-            let principal = Principal::from_token(grant.token_id, grant.scope, grant.creators);
-            result = self.refuse_revoked_token(grant.tenant_id, principal).await;
+        if let (Ok(()), Some((tenant_id, principal))) = (&result, token.get_local_grant()) {
+            result = self.refuse_revoked_token(tenant_id, principal).await;
         }
         match result {
             Err(_) if token.refusal_count.fetch_add(1, Ordering::Relaxed) < MAX_REFUSAL_COUNT => {

@@ -9,15 +9,20 @@
 //!
 //! The grant of a token that another token created also has `by`, the IDs of its creators.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::{
+    sync::{OnceLock, atomic::AtomicU64},
+    time::Duration,
+};
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use pagefork_protocol::{
-    keys::{KeyKind, TokenKey, TokenKeys},
-    tenant::{TokenCreators, TokenScope},
+    backup::SigningKeys,
+    keys::{KeyKind, SigningKey, TokenKey, TokenKeys},
+    tenant::{Principal, TokenCreators, TokenScope},
 };
 use pagefork_rpc::JoinSecret;
-use pagefork_types::{Result, TenantId, Timestamp, TokenId, ensure, error};
+use pagefork_types::{BootstrapId, Result, TenantId, Timestamp, TokenId, ensure, error};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const RETIRED_KEY_MESSAGE: &str = "the token's key has been rotated and retired; use a new token";
@@ -35,9 +40,15 @@ pub struct TenantGrant {
     pub scope: TokenScope,
     #[serde(rename = "by", default, skip_serializing_if = "TokenCreators::is_empty")]
     pub creators: TokenCreators,
-    /// The name of the branch of a `TokenScope::Run`, which a fork without a parent uses.
+    /// The name of the branch of a `TokenScope::Run` or `Fork`, which a fork without a parent uses.
     #[serde(rename = "parent", default, skip_serializing_if = "Option::is_none")]
     pub default_parent: Option<String>,
+}
+
+impl TenantGrant {
+    pub fn get_principal(&self) -> Principal {
+        Principal::from_token(self.token_id, self.scope, self.creators)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +77,8 @@ impl Claims {
 pub(crate) struct VerifiedToken {
     pub claims: Claims,
     pub key: TokenKey,
+    /// The tenant in which a restore has made the token valid, and its principal there. See `restored_tokens.rs`.
+    pub restored_grant: OnceLock<Box<Mutex<(TenantId, Principal)>>>,
     /// The version of the keys that verified it.
     pub keys_version: u64,
     /// See `Authenticator::check_refusal_limit`.
@@ -73,6 +86,18 @@ pub(crate) struct VerifiedToken {
 }
 
 impl VerifiedToken {
+    /// Returns the tenant and the principal in this cluster. `None` for an admin token, and for another cluster's
+    /// token until its tenant is found: the ID in its claims may be that of an unrelated tenant.
+    pub fn get_local_grant(&self) -> Option<(TenantId, Principal)> {
+        match (self.restored_grant.get(), &self.claims.grant) {
+            (Some(grant), _) => Some(*grant.lock()),
+            (None, Grant::Tenant(grant)) if self.key.kind == KeyKind::Signing => {
+                Some((grant.tenant_id, grant.get_principal()))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns when the token expires or its key retires, whichever is first.
     pub fn get_end_time(&self) -> Option<Timestamp> {
         self.claims.get_expiry_time().into_iter().chain(self.key.retires_at).min()
@@ -99,6 +124,11 @@ pub(crate) fn parse_key_id(token: &str) -> Option<u64> {
     jsonwebtoken::decode_header(token).ok()?.kid?.parse().ok()
 }
 
+/// Returns the ID by which the key's tokens name it.
+fn get_header_id(key: &TokenKey) -> u64 {
+    if let KeyKind::Imported { key_id, .. } = key.kind { key_id } else { key.id }
+}
+
 /// Signs and verifies tokens with one version of the keys. Equal claims give equal tokens.
 pub struct TokenSigner {
     secret: JoinSecret,
@@ -120,6 +150,28 @@ impl TokenSigner {
             Grant::Admin => None,
             Grant::Tenant(grant) => Some(grant),
         })
+    }
+
+    /// `own_cluster_id` is the ID of this signer's cluster.
+    pub fn export_signing_keys(&self, own_cluster_id: BootstrapId) -> SigningKeys {
+        let export_key = |key: &TokenKey| {
+            let cluster_id = match key.kind {
+                KeyKind::Signing => own_cluster_id,
+                KeyKind::Imported { cluster_id, .. } => cluster_id,
+                KeyKind::Admin | KeyKind::NamedAdmin { .. } => return None,
+            };
+            Some(SigningKey {
+                cluster_id,
+                key_id: get_header_id(key),
+                salt: key.salt,
+                retires_at: key.retires_at,
+            })
+        };
+        SigningKeys {
+            cluster_id: own_cluster_id,
+            secret_checksum: self.secret.derive_key("checksum in backups"),
+            keys: self.keys.keys.iter().filter_map(export_key).collect(),
+        }
     }
 
     pub fn create_admin_token(&self) -> String {
@@ -144,8 +196,27 @@ impl TokenSigner {
         )
     }
 
+    /// Returns the tenant tokens that begin with `unsigned_token`, whether or not they were issued. There are
+    /// several if a restore has imported a key with the same ID. They must never be sent to a client.
+    pub fn complete_token(&self, unsigned_token: &str) -> Vec<String> {
+        let key_id = parse_key_id(&format!("{unsigned_token}."));
+        let add_signature = |key| {
+            let secret =
+                EncodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
+            let signature =
+                jsonwebtoken::crypto::sign(unsigned_token.as_bytes(), &secret, Algorithm::HS256);
+            Some(format!("{unsigned_token}.{}", signature.ok()?))
+        };
+        let keys = self
+            .keys
+            .keys
+            .iter()
+            .filter(|key| Some(get_header_id(key)) == key_id && !key.kind.is_admin());
+        keys.filter_map(add_signature).collect()
+    }
+
     fn derive_secret(&self, key: &TokenKey) -> [u8; 32] {
-        self.secret.derive_key(&format!("token key {} with salt {}", key.id, key.salt))
+        self.secret.derive_key(&format!("token key {} with salt {}", get_header_id(key), key.salt))
     }
 
     fn sign_claims(&self, claims: &Claims, key: &TokenKey) -> String {
@@ -160,21 +231,29 @@ impl TokenSigner {
     pub(crate) fn verify_token(&self, token: &str) -> Result<VerifiedToken> {
         let create_error =
             || error!(Unauthenticated, "the token is malformed or was not issued by this cluster");
-        let key_id =
-            parse_key_id(token).filter(|&id| id <= self.keys.version).ok_or_else(create_error)?;
-        let key = (self.keys.keys.iter().find(|key| key.id == key_id))
-            .ok_or_else(|| error!(Unauthenticated, "{RETIRED_KEY_MESSAGE}"))?;
+        let key_id = parse_key_id(token).ok_or_else(create_error)?;
+        let mut keys = self.keys.keys.iter().filter(|key| get_header_id(key) == key_id).peekable();
+        ensure!(
+            keys.peek().is_some() || key_id > self.keys.version,
+            Unauthenticated,
+            "{RETIRED_KEY_MESSAGE}"
+        );
         let mut validation = Validation::new(Algorithm::HS256);
         validation.required_spec_claims.clear();
         validation.validate_exp = false;
-        let secret = DecodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
-        let claims = (jsonwebtoken::decode::<Claims>(token, &secret, &validation).ok())
-            .map(|decoded| decoded.claims)
-            .filter(|claims| (claims.grant == Grant::Admin) == key.kind.is_admin())
-            .ok_or_else(create_error)?;
+        let decode_claims = |key: &TokenKey| {
+            let secret =
+                DecodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
+            (jsonwebtoken::decode::<Claims>(token, &secret, &validation).ok())
+                .map(|decoded| decoded.claims)
+                .filter(|claims| (claims.grant == Grant::Admin) == key.kind.is_admin())
+        };
+        let (claims, key) =
+            keys.find_map(|key| Some((decode_claims(key)?, key))).ok_or_else(create_error)?;
         Ok(VerifiedToken {
             claims,
             key: key.clone(),
+            restored_grant: OnceLock::new(),
             keys_version: self.keys.version,
             refusal_count: AtomicU64::new(0),
         })

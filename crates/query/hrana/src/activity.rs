@@ -10,11 +10,15 @@ use std::{
 };
 
 use pagefork_auth::get_public_code;
-use pagefork_protocol::{define_request, tenant::Principal};
+use pagefork_monitoring::{
+    BranchLogs, LogKey, MAX_ENTRY_COUNT, MAX_SQL_BYTES, SessionPhase, SessionReport,
+    StatementReport,
+};
+use pagefork_protocol::define_request;
 use pagefork_rpc::Router;
 use pagefork_sqlite::{Interrupt, Session, SqlError};
 use pagefork_store_client::BranchAddress;
-use pagefork_types::{ErrorCode, TenantId};
+use pagefork_types::{ErrorCode, TenantId, TimelineId};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, histogram::Histogram},
@@ -24,7 +28,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::output::get_primary_code;
 
-const MAX_SQL_BYTES: usize = 512;
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 const SHARD_COUNT: usize = 61;
 const MAX_SLOW_STATEMENTS_PER_SHARD: usize = 100;
@@ -52,33 +55,10 @@ pub struct TenantActivity {
     pub slow_statements: Vec<(StatementReport, Duration)>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct SessionReport {
-    pub id: u64,
-    pub phase: SessionPhase,
-    pub holds_lock: bool,
-    /// The running or last statement, with the duration of `phase`.
-    pub statement: StatementReport,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct StatementReport {
-    pub branch: String,
-    pub principal: Principal,
-    pub sql: String,
-    pub duration: Duration,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SessionPhase {
-    Active,
-    Idle,
-    IdleInTransaction,
-}
-
 pub struct Activity {
     statement_seconds: Histogram,
     error_counts: Family<[(&'static str, &'static str); 1], Counter>,
+    logs: Arc<BranchLogs>,
     shards: [Mutex<Shard>; SHARD_COUNT],
 }
 
@@ -104,8 +84,10 @@ pub(crate) struct SessionMonitor {
     activity: Arc<Activity>,
     key: (TenantId, u64),
     entry: Arc<Mutex<SessionEntry>>,
-    /// The error codes of an attempt that may be discarded.
-    withheld_codes: Option<Vec<&'static str>>,
+    /// The codes and log entries of the errors of an attempt that may be discarded.
+    withheld_errors: Option<Vec<(&'static str, String)>>,
+    /// The last one that the session's token could read. Its log gets the session's entries.
+    timeline_id: Option<TimelineId>,
 }
 
 impl SessionEntry {
@@ -120,10 +102,11 @@ impl SessionEntry {
 }
 
 impl Activity {
-    pub fn new(registry: &mut Registry, router: &mut Router) -> Arc<Self> {
+    pub fn new(registry: &mut Registry, router: &mut Router, logs: Arc<BranchLogs>) -> Arc<Self> {
         let activity = Arc::new(Self {
             statement_seconds: Histogram::new(LATENCY_BUCKETS_SECONDS),
             error_counts: Family::default(),
+            logs,
             shards: std::array::from_fn(|_| Mutex::default()),
         });
         let help = "Latency of SQLite statements, with waits and commits";
@@ -209,7 +192,7 @@ impl SessionMonitor {
             is_terminated: false,
         }));
         activity.get_shard(key.0).lock().sessions.insert(key, entry.clone());
-        Self { activity: activity.clone(), key, entry, withheld_codes: None }
+        Self { activity: activity.clone(), key, entry, withheld_errors: None, timeline_id: None }
     }
 
     pub fn is_terminated(&self) -> bool {
@@ -232,6 +215,16 @@ impl SessionMonitor {
         sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].clone_into(&mut entry.sql);
     }
 
+    pub fn update_timeline(&mut self, session: &Session) {
+        self.timeline_id = session.get_timeline_id().or(self.timeline_id);
+    }
+
+    fn add_log_entry(&self, entry: &str) {
+        if let Some(timeline_id) = self.timeline_id {
+            self.activity.logs.add_line(LogKey(self.key.0, timeline_id), entry);
+        }
+    }
+
     /// Ends the running statement, if there is one.
     pub fn mark_idle(&self, is_in_transaction: bool) {
         let (mut entry, mut slow_statement) = (self.entry.lock(), None);
@@ -245,29 +238,42 @@ impl SessionMonitor {
             if is_in_transaction { SessionPhase::IdleInTransaction } else { SessionPhase::Idle };
         drop(entry);
         if let Some(report) = slow_statement {
+            let (millis, sql) = (report.duration.as_millis(), &report.sql);
+            self.add_log_entry(&format!("LOG:  duration: {millis} ms  statement: {sql}"));
             self.activity.add_slow_statement(self.key.0, report);
         }
     }
 
-    pub fn count_error(&mut self, error: &SqlError) {
+    pub fn record_error(&mut self, error: &SqlError, sql: Option<&str>) {
         let code = match error {
             SqlError::Sql { code, .. } => get_primary_code(code),
             SqlError::Store(error) => get_public_code(&error.code),
         };
-        match &mut self.withheld_codes {
-            Some(codes) => codes.push(code),
-            None => self.activity.count_error(code),
+        let mut entry = format!("ERROR:  {code}: {:.MAX_SQL_BYTES$}", error.to_string());
+        entry.extend(sql.map(|sql| format!("\nSTATEMENT:  {sql:.MAX_SQL_BYTES$}")));
+        match &mut self.withheld_errors {
+            // The log would evict the earlier entries.
+            Some(errors) if errors.len() >= MAX_ENTRY_COUNT => errors.push((code, String::new())),
+            Some(errors) => errors.push((code, entry)),
+            None => self.publish_error(code, &entry),
+        }
+    }
+
+    fn publish_error(&self, code: &'static str, entry: &str) {
+        self.activity.count_error(code);
+        if !entry.is_empty() {
+            self.add_log_entry(entry);
         }
     }
 
     /// The following errors count only if [`Self::finish_attempt`] declares them final.
     pub fn begin_attempt(&mut self) {
-        self.withheld_codes = Some(Vec::new());
+        self.withheld_errors = Some(Vec::new());
     }
 
     pub fn finish_attempt(&mut self, is_final: bool) {
-        let codes = self.withheld_codes.take().filter(|_| is_final);
-        codes.into_iter().flatten().for_each(|code| self.activity.count_error(code));
+        let errors = self.withheld_errors.take().filter(|_| is_final);
+        errors.into_iter().flatten().for_each(|(code, entry)| self.publish_error(code, &entry));
     }
 }
 

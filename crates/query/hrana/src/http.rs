@@ -37,6 +37,8 @@ const LSN_HEADER: HeaderName = HeaderName::from_static("pagefork-lsn");
 /// The body of a refused request is discarded for this long. Otherwise a client that is still
 /// sending would get a connection reset instead of the error.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// A copy lets this thread reuse the read buffer, which would otherwise be freed on a SQL thread.
+const MAX_COPIED_BODY_BYTES: usize = 2048;
 
 pub async fn handle_request(service: &Arc<Service>, request: Request) -> Response {
     let (mut parts, body) = request.into_parts();
@@ -144,7 +146,7 @@ fn refuse_method(method: &Method, allowed_methods: &'static str) -> Response {
     (StatusCode::METHOD_NOT_ALLOWED, headers, reply).into_response()
 }
 
-/// Does not copy a body that arrives in one piece.
+/// Does not copy a long body that arrives in one piece.
 async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<Bytes> {
     let mut reserve_bytes = |length: usize| {
         ensure!(
@@ -162,7 +164,11 @@ async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<Byt
             bytes.map_err(|cause| error!(InvalidArgument, "cannot read the body: {cause}"))?;
         reserve_bytes(buffer.len() + bytes.len())?;
         if buffer.is_empty() && body.is_end_stream() {
-            return Ok(bytes);
+            return Ok(if bytes.len() <= MAX_COPIED_BODY_BYTES {
+                Bytes::copy_from_slice(&bytes)
+            } else {
+                bytes
+            });
         }
         buffer.extend_from_slice(&bytes);
     }

@@ -31,7 +31,7 @@ mod websocket;
 
 use std::sync::Arc;
 
-pub use activity::{Activity, ListActivity, SessionPhase, SessionReport, TerminateSession};
+pub use activity::{Activity, ListActivity, TenantActivity, TerminateSession};
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
 pub use limits::MAX_REQUEST_BYTES;
 use pagefork_auth::{Authenticator, TokenLease};
@@ -123,7 +123,7 @@ impl HranaService {
     pub fn handle_request(
         &self,
         request: axum::extract::Request,
-    ) -> impl Future<Output = axum::response::Response> {
+    ) -> impl Future<Output = axum::response::Response> + Send {
         RequestScope::new(http::handle_request(&self.0, request))
     }
 }

@@ -237,7 +237,8 @@ impl Stream {
 
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
         self.first_error.get_or_insert_with(|| error.clone());
-        self.monitor.count_error(error);
+        self.monitor.update_timeline(&self.session);
+        self.monitor.record_error(error, Some(sql));
         if self.monitor.is_terminated() && !self.session.is_autocommit() {
             Box::pin(self.abort_transaction("its session was terminated".into())).await;
         } else if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
@@ -491,6 +492,7 @@ impl Stream {
     }
 
     fn end_work(&mut self) {
+        self.monitor.update_timeline(&self.session);
         self.monitor.mark_idle(!self.session.is_autocommit());
         self.work_token.take_if(|_| self.session.is_autocommit());
     }
@@ -617,7 +619,7 @@ impl Stream {
             (self.admission, self.prerequisite_error, self.first_error) = request_state.clone();
             if let AttemptOutcome::Error(error) = outcome {
                 self.decide_admission(Some(&error));
-                self.monitor.count_error(&error);
+                self.monitor.record_error(&error, None);
                 write_failed_steps(batch, &error, &mut output.json);
                 self.first_error.get_or_insert(error);
                 return;

@@ -112,6 +112,8 @@ impl InodeId {
     pub const BITS: u32 = MAX_INODE_COUNT.ilog2() + 2;
     /// A directory with an entry for each WAL segment whose removal is deferred.
     pub(crate) const REMOVED_WAL: Self = Self { domain: Domain::Local, index: 2 };
+    /// No file has this ID.
+    pub const UNASSIGNED: Self = Self { domain: Domain::Data, index: 2 };
     pub(crate) const RESERVED_COUNT: u32 = 3;
 
     pub(crate) const fn get_root(domain: Domain) -> Self {

@@ -19,6 +19,7 @@ mod collation_probe;
 mod global;
 mod hooks;
 mod libc;
+mod memory_budget;
 mod node_calls;
 mod relation_files;
 mod server;
@@ -49,5 +50,6 @@ unsafe extern "C" fn Pg_magic_func() -> *const Pg_magic_struct {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn _PG_init() {
     collation_probe::print_library_versions();
+    libc::pthread_atfork(None, None, Some(memory_budget::reset_counter));
     hooks::install_hooks();
 }

@@ -22,6 +22,12 @@ pub const O_CREAT: c_int = 0o100;
 pub const O_EXCL: c_int = 0o200;
 pub const O_CLOEXEC: c_int = 0o2_000_000;
 pub const O_PATH: c_int = 0o10_000_000;
+pub const O_DIRECT: c_int = cfg_select! {
+    any(target_arch = "x86_64", target_arch = "riscv64") => 0o40_000,
+    target_arch = "aarch64" => 0o200_000,
+};
+/// `_IOFBF`
+pub const FULL_BUFFERING: c_int = 0;
 pub const SEEK_END: c_int = 2;
 pub const PROT_NONE: c_int = 0;
 pub const PROT_READ: c_int = 1;
@@ -95,12 +101,19 @@ unsafe extern "C" {
     fn pthread_mutex_init(mutex: &ProcessMutex, attributes: &u64) -> c_int;
     fn pthread_mutexattr_init(attributes: &mut u64) -> c_int;
     fn pthread_mutexattr_setpshared(attributes: &mut u64, value: c_int) -> c_int;
+    pub fn setvbuf(
+        stream: *mut c_void,
+        buffer: *mut c_void,
+        mode: c_int,
+        size_bytes: usize,
+    ) -> c_int;
     pub fn syscall(number: c_long, ...) -> c_long;
     pub fn setrlimit(resource: c_int, limit: &ResourceLimit) -> c_int;
 }
 
 // The second names of functions that this library replaces.
 unsafe extern "C" {
+    pub fn fopen64(path: *const c_char, mode: *const c_char) -> *mut c_void;
     pub fn ftruncate64(descriptor: RawFd, size: u64) -> c_int;
     pub fn lseek64(descriptor: RawFd, offset: i64, origin: c_int) -> i64;
     pub fn open64(path: *const c_char, flags: c_int, ...) -> RawFd;

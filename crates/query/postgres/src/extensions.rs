@@ -4,8 +4,6 @@
 
 use std::{ffi::OsString, fs, path::PathBuf};
 
-use pagefork_protocol::ownership::OwnerInfo;
-
 use crate::Installation;
 
 /// The server's library enables tracking in a database that has the extension. A utility statement
@@ -43,15 +41,13 @@ pub fn list_control_file_suffixes(
     paths.flat_map(fs::canonicalize).map(|path| (path, TRUSTED_SUFFIX.into())).collect()
 }
 
-/// Extends the server's `command` to preload `pg_stat_statements`, except where that would delay a throwaway's start.
+/// Extends the server's `command` to preload `pg_stat_statements`.
 pub fn add_preloaded_extensions(
     mut command: Vec<OsString>,
     installation: &Installation,
     names: &[&str],
-    info: &OwnerInfo,
 ) -> Vec<OsString> {
-    if !info.is_throwaway
-        && installation.module_directory.join("pg_stat_statements.so").exists()
+    if installation.module_directory.join("pg_stat_statements.so").exists()
         && names.contains(&"pg_stat_statements")
     {
         let is_library_list =

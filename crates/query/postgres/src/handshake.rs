@@ -12,11 +12,13 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Service, cancellation,
+    default_database::fetch_default_database,
     role_login::authenticate_role,
     session::serve_session,
     session_request::SessionRequest,
-    user_name::{DEFAULT_DATABASE, parse_user_name, split_role_name},
-    wire::{self, Packet, Parameters, send_bytes},
+    token_login::{TokenLogin, request_token},
+    user_name::{POOLED_PREFIX, TOKEN_ROLE_PREFIX, parse_user_name, split_role_name},
+    wire::{self, Packet, Parameters, remove_parameter, send_bytes},
 };
 
 /// Bounds the whole handshake. `psql` reconnects after it has prompted for a password.
@@ -83,12 +85,11 @@ async fn authenticate_client(
     mut parameters: Parameters,
 ) -> Result<SessionRequest> {
     let user_name = remove_parameter(&mut parameters, "user").unwrap_or_default();
-    let (branch_selector, role_name) = split_role_name(&user_name)?;
-    let (tenant_name, branch_name) = parse_user_name(branch_selector)?;
+    let pooled_name = user_name.strip_prefix(POOLED_PREFIX.as_bytes());
+    let (branch_selector, role_name) = split_role_name(pooled_name.unwrap_or(&user_name))?;
     // libpq's default database name is the user name.
     let database = remove_parameter(&mut parameters, "database")
-        .filter(|name| !name.is_empty() && *name != user_name)
-        .unwrap_or(DEFAULT_DATABASE.into());
+        .filter(|name| !name.is_empty() && *name != user_name);
     let replication = remove_parameter(&mut parameters, "replication");
     ensure!(
         replication.is_none_or(|value| matches!(&value[..], b"false" | b"off" | b"no" | b"0")),
@@ -106,22 +107,31 @@ async fn authenticate_client(
     if minor_version > 0 || !options.is_empty() {
         send_bytes(stream, &wire::encode_version_negotiation(&options)).await?;
     }
-    let (branch, token, role_login) = if let Some(role_name) = role_name {
+    let token_role = role_name.and_then(|name| name.strip_prefix(TOKEN_ROLE_PREFIX));
+    let (branch, token, role_login) = if let (Some(role_name), None) = (role_name, token_role) {
+        let (tenant_name, branch_name) = parse_user_name(branch_selector)?;
         let names = (tenant_name, branch_name.as_str(), role_name);
         let (branch, login) =
             Box::pin(authenticate_role(service, stream, client_ip, names)).await?;
         (branch, None, Some(login))
     } else {
-        let token = request_token(stream).await?;
-        let access = service.authenticator.authenticate(Some(&token), tenant_name).await?;
+        let TokenLogin { tenant_name, branch_name, token } =
+            request_token(service, stream, branch_selector, token_role).await?;
+        let access = service.authenticator.authenticate(Some(&token), &tenant_name).await?;
         let (tenant_id, principal) = (access.tenant_id, access.principal);
         (BranchAddress { tenant_id, principal, name: branch_name }, Some(token), None)
+    };
+    let database = match database {
+        Some(name) => name,
+        None => fetch_default_database(service, branch.tenant_id).await?.to_string().into(),
     };
     Ok(SessionRequest {
         branch,
         token,
         role_login,
+        is_pooled: pooled_name.is_some(),
         must_publish_verifiers: false,
+        must_apply_settings: false,
         client_ip: Some(client_ip),
         database,
         settings: parameters,
@@ -134,17 +144,4 @@ fn mentions_verifier(text: &Bytes) -> bool {
     let letters = text.iter().filter(|byte| byte.is_ascii_alphabetic());
     String::from_iter(letters.map(|byte| char::from(byte.to_ascii_lowercase())))
         .contains("pageforkloginverifier")
-}
-
-async fn request_token(stream: &mut Box<dyn Stream>) -> Result<String> {
-    send_bytes(stream, &wire::encode_password_request()).await?;
-    let (message_type, body) = wire::read_message(stream).await?;
-    ensure!(message_type == wire::PASSWORD_MESSAGE, InvalidArgument, "expected a password message");
-    let password = body.strip_suffix(b"\0").unwrap_or(&body);
-    Ok(String::from_utf8_lossy(password).trim().to_owned())
-}
-
-/// Removes every occurrence, and like PostgreSQL returns the last.
-fn remove_parameter(parameters: &mut Parameters, name: &str) -> Option<Bytes> {
-    parameters.extract_if(.., |parameter| parameter.0 == name).last().map(|(_, value)| value)
 }

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use pagefork_monitoring::LogKey;
 use pagefork_protocol::ownership::OwnerInfo;
 use pagefork_sandbox::{EXTRA_RECOVERY_BYTES, Program, Sandbox};
 use pagefork_scheduler::Priority;
@@ -23,12 +24,13 @@ use tokio::{
 
 use crate::{
     Service,
-    branch_logs::LogKey,
     collations::{VERSIONS_LINE_PREFIX, add_char_signedness, update_indexes},
+    default_database::create_default_database,
     extensions::add_preloaded_extensions,
     fork_preparation::run_checkpoints,
     get_major_version,
     installation::{Installation, select_installation},
+    limits::Limits,
     pacing::pace_processes,
     registry::Instance,
     server::Server,
@@ -81,28 +83,52 @@ async fn try_run_instance(
     let major_version = get_major_version(info.snapshot.engine)?;
     let installation = select_installation(&runtime.installations, Some(major_version))?;
     let priority = Priority::from_protection(info.snapshot.is_protected);
+    let pending_start = service.start_admission.record_start(tenant.id);
     let start_permit = tokio::select! {
         permit = service.start_queue.acquire_permit(tenant.id, priority) => permit?,
         () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(()),
     };
     let cgroup = tenant.get_cgroup(service, runtime).await?;
     let command = create_command(service, installation, info);
-    let request =
-        CloneRequest { tenant_id: tenant.id, cgroup: cgroup.clone(), installation, command };
+    let limits = Limits::resolve(&service.options, info);
+    let request = CloneRequest {
+        tenant_id: tenant.id,
+        cgroup: cgroup.clone(),
+        installation,
+        command,
+        memory_limit_bytes: limits.memory_bytes,
+    };
     let pool = runtime.get_sandbox_pool().await?;
-    let mut sandbox = match Box::pin(runtime.zygotes.create_clone(pool, request)).await {
-        Some(sandbox) => sandbox,
-        None => runtime.take_sandbox().await?,
+    let create_sandbox = async {
+        match runtime.zygotes.create_clone(pool, request).await {
+            Some(sandbox) => Ok(sandbox),
+            None => runtime.take_sandbox().await,
+        }
+    };
+    let _node_lease = service.client.hold_node_lease(tenant.id, &service.address);
+    let attach_volume = async {
+        let volume = runtime.mount.attach_volume(tenant.id, info).await?;
+        volume.create_page_index().await.map(|page_index| (volume, page_index))
+    };
+    let (sandbox, attachment) = tokio::join!(Box::pin(create_sandbox), Box::pin(attach_volume));
+    let (mut sandbox, (volume, page_index)) = match (sandbox, attachment) {
+        (Ok(sandbox), Err(error)) => {
+            sandbox.destroy().await;
+            return Err(error);
+        }
+        (Err(error), Ok((volume, _))) => {
+            volume.detach(false).await;
+            return Err(error);
+        }
+        (sandbox, attachment) => (sandbox?, attachment?),
     };
     let paced_processes =
         runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
-    let (user_id, group_id) = sandbox.get_owner_ids();
-    let _node_lease = service.client.hold_node_lease(tenant.id, &service.address);
-    let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
 
     let extra_memory_bytes = AtomicU64::new(EXTRA_RECOVERY_BYTES);
     let serve = async {
-        if volume.is_empty() {
+        let is_new = volume.is_empty();
+        if is_new {
             // `pg_control_system()` returns the identifier as a signed number.
             let system_identifier = rand::random::<u64>() >> 1;
             volume
@@ -110,7 +136,8 @@ async fn try_run_instance(
                 .await?;
         }
         let program = create_program(service, installation, &volume, info);
-        let shared_files = Box::pin(volume.create_shared_files(sandbox.is_clone())).await?;
+        let mut shared_files = vec![volume.publish_files(sandbox.get_owner_ids())?];
+        shared_files.extend(sandbox.is_clone().then_some(page_index));
         let mut log = ServerLog::new(sandbox.start_program(&program, cgroup, shared_files).await?);
         let read_start = async {
             let collation_versions =
@@ -124,10 +151,11 @@ async fn try_run_instance(
         let Some(collation_versions) = collation_versions else {
             return Err(log.create_error("PostgreSQL did not start"));
         };
-        drop(start_permit);
+        drop((start_permit, pending_start));
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
         let server = Server::new(
             volume.clone(),
+            limits,
             info.snapshot.undelete_lsn,
             socket_file,
             major_version,
@@ -143,6 +171,9 @@ async fn try_run_instance(
                 result = update_indexes(&server, &collation_versions) => result?,
                 () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(None),
             }
+            if is_new {
+                Box::pin(create_default_database(service, tenant.id, &server)).await?;
+            }
             if !info.is_throwaway {
                 record_line("LOG:  instance started");
             }
@@ -151,7 +182,7 @@ async fn try_run_instance(
                 || if info.is_throwaway { 0 } else { volume.get_operation_count() };
             let instance_count = service.metrics.count_instance(started_at.elapsed());
             tokio::select! {
-                () = instance.wait_until_stopping_after_work(service.get_idle_timeout(info), count_operations) => Ok(Some(instance_count)),
+                () = instance.wait_until_stopping_after_work(limits.get_idle_timeout(&service.options, info), count_operations) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
             }
         };
@@ -163,7 +194,17 @@ async fn try_run_instance(
         Ok(stop_server(&sandbox, &volume, &mut log).await)
     };
     let pace = async {
-        Some(pace_processes(service, tenant, paced_processes?, priority, &extra_memory_bytes).await)
+        Some(
+            pace_processes(
+                service,
+                tenant,
+                paced_processes?,
+                priority,
+                limits.memory_bytes,
+                &extra_memory_bytes,
+            )
+            .await,
+        )
     };
     let result = tokio::select! {
         biased;
@@ -201,9 +242,11 @@ fn create_command(
     installation: &Installation,
     info: &OwnerInfo,
 ) -> Vec<OsString> {
-    let shared_buffer_bytes = service.options.get_shared_buffer_bytes(info.snapshot.is_protected);
-    let command = installation.create_command(shared_buffer_bytes);
-    add_preloaded_extensions(command, installation, &service.options.list_extensions(), info)
+    let limits = Limits::resolve(&service.options, info);
+    let mut command =
+        installation.create_command(limits.get_shared_buffer_bytes(info.snapshot.is_protected));
+    command.push(limits.format_session_option().into());
+    add_preloaded_extensions(command, installation, &service.options.list_extensions())
 }
 
 fn create_program(
@@ -216,6 +259,7 @@ fn create_program(
         volume_name: volume.get_directory().file_name().expect("a volume has a name").into(),
         command: create_command(service, installation, info),
         environment: installation.create_environment(),
+        memory_limit_bytes: Limits::resolve(&service.options, info).memory_bytes,
         nice_increment: if info.snapshot.is_protected { 0 } else { UNPROTECTED_NICE_INCREMENT },
     }
 }

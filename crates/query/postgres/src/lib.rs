@@ -11,9 +11,10 @@
 //! - The node itself never accesses the page file system's mount, because it also serves it.
 
 mod backend;
-mod branch_logs;
 mod cancellation;
+mod client_stream;
 mod collations;
+mod default_database;
 mod extensions;
 mod fork_preparation;
 mod forwarding;
@@ -22,10 +23,14 @@ mod handshake;
 mod host_restrictions;
 mod installation;
 mod instance;
+mod limits;
+mod message_types;
 mod metrics;
+mod open_sessions;
 mod options;
 mod owner_link;
 mod pacing;
+mod pool;
 mod protocol_state;
 mod registry;
 mod relay;
@@ -35,23 +40,25 @@ mod runtime;
 mod server;
 mod session;
 mod session_request;
+mod start_admission;
 mod start_queue;
 mod templates;
 mod tenant;
 mod token_lease;
+mod token_login;
 mod user_name;
 mod verifier_publication;
 mod wire;
 mod zygotes;
 
-use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::IpAddr, path::PathBuf, sync::Arc};
 
 use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_membership::Cluster;
+use pagefork_monitoring::BranchLogs;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
     lookup::GetBranch,
-    ownership::OwnerInfo,
     record::{Fork, Record},
     tenant::{Engine, Position, Principal},
 };
@@ -65,26 +72,26 @@ use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    branch_logs::BranchLogs, cancellation::CancelKeys, fork_preparation::SilentOwners,
-    forwarding::ForwardedSessions, metrics::Metrics, owner_link::OwnerLinks, registry::Registry,
-    role_login::RoleLogins, runtime::Runtime, session_request::SessionRequest,
-    start_queue::StartQueue,
+    cancellation::CancelKeys, fork_preparation::SilentOwners, forwarding::ForwardedSessions,
+    metrics::Metrics, open_sessions::OpenSessions, owner_link::OwnerLinks, pool::Pools,
+    registry::Registry, role_login::RoleLogins, runtime::Runtime, session_request::SessionRequest,
+    start_admission::StartAdmission, start_queue::StartQueue,
 };
 pub use crate::{
-    branch_logs::LogEntry,
     extensions::DEFAULT_EXTENSIONS,
     installation::{Installation, find_installations, select_installation},
+    open_sessions::{ListPostgresSessions, TerminatePostgresSession},
     options::PostgresOptions,
     server::can_read_verifiers,
+    token_login::OWNER_USER_NAMES,
+    user_name::{TOKEN_ROLE_PREFIX, format_pooled_url},
 };
 
 /// The first byte that a client sends without TLS: the high byte of a length. No HTTP method and no
 /// TLS record starts with it, so the protocols can share a port.
 pub const FIRST_BYTE: u8 = 0;
 pub const ALPN_PROTOCOL: &str = "postgresql";
-/// Most throwaways never get another client, and their instances would take most of a node's memory.
-const THROWAWAY_IDLE_TIMEOUT_DIVISOR: u32 = 12;
-const MAX_KNOWN_SQLITE_TENANTS: usize = 200_000;
+const MAX_CACHED_TENANT_COUNT: usize = 200_000;
 
 pub struct PostgresConfig {
     pub options: PostgresOptions,
@@ -92,6 +99,7 @@ pub struct PostgresConfig {
     pub client: Client,
     pub cluster: Cluster,
     pub authenticator: Authenticator,
+    pub branch_logs: Arc<BranchLogs>,
     /// With one, clients must use TLS.
     pub tls_acceptor: Option<TlsAcceptor>,
     /// The certificate that `tls_acceptor` presents.
@@ -119,30 +127,26 @@ struct Service {
     address: String,
     directory: PathBuf,
     volume_memory_bytes: u64,
-    idle_timeout: Duration,
     max_instance_count: usize,
     core_count: u64,
     start_queue: StartQueue,
+    start_admission: StartAdmission,
     runtime: OnceCell<Runtime>,
     registry: Registry,
+    pools: Pools,
     cancel_keys: CancelKeys,
-    branch_logs: BranchLogs,
+    branch_logs: Arc<BranchLogs>,
+    open_sessions: OpenSessions,
     forwarded_sessions: ForwardedSessions,
     owner_links: OwnerLinks,
     silent_owners: SilentOwners,
     /// Their forks need no preparation. A tenant's engine never changes.
     sqlite_tenants: Cache<TenantId, ()>,
+    default_databases: Cache<TenantId, Arc<str>>,
     metrics: Metrics,
 }
 
 impl Service {
-    fn get_idle_timeout(&self, info: &OwnerInfo) -> Duration {
-        match info.is_throwaway {
-            true => self.idle_timeout / THROWAWAY_IDLE_TIMEOUT_DIVISOR,
-            false => self.idle_timeout,
-        }
-    }
-
     async fn get_runtime(&self) -> Result<&Runtime> {
         self.runtime.get_or_try_init(|| Box::pin(Runtime::start(self))).await
     }
@@ -154,6 +158,17 @@ impl PostgresService {
         self.0.start_queue.count_waiting_starts() as f64 / self.0.core_count as f64
     }
 
+    /// Returns whether [`Self::try_admit_fork`] may fail now or soon.
+    pub fn may_refuse_forks(&self) -> bool {
+        self.0.start_admission.may_refuse_forks()
+    }
+
+    /// Returns false if the fork's instance would lengthen a backlog of starts.
+    pub fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
+        self.0.sqlite_tenants.contains_key(&tenant_id)
+            || self.0.start_admission.try_admit_fork(tenant_id)
+    }
+
     pub fn new(
         config: PostgresConfig,
         router: &mut Router,
@@ -162,10 +177,10 @@ impl PostgresService {
         let max_instance_count = config.options.get_max_instances();
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u64);
         let service = Arc::new(Service {
-            idle_timeout: Duration::from_secs(config.options.idle_timeout_seconds.into()),
             max_instance_count,
             core_count,
             start_queue: StartQueue::new(config.isolation, core_count, max_instance_count),
+            start_admission: StartAdmission::new(core_count),
             options: config.options,
             client: config.client,
             cluster: config.cluster,
@@ -178,15 +193,18 @@ impl PostgresService {
             volume_memory_bytes: config.volume_memory_bytes,
             runtime: OnceCell::new(),
             registry: Registry::default(),
+            pools: Pools::default(),
             cancel_keys: CancelKeys::new(),
-            branch_logs: BranchLogs::new(),
+            branch_logs: config.branch_logs,
+            open_sessions: OpenSessions::default(),
             forwarded_sessions: ForwardedSessions::default(),
             owner_links: OwnerLinks::default(),
             silent_owners: SilentOwners::default(),
-            sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
+            sqlite_tenants: Cache::new(MAX_CACHED_TENANT_COUNT),
+            default_databases: Cache::new(MAX_CACHED_TENANT_COUNT),
             metrics: Metrics::register(registry),
         });
-        branch_logs::add_routes(&service, router);
+        open_sessions::add_routes(&service, router);
         cancellation::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
@@ -224,11 +242,6 @@ impl PostgresService {
         .await;
     }
 
-    /// Returns the entries, oldest first, and the number of query nodes that have not responded.
-    pub async fn list_log_entries(&self, branch: &BranchAddress) -> Result<(Vec<LogEntry>, u32)> {
-        branch_logs::collect_entries(&self.0, branch).await
-    }
-
     /// Returns a branch's URL. `http_host` is the `Host` header of a request to the same port, and
     /// `has_tls` is whether clients reach that port with TLS, which a proxy may terminate.
     pub fn format_url(
@@ -237,9 +250,21 @@ impl PostgresService {
         has_tls: bool,
         tenant_name: &str,
         branch_name: &str,
+        database: &str,
     ) -> String {
         let address = self.0.options.public_address.as_deref().unwrap_or(http_host);
-        user_name::format_url(address, has_tls, tenant_name, branch_name)
+        user_name::format_url(address, has_tls, tenant_name, branch_name, database)
+    }
+
+    pub async fn fetch_default_database(&self, tenant_id: TenantId) -> Result<Arc<str>> {
+        default_database::fetch_default_database(&self.0, tenant_id).await
+    }
+
+    /// Returns once the branch's instance runs with its current settings. That can end its sessions.
+    pub async fn apply_instance_settings(&self, branch: BranchAddress) -> Result<()> {
+        let request =
+            SessionRequest { must_apply_settings: true, ..SessionRequest::create_internal(branch) };
+        session::route_session(&self.0, &request).await.map(drop)
     }
 
     /// Returns the engine of a new tenant, or what the machine lacks to run it. `None` selects the
@@ -263,7 +288,14 @@ impl PostgresService {
 
     /// Creates the data directory of a new tenant, so that its forks share it. Otherwise the first
     /// connection to each branch would.
-    pub async fn initialize_tenant(&self, tenant_id: TenantId) -> Result<()> {
+    pub async fn initialize_tenant(
+        &self,
+        tenant_id: TenantId,
+        database: Option<String>,
+    ) -> Result<()> {
+        if let Some(record) = database.map(Record::SetDefaultDatabase) {
+            self.0.client.append_record(tenant_id, Principal::Admin, record, None).await?;
+        }
         let branch =
             BranchAddress { tenant_id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
         let request = SessionRequest::create_internal(branch);

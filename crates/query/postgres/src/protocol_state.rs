@@ -3,23 +3,25 @@
 //! Invariant: while a request may have been applied and the client lacks its result, the proxy's only
 //! error is `08006`, which leaves the outcome open.
 
+use std::time::Instant;
+
 use pagefork_types::{Error, Result, error};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 
-use crate::wire::{self, ERROR_RESPONSE, MessageScanner, READY_FOR_QUERY};
-
-const COMMAND_COMPLETE: u8 = b'C';
-const COPY_IN_RESPONSE: u8 = b'G';
-const EXECUTE: u8 = b'E';
-const FUNCTION_CALL: u8 = b'F';
-const QUERY: u8 = b'Q';
-const SYNC: u8 = b'S';
+use crate::{
+    message_types::*,
+    metrics::RequestMetrics,
+    wire::{self, ERROR_RESPONSE, MessageScanner, READY_FOR_QUERY},
+};
 
 #[derive(Default)]
 pub struct ProtocolState {
     requests: Mutex<Requests>,
     responses: Mutex<Responses>,
+    metrics: Option<RequestMetrics>,
+    /// When the first request since the last `ReadyForQuery` arrived.
+    start_time: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -41,8 +43,25 @@ struct Responses {
 }
 
 impl ProtocolState {
+    pub fn new(metrics: Option<RequestMetrics>) -> Self {
+        Self { metrics, ..Self::default() }
+    }
+
+    fn update_metrics(&self, message_type: u8) {
+        match (&self.metrics, message_type) {
+            (Some(metrics), ERROR_RESPONSE) => drop(metrics.errors.inc()),
+            (Some(metrics), READY_FOR_QUERY) => {
+                if let Some(start_time) = self.start_time.lock().take() {
+                    metrics.seconds.observe(start_time.elapsed().as_secs_f64());
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Must precede passing `bytes` on.
     pub fn record_request(&self, bytes: &[u8]) {
+        self.start_time.lock().get_or_insert_with(Instant::now);
         let requests = &mut *self.requests.lock();
         requests.scanner.scan_bytes(bytes, |message_type| match message_type {
             EXECUTE => requests.has_execute_without_sync = true,
@@ -61,11 +80,16 @@ impl ProtocolState {
     ) -> Result<()> {
         {
             let responses = &mut *self.responses.lock();
-            responses.scanner.scan_bytes(bytes, |message_type| match message_type {
-                READY_FOR_QUERY => responses.ready_count += 1,
-                COPY_IN_RESPONSE => responses.is_copying_in = true,
-                COMMAND_COMPLETE | ERROR_RESPONSE => responses.is_copying_in = false,
-                _ => {}
+            responses.scanner.scan_bytes(bytes, |message_type| {
+                if responses.ready_count > 0 {
+                    self.update_metrics(message_type);
+                }
+                match message_type {
+                    READY_FOR_QUERY => responses.ready_count += 1,
+                    COPY_IN_RESPONSE => responses.is_copying_in = true,
+                    COMMAND_COMPLETE | ERROR_RESPONSE => responses.is_copying_in = false,
+                    _ => {}
+                }
             });
             responses.is_sending = true;
         }

@@ -16,7 +16,6 @@ use pagefork_types::Result;
 use parking_lot::Mutex;
 use tokio::{
     io::{self, AsyncRead, AsyncReadExt, AsyncWrite},
-    net::UnixStream,
     sync::{Notify, watch},
     time,
 };
@@ -54,7 +53,7 @@ struct Relay<'a> {
 /// Returns when either side has closed its connection.
 pub async fn relay_session(
     client: &mut impl Stream,
-    backend: &mut UnixStream,
+    backend: &mut impl Stream,
     instance: &InstanceLease,
     token: &TokenLease,
     protocol: &ProtocolState,
@@ -71,7 +70,7 @@ pub async fn relay_session(
         probe_request: Notify::new(),
     };
     let (client_reader, client_writer) = io::split(client);
-    let (backend_reader, backend_writer) = backend.split();
+    let (backend_reader, backend_writer) = io::split(backend);
     absorb_self_wakes(async {
         tokio::select! {
             biased;

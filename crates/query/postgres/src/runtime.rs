@@ -63,7 +63,7 @@ impl Runtime {
                 &service.options.list_extensions(),
             ),
             volumes_directory,
-            memory_limit_bytes: service.options.memory_limit_bytes,
+            temporary_directory_bytes: service.options.memory_limit_bytes,
             cgroup_directories: cgroup.iter().flat_map(Cgroup::list_directories).collect(),
         };
         Ok(Self {

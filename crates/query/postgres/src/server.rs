@@ -13,6 +13,7 @@ use tokio::io::BufReader;
 
 use crate::{
     backend::Backend,
+    limits::Limits,
     session_request::SessionRequest,
     wire::{self, CancelKey, Parameters, send_bytes},
 };
@@ -97,6 +98,7 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
     }
     // It also permits reading every large object, so no client may enable it.
     settings.push(("pagefork.read_only".into(), (token_role == Role::Reader).to_string().into()));
+    settings.push(("pagefork.pooled".into(), request.is_pooled.to_string().into()));
     if token_role == Role::Reader {
         settings.push(("default_transaction_read_only".into(), "on".into()));
     }
@@ -105,6 +107,7 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
 
 pub struct Server {
     pub volume: Volume,
+    pub limits: Limits,
     /// Identifies the branch that had the timeline when the volume was attached.
     pub undelete_lsn: Option<Lsn>,
     /// The checkpoint that forks are waiting for.
@@ -125,6 +128,7 @@ pub struct Login {
 impl Server {
     pub fn new(
         volume: Volume,
+        limits: Limits,
         undelete_lsn: Option<Lsn>,
         socket_file: OwnedFd,
         major_version: u8,
@@ -132,6 +136,7 @@ impl Server {
     ) -> Arc<Self> {
         Arc::new(Self {
             volume,
+            limits,
             undelete_lsn,
             checkpoint: Mutex::default(),
             socket_file,
@@ -140,9 +145,15 @@ impl Server {
         })
     }
 
-    /// Exceeding `limit_bytes` would end every session, so a new one needs some free memory.
-    pub async fn check_free_memory(&self, limit_bytes: u64) -> Result<()> {
-        let used_bytes = self.memory_gauge.clone().measure_bytes().await.unwrap_or(0);
+    /// Exceeding the memory limit would end every session, so a new one needs some free memory.
+    pub async fn check_free_memory(&self) -> Result<()> {
+        let limit_bytes = self.limits.memory_bytes;
+        let measured_bytes = self.memory_gauge.clone().measure_bytes().await.unwrap_or(0);
+        // Statements fail by the reservations, which include memory that is not yet resident.
+        let max_buffer_bytes = self.limits.get_shared_buffer_bytes(true);
+        let reserved_bytes =
+            self.volume.get_reserved_memory_bytes().saturating_add(max_buffer_bytes);
+        let used_bytes = measured_bytes.max(reserved_bytes);
         ensure!(
             used_bytes < limit_bytes / 100 * MAX_LOGIN_MEMORY_PERCENT,
             QuotaExceeded,

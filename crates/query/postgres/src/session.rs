@@ -1,22 +1,21 @@
 //! An authenticated session: finds or becomes the branch's owner, and logs in to its instance.
 
 use std::{
-    future,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use pagefork_platform::Stream;
 use pagefork_protocol::ownership::NodeLeaseState;
+use pagefork_rpc::absorb_self_wakes;
 use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{Error, ErrorCode, Result, ensure, error};
-use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    time,
-};
+use tokio::{io::BufReader, time};
 
 use crate::{
     Service,
+    client_stream::{ClientStream, run_until_disconnect},
+    pool::serve_pooled_client,
     protocol_state::ProtocolState,
     registry::{InstanceLease, acquire_instance, create_stopping_error},
     relay::relay_session,
@@ -39,11 +38,13 @@ const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// After its instance has ended, a client has this long to read the remaining responses.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Its buffer has one byte, which suffices to notice the end of the connection.
-type ClientStream = BufReader<Box<dyn Stream>>;
-
 pub enum Route {
-    Local { lease: InstanceLease, role: Role, permit: ConnectionPermit },
+    /// A pooled client has no `permit`, because each of its backends has one.
+    Local {
+        lease: InstanceLease,
+        role: Role,
+        permit: Option<ConnectionPermit>,
+    },
     Remote(RemoteSession),
 }
 
@@ -54,7 +55,9 @@ pub async fn serve_session(
     request: SessionRequest,
 ) {
     let mut client = BufReader::with_capacity(1, client);
-    let (token, protocol) = (TokenLease::new(service, &request), ProtocolState::default());
+    // Only the node that has the client's connection counts its requests.
+    let metrics = (request.forward_count == 0).then(|| service.metrics.requests.clone());
+    let (token, protocol) = (TokenLease::new(service, &request), ProtocolState::new(metrics));
     let result = tokio::select! {
         biased;
         error = token.renew_until_invalid() => Err(error),
@@ -84,8 +87,21 @@ async fn run_session(
         Route::Remote(session) => return session.forward_client(client, protocol).await,
     };
     let (server, start_time) = (&lease.server, Instant::now());
+    let wait_for_drain_timeout = async {
+        let error = server.volume.wait_until_fenced().await;
+        time::sleep(DRAIN_TIMEOUT).await;
+        error
+    };
+    if request.is_pooled {
+        let serve = serve_pooled_client(service, client, (&lease, role), request, token, protocol);
+        return tokio::select! {
+            biased;
+            result = Box::pin(absorb_self_wakes(serve)) => result,
+            error = wait_for_drain_timeout => Err(error),
+        };
+    }
     if lease.count_leases() > UNCHECKED_SESSION_COUNT {
-        server.check_free_memory(service.options.memory_limit_bytes).await?;
+        server.check_free_memory().await?;
     }
     let login = server.open_client_connection(role, request);
     let login = run_until_disconnect(client, Box::pin(login)).await;
@@ -100,33 +116,18 @@ async fn run_session(
     backend.register_client(&server.volume, token.lease.clone());
     let _registration =
         service.cancel_keys.add_key(cancel_key, backend.process.clone(), request.client_ip);
+    let _listing = service.open_sessions.add_session(
+        Arc::downgrade(server),
+        &request.branch,
+        &backend.process,
+        cancel_key,
+    );
     let _session_count = service.metrics.count_session();
     protocol.send_response(client, &response).await?;
-    let wait_for_drain_timeout = async {
-        let error = server.volume.wait_until_fenced().await;
-        time::sleep(DRAIN_TIMEOUT).await;
-        error
-    };
     tokio::select! {
         biased;
         result = relay_session(client, backend.get_stream(), &lease, token, protocol) => result,
         error = wait_for_drain_timeout => Err(error),
-    }
-}
-
-/// Cancels `operation` if the client closes its connection before it has sent a request.
-async fn run_until_disconnect<T>(
-    client: &mut ClientStream,
-    operation: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let wait_for_disconnect = async {
-        if let Ok([_, ..]) = client.fill_buf().await {
-            future::pending().await
-        }
-    };
-    tokio::select! {
-        result = operation => result,
-        () = wait_for_disconnect => Err(error!(Unavailable, "the client disconnected during the login")),
     }
 }
 
@@ -172,8 +173,11 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         }
         attempt_count += 1;
         let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
-        let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
-        match acquire_instance(service, tenant_id, info).await {
+        let permit = match request.is_pooled {
+            true => None,
+            false => Some(service.client.get_tenant_quota(tenant_id).acquire_connection().await?),
+        };
+        match acquire_instance(service, tenant_id, info, request.must_apply_settings).await {
             Ok(lease) => {
                 if request.must_publish_verifiers {
                     Box::pin(publish_verifiers(&lease.server)).await?;

@@ -17,8 +17,12 @@ pub struct SessionRequest {
     /// Absent with `role_login`, and if a node opens the session only to start the instance.
     pub token: Option<String>,
     pub role_login: Option<RoleLogin>,
+    /// Whether [`crate::pool`] serves it.
+    pub is_pooled: bool,
     /// Whether the owner must first rewrite the files of [`crate::role_login`].
     pub must_publish_verifiers: bool,
+    /// Whether an instance with outdated limits must restart even if it has sessions.
+    pub must_apply_settings: bool,
     pub client_ip: Option<IpAddr>,
     pub database: Bytes,
     /// The other parameters of the startup packet.
@@ -41,7 +45,9 @@ impl SessionRequest {
             branch,
             token: None,
             role_login: None,
+            is_pooled: false,
             must_publish_verifiers: false,
+            must_apply_settings: false,
             client_ip: None,
             database: DEFAULT_DATABASE.into(),
             settings: Vec::new(),

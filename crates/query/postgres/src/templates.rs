@@ -15,6 +15,8 @@ const INITDB_TIMEOUT: Duration = Duration::from_secs(600);
 const SUCCESS_MARKER: &str = "initdb succeeded";
 
 /// By major version. Each takes about 25 MB.
+const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
+
 #[derive(Default)]
 pub struct Templates(Mutex<BTreeMap<u8, Arc<Template>>>);
 
@@ -39,6 +41,7 @@ async fn create_template(installation: &Installation, mut sandbox: Sandbox) -> R
         volume_name: PathBuf::new(),
         command: vec!["/bin/sh".into(), format!("{FILES_DIRECTORY}/initialize.sh").into()],
         environment: installation.create_environment(),
+        memory_limit_bytes: MEMORY_LIMIT_BYTES,
         nice_increment: 0,
     };
     let (temporary_directory, mut output) = (sandbox.take_temporary_directory(), Vec::new());

@@ -35,6 +35,7 @@ struct ZygoteKey {
     tenant_id: TenantId,
     /// Names the major version and every setting that differs between instances.
     command: Vec<OsString>,
+    memory_limit_bytes: u64,
     file_versions: FileVersions,
 }
 
@@ -57,6 +58,7 @@ pub struct CloneRequest<'a> {
     pub cgroup: Option<Arc<TenantCgroup>>,
     pub installation: &'a Installation,
     pub command: Vec<OsString>,
+    pub memory_limit_bytes: u64,
 }
 
 impl Zygotes {
@@ -72,27 +74,33 @@ impl Zygotes {
         pool: Arc<SandboxPool>,
         request: CloneRequest<'_>,
     ) -> Option<Sandbox> {
-        let CloneRequest { tenant_id, cgroup, installation, command } = request;
+        let CloneRequest { tenant_id, cgroup, installation, command, memory_limit_bytes } = request;
         if !VERIFIED_MAJOR_VERSIONS.contains(&installation.major_version) {
             return None;
         }
-        let key =
-            ZygoteKey { tenant_id, command, file_versions: installation.read_file_versions() };
+        let key = ZygoteKey {
+            tenant_id,
+            command,
+            memory_limit_bytes,
+            file_versions: installation.read_file_versions(),
+        };
         let cell = self.get_or_insert_cell(&key)?;
         let start_zygote = async || {
             let program = Program {
                 volume_name: Default::default(),
                 command: key.command.clone(),
                 environment: installation.create_zygote_environment(),
+                memory_limit_bytes,
                 nice_increment: 0,
             };
             let report_error = |error: &io::Error| {
                 tracing::warn!(%error, "PostgreSQL instances start without a zygote");
             };
-            Zygote::start(pool, &program, cgroup).await.inspect_err(report_error).ok()
+            Zygote::start(pool, &program, cgroup.clone()).await.inspect_err(report_error).ok()
         };
-        let create_clone =
-            async { Some(cell.get_or_init(start_zygote).await.as_ref()?.create_clone().await) };
+        let create_clone = async {
+            Some(cell.get_or_init(start_zygote).await.as_ref()?.create_clone(cgroup.clone()).await)
+        };
         let result = time::timeout(CLONE_TIMEOUT, create_clone).await;
         match result.unwrap_or_else(|timeout| Some(Err(timeout.into())))? {
             Ok(sandbox) => Some(sandbox),

@@ -6,7 +6,6 @@ mod console;
 mod limited_input;
 mod local_connector;
 mod node_load;
-mod park_delay;
 mod postgres_http;
 mod postgres_tunnel;
 mod readiness;
@@ -23,6 +22,7 @@ use axum::http::Uri;
 use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_hrana::{Activity, HranaConfig, PublicOrigin, create_hrana_service};
 use pagefork_membership::{Homes, NodeContext};
+use pagefork_monitoring::BranchLogs;
 use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::{EngineConfig, SqliteEngine};
@@ -33,7 +33,6 @@ use tokio::net::TcpListener;
 
 pub use crate::{
     local_connector::LocalConnector,
-    park_delay::delay_park_if_busy,
     rest::{DiffFunction, DiffJob, DiffResult},
     shutdown::QueryNode,
 };
@@ -61,12 +60,12 @@ pub struct QueryConfig {
     /// Replaces the page cache's share of the memory budget.
     pub page_cache_bytes: Option<u64>,
     pub sql_thread_count: usize,
-    /// See [`EngineConfig::delays_wakeups`].
-    pub delays_wakeups: bool,
     /// Transfers the pages of scans and large commits.
     pub bulk_runtime: tokio::runtime::Handle,
     pub postgres: PostgresOptions,
     pub run_diff_job: DiffFunction,
+    /// It is injected like `run_diff_job`.
+    pub create_neon_router: fn(LocalConnector) -> axum::Router,
 }
 
 /// Registers the node's RPC routes and starts to serve HTTP.
@@ -90,10 +89,10 @@ pub async fn start_query_node(
         join_secret,
         page_cache_bytes,
         sql_thread_count,
-        delays_wakeups,
         bulk_runtime,
         postgres,
         run_diff_job,
+        create_neon_router,
     } = config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
 
@@ -111,7 +110,6 @@ pub async fn start_query_node(
     let engine_config = EngineConfig {
         isolation,
         thread_count: sql_thread_count,
-        delays_wakeups,
         ..EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE))
     };
     let authenticator =
@@ -123,7 +121,9 @@ pub async fn start_query_node(
     let protocols = ["http/1.1", pagefork_postgres::ALPN_PROTOCOL];
     let tls_acceptor = certificate.as_ref().map(|it| it.create_acceptor(&protocols));
 
+    let branch_logs = BranchLogs::new(router);
     let postgres_config = PostgresConfig {
+        branch_logs: branch_logs.clone(),
         options: postgres,
         isolation,
         client: client.clone(),
@@ -152,7 +152,7 @@ pub async fn start_query_node(
     let help = "SQLite requests that this node forwarded to their branch's home";
     registry.register("pagefork_requests_forwarded_to_home", help, home_requests.clone());
     let hrana_config = HranaConfig {
-        activity: Activity::new(&mut registry, router),
+        activity: Activity::new(&mut registry, router, branch_logs),
         homes: homes.clone(),
         home_requests,
         engine: engine.clone(),
@@ -200,13 +200,14 @@ pub async fn start_query_node(
         postgres: postgres.clone(),
         memory_limiter: hrana.get_memory_limiter(),
     };
-    diff_runner.connector.get_or_init(|| LocalConnector {
+    let connector = diff_runner.connector.get_or_init(|| LocalConnector {
         runtime: tokio::runtime::Handle::current(),
         router: routes.clone(),
         hrana,
         postgres: postgres.clone(),
     });
     let routes = routes
+        .merge(create_neon_router(connector.clone()))
         .merge(postgres_tunnel::create_router(postgres_routes.clone()))
         .merge(postgres_http::create_router(postgres_routes));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));

@@ -20,6 +20,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 /// hyper doubles its buffer after each read that fills it.
 const MAX_READ_BYTES: u64 = 16 * 1024 - 1;
 const MAX_SHORT_HEADER_BYTES: u64 = 8 * 1024;
+/// Up to this size, a copy and `send` cost less than `writev`.
+const MAX_COPIED_WRITE_BYTES: usize = 4096;
 
 /// The bytes that a connection may still read before its header counts as long.
 pub(crate) struct HeaderAllowance(AtomicU64);
@@ -94,7 +96,12 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for LimitedInput<S> {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        if slices.iter().map(|slice| slice.len()).sum::<usize>() > MAX_COPIED_WRITE_BYTES {
+            return Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        }
+        let mut bytes = Vec::with_capacity(MAX_COPIED_WRITE_BYTES);
+        slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
+        self.poll_write(context, &bytes)
     }
 
     fn is_write_vectored(&self) -> bool {

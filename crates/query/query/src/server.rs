@@ -40,7 +40,6 @@ use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
 
 use crate::{
     limited_input::{HeaderAllowance, LimitedInput},
-    park_delay::PendingRequest,
     postgres_http,
     postgres_tunnel::{self, ClientConnection},
     request_routing::route_request,
@@ -227,7 +226,6 @@ async fn serve_connection(
         }
         let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIMEOUT, body)));
         async move {
-            let _pending_request = PendingRequest::new();
             slot.set_owner(server.identify_owner(request.headers()).await);
             let is_http_10 = request.version() == Version::HTTP_10;
             let mut response = route_request(&server.hrana, router, request).await;

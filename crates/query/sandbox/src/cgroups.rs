@@ -4,6 +4,7 @@
 //! `pagefork-PID/tenant-ID-N/instance-N`, in each hierarchy that has a controller for that level.
 
 use std::{
+    collections::VecDeque,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -16,6 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use pagefork_types::TenantId;
+use parking_lot::Mutex;
 use procfs::process::Process;
 
 /// Short, so that a tenant at its limit is slowed evenly instead of stalled.
@@ -27,6 +29,14 @@ const ROOT_CPU_WEIGHT: u64 = 6;
 const ROOT_CPU_SHARES: u64 = 64;
 /// The leaf into which a node moves itself on cgroup v2, where an inner cgroup has no processes.
 const NODE_LEAF_NAME: &str = "pagefork-node";
+/// Each tenant keeps this many empty cgroups for later instances. The removal of one holds a machine-wide
+/// lock for a time that grows with the number of running instances.
+const MAX_SPARE_CGROUP_COUNT: usize = 16;
+/// A cgroup is not reused while its former instance has more memory than this, such as files in its `/tmp`.
+const MAX_RESIDUAL_BYTES: u64 = 16 << 20;
+
+/// Separates a cgroup from an earlier one that is still being removed.
+static SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
 
 /// One cgroup in the hierarchy of each controller. On cgroup v2 the three paths are equal.
 #[derive(Clone)]
@@ -170,35 +180,36 @@ impl Cgroup {
     }
 
     pub fn create_tenant(&self, id: TenantId) -> io::Result<TenantCgroup> {
-        // Separates the cgroup from an earlier one of the tenant that is still being removed.
-        static SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
         let sequence_number = SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed);
         self.set_up_root()?;
-        let tenant =
-            TenantCgroup(self.create_child(&format!("tenant-{}-{sequence_number}", id.0))?);
+        let tenant = self.create_child(&format!("tenant-{}-{sequence_number}", id.0))?;
         // Swap would extend an instance's memory limit. The file is absent if the kernel has no swap.
         let name = if self.is_version_2 { "memory.swap.max" } else { "memory.swappiness" };
-        if tenant.0.memory_directory.join(name).exists() {
-            write_value(&tenant.0.memory_directory, name, 0)?;
+        if tenant.memory_directory.join(name).exists() {
+            write_value(&tenant.memory_directory, name, 0)?;
         }
-        Ok(tenant)
+        Ok(TenantCgroup { cgroup: tenant, spare_names: Mutex::default() })
     }
 }
 
 /// Tenants have equal weights, whatever their numbers of processes. Dropping it removes it.
-pub struct TenantCgroup(Cgroup);
+pub struct TenantCgroup {
+    cgroup: Cgroup,
+    /// Its children without processes, oldest first.
+    spare_names: Mutex<VecDeque<String>>,
+}
 
 impl TenantCgroup {
     /// Returns the CPU time of its processes and descendants, past ones included.
     pub fn read_cpu_time(&self) -> Result<Duration> {
-        self.0.read_cpu_time()
+        self.cgroup.read_cpu_time()
     }
 
     pub fn set_cpu_limit(&self, micros_per_second: u64) -> io::Result<()> {
-        let directory = &self.0.cpu_directory;
+        let directory = &self.cgroup.cpu_directory;
         let quota_micros = (micros_per_second / (1_000_000 / CPU_PERIOD_MICROS))
             .clamp(MIN_CPU_QUOTA_MICROS, u32::MAX.into());
-        if self.0.is_version_2 {
+        if self.cgroup.is_version_2 {
             return write_value(
                 directory,
                 "cpu.max",
@@ -215,15 +226,27 @@ impl TenantCgroup {
         }
     }
 
+    fn take_spare_name(&self) -> Option<String> {
+        let name = self.spare_names.lock().pop_front()?;
+        let child = self.cgroup.get_child(&name);
+        if child.read_memory_bytes().is_ok_and(|bytes| bytes <= MAX_RESIDUAL_BYTES) {
+            return Some(name);
+        }
+        remove_cgroup_tree(&child.memory_directory);
+        None
+    }
+
     /// Also returns the files to which a single-threaded process writes `0` to join.
     pub fn create_instance(
         self: Arc<Self>,
-        slot_index: u32,
         memory_limit_bytes: u64,
     ) -> io::Result<(InstanceCgroup, Vec<File>)> {
         let Cgroup { is_version_2, cpu_directory, accounting_directory, memory_directory } =
-            &self.0;
-        let directory = memory_directory.join(format!("instance-{slot_index}"));
+            &self.cgroup;
+        let create_name =
+            || format!("instance-{}", SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed));
+        let name = self.take_spare_name().unwrap_or_else(create_name);
+        let directory = memory_directory.join(&name);
         let member_paths = if *is_version_2 {
             write_value(memory_directory, "cgroup.subtree_control", "+memory")?;
             vec![directory.join("cgroup.procs")]
@@ -234,8 +257,8 @@ impl TenantCgroup {
         fs::create_dir_all(&directory)?;
         let limit_name = if *is_version_2 { "memory.max" } else { "memory.limit_in_bytes" };
         let memory_limit_path = directory.join(limit_name);
-        let cgroup = InstanceCgroup { directory, memory_limit_path, _tenant: self };
-        write_value(&cgroup.directory, limit_name, memory_limit_bytes)?;
+        let cgroup = InstanceCgroup { name: Some(name), memory_limit_path, tenant: self };
+        write_value(&directory, limit_name, memory_limit_bytes)?;
         let files = member_paths.iter().map(|path| File::options().write(true).open(path));
         Ok((cgroup, files.collect::<io::Result<_>>()?))
     }
@@ -243,20 +266,33 @@ impl TenantCgroup {
 
 impl Drop for TenantCgroup {
     fn drop(&mut self) {
-        self.0.list_directories().iter().for_each(|directory| remove_cgroup_tree(directory));
+        self.cgroup.list_directories().iter().for_each(|directory| remove_cgroup_tree(directory));
     }
 }
 
 /// Dropping it removes it, provided that its processes have exited.
 pub struct InstanceCgroup {
-    directory: PathBuf,
+    /// Absent once the tenant keeps the cgroup.
+    name: Option<String>,
     pub memory_limit_path: PathBuf,
-    _tenant: Arc<TenantCgroup>,
+    tenant: Arc<TenantCgroup>,
+}
+
+impl InstanceCgroup {
+    /// Offers it to the tenant's later instances. Its processes must have exited.
+    pub fn return_to_tenant(mut self) {
+        let mut names = self.tenant.spare_names.lock();
+        if names.len() < MAX_SPARE_CGROUP_COUNT {
+            names.extend(self.name.take());
+        }
+    }
 }
 
 impl Drop for InstanceCgroup {
     fn drop(&mut self) {
-        let _ = fs::remove_dir(&self.directory);
+        if let Some(name) = &self.name {
+            let _ = fs::remove_dir(self.tenant.cgroup.memory_directory.join(name));
+        }
     }
 }
 

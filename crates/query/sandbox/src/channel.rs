@@ -31,8 +31,8 @@ pub struct SpawnerConfig {
     pub file_suffixes: Vec<(PathBuf, String)>,
     /// Each sandbox sees one subdirectory of it, as `/data`.
     pub volumes_directory: PathBuf,
-    /// Bounds `/tmp` and each process's private memory.
-    pub memory_limit_bytes: u64,
+    /// The size of `/tmp`. That of a zygote's clone is its memory limit instead.
+    pub temporary_directory_bytes: u64,
     /// Removed with their descendants once the node and every sandbox have ended.
     pub cgroup_directories: Vec<PathBuf>,
 }
@@ -61,6 +61,8 @@ pub struct Program {
     pub environment: Vec<(String, OsString)>,
     /// Lowers its share of the CPU among the sandboxes of its tenant.
     pub nice_increment: i32,
+    /// Bounds its cgroup, and each process's private memory.
+    pub memory_limit_bytes: u64,
 }
 
 pub type Status = Result<(), String>;

@@ -15,6 +15,7 @@ mod system_call_filter;
 mod zygote;
 
 use std::{
+    fs::File,
     io,
     os::fd::{AsFd, OwnedFd},
     process::Stdio,
@@ -66,7 +67,6 @@ pub const MAX_SANDBOXES: u32 = USER_IDS_PER_NODE / 2;
 pub struct SandboxPool {
     spawner: Mutex<Child>,
     channel: AsyncChannel,
-    memory_limit_bytes: u64,
     prepared_sandboxes: Mutex<Vec<Sandbox>>,
     slots: Arc<Mutex<Slots>>,
 }
@@ -131,7 +131,6 @@ impl SandboxPool {
         let pool = Arc::new(Self {
             spawner: spawner.into(),
             channel,
-            memory_limit_bytes: config.memory_limit_bytes,
             prepared_sandboxes: Mutex::default(),
             slots: Arc::default(),
         });
@@ -171,7 +170,7 @@ impl SandboxPool {
     async fn create_sandbox(&self) -> io::Result<Sandbox> {
         let slot = Slot::allocate(self.slots.clone());
         let request = CreateSandbox { user_id: slot.get_user_id(), is_zygote: false };
-        self.request_sandbox(&self.channel, &request.encode(), slot).await
+        self.request_sandbox(&self.channel, &request.encode(), slot, &[]).await
     }
 
     /// `parent` is the channel of the spawner or of a zygote.
@@ -180,17 +179,20 @@ impl SandboxPool {
         parent: &AsyncChannel,
         request: &[u8],
         slot: Slot,
+        member_files: &[File],
     ) -> io::Result<Sandbox> {
         let (channel, sandbox_socket) = create_channel()?;
         let (output, output_writer) = io::pipe()?;
-        parent.send_bytes(request, &[sandbox_socket.as_fd(), output_writer.as_fd()]).await?;
+        let mut files = Vec::from_iter(member_files.iter().map(AsFd::as_fd));
+        files.extend([sandbox_socket.as_fd(), output_writer.as_fd()]);
+        parent.send_bytes(request, &files).await?;
         drop((sandbox_socket, output_writer));
         let [pidfd, temporary_directory] = convert_to_array(channel.receive_status().await?)?;
         Ok(Sandbox {
             launcher: Some((channel, pipe::Receiver::from_owned_fd(output.into())?)),
             pidfd: register_descriptor(pidfd)?,
             temporary_directory: Some(temporary_directory),
-            memory_limit_bytes: self.memory_limit_bytes,
+            memory_limit_bytes: 0,
             cgroup: None,
             is_clone: false,
             slot,
@@ -206,6 +208,7 @@ pub struct Sandbox {
     pidfd: AsyncFd<OwnedFd>,
     /// Closed once its socket is open, because descriptors limit the number of sandboxes.
     temporary_directory: Option<OwnedFd>,
+    /// That of its program.
     memory_limit_bytes: u64,
     cgroup: Option<InstanceCgroup>,
     is_clone: bool,
@@ -230,7 +233,11 @@ impl Sandbox {
         tenant_cgroup: Option<Arc<TenantCgroup>>,
         shared_files: Vec<OwnedFd>,
     ) -> io::Result<pipe::Receiver> {
-        self.send_program(program, tenant_cgroup, shared_files).await?;
+        match self.send_program(program, tenant_cgroup, shared_files).await {
+            // A clone has exited during its preparation, and its output has the cause.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+            result => result?,
+        }
         Ok(self.launcher.take().expect("a sandbox runs one program").1)
     }
 
@@ -240,18 +247,16 @@ impl Sandbox {
         tenant_cgroup: Option<Arc<TenantCgroup>>,
         mut shared_files: Vec<OwnedFd>,
     ) -> io::Result<()> {
+        self.memory_limit_bytes = program.memory_limit_bytes;
         if shared_files.is_empty() {
-            shared_files.push(std::fs::File::open("/dev/null")?.into());
+            shared_files.push(File::open("/dev/null")?.into());
         }
         let (channel, _) = self.launcher.as_ref().expect("a sandbox runs one program");
         let mut member_files = Vec::new();
-        if let Some(parent) = tenant_cgroup {
-            let (slot_index, limit_bytes) =
-                (self.slot.index, self.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES));
-            let create_cgroup = move || parent.create_instance(slot_index, limit_bytes);
-            let cgroup;
-            (cgroup, member_files) = tokio::task::spawn_blocking(create_cgroup).await??;
-            self.cgroup = Some(cgroup);
+        // A clone has joined its cgroups when it was created.
+        if !self.is_clone {
+            (self.cgroup, member_files) =
+                create_cgroup(tenant_cgroup, self.memory_limit_bytes).await?;
         }
         let message = match self.is_clone {
             true => zygote::encode_clone_program(program),
@@ -309,10 +314,25 @@ impl Sandbox {
     }
 
     /// Kills its processes, and returns once they have exited.
-    pub async fn destroy(self) {
+    pub async fn destroy(mut self) {
         self.send_signal(Signal::KILL);
         self.wait_for_exit().await;
         // Removing a cgroup takes a machine-wide lock.
-        tokio::task::spawn_blocking(|| drop(self));
+        tokio::task::spawn_blocking(move || {
+            self.cgroup.take().into_iter().for_each(InstanceCgroup::return_to_tenant);
+            drop(self);
+        });
     }
+}
+
+/// Also returns the files with which a sandbox's process joins its cgroups.
+async fn create_cgroup(
+    parent: Option<Arc<TenantCgroup>>,
+    memory_limit_bytes: u64,
+) -> io::Result<(Option<InstanceCgroup>, Vec<File>)> {
+    let Some(parent) = parent else { return Ok((None, Vec::new())) };
+    let limit_bytes = memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
+    let (cgroup, member_files) =
+        tokio::task::spawn_blocking(move || parent.create_instance(limit_bytes)).await??;
+    Ok((Some(cgroup), member_files))
 }

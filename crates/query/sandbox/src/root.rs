@@ -28,7 +28,7 @@ pub fn enter_root(config: &SpawnerConfig, files: &[(String, Vec<u8>)]) -> Result
     mount_tmpfs(&config.root_directory, "mode=755")?;
     process::chdir(&config.root_directory)?;
     process::umask(Mode::from_raw_mode(0o022));
-    for directory in [DATA_DIRECTORY, FILES_DIRECTORY, "/dev", "/etc", "/tmp"] {
+    for directory in [DATA_DIRECTORY, FILES_DIRECTORY, "/dev", "/empty", "/etc", "/tmp"] {
         fs::create_dir(strip_root(directory.as_ref()))?;
     }
     symlink("/tmp", "dev/shm")?;

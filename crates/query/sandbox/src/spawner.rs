@@ -155,7 +155,7 @@ fn run_sandbox(
     rustix::system::sethostname(b"pagefork")?;
     // A zygote can create no file before the node has mapped its user.
     if !is_zygote {
-        mount_temporary_directory(user_id, config.memory_limit_bytes)?;
+        mount_temporary_directory(user_id, config.temporary_directory_bytes)?;
     }
     install_filter()?;
     let pidfd = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
@@ -173,9 +173,9 @@ fn run_sandbox(
             .context("cannot mount the volume")?;
     }
     // The preloaded library raises the soft limit of the processes that start during recovery.
-    let recovery_bytes = config.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
+    let recovery_bytes = program.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
     for (resource, soft_limit, hard_limit) in
-        [(Resource::Core, 0, 0), (Resource::Data, config.memory_limit_bytes, recovery_bytes)]
+        [(Resource::Core, 0, 0), (Resource::Data, program.memory_limit_bytes, recovery_bytes)]
     {
         process::setrlimit(
             resource,
@@ -186,7 +186,7 @@ fn run_sandbox(
         switch_user(user_id).with_context(|| format!("cannot switch to user_id={user_id}"))?;
     }
     if is_zygote {
-        mount_temporary_directory(user_id, config.memory_limit_bytes)?;
+        mount_temporary_directory(user_id, config.temporary_directory_bytes)?;
         mount_placeholder_volume()?;
         keep_zygote_capabilities().context("cannot keep the capabilities of a zygote")?;
         stdio::dup2_stdin(channel)?;

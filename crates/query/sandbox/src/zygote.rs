@@ -4,9 +4,9 @@
 //! cannot use the node's codec, so its two messages consist of little-endian fields:
 //!
 //! - To the zygote, in place of `CreateSandbox`: the user ID and group ID (`u32`), and the size of
-//!   `/tmp` (`u64`).
+//!   `/tmp` (`u64`). Its descriptors are those of the cgroups, the clone's channel and its output.
 //! - To the clone, in place of `Program`: `nice_increment` (`i32`), and the bytes of `volume_name`.
-//!   Its descriptors are those of the cgroups, and then the files that it shares with the node.
+//!   Its descriptors are the files that it shares with the node.
 
 use std::{fs, io, os::unix::ffi::OsStrExt, sync::Arc};
 
@@ -16,6 +16,7 @@ use tokio::io::AsyncReadExt;
 
 use crate::{
     Program, Sandbox, SandboxPool, Slot, TenantCgroup, USER_IDS_PER_NODE, channel::CreateSandbox,
+    create_cgroup,
 };
 
 /// Dropping it ends its process, but not its clones.
@@ -38,7 +39,7 @@ impl Zygote {
     ) -> io::Result<Self> {
         let slot = Slot::allocate(pool.slots.clone());
         let request = CreateSandbox { user_id: slot.get_user_id(), is_zygote: true };
-        let process = pool.request_sandbox(&pool.channel, &request.encode(), slot).await?;
+        let process = pool.request_sandbox(&pool.channel, &request.encode(), slot, &[]).await?;
         let mut zygote = Self { pool, process: None };
         let process = zygote.process.insert(process);
         if process::geteuid().is_root() {
@@ -63,15 +64,20 @@ impl Zygote {
     }
 
     /// The result ignores the command and the environment of its [`Program`].
-    pub async fn create_clone(&self) -> io::Result<Sandbox> {
+    pub async fn create_clone(
+        &self,
+        tenant_cgroup: Option<Arc<TenantCgroup>>,
+    ) -> io::Result<Sandbox> {
         let slot = Slot::allocate(self.pool.slots.clone());
         let (user_id, group_id) = slot.get_owner_ids();
         let mut request = [user_id, group_id].map(u32::to_le_bytes).concat();
-        request.extend(self.pool.memory_limit_bytes.to_le_bytes());
+        request.extend(self.get_process().memory_limit_bytes.to_le_bytes());
         let (channel, _) =
             self.get_process().launcher.as_ref().expect("a zygote keeps its channel");
-        let sandbox = self.pool.request_sandbox(channel, &request, slot).await?;
-        Ok(Sandbox { is_clone: true, ..sandbox })
+        let (cgroup, member_files) =
+            create_cgroup(tenant_cgroup, self.get_process().memory_limit_bytes).await?;
+        let sandbox = self.pool.request_sandbox(channel, &request, slot, &member_files).await?;
+        Ok(Sandbox { is_clone: true, cgroup, ..sandbox })
     }
 }
 

@@ -122,9 +122,8 @@ impl ConnectionPool {
         let Some(permit) = budget.acquire_spare_bytes(POOL_TENANT_ID, size_bytes) else { return };
         let (statement_count, is_established) =
             (connection.statements.get_count(), connection.is_established());
-        // Declared before the guard, so that they are closed after it is released.
         let mut evicted_connections = Vec::new();
-        let state = &mut *self.state.lock();
+        let mut state = self.state.lock();
         let sequence_number = state.next_sequence_number;
         state.next_sequence_number += 1;
         state.size_bytes += size_bytes;
@@ -133,7 +132,8 @@ impl ConnectionPool {
             PoolEntry { connection, sequence_number, permit, statement_count, is_established };
         if state.entries.len() == state.entries.capacity() {
             state.entries.retain(|_, entries| !entries.is_empty());
-            state.entries.reserve(state.entries.len());
+            let key_count = state.entries.len();
+            state.entries.reserve(key_count);
         }
         state.entries.entry(key).or_default().push(entry);
         while state.size_bytes > self.max_bytes {
@@ -143,5 +143,7 @@ impl ConnectionPool {
                 None => state.find_eviction_candidates(self.max_bytes),
             }
         }
+        drop(state);
+        evicted_connections.iter_mut().for_each(|connection| connection.skip_close());
     }
 }

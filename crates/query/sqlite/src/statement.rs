@@ -152,6 +152,12 @@ impl Statement {
         Self { handle, columns: Vec::new(), columns_version: None }
     }
 
+    /// Drops the statement without finalizing its handle.
+    pub fn abandon_handle(mut self) {
+        self.columns = Vec::new();
+        std::mem::forget(self);
+    }
+
     pub fn is_read_only(&self) -> bool {
         // SAFETY: the handle is live.
         unsafe { ffi::sqlite3_stmt_readonly(self.handle.as_ptr()) != 0 }

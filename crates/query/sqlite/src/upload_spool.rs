@@ -6,7 +6,8 @@ use pagefork_sqlite_format::{free_space::PageReferenceCheck, header::MAX_ROW_BYT
 use pagefork_types::{Error, Result, error};
 
 use crate::{
-    FileSession, LongRow, OverflowScan, SqlError, coroutine, erase_tails, erasure::read_trunks,
+    FileSession, LongRow, OverflowScan, SqlError, coroutine, erase_tails,
+    erasure::{create_reader, read_trunks},
     import_writer::ImportWriter,
 };
 
@@ -44,8 +45,11 @@ impl UploadSpool {
     pub async fn write_erased_file(mut self, writer: &mut ImportWriter) -> Result<()> {
         self.flush_buffer().await?;
         let free_space = &mut writer.free_space;
-        let read_freelist = self.file.run_call(|it| read_trunks(it, free_space, |_, _| true));
-        read_freelist.await.map_err(convert_error)?;
+        let read_structure = self.file.run_call(|transaction| {
+            read_trunks(transaction, free_space, |_, _| true)?;
+            free_space.classify_all_pages(create_reader(transaction))
+        });
+        read_structure.await.map_err(convert_error)?;
         if let Some(LongRow { size_bytes, .. }) = self.scan.find_oversized_row(free_space) {
             return Err(error!(
                 TooLarge,

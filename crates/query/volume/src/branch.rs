@@ -36,8 +36,8 @@ pub(crate) struct Branch {
     pub quota: TenantQuota,
     pub cpu_meter: Arc<CpuMeter>,
     pub claim: OwnershipClaim,
-    pub uid: u32,
-    pub gid: u32,
+    /// The user and the group of its files. They are set before the kernel can find the branch.
+    pub owner_ids: OnceLock<(u32, u32)>,
     pub state: Mutex<BranchState>,
     pub commits: Commits,
     /// Held while a commit record is in flight, because each is built on the one before.
@@ -104,7 +104,6 @@ impl Branch {
         client: Client,
         claim: OwnershipClaim,
         branch_name: String,
-        user: (u32, u32),
         state: BranchState,
     ) -> Self {
         let quota = client.get_tenant_quota(claim.tenant_id);
@@ -114,8 +113,7 @@ impl Branch {
             quota,
             client,
             claim,
-            uid: user.0,
-            gid: user.1,
+            owner_ids: OnceLock::new(),
             state: Mutex::new(state),
             commits: Commits::default(),
             backends: ClientBackends::default(),

@@ -4,8 +4,9 @@
 //! go. A new fork's dirty pages are mostly its parent's WAL, replayed. It defers persisting them until it
 //! has written much of its own, and a throwaway also does so after a restart, so it never copies them.
 //!
-//! A recovery is persisted only with its closing checkpoint, unless its pages have no space. The replay of
+//! A recovery is persisted only once it has ended, unless its pages have no space. The replay of
 //! `CREATE DATABASE ... STRATEGY file_copy` reads the template, so it is wrong from a partly replayed state.
+//! A recovery with such a record ends with a checkpoint.
 
 use pagefork_pagefs::{ControlState, Domain, FileSystem};
 

@@ -3,7 +3,7 @@
 use std::{
     os::fd::OwnedFd,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Instant,
 };
 
@@ -60,15 +60,16 @@ impl Volume {
         self.0.branch.copy_template(template, system_identifier).await
     }
 
-    /// Returns the table of commits and, with `has_page_index`, that index. Call it once, before any
-    /// process has accessed the volume.
-    pub async fn create_shared_files(&self, has_page_index: bool) -> Result<Vec<OwnedFd>> {
-        let Attachment { mount, branch, .. } = &*self.0;
-        let mut files = vec![branch.backends.create_commit_table()?];
-        if has_page_index {
-            files.push(mount.get_access_histories().create_index(branch).await?);
-        }
-        Ok(files)
+    /// Must precede [`Self::publish_files`].
+    pub async fn create_page_index(&self) -> Result<OwnedFd> {
+        self.0.mount.get_access_histories().create_index(&self.0.branch).await
+    }
+
+    /// Shows the directory to the user and group in `owner_ids` alone, and returns the table of commits.
+    pub fn publish_files(&self, owner_ids: (u32, u32)) -> Result<OwnedFd> {
+        let Attachment { mount, volume_id, branch, .. } = &*self.0;
+        mount.publish_branch(*volume_id, branch.clone(), owner_ids);
+        Ok(branch.backends.create_commit_table()?)
     }
 
     /// Returns up to one page of a file in the data directory.
@@ -107,6 +108,12 @@ impl Volume {
             self.0.branch.commit_domain(Domain::Data).await?;
         }
         Ok(())
+    }
+
+    /// Returns what the instance's backends have allocated, as they report it.
+    pub fn get_reserved_memory_bytes(&self) -> u64 {
+        let table = self.0.branch.backends.commit_table.get();
+        table.map_or(0, |table| table.reserved_memory_bytes.load(Ordering::Relaxed))
     }
 
     /// Returns whether a checkpoint is committed. In a new fork it is not.

@@ -28,6 +28,8 @@ mod command;
 mod commits;
 mod deadlines;
 mod idempotency;
+mod instance_records;
+mod instances;
 mod invariants;
 mod lookups;
 mod migrations;

@@ -187,6 +187,10 @@ impl Tenant {
                 }
                 Ok(outcome)
             }
+            Record::ConfigureInstances { branch, update } => {
+                self.configure_instances(principal, branch.as_deref(), *update)
+            }
+            Record::SetDefaultDatabase(name) => self.set_default_database(principal, name),
             Record::StoreOutcome(result) => *result,
             Record::AddPredecessors(_) | Record::AddRefusals(_) => {
                 Err(error!(InvalidArgument, "only the partition applies this record"))

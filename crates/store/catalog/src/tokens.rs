@@ -54,6 +54,14 @@ impl Tokens {
         self.generation
     }
 
+    pub fn get_revoked_ids(&self) -> &OrdSet<TokenId> {
+        &self.revoked_ids
+    }
+
+    pub fn restore_generation(&mut self, generation: u16, has_legacy_tokens: bool) {
+        (self.generation, self.is_generation_latest) = (generation, !has_legacy_tokens);
+    }
+
     pub fn get_revoked_count(&self) -> usize {
         self.revoked_ids.len()
     }

@@ -28,7 +28,7 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
             let command = Command::ChangeTokenKeys(ChangeTokenKeys::clone(&request));
             let (command, request_key) = match request {
                 ChangeTokenKeys::Rotate { request_key, .. } => (command, Some(request_key)),
-                ChangeTokenKeys::Retire { .. } => (command, None),
+                ChangeTokenKeys::Retire { .. } | ChangeTokenKeys::Import(_) => (command, None),
                 ChangeTokenKeys::RetireOnce { request_key, .. } => {
                     (Command::ApplyWithKey { request_key, command: command.into() }, None)
                 }

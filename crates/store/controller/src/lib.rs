@@ -22,7 +22,8 @@ mod ticket_service;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use pagefork_membership::{Cluster, SharedBootstrapId};
-use pagefork_platform::{Environment, RandomSource};
+use pagefork_platform::{Clock, Environment, RandomSource};
+use pagefork_protocol::cluster_version::ClusterVersion;
 use pagefork_replication::{Group, ReplicationConfig, ReplicationHost};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{BootstrapId, NodeId, Result, TenantLayout, ensure};
@@ -47,6 +48,8 @@ pub struct ControllerConfig {
     /// list joins an existing cluster.
     pub join_addresses: Vec<String>,
     pub data_directory: PathBuf,
+    /// The version with which a new cluster starts.
+    pub initial_cluster_version: ClusterVersion,
     /// Fixed when the cluster is created.
     pub log_replica_count: u32,
     /// Fixed when the cluster is created.
@@ -71,6 +74,7 @@ impl Default for ControllerConfig {
             address: String::new(),
             join_addresses: Vec::new(),
             data_directory: PathBuf::new(),
+            initial_cluster_version: ClusterVersion::default(),
             log_replica_count: 3,
             storage_replica_count: 3,
             partition_count: PartitionCount::default(),
@@ -97,6 +101,7 @@ struct Controller {
     /// Takes effect only if this replica is the cluster's first leader.
     initial_settings: ClusterSettings,
     config: ControllerConfig,
+    clock: Arc<dyn Clock>,
     random: Arc<dyn RandomSource>,
     bootstrap_id: SharedBootstrapId,
     /// By address, what the log and storage nodes have reported while the cluster's ID was `Legacy`.
@@ -157,6 +162,7 @@ pub async fn start_controller(
         group,
         initial_settings,
         config,
+        clock: environment.clock,
         random: environment.random,
         bootstrap_id,
         reported_bootstrap_ids: Mutex::default(),

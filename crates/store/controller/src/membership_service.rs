@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
-    AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, IsMapOfOtherHistory,
-    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeLoad, NodeRole, NodeState, RemoveNode,
-    RemoveNodeOnce, SendHeartbeat,
+    AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, GetCurrentMap,
+    IsMapOfOtherHistory, MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeLoad, NodeRole,
+    NodeState, RemoveNode, RemoveNodeOnce, SendHeartbeat,
 };
 use pagefork_protocol::ticket::{Ticket, Ticketed};
 use pagefork_rpc::Router;
@@ -25,6 +25,13 @@ const CHANGE_DELAY_PER_NODE: Duration = Duration::from_millis(1);
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), Controller::handle_heartbeat);
     router.add_route(controller.clone(), Controller::handle_shutdown);
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, GetCurrentMap| {
+        controller.group.confirm_leadership().await?;
+        Ok(controller.state_machine.read_state().membership.get_map().clone())
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        controller.group.propose(Command::RaiseClusterVersion(request)).await?
+    });
     router.add_route(controller.clone(), Controller::drain_node);
     router.add_route(controller.clone(), Controller::drain_node_once);
     router.add_route(
@@ -70,6 +77,15 @@ impl Controller {
         self.upgrade_cluster(&request).await?;
         let node_id = match self.register_node(&request).await {
             Ok(node_id) => node_id,
+            // The map tells the node to exit.
+            Err(_)
+                if request
+                    .release
+                    .check_support(self.cluster.get_map().cluster_version)
+                    .is_err() =>
+            {
+                return Ok(self.state_machine.read_state().membership.create_map_update(0));
+            }
             Err(error) => return self.create_removal_update(&request).map(Some).ok_or(error),
         };
         self.record_upgraded_node(node_id, &request).await?;
@@ -231,6 +247,7 @@ impl Controller {
             self.config.address
         );
         self.initialize_cluster(*bootstrap_id).await?;
+        request.release.check_support(self.cluster.get_map().cluster_version)?;
         if let Some(node_id) = membership.find_registered_node(descriptor) {
             return Ok(node_id);
         }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     backup::{
-        DescribePin, GetTenantStatuses, IsTenantDeleted, ListPinnedTimelines,
-        MAX_TENANTS_PER_SUMMARY, TenantStatus,
+        ChangeCursor, DescribePin, ExportTokens, GetTenantStatuses, IsTenantDeleted,
+        ListPartitionChanges, ListPinnedTimelines, ListTokenOrigins, MAX_TENANTS_PER_SUMMARY,
+        PartitionChanges, TenantStatus,
     },
     routing::Routed,
     tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Result, ensure};
+use pagefork_types::{Result, ensure, error};
 
 use crate::{
     node::LogNode,
@@ -30,7 +31,15 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let list_timelines = move || tenant.list_pinned_timelines(pin_id, start_id);
         node.context.environment.run_blocking(list_timelines).await
     });
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request: ExportTokens| {
+        Ok(state.catalog.find_tenant(request.tenant_id, Principal::Admin)?.export_tokens(&request))
+    });
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let ListTokenOrigins { tenant_id } = request;
+        Ok(state.catalog.find_tenant(tenant_id, Principal::Admin)?.get_token_origins().to_vec())
+    });
     router.add_route(node.clone(), get_tenant_statuses);
+    router.add_route(node.clone(), list_partition_changes);
     add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
         let IsTenantDeleted { tenant_id } = request;
         Ok(state.catalog.is_deleted(tenant_id))
@@ -56,4 +65,28 @@ async fn get_tenant_statuses(
     };
     let compute_statuses = || tenant_ids.into_iter().map(compute_status).collect();
     Ok(node.context.environment.run_blocking(compute_statuses).await)
+}
+
+async fn list_partition_changes(
+    node: Arc<LogNode>,
+    ListPartitionChanges { partition_id, cursor }: ListPartitionChanges,
+) -> Result<PartitionChanges> {
+    let partition = node.confirm_partition(partition_id).await?;
+    let (catalog, term_nonce) = {
+        let state = partition.machine.0.read();
+        let leader = (state.leader.as_ref()).ok_or_else(|| {
+            error!(Unavailable, "this node does not lead partition {partition_id}")
+        })?;
+        (state.catalog.clone(), leader.term_nonce)
+    };
+    let list_changes = move || {
+        let statuses = (cursor.filter(|cursor| cursor.term_nonce == term_nonce))
+            .and_then(|cursor| catalog.list_changed_tenants(cursor.change_number))
+            .map(|tenants| {
+                tenants.map(|(&id, tenant)| (id, tenant.compute_backup_status())).collect()
+            });
+        let cursor = ChangeCursor { term_nonce, change_number: catalog.get_change_number() };
+        PartitionChanges { cursor, statuses }
+    };
+    Ok(node.context.environment.run_blocking(list_changes).await)
 }

@@ -4,13 +4,14 @@
 //! with the number of nodes that send records, because a leader's cost follows its packets. Reads do not
 //! count, because an interval slows clients that each wait for their previous read.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
+use pagefork_platform::SchedulingDelay;
 use pagefork_protocol::batch::BatchSchedule;
 use pagefork_types::PartitionId;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::{self, Instant};
+use tokio::time::Instant;
 
 use crate::config::LogConfig;
 
@@ -19,19 +20,13 @@ const WINDOW_DURATION: Duration = Duration::from_millis(250);
 const MIN_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_INTERVAL: Duration = Duration::from_millis(20);
 const INTERVAL_PER_SCHEDULING_DELAY: u32 = 8;
-const PROBE_INTERVAL: Duration = Duration::from_millis(7);
-const PROBES_PER_WINDOW: u32 = 20;
-/// A timer is this late on an idle node.
-const TIMER_SLACK: Duration = Duration::from_micros(1250);
-/// Bounds the weight of a single stall.
-const MAX_PROBE_DELAY: Duration = Duration::from_millis(8);
 
 pub(crate) struct BatchPacing {
     interval_per_sender: Duration,
     min_records_per_second: f64,
     min_scheduling_delay: Duration,
-    /// A moving average, which is measured only while a partition could get a schedule.
-    scheduling_delay: Arc<Mutex<Duration>>,
+    /// Measured only while a partition could get a schedule.
+    scheduling_delay: SchedulingDelay,
     start_time: Instant,
     windows: Mutex<FxHashMap<PartitionId, LoadWindow>>,
 }
@@ -56,7 +51,7 @@ impl BatchPacing {
             interval_per_sender: config.batch_interval_per_sender / worker_count as u32,
             min_records_per_second: config.min_paced_records_per_second.into(),
             min_scheduling_delay: config.min_scheduling_delay,
-            scheduling_delay: Arc::default(),
+            scheduling_delay: SchedulingDelay::default(),
             start_time: Instant::now(),
             windows: Mutex::default(),
         }
@@ -79,9 +74,9 @@ impl BatchPacing {
             let max_interval =
                 self.interval_per_sender * window.sender_ids.len().saturating_sub(1) as u32;
             if is_busy && max_interval >= MIN_INTERVAL {
-                tokio::spawn(measure_scheduling_delay(self.scheduling_delay.clone()));
+                self.scheduling_delay.start_measurement();
             }
-            let delay = self.min_scheduling_delay.max(*self.scheduling_delay.lock());
+            let delay = self.min_scheduling_delay.max(self.scheduling_delay.get_average());
             let interval =
                 (delay * INTERVAL_PER_SCHEDULING_DELAY).min(max_interval).min(MAX_INTERVAL);
             *window =
@@ -98,19 +93,6 @@ impl BatchPacing {
         let phase_nanos = (now - self.start_time).as_nanos() % interval.as_nanos();
         BatchSchedule { interval, next_delay: interval - Duration::from_nanos(phase_nanos as u64) }
     }
-}
-
-/// Unlike the process's CPU time, the lateness of timers includes the kernel's work and stolen time.
-async fn measure_scheduling_delay(average_delay: Arc<Mutex<Duration>>) {
-    let mut total_delay = Duration::ZERO;
-    for _ in 0..PROBES_PER_WINDOW {
-        let deadline = Instant::now() + PROBE_INTERVAL;
-        time::sleep_until(deadline).await;
-        total_delay += deadline.elapsed().min(MAX_PROBE_DELAY);
-    }
-    let delay = (total_delay / PROBES_PER_WINDOW).saturating_sub(TIMER_SLACK);
-    let mut average_delay = average_delay.lock();
-    *average_delay = (*average_delay * 3 + delay) / 4;
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use pagefork_catalog::{Command, RecordCommand};
 use pagefork_protocol::{
     backup::PinAction,
     cluster::LeaderPartition,
+    instances::{GetDefaultDatabase, GetInstanceSettings},
     lookup::{
         GetBranch, GetTenantUpdate, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants,
         ReleaseLock, RenewLock,
@@ -108,6 +109,17 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
         let GetBranch { tenant_id, principal, name } = request;
         state.catalog.find_tenant(tenant_id, principal)?.get_branch(principal, &name)
+    });
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let GetInstanceSettings { tenant_id, principal, branch } = request;
+        state
+            .catalog
+            .find_tenant(tenant_id, principal)?
+            .get_instance_settings(principal, branch.as_deref())
+    });
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let GetDefaultDatabase { tenant_id } = request;
+        Ok(state.catalog.find_tenant(tenant_id, Principal::Admin)?.get_default_database())
     });
     add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
         let GetTenantUpdate { tenant_id, known_lsn, commit_lsns } = request;

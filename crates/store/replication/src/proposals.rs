@@ -35,9 +35,11 @@ const MAX_BYTES_IN_FLIGHT: usize = 8 * 1024 * 1024;
 const MIN_BUSY_COMMAND_COUNT: usize = 8;
 /// This many commands share the cost of an entry well enough to wait neither for others nor for the
 /// previous entry. The stages of the request path then work on different entries at the same time.
-const MAX_AWAITED_COMMAND_COUNT: usize = 64;
+const MAX_AWAITED_COMMAND_COUNT: usize = 32;
 /// A busy group waits for more commands until this long after its previous entry.
 const ENTRY_INTERVAL: Duration = Duration::from_millis(2);
+/// It waits at most this long for that entry. After a stall, both entries then share one round trip.
+const PREVIOUS_ENTRY_TIMEOUT: Duration = Duration::from_millis(4);
 /// Added to the size of each command, so that the queue's length is bounded too.
 const COMMAND_OVERHEAD_BYTES: usize = 64;
 /// After a transfer of leadership, the successor commits the entries in flight within this time.
@@ -207,16 +209,22 @@ impl<S: StateMachine> Proposer<S> {
         let max_partial_count = self.group.node.config.max_partial_entries_in_flight;
         let (mut completions, mut bytes_in_flight) = (FuturesUnordered::new(), 0);
         let (mut commands_in_flight, mut expected_count) = (0, 0);
-        let mut deadline = Instant::now();
+        let mut proposal_time = Instant::now();
         loop {
-            let is_waiting = expected_count >= MIN_BUSY_COMMAND_COUNT && Instant::now() < deadline;
+            let (awaited_count, timeout) = if commands_in_flight >= MIN_BUSY_COMMAND_COUNT {
+                (MAX_AWAITED_COMMAND_COUNT, PREVIOUS_ENTRY_TIMEOUT)
+            } else {
+                (MAX_AWAITED_COMMAND_COUNT.min(expected_count), ENTRY_INTERVAL)
+            };
+            let deadline = proposal_time + timeout;
+            let is_waiting = awaited_count >= MIN_BUSY_COMMAND_COUNT && Instant::now() < deadline;
             let entry_time = self.queue.lock().entry_time.filter(|&time| Instant::now() < time);
             let min_command_count = if completions.len() >= max_partial_count {
                 usize::MAX
-            } else if commands_in_flight >= MIN_BUSY_COMMAND_COUNT || entry_time.is_some() {
+            } else if entry_time.is_some() {
                 MAX_AWAITED_COMMAND_COUNT
             } else if is_waiting {
-                expected_count.min(MAX_AWAITED_COMMAND_COUNT)
+                awaited_count
             } else {
                 1
             };
@@ -226,7 +234,7 @@ impl<S: StateMachine> Proposer<S> {
                 let (size, count) = (batch.size, batch.commands.len());
                 (bytes_in_flight, commands_in_flight) =
                     (bytes_in_flight + size, commands_in_flight + count);
-                deadline = Instant::now() + ENTRY_INTERVAL;
+                proposal_time = Instant::now();
                 completions.push(self.propose_batch(batch).await.map(move |()| (size, count)));
                 continue;
             }

@@ -14,6 +14,8 @@ use crate::node::Node;
 
 /// Other tasks get the thread after this many bytes of records.
 const SLICE_BYTES: usize = 256 << 10;
+/// Other tasks also get the thread after the statuses of this many segments.
+const SLICE_SEGMENT_COUNT: usize = 128;
 /// While its records displace the block cache, a tenant may hold this multiple of the free memory.
 const OVERFLOW_SHARE_FACTOR: u64 = 4;
 /// This fraction of `max_unflushed_bytes` is reserved for light tenants.
@@ -147,7 +149,7 @@ impl Node {
         SegmentStatus { durable_lsn, file_bytes, is_damaged, ..status }
     }
 
-    pub fn get_segment_status(&self, request: GetSegmentStatus) -> SegmentStatusResponse {
+    pub async fn get_segment_status(&self, request: GetSegmentStatus) -> SegmentStatusResponse {
         let incarnation = self.get_incarnation();
         self.removal_candidates.keep_segments(request.segments.iter().copied());
         let get_status = |&key| {
@@ -157,7 +159,13 @@ impl Node {
             }
             status
         };
-        let statuses = request.segments.iter().map(get_status).collect();
+        let mut statuses = Vec::with_capacity(request.segments.len());
+        for keys in request.segments.chunks(SLICE_SEGMENT_COUNT) {
+            if !statuses.is_empty() {
+                tokio::task::yield_now().await;
+            }
+            statuses.extend(keys.iter().map(get_status));
+        }
         let limits = IngestLimits {
             backlog_capacity_bytes: self.get_backlog_capacity_bytes(),
             write_rates: self.list_write_limits(),

@@ -22,6 +22,7 @@ use crate::{
     flush::FlushQueue,
     node::{Counters, Node, PROGRESS_SIGNAL_COUNT},
     pacer::Pacer,
+    provided_ancestries::ProvidedAncestries,
     repair::Repairs,
     replaced::RemovalCandidates,
     retention::RetentionCache,
@@ -81,6 +82,7 @@ pub async fn start_storage_node(
         scheduler: WorkScheduler::new(&config),
         disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
         waiting_reads: WaitingReads::default(),
+        provided_ancestries: ProvidedAncestries::new(),
         flush_queue: FlushQueue::default(),
         flush_pacer: Pacer::new(config.flush_bytes_per_second),
         compaction_queue: CompactionQueue::new(config.store.isolation),
@@ -123,13 +125,18 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
         node.cluster.get_map().check_log_leader(&request.leader_partition)?;
         Ok(node.ingest_records(request).await)
     });
-    router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
+    router
+        .add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request).await));
     router.add_route(node.clone(), async |node, request| node.start_repairs(request));
     router.add_route(node.clone(), async |node, FenceSegments { segments }| {
         segments.into_iter().for_each(|key| node.fence_segment(key));
         Ok(())
     });
     router.add_inline_route(node.clone(), Node::serve_read);
+    router.add_route(node.clone(), async |node: Arc<Node>, request| {
+        node.provided_ancestries.publish_ancestry(request);
+        Ok(())
+    });
     router.add_route(node.clone(), Node::scrub_segment);
     router.add_route(node.clone(), Node::compute_digests);
     router.add_route(node.clone(), Node::list_versions);

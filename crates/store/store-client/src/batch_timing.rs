@@ -13,7 +13,7 @@ pub(crate) const MAX_APPENDS_PER_BATCH: usize = 16;
 /// batch. An overloaded leader therefore gets fewer and larger batches.
 const DELAY_PER_PENDING_BATCH: Duration = Duration::from_millis(5);
 const MAX_READ_DELAY: Duration = Duration::from_millis(40);
-/// With this many unanswered records, a node sends at most once per tick of its timer, which is 1 ms.
+/// With this many unanswered records, further ones wait for a batch of reads or for the timer's next tick, which is 1 ms.
 const MIN_BUSY_APPEND_COUNT: usize = 3;
 /// A schedule ends unless a response repeats it within this time.
 const SCHEDULE_LIFETIME: Duration = Duration::from_millis(250);
@@ -39,7 +39,7 @@ pub(crate) struct BatchTiming {
     pub pending_read_batch_count: u32,
     last_send_time: Instant,
     last_read_send_time: Instant,
-    /// The leader's interval, and one of its instants.
+    /// The leader's interval or this node's, and one of its instants.
     schedule: Option<(Duration, Instant)>,
     /// The end of the queued requests' wait for the next interval.
     interval_end_time: Option<Instant>,
@@ -67,6 +67,11 @@ impl BatchTiming {
         self.schedule = schedule.map(|schedule| (schedule.interval, now + schedule.next_delay));
     }
 
+    /// Replaces the schedule by one of `interval`, unless the leader has set one.
+    pub fn set_own_interval(&mut self, interval: Option<Duration>) {
+        self.schedule = self.schedule.or(interval.map(|it| (it, self.last_send_time + it)));
+    }
+
     /// Must be called when the deadline of `Action::Wait` has passed.
     pub fn handle_timeout(&mut self) {
         self.has_interval_ended = true;
@@ -85,10 +90,11 @@ impl BatchTiming {
         if !includes_reads && append_count == 0 {
             return Action::Wait(Some(read_time));
         }
-        // Every PostgreSQL statement waits for an ownership check.
+        // Every PostgreSQL statement waits for an ownership check. Lookups have already waited for the previous
+        // batch, so only a schedule delays them further.
         let is_urgent = is_lookup_batch_full
             || append_count >= MAX_APPENDS_PER_BATCH
-            || (includes_reads && check_count > 0);
+            || (includes_reads && (check_count > 0 || !self.has_schedule()));
         if !is_urgent && !self.has_interval_ended {
             self.interval_end_time =
                 self.interval_end_time.or_else(|| self.compute_interval_end(now));
@@ -144,6 +150,16 @@ mod tests {
             assert_eq!(timing.choose_action(APPEND, now), Action::Send { includes_reads: false });
         }
         assert_eq!(timing.choose_action(CHECK, now), Action::Send { includes_reads: true });
+    }
+
+    #[test]
+    fn send_delayed_records_with_the_next_lookups() {
+        let now = Instant::now();
+        let mut timing = BatchTiming::new(now);
+        timing.pending_append_count = MIN_BUSY_APPEND_COUNT;
+        assert!(matches!(timing.choose_action(APPEND, now), Action::Wait(Some(_))));
+        let lengths = QueueLengths { lookup_count: 1, ..APPEND };
+        assert_eq!(timing.choose_action(lengths, now), Action::Send { includes_reads: true });
     }
 
     #[test]

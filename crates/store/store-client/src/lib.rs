@@ -19,6 +19,7 @@ mod ownership;
 mod page_cache;
 mod quota;
 mod request_ids;
+mod sender_pacing;
 mod storage_monitor;
 mod storage_reader;
 mod tenant_view;

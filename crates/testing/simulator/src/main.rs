@@ -9,6 +9,9 @@ use pagefork_simulated_platform::get_current_elapsed_time;
 use pagefork_simulator::{Mode, create_fence_check, run_seed, run_seeds};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter, fmt::format::Writer, prelude::*};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_INTERVAL_SEEDS: u64 = 100;
 
 /// Runs simulator seeds. Set RUST_LOG to see the log of a single seed, in virtual time.

@@ -9,6 +9,7 @@ mod data_error;
 mod demo;
 mod harness;
 mod hot_branch;
+mod large_database;
 mod latency;
 mod noisy_neighbor;
 mod operation_counts;
@@ -35,6 +36,7 @@ use crate::{
     },
     harness::{print_json_line, run_and_print, run_benchmark},
     hot_branch::{HotBranchOptions, run_hot_branch},
+    large_database::{LargeDatabaseOptions, run_large_database},
     noisy_neighbor::{NoisyNeighborOptions, run_noisy_neighbor},
     page_level::{
         backup::{BackupOptions, run_backup},
@@ -73,6 +75,8 @@ pub enum BenchCommand {
     Churn(ChurnOptions),
     /// Measure the latency of quiet tenants beside tenants that exceed their quotas.
     NoisyNeighbor(Box<NoisyNeighborOptions>),
+    /// Load, fork and verify one large database beside quiet tenants, and lose a storage node.
+    LargeDatabase(Box<LargeDatabaseOptions>),
     /// Run the main job while one node at a time is killed, paused or lost.
     Failover(Box<FailoverOptions>),
     /// Time and verify a first backup, an incremental one, and a restore into a new cluster.
@@ -100,6 +104,11 @@ impl BenchCommand {
             Self::NoisyNeighbor(options) => {
                 let generator = options.generator.clone();
                 let run = |interrupt| run_noisy_neighbor(*options, interrupt);
+                print_json_line(&run_benchmark(&generator, run).await?)
+            }
+            Self::LargeDatabase(options) => {
+                let generator = options.generator.clone();
+                let run = |interrupt| run_large_database(*options, interrupt);
                 print_json_line(&run_benchmark(&generator, run).await?)
             }
             Self::Overload(options) => {

@@ -4,22 +4,27 @@ mod client_commands;
 mod cluster_command;
 mod diff_job;
 mod help;
+mod local_client;
 mod memory;
 mod node_command;
 mod node_operations;
 mod node_options;
 mod process;
+mod rotate_secret_command;
 mod thread_cache;
 mod tls_options;
 mod up_command;
+mod upgrade_commands;
 
 use std::{
     io::{self, Write},
     process::ExitCode,
+    sync::LazyLock,
 };
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use git_version::git_version;
 use pagefork_auth::redact_tokens;
 use pagefork_bench::{BenchCommand, DemoCommand};
 use pagefork_fault_test::FaultTestCommand;
@@ -57,9 +62,16 @@ Examples:
   pagefork completions zsh > ~/.zfunc/_pagefork
   pagefork completions fish > ~/.config/fish/completions/pagefork.fish";
 
+/// The release, and the commit from which it was built.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let commit =
+        git_version!(args = ["--always", "--exclude=*", "--abbrev=8"], fallback = "unknown commit");
+    format!("{} ({commit})", env!("CARGO_PKG_VERSION"))
+});
+
 /// Shared storage for many databases, with instant writable branches.
 #[derive(Parser)]
-#[command(name = "pagefork", version, after_help = EXAMPLES)]
+#[command(name = "pagefork", version = VERSION.as_str(), after_help = EXAMPLES)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -73,7 +85,7 @@ enum Command {
     Up(UpCommand),
     #[command(flatten)]
     Client(ClientCommand),
-    /// Create a cluster's credentials, show, drain or remove its nodes, or verify its replicas.
+    /// Create or rotate the join secret, manage nodes, verify replicas, or finalize an upgrade.
     #[command(subcommand, after_help = CLUSTER_EXAMPLES)]
     Cluster(ClusterCommand),
     /// Run one node of a cluster.
@@ -127,10 +139,8 @@ fn run_command(command: Command) -> Result<ExitCode> {
         process::raise_open_file_limit()?;
     }
     memory::delay_memory_release();
-    let runtime = process::create_runtime(
-        node_options.map(|options| options.get_runtime_thread_count()),
-        node_options.is_some_and(|options| options.delay_wakeups),
-    )?;
+    let runtime =
+        process::create_runtime(node_options.map(|options| options.get_runtime_thread_count()))?;
     let result = runtime.block_on(async {
         match command {
             Command::Demo(command) => command.run().await?,

@@ -10,6 +10,7 @@ use pagefork_launcher::create_mark_directory;
 use pagefork_log::LogConfig;
 use pagefork_node::{NODE_ROLES, NodeConfig, get_role_name};
 use pagefork_protocol::cluster::{NodeDescriptor, NodeRole};
+use pagefork_protocol::cluster_version::Release;
 use pagefork_replication::ReplicationConfig;
 use pagefork_rpc::JoinSecret;
 use pagefork_scheduler::Isolation;
@@ -86,11 +87,9 @@ pub struct NodeOptions {
     /// The base of the URLs in responses, behind a proxy [default: from each request's Host header]
     #[arg(long, value_name = "URL", help_heading = "Query node")]
     pub public_url: Option<String>,
-    /// Under load, wake threads less often. It saves CPU and adds latency.
-    // Its prototype saved up to 15% of the CPU. It is off because it adds 2 to 4 ms to the p99 of a commit, and
-    // more on a contended host. Turn it on where CPU costs more than that. See journal/decisions/query-cpu-budget.md.
-    #[arg(long, help_heading = "Query node")]
-    pub delay_wakeups: bool,
+    /// Has no effect. Earlier releases documented it.
+    #[arg(long = "delay-wakeups", hide = true)]
+    _delay_wakeups: bool,
 
     #[command(flatten)]
     pub tls: TlsOptions,
@@ -130,13 +129,21 @@ impl NodeOptions {
         self.worker_threads.or_else(core_count).unwrap_or(NonZeroUsize::MIN)
     }
 
-    /// A query node's workers run SQL, which takes about three times the CPU of its connections.
+    /// A query node's workers run SQL. Its connections take almost as much CPU.
     pub fn get_runtime_thread_count(&self) -> NonZeroUsize {
-        const WORKERS_PER_RUNTIME_THREAD: NonZeroUsize = NonZeroUsize::new(3).unwrap();
+        let worker_count = self.get_worker_thread_count();
         match self.role {
-            NodeRole::Query => self.get_worker_thread_count().div_ceil(WORKERS_PER_RUNTIME_THREAD),
-            _ => self.get_worker_thread_count(),
+            NodeRole::Query => {
+                NonZeroUsize::new(worker_count.get() * 4 / 5).unwrap_or(NonZeroUsize::MIN)
+            }
+            _ => worker_count,
         }
+    }
+
+    /// Returns the number of a query node's threads that transfer scans and large commits.
+    pub fn get_bulk_thread_count(&self) -> NonZeroUsize {
+        const WORKERS_PER_BULK_THREAD: NonZeroUsize = NonZeroUsize::new(3).unwrap();
+        self.get_worker_thread_count().div_ceil(WORKERS_PER_BULK_THREAD)
     }
 
     fn get_advertised_address(&self) -> &str {
@@ -156,6 +163,7 @@ impl NodeOptions {
             .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
         let key = join_secret.derive_key("cluster ID");
         Ok(NodeConfig {
+            release: Release { name: crate::VERSION.clone(), ..Release::default() },
             descriptor: NodeDescriptor {
                 role: self.role,
                 address,

@@ -43,16 +43,10 @@ pub fn raise_open_file_limit() -> Result<()> {
 }
 
 /// `None` starts one worker thread per available core.
-pub fn create_runtime(
-    worker_thread_count: Option<NonZeroUsize>,
-    delays_wakeups: bool,
-) -> Result<Runtime> {
+pub fn create_runtime(worker_thread_count: Option<NonZeroUsize>) -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     if let Some(count) = worker_thread_count {
         builder.worker_threads(count.get());
-        if delays_wakeups {
-            builder.on_thread_park(move || pagefork_query::delay_park_if_busy(count.get()));
-        }
     }
     builder.enable_all().build().context("cannot start the runtime")
 }

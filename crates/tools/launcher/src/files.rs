@@ -1,6 +1,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::Write,
+    os::unix::fs::{MetadataExt, fchown},
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -42,11 +43,14 @@ impl DirectoryLock {
     }
 }
 
-/// Replaces `path` atomically and durably with one line of `text`, with mode 0600.
+/// Replaces `path` atomically and durably with one line of `text`, with mode 0600 and its previous owner.
 pub(crate) fn write_private_file(path: &Path, text: &str) -> Result<()> {
     let directory = path.parent().expect("a file path has a parent");
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        if let Ok(metadata) = fs::metadata(path) {
+            fchown(&file, Some(metadata.uid()), None)?;
+        }
         writeln!(file, "{text}")?;
         file.as_file().sync_all()?;
         file.persist(path)?;

@@ -229,7 +229,8 @@ impl Topology {
         let core_count = std::thread::available_parallelism()?.get();
         let role_core_count = match role {
             NodeRole::Controller => 0,
-            NodeRole::Log => core_count / 5,
+            // A leader needs three times the CPU of a follower, and any log node can become one.
+            NodeRole::Log => core_count * 3 / 10,
             NodeRole::Storage => core_count / 5,
             NodeRole::Query => core_count * 5 / 8,
         };

@@ -35,6 +35,8 @@ async fn find_and_terminate_the_holder_of_a_write_lock() {
         &fixture.run_script("pagefork tenant sessions acme --slow").await.unwrap(),
         ENDLESS_WRITE,
     );
+    let logs = fixture.run_script("pagefork branch logs acme main").await.unwrap();
+    assert_contains(&logs, &format!(" ms  statement: {ENDLESS_WRITE}"));
     assert_eq!(fixture.admin.list_sessions("other").await.unwrap(), Default::default());
     let metrics = fixture.admin.get_metrics().await.unwrap();
     assert_contains(&metrics, "pagefork_statement_errors_total{code=\"SQLITE_INTERRUPT\"} 1\n");
@@ -49,6 +51,43 @@ async fn find_and_terminate_the_holder_of_a_write_lock() {
     stream.execute("COMMIT").await.unwrap_err();
     assert!(list_sessions().await.iter().all(|session| !session.holds_write_lock));
     fixture.assert_no_change().await;
+}
+
+#[tokio::test]
+async fn log_the_errors_of_each_branch() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.admin.with_token(&fixture.tenant_token).unwrap();
+    let list_messages = async |branch| {
+        Vec::from_iter(
+            client
+                .list_logs("acme", branch)
+                .await
+                .unwrap()
+                .entries
+                .into_iter()
+                .map(|it| it.message),
+        )
+    };
+    fixture.run_script("pagefork branch create acme logged").await.unwrap();
+    client.execute_sql("acme", "logged", "CREATE TABLE notes (id NOT NULL)").await.unwrap();
+    let cases = [
+        ("SELEC 1", "syntax error"),
+        ("SELECT * FROM missing", "no such table"),
+        ("INSERT INTO notes VALUES (NULL)", "SQLITE_CONSTRAINT"),
+    ];
+    for (sql, _) in cases {
+        client.execute_sql("acme", "logged", sql).await.unwrap_err();
+    }
+    let messages = list_messages("logged").await;
+    assert_eq!(messages.len(), cases.len(), "{messages:?}");
+    for (message, (sql, expected_text)) in messages.iter().zip(cases) {
+        assert_contains(message, expected_text);
+        assert_contains(message, sql);
+    }
+    assert!(list_messages("main").await.is_empty());
+    client.delete_branch("acme", "logged", true).await.unwrap();
+    fixture.run_script("pagefork branch create acme logged").await.unwrap();
+    assert!(list_messages("logged").await.is_empty());
 }
 
 #[tokio::test]

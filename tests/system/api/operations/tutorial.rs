@@ -2,16 +2,24 @@
 
 use crate::operations::fixture::{Fixture, REPOSITORY_PATH};
 
-/// Returns the tutorial's shell block that contains `marker`.
-fn read_tutorial_block(marker: &str) -> String {
+/// Returns the shell block of the guide's `page_name` that contains `marker`.
+fn read_shell_block(page_name: &str, marker: &str) -> String {
     let page =
-        std::fs::read_to_string(format!("{REPOSITORY_PATH}/docs/guide/tutorial.md")).unwrap();
+        std::fs::read_to_string(format!("{REPOSITORY_PATH}/docs/guide/{page_name}")).unwrap();
     let mut blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     blocks.find(|block| block.contains(marker)).unwrap().to_owned()
 }
 
 async fn run_tutorial_block(fixture: &Fixture, marker: &str) {
-    fixture.run_script(&read_tutorial_block(marker)).await.unwrap();
+    fixture.run_script(&read_shell_block("tutorial.md", marker)).await.unwrap();
+}
+
+async fn drop_and_restore_table(fixture: &Fixture) {
+    let block = read_shell_block("restore-a-table.md", "pagefork export acme rescued");
+    fixture
+        .run_script(&format!("pagefork sql acme main 'DROP TABLE users'\n{block}"))
+        .await
+        .unwrap();
 }
 
 async fn execute_statements(fixture: &Fixture, script: &str) {
@@ -41,7 +49,7 @@ async fn copy_back_nul_characters_the_sequence_and_indexes() {
         DELETE FROM users WHERE name = 'deleted'";
     execute_statements(&fixture, script).await;
     fixture.run_script("pagefork branch create acme rescued").await.unwrap();
-    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    drop_and_restore_table(&fixture).await;
     for sql in [
         "SELECT * FROM users",
         "SELECT * FROM sqlite_sequence",
@@ -84,7 +92,8 @@ async fn skip_the_reset_without_a_new_fork_that_has_the_rows() {
         fixture.run_script(setup).await.unwrap();
         execute_statements(&fixture, "DROP TABLE users").await;
         // An interactive shell continues after an error.
-        let script = format!("set +e\n{}", read_tutorial_block("pagefork branch reset"));
+        let script =
+            format!("set +e\n{}", read_shell_block("tutorial.md", "pagefork branch reset"));
         let error = fixture.run_script(&script).await.unwrap_err();
         assert!(error.contains("no such table"), "{setup}: {error}");
         assert_eq!(fixture.list_branch_names(true).await, [""; 0], "{setup}");
@@ -101,7 +110,7 @@ async fn copy_back_blobs_and_forward_references_without_a_rowid() {
         INSERT INTO users VALUES ('Ada', x'426f62'), (x'426f62', NULL)";
     execute_statements(&fixture, script).await;
     fixture.run_script("pagefork branch create acme rescued").await.unwrap();
-    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    drop_and_restore_table(&fixture).await;
     let sql = "SELECT * FROM users";
     let read_rows =
         async |branch| fixture.admin.execute_sql("acme", branch, sql).await.unwrap().rows;
@@ -117,7 +126,7 @@ async fn copy_back_exact_reals() {
             (1.7976931348623157e308)";
     execute_statements(&fixture, script).await;
     fixture.run_script("pagefork branch create acme rescued").await.unwrap();
-    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    drop_and_restore_table(&fixture).await;
     let sql = "SELECT quote(name) FROM users";
     let read_rows =
         async |branch| fixture.admin.execute_sql("acme", branch, sql).await.unwrap().rows;

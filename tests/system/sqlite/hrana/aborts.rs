@@ -34,6 +34,8 @@ async fn abort_a_transaction_that_a_description_rolled_back() {
     let fixture = Fixture::start().await;
     let [first, second] = &fixture.clients;
     let mut stream = HttpStream::new(MAIN_PATH);
+    // Otherwise the second node would cache the pages of `search` together with adjacent ones.
+    stream.query_rows(first, "CREATE TABLE padding AS SELECT zeroblob(400000)").await;
     stream.query_rows(first, "CREATE VIRTUAL TABLE search USING fts5(body)").await;
     stream.run_pipeline(second, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
     for node_id in fixture.cluster.list_node_ids(NodeRole::Storage) {

@@ -49,6 +49,20 @@ pub async fn diff_postgres_databases(
     Ok(diff)
 }
 
+/// Returns the definition of each object below a heading, ordered by type and name.
+pub async fn describe_postgres_schema(
+    client: &ApiClient,
+    url: &str,
+    limit: MemoryLimit,
+) -> Result<String> {
+    let (_, objects) = read_schema(client, url, limit).await?;
+    let mut entries = Vec::from_iter(objects.into_iter().map(|object| {
+        format!("-- {} {}\n{}\n\n", object.object_type, object.name, object.definition)
+    }));
+    entries.sort_unstable();
+    Ok(entries.concat())
+}
+
 /// Also returns the session, whose transaction stays open.
 async fn read_schema(
     client: &ApiClient,

@@ -46,7 +46,7 @@ const SKIP_SETTING_MESSAGE: &str = "--skip-setting applies only to an archive of
 
 #[derive(Args, Default, PartialEq)]
 pub struct PostgresImportOptions {
-    /// PostgreSQL: the existing database to import into [default: postgres].
+    /// PostgreSQL: the existing database to import into [default: the tenant's].
     #[arg(long, value_name = "NAME", conflicts_with = "directory")]
     database: Option<String>,
     /// PostgreSQL: do not apply the dump's locale and encoding. Text can then sort differently.

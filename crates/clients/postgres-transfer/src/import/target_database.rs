@@ -13,7 +13,8 @@ use tokio_postgres::{Client, error::SqlState};
 use crate::{
     export::select_database,
     properties::{
-        DatabaseLocale, connect_for_catalog_queries, list_property_statements, quote_identifier,
+        DatabaseLocale, connect_for_catalog_queries, has_objects, list_property_statements,
+        quote_identifier,
     },
     session::convert_error,
 };
@@ -119,10 +120,6 @@ impl<'a> TargetDatabase<'a> {
     async fn connect_to_database(&self, name: &str) -> Result<Client> {
         connect_for_catalog_queries(self.api_client, &select_database(self.url, Some(name))).await
     }
-}
-
-async fn has_objects(client: &Client) -> Result<bool> {
-    client.query_one_scalar(include_str!("has_objects.sql"), &[]).await.map_err(convert_error)
 }
 
 async fn query_text(client: &Client, sql: &str, database_name: &str) -> Result<String> {

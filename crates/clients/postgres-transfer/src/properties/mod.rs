@@ -38,6 +38,10 @@ pub async fn connect_for_catalog_queries(api_client: &ApiClient, url: &str) -> R
     Ok(client)
 }
 
+pub async fn has_objects(client: &Client) -> Result<bool> {
+    client.query_one_scalar(include_str!("has_objects.sql"), &[]).await.map_err(convert_error)
+}
+
 pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }

@@ -98,12 +98,22 @@ pub enum ForkHome {
     Peer(NodeId),
 }
 
-/// Moves the first candidate whose load is within `tolerance` of the lowest to the front. The others follow,
+/// Returns the mean of all `levels` but the highest. The lowest of many noisy levels would be far below the others
+/// even under an even load, and most forks would leave the node that has their pages.
+fn compute_reference_level(levels: impl ExactSizeIterator<Item = f32> + Clone) -> f32 {
+    let max_level = levels.clone().fold(0.0, f32::max);
+    match levels.len() {
+        0 | 1 => max_level,
+        count => (levels.sum::<f32>() - max_level) / (count - 1) as f32,
+    }
+}
+
+/// Moves the first candidate whose load is within `tolerance` of the reference level to the front. The others follow,
 /// those that are most likely to admit a fork first.
 fn order_candidates(candidates: &mut [Candidate], tolerance: f32) {
     let get_level = |(_, load): &Candidate| load.map_or(0.0, |load| load.level);
     let may_refuse = |(_, load): &Candidate| load.is_some_and(|load| load.may_refuse_forks);
-    let max_level = candidates.iter().map(get_level).fold(f32::INFINITY, f32::min) + tolerance;
+    let max_level = compute_reference_level(candidates.iter().map(get_level)) + tolerance;
     let Some(index) = candidates.iter().position(|it| get_level(it) <= max_level) else { return };
     candidates[..=index].rotate_right(1);
     candidates[1..].sort_by(|left, right| {
@@ -132,6 +142,7 @@ mod tests {
         assert_eq!(order_levels([0.3, 0.2, 0.1]), [0, 2, 1]);
         assert_eq!(order_levels([0.9, 0.2, 0.1]), [1, 2, 0]);
         assert_eq!(order_levels([1.1, 2.0, 0.9]), [0, 2, 1]);
+        assert_eq!(order_levels([0.7, 0.6, 0.8, 0.1]), [0, 3, 1, 2]);
         assert!(order_levels([]).is_empty());
     }
 }

@@ -531,6 +531,7 @@ pub const FUNC_MAX_ARGS: u32 = 100;
 pub const FMGR_ABI_EXTRA: &::core::ffi::CStr = c"PostgreSQL";
 pub const INDEX_MAX_KEYS: u32 = 32;
 pub const ERROR: u32 = 21;
+pub const MCXT_ALLOC_NO_OOM: u32 = 2;
 pub const FirstGenbkiObjectId: u32 = 10000;
 pub const FirstNormalObjectId: u32 = 16384;
 pub const TypeRelationId: u32 = 1247;
@@ -538,6 +539,7 @@ pub const AccessShareLock: u32 = 1;
 pub const RowExclusiveLock: u32 = 3;
 pub const ExclusiveLock: u32 = 7;
 pub const CATALOG_VERSION_NO: u32 = 202307071;
+pub const XLR_INFO_MASK: u32 = 15;
 pub const XLR_SPECIAL_REL_UPDATE: u32 = 1;
 pub const CHECKPOINT_IS_SHUTDOWN: u32 = 1;
 pub const CHECKPOINT_END_OF_RECOVERY: u32 = 2;
@@ -567,6 +569,7 @@ pub const GUC_NO_SHOW_ALL: u32 = 4;
 pub const F_PG_CLIENT_ENCODING: u32 = 810;
 pub const F_NEXTVAL: u32 = 1574;
 pub const PG_CONTROL_VERSION: u32 = 1300;
+pub const XLOG_FPI: u32 = 176;
 pub const FLOATFORMAT_VALUE: f64 = 1234567.0;
 pub const AuthIdRelationId: u32 = 1260;
 pub const Anum_pg_authid_rolpassword: u32 = 11;
@@ -613,6 +616,15 @@ pub struct nameData {
     pub data: [::core::ffi::c_char; 64usize],
 }
 pub type NameData = nameData;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct StringInfoData {
+    pub data: *mut ::core::ffi::c_char,
+    pub len: ::core::ffi::c_int,
+    pub maxlen: ::core::ffi::c_int,
+    pub cursor: ::core::ffi::c_int,
+}
+pub type StringInfo = *mut StringInfoData;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ErrorData {
@@ -805,7 +817,9 @@ pub struct HeapTupleData {
 }
 pub type HeapTuple = *mut HeapTupleData;
 pub type XLogRecPtr = uint64;
+pub type XLogSegNo = uint64;
 pub type TimeLineID = uint32;
+pub type RepOriginId = uint16;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct FullTransactionId {
@@ -1406,6 +1420,12 @@ pub struct OnConflictExpr {
 }
 pub type LOCKMODE = ::core::ffi::c_int;
 pub type RelFileNumber = Oid;
+pub const InvalidForkNumber: ForkNumber = -1;
+pub const MAIN_FORKNUM: ForkNumber = 0;
+pub const FSM_FORKNUM: ForkNumber = 1;
+pub const VISIBILITYMAP_FORKNUM: ForkNumber = 2;
+pub const INIT_FORKNUM: ForkNumber = 3;
+pub type ForkNumber = ::core::ffi::c_int;
 pub type Relation = *mut RelationData;
 pub type RmgrId = uint8;
 pub const RM_XLOG_ID: RmgrIds = 0;
@@ -1441,7 +1461,130 @@ pub struct RelFileLocator {
     pub dbOid: Oid,
     pub relNumber: RelFileNumber,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct XLogRecord {
+    pub xl_tot_len: uint32,
+    pub xl_xid: TransactionId,
+    pub xl_prev: XLogRecPtr,
+    pub xl_info: uint8,
+    pub xl_rmid: RmgrId,
+    pub xl_crc: pg_crc32c,
+}
 pub type Buffer = ::core::ffi::c_int;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WALOpenSegment {
+    pub ws_file: ::core::ffi::c_int,
+    pub ws_segno: XLogSegNo,
+    pub ws_tli: TimeLineID,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WALSegmentContext {
+    pub ws_dir: [::core::ffi::c_char; 1024usize],
+    pub ws_segsize: ::core::ffi::c_int,
+}
+pub type XLogPageReadCB = ::core::option::Option<
+    unsafe extern "C" fn(
+        xlogreader: *mut XLogReaderState,
+        targetPagePtr: XLogRecPtr,
+        reqLen: ::core::ffi::c_int,
+        targetRecPtr: XLogRecPtr,
+        readBuf: *mut ::core::ffi::c_char,
+    ) -> ::core::ffi::c_int,
+>;
+pub type WALSegmentOpenCB = ::core::option::Option<
+    unsafe extern "C" fn(
+        xlogreader: *mut XLogReaderState,
+        nextSegNo: XLogSegNo,
+        tli_p: *mut TimeLineID,
+    ),
+>;
+pub type WALSegmentCloseCB =
+    ::core::option::Option<unsafe extern "C" fn(xlogreader: *mut XLogReaderState)>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct XLogReaderRoutine {
+    pub page_read: XLogPageReadCB,
+    pub segment_open: WALSegmentOpenCB,
+    pub segment_close: WALSegmentCloseCB,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct DecodedBkpBlock {
+    pub in_use: bool,
+    pub rlocator: RelFileLocator,
+    pub forknum: ForkNumber,
+    pub blkno: BlockNumber,
+    pub prefetch_buffer: Buffer,
+    pub flags: uint8,
+    pub has_image: bool,
+    pub apply_image: bool,
+    pub bkp_image: *mut ::core::ffi::c_char,
+    pub hole_offset: uint16,
+    pub hole_length: uint16,
+    pub bimg_len: uint16,
+    pub bimg_info: uint8,
+    pub has_data: bool,
+    pub data: *mut ::core::ffi::c_char,
+    pub data_len: uint16,
+    pub data_bufsz: uint16,
+}
+#[repr(C)]
+pub struct DecodedXLogRecord {
+    pub size: usize,
+    pub oversized: bool,
+    pub next: *mut DecodedXLogRecord,
+    pub lsn: XLogRecPtr,
+    pub next_lsn: XLogRecPtr,
+    pub header: XLogRecord,
+    pub record_origin: RepOriginId,
+    pub toplevel_xid: TransactionId,
+    pub main_data: *mut ::core::ffi::c_char,
+    pub main_data_len: uint32,
+    pub max_block_id: ::core::ffi::c_int,
+    pub blocks: __IncompleteArrayField<DecodedBkpBlock>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct XLogReaderState {
+    pub routine: XLogReaderRoutine,
+    pub system_identifier: uint64,
+    pub private_data: *mut ::core::ffi::c_void,
+    pub ReadRecPtr: XLogRecPtr,
+    pub EndRecPtr: XLogRecPtr,
+    pub abortedRecPtr: XLogRecPtr,
+    pub missingContrecPtr: XLogRecPtr,
+    pub overwrittenRecPtr: XLogRecPtr,
+    pub DecodeRecPtr: XLogRecPtr,
+    pub NextRecPtr: XLogRecPtr,
+    pub PrevRecPtr: XLogRecPtr,
+    pub record: *mut DecodedXLogRecord,
+    pub decode_buffer: *mut ::core::ffi::c_char,
+    pub decode_buffer_size: usize,
+    pub free_decode_buffer: bool,
+    pub decode_buffer_head: *mut ::core::ffi::c_char,
+    pub decode_buffer_tail: *mut ::core::ffi::c_char,
+    pub decode_queue_head: *mut DecodedXLogRecord,
+    pub decode_queue_tail: *mut DecodedXLogRecord,
+    pub readBuf: *mut ::core::ffi::c_char,
+    pub readLen: uint32,
+    pub segcxt: WALSegmentContext,
+    pub seg: WALOpenSegment,
+    pub segoff: uint32,
+    pub latestPagePtr: XLogRecPtr,
+    pub latestPageTLI: TimeLineID,
+    pub currRecPtr: XLogRecPtr,
+    pub currTLI: TimeLineID,
+    pub currTLIValidUntil: XLogRecPtr,
+    pub nextTLI: TimeLineID,
+    pub readRecordBuf: *mut ::core::ffi::c_char,
+    pub readRecordBufSize: uint32,
+    pub errormsg_buf: *mut ::core::ffi::c_char,
+    pub errormsg_deferred: bool,
+    pub nonblocking: bool,
+}
 pub type TimestampTz = int64;
 pub const SYNCHRONOUS_COMMIT_OFF: SyncCommitLevel = 0;
 pub const SYNCHRONOUS_COMMIT_LOCAL_FLUSH: SyncCommitLevel = 1;
@@ -1477,6 +1620,34 @@ pub struct XLogLongPageHeaderData {
     pub xlp_sysid: uint64,
     pub xlp_seg_size: uint32,
     pub xlp_xlog_blcksz: uint32,
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct LogicalDecodingContext {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct XLogRecordBuffer {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct RmgrData {
+    pub rm_name: *const ::core::ffi::c_char,
+    pub rm_redo: ::core::option::Option<unsafe extern "C" fn(record: *mut XLogReaderState)>,
+    pub rm_desc:
+        ::core::option::Option<unsafe extern "C" fn(buf: StringInfo, record: *mut XLogReaderState)>,
+    pub rm_identify:
+        ::core::option::Option<unsafe extern "C" fn(info: uint8) -> *const ::core::ffi::c_char>,
+    pub rm_startup: ::core::option::Option<unsafe extern "C" fn()>,
+    pub rm_cleanup: ::core::option::Option<unsafe extern "C" fn()>,
+    pub rm_mask: ::core::option::Option<
+        unsafe extern "C" fn(pagedata: *mut ::core::ffi::c_char, blkno: BlockNumber),
+    >,
+    pub rm_decode: ::core::option::Option<
+        unsafe extern "C" fn(ctx: *mut LogicalDecodingContext, buf: *mut XLogRecordBuffer),
+    >,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -1874,6 +2045,12 @@ pub struct LockStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct DeallocateStmt {
+    pub type_: NodeTag,
+    pub name: *mut ::core::ffi::c_char,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ObjectAddress {
     pub classId: Oid,
     pub objectId: Oid,
@@ -1920,6 +2097,7 @@ pub struct FormData_pg_sequence_data {
     pub log_cnt: int64,
     pub is_called: bool,
 }
+pub type slock_t = ::core::ffi::c_uchar;
 #[repr(C)]
 #[repr(align(8))]
 #[derive(Copy, Clone)]
@@ -2296,6 +2474,21 @@ pub struct PQcommMethods {
         ),
     >,
 }
+pub const B_INVALID: BackendType = 0;
+pub const B_ARCHIVER: BackendType = 1;
+pub const B_AUTOVAC_LAUNCHER: BackendType = 2;
+pub const B_AUTOVAC_WORKER: BackendType = 3;
+pub const B_BACKEND: BackendType = 4;
+pub const B_BG_WORKER: BackendType = 5;
+pub const B_BG_WRITER: BackendType = 6;
+pub const B_CHECKPOINTER: BackendType = 7;
+pub const B_LOGGER: BackendType = 8;
+pub const B_STANDALONE_BACKEND: BackendType = 9;
+pub const B_STARTUP: BackendType = 10;
+pub const B_WAL_RECEIVER: BackendType = 11;
+pub const B_WAL_SENDER: BackendType = 12;
+pub const B_WAL_WRITER: BackendType = 13;
+pub type BackendType = ::core::ffi::c_uint;
 pub type shmem_request_hook_type = ::core::option::Option<unsafe extern "C" fn()>;
 #[repr(C)]
 #[repr(align(8))]
@@ -2682,6 +2875,11 @@ unsafe extern "C" {
     pub fn pg_re_throw() -> !;
     pub static mut emit_log_hook: emit_log_hook_type;
     pub static mut CurrentMemoryContext: MemoryContext;
+    pub fn MemoryContextAllocExtended(
+        context: MemoryContext,
+        size: Size,
+        flags: ::core::ffi::c_int,
+    ) -> *mut ::core::ffi::c_void;
     pub fn pfree(pointer: *mut ::core::ffi::c_void);
     pub fn psprintf(fmt: *const ::core::ffi::c_char, ...) -> *mut ::core::ffi::c_char;
     pub fn lappend_oid(list: *mut List, datum: Oid) -> *mut List;
@@ -2713,6 +2911,7 @@ unsafe extern "C" {
     pub fn XLOGShmemInit();
     pub fn LocalProcessControlFile(reset: bool);
     pub fn GetRedoRecPtr() -> XLogRecPtr;
+    pub static mut RmgrTable: [RmgrData; 0usize];
     pub fn XLogBeginInsert();
     pub fn XLogInsert(rmid: RmgrId, info: uint8) -> XLogRecPtr;
     pub fn XLogRegisterData(data: *mut ::core::ffi::c_char, len: uint32);
@@ -2760,10 +2959,14 @@ unsafe extern "C" {
     pub fn SetClientEncoding(encoding: ::core::ffi::c_int) -> ::core::ffi::c_int;
     pub static mut PqCommMethods: *const PQcommMethods;
     pub static mut InterruptHoldoffCount: uint32;
+    pub static mut CritSectionCount: uint32;
     pub static mut PostmasterPid: pid_t;
+    pub static mut NBuffers: ::core::ffi::c_int;
     pub static mut MyProcPid: ::core::ffi::c_int;
     pub static mut pkglib_path: [::core::ffi::c_char; 0usize];
+    pub static mut MyDatabaseId: Oid;
     pub fn InitProcessLocalLatch();
+    pub static mut MyBackendType: BackendType;
     pub fn GetUserNameFromId(roleid: Oid, noerr: bool) -> *mut ::core::ffi::c_char;
     pub fn GetUserId() -> Oid;
     pub fn GetSessionUserId() -> Oid;
@@ -2774,6 +2977,7 @@ unsafe extern "C" {
     pub static mut shmem_request_hook: shmem_request_hook_type;
     pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
     pub fn RequestCheckpoint(flags: ::core::ffi::c_int);
+    pub fn CheckpointerShmemSize() -> Size;
     pub static mut BufferBlocks: *mut ::core::ffi::c_char;
     pub fn ReadBuffer(reln: Relation, blockNum: BlockNumber) -> Buffer;
     pub fn UnlockReleaseBuffer(buffer: Buffer);
@@ -2836,6 +3040,8 @@ unsafe extern "C" {
         elevel: ::core::ffi::c_int,
         is_reload: bool,
     ) -> ::core::ffi::c_int;
+    pub fn EstimateGUCStateSpace() -> Size;
+    pub fn SerializeGUCState(maxsize: Size, start_address: *mut ::core::ffi::c_char);
     pub static mut ProcessUtility_hook: ProcessUtility_hook_type;
     pub fn standard_ProcessUtility(
         pstmt: *mut PlannedStmt,
@@ -2866,6 +3072,7 @@ unsafe extern "C" {
     pub static mut UsedShmemSegAddr: *mut ::core::ffi::c_void;
     pub static mut creating_extension: bool;
     pub fn get_extension_oid(extname: *const ::core::ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn DropPreparedStatement(stmt_name: *const ::core::ffi::c_char, showError: bool);
     pub fn systable_beginscan(
         heapRelation: Relation,
         indexId: Oid,

@@ -23,13 +23,17 @@ static TABLE: Global<Option<&CommitTable>> = Global::new(None);
 static HAS_OWN_PERMIT: Global<bool> = Global::new(false);
 static ANNOUNCED_SLOT: Global<Option<&CommitSlot>> = Global::new(None);
 
+pub unsafe fn map_commit_table() -> Option<&'static CommitTable> {
+    TABLE
+        .update(|table| table.or_else(|| libc::map_shared_memory(Some(libc::STANDARD_INPUT)).ok()));
+    TABLE.get()
+}
+
 /// Raises an error unless the session's token permits the commit.
 pub unsafe fn announce_commit(has_changes: bool) {
-    let map_table = || libc::map_shared_memory(Some(libc::STANDARD_INPUT)).ok();
-    let Some(table) = TABLE.get().or_else(map_table) else {
+    let Some(table) = map_commit_table() else {
         raise_error(IO_ERROR, "cannot execute COMMIT: the node's shared memory cannot be mapped")
     };
-    TABLE.set(Some(table));
     let slot_index = MyProcNumber as usize;
     let slot = &table.slots[slot_index];
     if !HAS_OWN_PERMIT.get() || libc::read_monotonic_nanos() >= slot.permit_end_nanos.load(SeqCst) {

@@ -60,7 +60,8 @@ unsafe fn inspect_created_files<T>(inspect: impl Fn(&[RelFileLocator]) -> T + Co
     result
 }
 
-/// This needs no WAL: a recovery ends with a checkpoint, after which `nextval()` ignores `log_cnt`.
+/// This needs no WAL: a recovery that replays the copy ends with a checkpoint, after which `nextval()`
+/// ignores `log_cnt`.
 unsafe fn reset_log_count(sequence_id: Oid) {
     let relation = relation_open(sequence_id, AccessShareLock as c_int);
     let buffer = ReadBuffer(relation, 0);

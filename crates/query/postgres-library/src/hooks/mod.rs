@@ -12,6 +12,7 @@ mod extensions;
 mod import_commands;
 mod message_boundaries;
 mod passwords;
+mod pooling;
 mod read_only;
 mod relation_access;
 mod schema_changes;
@@ -24,6 +25,7 @@ use std::{
     ptr,
 };
 
+pub use self::commit_permits::map_commit_table;
 use crate::{
     bindings::*,
     libc,
@@ -47,6 +49,7 @@ pub unsafe fn install_hooks() {
     message_boundaries::install_message_hook();
     read_only::define_setting();
     passwords::define_settings();
+    pooling::define_setting();
 }
 
 /// Runs in each new process. Recovery needs twice the memory for a WAL record that its writer did.
@@ -136,11 +139,12 @@ unsafe extern "C" fn process_utility(
         )
     };
     let command = get_command_name(statement);
+    let execute = || pooling::run_command((*statement).utilityStmt, command, execute);
     if read_only::is_read_only() {
         return read_only::run_command(command, execute);
     }
     if import_commands::handle_command(command, text, context) {
-        return;
+        return pooling::record_permanent_state();
     }
     if context != PROCESS_UTILITY_SUBCOMMAND {
         storage_quota::check_command(statement);
@@ -166,6 +170,7 @@ unsafe extern "C" fn handle_object_access(
 ) {
     if access == OAT_FUNCTION_EXECUTE {
         extensions::check_function(object_id);
+        pooling::record_function_call(object_id);
     }
     match (access, class_id) {
         (OAT_FUNCTION_EXECUTE, _) if read_only::is_read_only() => {

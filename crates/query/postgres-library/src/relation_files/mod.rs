@@ -2,10 +2,12 @@
 //! FUSE request. `page_index` of `pagefork-volume` has the node's side. Each replacement calls the
 //! original under its second name, such as `pread64`.
 
+mod direct_reads;
 mod file_key;
 #[path = "../../../volume/src/page_index/layout.rs"]
 mod layout;
 mod open_files;
+mod other_files;
 mod page_index;
 mod write_batches;
 
@@ -26,10 +28,16 @@ use self::{
 use crate::{
     global::Global,
     libc::{self, find_original},
+    memory_budget,
 };
+
+/// `DSA_INITIAL_SEGMENT_SIZE`. The server extends a temporary table by at most half of it at a time.
+const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
 
 /// Where this process's last write of a page ended, and its last write of a page of zeros.
 static WRITE_ENDS: [Global<Option<(FileKey, u64)>>; 2] = [const { Global::new(None) }; _];
+/// It stays false in a server that calls `open64`, whose new files this library does not see.
+static HAS_INTERPOSED_OPEN: Global<bool> = Global::new(false);
 
 /// Runs in a clone's postmaster, before it has a child.
 pub unsafe fn enable_replacements(page_index: File) -> io::Result<()> {
@@ -65,11 +73,12 @@ unsafe fn call_without_batch<T: From<i8>>(key: Option<FileKey>, call: impl FnOnc
 
 /// Returns the result of `open`, or `None` if `path` is not that of a relation file.
 pub unsafe fn open_relation(path: *const c_char, flags: c_int, mode: c_uint) -> Option<RawFd> {
-    if flags & libc::O_RDWR != 0
-        && CStr::from_ptr(path).to_bytes().ends_with(b"global/pg_control")
-        && write_batches::flush_all_files().is_err()
+    if flags & libc::O_RDWR != 0 && CStr::from_ptr(path).to_bytes().ends_with(b"global/pg_control")
     {
-        return Some(-1);
+        HAS_INTERPOSED_OPEN.set(true);
+        if write_batches::flush_all_files().is_err() {
+            return Some(-1);
+        }
     }
     let (index, key) = find_by_path(path)?;
     if write_batches::flush_file(key).is_err() {
@@ -121,9 +130,16 @@ unsafe fn read_file(descriptor: RawFd, buffers: &mut [IoSliceMut], offset: u64) 
         if is_in_index {
             return length as isize;
         }
-        if !complete_open(descriptor)
-            || write_batches::flush_range(key, offset..offset + length).is_err()
+        if write_batches::flush_range(key, offset..offset + length).is_err() {
+            return -1;
+        }
+        if let Some(file_offset) = direct_reads::find_file_offset(index, key, descriptor)
+            && let Some(length) =
+                direct_reads::read_blocks(descriptor, buffers, file_offset + offset)
         {
+            return length;
+        }
+        if !complete_open(descriptor) {
             return -1;
         }
     }
@@ -204,6 +220,19 @@ unsafe extern "C" fn pwritev(
 /// Returns the error number instead of -1.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn posix_fallocate(descriptor: RawFd, offset: u64, length: u64) -> c_int {
+    // The first session allocates this segment for statistics, and uses a small part of it.
+    if (offset, length) == (0, FIRST_SEGMENT_BYTES)
+        && PAGE_INDEX.get().is_some()
+        && find_file_key(descriptor).is_none()
+        && libc::ftruncate64(descriptor, length) == 0
+    {
+        return 0;
+    }
+    if find_file_key(descriptor).is_none()
+        && !memory_budget::reserve_file_memory(descriptor, length)
+    {
+        return memory_budget::ENOMEM;
+    }
     invalidate_range(descriptor, offset, length as usize);
     match call_on_volume(descriptor, || libc::posix_fallocate64(descriptor, offset, length)) {
         -1 => *libc::__errno_location(),
@@ -220,6 +249,7 @@ unsafe extern "C" fn posix_fadvise(
 ) -> c_int {
     match find_by_descriptor(descriptor) {
         Some((index, key)) if index.has_blocks(key, offset, length) => 0,
+        Some((index, key)) if direct_reads::find_file_offset(index, key, descriptor).is_some() => 0,
         _ if complete_open(descriptor) => libc::posix_fadvise64(descriptor, offset, length, advice),
         _ => *libc::__errno_location(),
     }

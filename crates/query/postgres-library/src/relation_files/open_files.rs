@@ -13,8 +13,8 @@ const MAX_DESCRIPTOR_COUNT: usize = 1024;
 #[repr(u32)]
 enum OpenFile {
     Other,
-    /// Has the flags of `open`.
-    Lazy(FileKey, c_int),
+    /// Has the flags of `open`, and the number of bytes that were read directly.
+    Lazy(FileKey, c_int, u32),
     Opened(FileKey),
 }
 
@@ -25,13 +25,28 @@ static OPEN_FILES: [Global<OpenFile>; MAX_DESCRIPTOR_COUNT] =
 pub fn find_file_key(descriptor: RawFd) -> Option<FileKey> {
     match OPEN_FILES.get(descriptor as usize)?.get() {
         OpenFile::Other => None,
-        OpenFile::Lazy(key, _) | OpenFile::Opened(key) => Some(key),
+        OpenFile::Lazy(key, ..) | OpenFile::Opened(key) => Some(key),
     }
 }
 
 pub unsafe fn open_lazily(key: FileKey, flags: c_int) -> RawFd {
     let placeholder = libc::open64(c"/".as_ptr(), libc::O_PATH | libc::O_CLOEXEC);
-    add_descriptor(placeholder, OpenFile::Lazy(key, flags))
+    add_descriptor(placeholder, OpenFile::Lazy(key, flags, 0))
+}
+
+/// Returns `None` unless `descriptor` is a placeholder.
+pub fn find_direct_bytes(descriptor: RawFd) -> Option<u64> {
+    match OPEN_FILES.get(descriptor as usize)?.get() {
+        OpenFile::Lazy(_, _, direct_bytes) => Some(direct_bytes.into()),
+        _ => None,
+    }
+}
+
+pub fn add_direct_bytes(descriptor: RawFd, length: u32) {
+    let element = &OPEN_FILES[descriptor as usize];
+    if let OpenFile::Lazy(key, flags, direct_bytes) = element.get() {
+        element.set(OpenFile::Lazy(key, flags, direct_bytes.saturating_add(length)));
+    }
 }
 
 /// `descriptor` and the result are results of `open`.
@@ -60,7 +75,7 @@ pub fn remove_descriptor(descriptor: RawFd) {
 /// The server itself closes and reopens these files at any time, so it tolerates a late `open`.
 pub unsafe fn complete_open(descriptor: RawFd) -> bool {
     let Some(element) = OPEN_FILES.get(descriptor as usize) else { return true };
-    let OpenFile::Lazy(key, flags) = element.get() else { return true };
+    let OpenFile::Lazy(key, flags, _) = element.get() else { return true };
     let opened_descriptor = libc::open64(key.format_path().as_ptr(), flags);
     if opened_descriptor < 0 {
         return false;

@@ -12,7 +12,10 @@ use std::{
 
 use super::{
     file_key::FileKey,
-    layout::{Entry, Header, MAX_ACCESS_COUNT, PAGES_OFFSET, WHOLE_FILE},
+    layout::{
+        Entry, FILE_OFFSET_BITS, Header, MAX_ACCESS_COUNT, PAGES_OFFSET, RECOVERY_DIRECTORIES,
+        WHOLE_FILE,
+    },
 };
 use crate::{bindings::BLCKSZ, global::Global, libc};
 
@@ -57,6 +60,20 @@ impl PageIndex {
         Some(u64::from(block_count) * BLOCK_BYTES)
     }
 
+    /// Returns where `file` begins in the file of all blocks. An instance that has made many accesses gets
+    /// `None`, because it gains more from the kernel's page cache.
+    pub fn find_direct_offset(&self, file: FileKey) -> Option<u64> {
+        let entry = self.find_entries(file, WHOLE_FILE..=WHOLE_FILE).first()?;
+        let is_starting = self.header.access_count.load(Relaxed) < MAX_ACCESS_COUNT as u32;
+        (is_starting && entry.value.load(SeqCst) != INVALID)
+            .then(|| u64::from(entry.inode_bits) << FILE_OFFSET_BITS)
+    }
+
+    pub fn is_empty_for_recovery(&self, directory: &[u8]) -> bool {
+        let index = RECOVERY_DIRECTORIES.iter().position(|name| name.as_bytes() == directory);
+        index.is_some_and(|index| self.header.empty_directory_bits.load(SeqCst) >> index & 1 != 0)
+    }
+
     pub fn has_blocks(&self, file: FileKey, offset: u64, length: u64) -> bool {
         get_blocks(offset, length).all(|number| self.find_value(file, number).is_some())
     }
@@ -83,6 +100,10 @@ impl PageIndex {
 
     pub fn invalidate_file(&self, file: FileKey) {
         self.raise_values(file, 0..=WHOLE_FILE, INVALID);
+        // Recovery is creating an unlogged relation, which it must find at its end.
+        if file.is_init_fork() {
+            self.header.empty_directory_bits.store(0, SeqCst);
+        }
     }
 
     fn raise_values(&self, file: FileKey, blocks: RangeInclusive<u32>, value: u32) {

@@ -16,7 +16,7 @@ use std::{
         fd::{AsRawFd, RawFd},
         unix::{ffi::OsStrExt, fs::FileExt},
     },
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
 use super::file_key::FileKey;
@@ -35,6 +35,7 @@ struct Slot {
     lock: libc::ProcessMutex,
     batch: UnsafeCell<Option<Batch>>,
     buffer: &'static UnsafeCell<Buffer>,
+    has_used_buffer: AtomicBool,
 }
 
 type Buffer = [u8; BATCH_BYTES as usize];
@@ -55,8 +56,10 @@ pub unsafe fn create_slots() -> io::Result<()> {
     let buffers: &[UnsafeCell<Buffer>; SLOT_COUNT] = libc::map_shared_memory(None)?;
     let slots: &UnsafeCell<[mem::MaybeUninit<Slot>; SLOT_COUNT]> = libc::map_shared_memory(None)?;
     for (slot, buffer) in (*slots.get()).iter_mut().zip(buffers) {
-        let (file_hash, batch) = (NO_FILE.into(), None.into());
-        slot.write(Slot { file_hash, lock: mem::zeroed(), batch, buffer }).lock.initialize();
+        let (file_hash, batch, has_used_buffer) = (NO_FILE.into(), None.into(), false.into());
+        slot.write(Slot { file_hash, lock: mem::zeroed(), batch, buffer, has_used_buffer })
+            .lock
+            .initialize();
     }
     SLOTS.set((*slots.get()).assume_init_ref());
     Ok(())
@@ -96,7 +99,9 @@ pub unsafe fn flush_all_files() -> io::Result<()> {
     SLOTS.get().iter().try_for_each(|slot| {
         let mut locked_slot = LockedSlot::acquire_lock(slot);
         locked_slot.flush_batch()?;
-        libc::madvise(slot.buffer.get().addr(), size_of::<Buffer>(), libc::MADV_REMOVE);
+        if slot.has_used_buffer.swap(false, SeqCst) {
+            libc::madvise(slot.buffer.get().addr(), size_of::<Buffer>(), libc::MADV_REMOVE);
+        }
         Ok(())
     })
 }
@@ -112,6 +117,7 @@ pub unsafe fn defer_write(
     let slot = find_slot(file).filter(|_| !offset.is_multiple_of(BATCH_BYTES));
     let Some(mut slot) = slot.and_then(|slot| LockedSlot::try_lock(slot)) else { return false };
     let buffer = &mut *slot.0.buffer.get();
+    slot.0.has_used_buffer.store(true, SeqCst);
     let Ok(batch) = slot.get_or_begin_batch(descriptor, file) else { return false };
     let end = offset + page.len() as u64;
     if !(is_zero && offset == batch.size) {

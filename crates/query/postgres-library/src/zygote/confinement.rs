@@ -26,9 +26,17 @@ fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {
     io::Read::read_exact(message, &mut bytes).map(|()| bytes)
 }
 
-/// Waits on `channel` until the node names a volume. `zygote.rs` of `pagefork-sandbox` specifies both
-/// messages. Returns the `nice_increment`.
-pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i32> {
+/// Calls `prepare_server` while the node attaches a volume, and then waits on `channel` for its name.
+/// `zygote.rs` of `pagefork-sandbox` specifies both messages. Returns the `nice_increment`.
+pub unsafe fn enter_sandbox(
+    mut request: &[u8],
+    cgroup_files: Vec<File>,
+    channel: RawFd,
+    prepare_server: impl FnOnce() -> io::Result<()>,
+) -> io::Result<i32> {
+    for mut file in cgroup_files {
+        io::Write::write_all(&mut file, b"0")?;
+    }
     check_result("unshare", unshare(CLONE_NEWNS | CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS))?;
     let user_id = u32::from_le_bytes(take_bytes(&mut request)?);
     let group_id = u32::from_le_bytes(take_bytes(&mut request)?);
@@ -36,15 +44,13 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     let pidfd = syscall(SYS_PIDFD_OPEN, process::id() as usize, 0usize);
     let pidfd = File::from_raw_fd(check_result("pidfd_open", pidfd)? as RawFd);
     send_success(channel, [pidfd.as_raw_fd(), File::open("/tmp")?.as_raw_fd()])?;
+    prepare_server()?;
+    unmount_placeholder()?;
 
     let Some((message, mut files)) = receive_message(channel)? else { _exit(0) };
     let (page_index, input) = files.pop().zip(files.pop()).ok_or(io::ErrorKind::InvalidData)?;
     check_result("dup2", dup2(input.as_raw_fd(), STANDARD_INPUT))?;
     enable_replacements(page_index)?;
-    // The other files are those of its cgroups.
-    for mut file in files {
-        io::Write::write_all(&mut file, b"0")?;
-    }
     let mut message = &message[..];
     let nice_increment = i32::from_le_bytes(take_bytes(&mut message)?);
     nice(nice_increment);
@@ -59,20 +65,24 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     Ok(nice_increment)
 }
 
+/// Covers the zygote's directory. To unmount it would wait for an RCU grace period.
 unsafe fn replace_temporary_directory(size_bytes: u64) -> io::Result<()> {
     let (path, tmpfs) = (c"/tmp".as_ptr(), c"tmpfs".as_ptr());
     let options = CString::new(format!("size={size_bytes}"))?;
-    check_result("umount of /tmp", umount2(path, MNT_DETACH))?;
     let result = mount(tmpfs, path, tmpfs, MS_NOSUID | MS_NODEV, options.as_ptr());
     check_result("mount of /tmp", result).map(drop)
 }
 
 /// The placeholder covers the directory of all volumes, and afterwards the volume does.
+unsafe fn unmount_placeholder() -> io::Result<()> {
+    env::set_current_dir("/")?;
+    let path = CString::new(DATA_DIRECTORY)?;
+    check_result("umount of the placeholder", umount2(path.as_ptr(), MNT_DETACH)).map(drop)
+}
+
 unsafe fn mount_volume(name: &[u8]) -> io::Result<()> {
     let source = CString::new([DATA_DIRECTORY.as_bytes(), b"/", name].concat())?;
     let target = CString::new(DATA_DIRECTORY)?;
-    env::set_current_dir("/")?;
-    check_result("umount of the placeholder", umount2(target.as_ptr(), MNT_DETACH))?;
     let result = mount(source.as_ptr(), target.as_ptr(), ptr::null(), MS_BIND, ptr::null());
     check_result("mount of the volume", result).map(drop)
 }

@@ -9,7 +9,7 @@ use std::{
 
 use super::{
     LOCK_FILE_PATH, PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error,
-    serve_clone_requests,
+    recovery_checkpoint, serve_clone_requests,
     shared_memory::{self, Mapping},
     system::*,
 };
@@ -53,8 +53,16 @@ unsafe extern "C" fn accept(socket: RawFd, address: *mut c_void, size_bytes: *mu
 #[unsafe(no_mangle)]
 unsafe extern "C" fn kill(pid: c_int, signal: c_int) -> c_int {
     background_processes::record_signal(pid, signal);
+    recovery_checkpoint::complete_request(pid);
     // A signal handler can call this function, and must not call `dlsym`.
     syscall(SYS_KILL, pid, signal) as c_int
+}
+
+/// Each child of the postmaster needs only a process group. For a session, the kernel would also create a
+/// scheduling group with a queue for each core.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn setsid() -> c_int {
+    setpgid(0, 0)
 }
 
 /// Backs the zygote's anonymous shared memory with a file, whose holes can be found.
@@ -137,6 +145,7 @@ unsafe extern "C" fn exit(status: c_int) -> ! {
         find_original!(c"exit", unsafe extern "C" fn(c_int) -> !)(status);
     }
     fflush(ptr::null_mut());
+    crate::memory_budget::release_reservation();
     _exit(status)
 }
 

@@ -12,15 +12,11 @@ mod control_file;
 mod descriptors;
 mod huge_pages;
 mod interposed;
+mod recovery_checkpoint;
 mod shared_memory;
 mod system;
 
-use std::{
-    env,
-    fs::{self, File},
-    io,
-    os::fd::AsRawFd,
-};
+use std::{env, fs, io, os::fd::AsRawFd};
 
 use self::{shared_memory::MemoryImage, system::*};
 use crate::{bindings::*, collation_probe, global::Global};
@@ -67,21 +63,24 @@ unsafe fn serve_clone_requests() -> io::Result<()> {
     prctl(PR_SET_NAME, c"postgres-zygote".as_ptr());
     send_success(STANDARD_INPUT, [])?;
     loop {
-        let Some((request, files)) = receive_message(STANDARD_INPUT)? else { _exit(0) };
+        let Some((request, mut files)) = receive_message(STANDARD_INPUT)? else { _exit(0) };
         // If a step fails, the node reads the end of the clone's channel.
-        let Ok([channel, output]) = <[File; 2]>::try_from(files) else { continue };
+        let Some((output, channel)) = files.pop().zip(files.pop()) else { continue };
         if confinement::fork_into_pid_namespace() == 0 {
             descriptors::replace_standard_streams(output)?;
             // Only the instance of an unprotected branch has a lower priority.
-            if confinement::enter_sandbox(&request, channel.as_raw_fd())? > 0 {
+            if confinement::enter_sandbox(&request, files, channel.as_raw_fd(), || image.restore())?
+                > 0
+            {
                 background_processes::enable_deferral()?;
+                recovery_checkpoint::enable_omission();
             }
-            return resume_postmaster(image);
+            return resume_postmaster();
         }
     }
 }
 
-unsafe fn resume_postmaster(image: MemoryImage) -> io::Result<()> {
+unsafe fn resume_postmaster() -> io::Result<()> {
     MyProcPid = std::process::id() as _;
     PostmasterPid = MyProcPid;
     // Seeds the server's random generators.
@@ -90,7 +89,7 @@ unsafe fn resume_postmaster(image: MemoryImage) -> io::Result<()> {
     InitProcessLocalLatch();
     PgStartTime = GetCurrentTimestamp();
     PgReloadTime = PgStartTime;
-    image.restore()?;
+    shared_memory::replace_system_v_segment()?;
     descriptors::replace_server_descriptors()?;
     fs::write(&*LOCK_FILE_PATH.to_string_lossy(), format!("{}\n", std::process::id()))?;
     env::set_current_dir(confinement::DATA_DIRECTORY)?;

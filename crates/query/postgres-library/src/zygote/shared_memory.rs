@@ -111,13 +111,13 @@ impl MemoryImage {
             }
             mapping.replace_pages(PROT_READ | PROT_WRITE, MAP_SHARED, file.as_raw_fd())?;
         }
-        replace_system_v_segment()
+        Ok(())
     }
 }
 
 /// The segment has only a header. The server removes it by its ID, which is equal for the first segment
 /// of every IPC namespace.
-unsafe fn replace_system_v_segment() -> io::Result<()> {
+pub unsafe fn replace_system_v_segment() -> io::Result<()> {
     let address = UsedShmemSegAddr.cast::<PGShmemHeader>();
     let header = address.read();
     let id = check_result("shmget", shmget(IPC_PRIVATE, size_of_val(&header), 0o600))?;

@@ -94,6 +94,7 @@ unsafe extern "C" {
     ) -> c_int;
     pub fn nice(increment: c_int) -> c_int;
     pub fn prctl(operation: c_int, ...) -> c_int;
+    pub fn setpgid(pid: c_int, group_id: c_int) -> c_int;
     pub fn setresgid(real_id: u32, effective_id: u32, saved_id: u32) -> c_int;
     pub fn setresuid(real_id: u32, effective_id: u32, saved_id: u32) -> c_int;
     pub fn shmat(id: c_int, address: *mut c_void, flags: c_int) -> isize;

@@ -70,11 +70,7 @@ pub async fn authenticate_role(
     client_ip: IpAddr,
     (tenant_name, branch_name, role_name): (&str, &str, &str),
 ) -> Result<(BranchAddress, RoleLogin)> {
-    let certificate_hash = service.certificate.as_ref().and_then(|it| it.get_channel_binding());
-    send_challenge(stream, SASL_CODE, &format_mechanisms(certificate_hash.is_some())).await?;
-    let response = read_response(stream).await?;
-    let (mechanism, message) = parse_initial_response(&response)
-        .ok_or_else(|| error!(InvalidArgument, "the SASLInitialResponse is malformed"))?;
+    let first_message = FirstMessage::request(service, stream).await?;
 
     let RoleLogins { failure_limit, lookup_limit, known_sources, mock_secret } =
         &service.role_logins;
@@ -95,13 +91,8 @@ pub async fn authenticate_role(
         account.as_ref().and_then(|(_, text)| Verifier::parse(text)).unwrap_or_else(|| {
             Verifier::create_mock(mock_secret, format!("{tenant_name}~{role_name}").as_bytes())
         });
-    let nonce: [u8; 18] = rand::random();
-    let exchange =
-        Exchange::begin(verifier, certificate_hash.as_deref(), mechanism, message, &nonce)?;
-    send_challenge(stream, SASL_CONTINUE_CODE, &exchange.server_first_message).await?;
-
-    let response = read_response(stream).await?;
-    let check_password = || exchange.verify_proof(&String::from_utf8_lossy(&response));
+    let (exchange, proof) = first_message.request_proof(stream, verifier).await?;
+    let check_password = || exchange.verify_proof(&proof);
     let verifier_text = account.as_ref().map(|(_, text)| text.clone()).unwrap_or_default();
     let signature = failure_limit
         .run_attempt(tenant_name, role_name, verifier_text, client_ip, check_password)
@@ -119,6 +110,59 @@ pub async fn authenticate_role(
     }
     send_challenge(stream, SASL_FINAL_CODE, &signature).await?;
     Ok((branch, RoleLogin { role_name: role_name.into(), verifier }))
+}
+
+/// Runs the SASL exchange, except for `AuthenticationOk`, and returns which of `passwords` the client has.
+/// Failures have no rate limit, so they must be impossible to guess.
+pub async fn find_password(
+    service: &Service,
+    stream: &mut Box<dyn Stream>,
+    passwords: Vec<String>,
+) -> Result<Option<String>> {
+    let first_message = FirstMessage::request(service, stream).await?;
+    let verifier = Verifier::create_mock(&rand::random::<[u8; 32]>(), b"");
+    let (mut exchange, proof) = first_message.request_proof(stream, verifier).await?;
+    for password in passwords {
+        exchange.set_password(&password);
+        if let Some(signature) = exchange.verify_proof(&proof)? {
+            return send_challenge(stream, SASL_FINAL_CODE, &signature)
+                .await
+                .map(|()| Some(password));
+        }
+    }
+    Ok(None)
+}
+
+/// A client's `SASLInitialResponse`.
+struct FirstMessage {
+    certificate_hash: Option<Vec<u8>>,
+    mechanism: String,
+    text: String,
+}
+
+impl FirstMessage {
+    async fn request(service: &Service, stream: &mut Box<dyn Stream>) -> Result<Self> {
+        let certificate_hash = service.certificate.as_ref().and_then(|it| it.get_channel_binding());
+        send_challenge(stream, SASL_CODE, &format_mechanisms(certificate_hash.is_some())).await?;
+        let response = read_response(stream).await?;
+        let (mechanism, text) = parse_initial_response(&response)
+            .ok_or_else(|| error!(InvalidArgument, "the SASLInitialResponse is malformed"))?;
+        Ok(Self { certificate_hash, mechanism: mechanism.into(), text: text.into() })
+    }
+
+    /// Also returns the client's final message.
+    async fn request_proof(
+        self,
+        stream: &mut Box<dyn Stream>,
+        verifier: Verifier,
+    ) -> Result<(Exchange, String)> {
+        let (Self { certificate_hash, mechanism, text }, nonce) =
+            (self, rand::random::<[u8; 18]>());
+        let exchange =
+            Exchange::begin(verifier, certificate_hash.as_deref(), &mechanism, &text, &nonce)?;
+        send_challenge(stream, SASL_CONTINUE_CODE, &exchange.server_first_message).await?;
+        Ok((exchange, String::from_utf8_lossy(&read_response(stream).await?).into_owned()))
+    }
 }
 
 async fn find_verifier(

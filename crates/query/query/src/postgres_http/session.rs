@@ -111,6 +111,18 @@ impl Session {
 
     /// Sends `output` meanwhile. Fails on an `ErrorResponse`.
     async fn receive_message(&mut self) -> Result<Message, QueryError> {
+        // Only the server's own errors have a code, and only they show that a commit has failed.
+        self.read_message().await.map_err(|error| match error.0.get("code") {
+            Some(_) => error,
+            None => {
+                let cause = error.0["message"].as_str().unwrap_or_default();
+                let message = format!("{cause}; the transaction may have committed");
+                QueryError(json!({ "code": "08006", "message": message }))
+            }
+        })
+    }
+
+    async fn read_message(&mut self) -> Result<Message, QueryError> {
         loop {
             if let (Some(permit), Some(header)) = (&mut self.permit, Header::parse(&self.input)?) {
                 let message_bytes = header.len() as usize * (1 + MAX_ESCAPE_BYTES);
@@ -130,10 +142,7 @@ impl Session {
                 result = writer.write_buf(&mut self.output), if !self.output.is_empty() => result?,
             };
             if byte_count == 0 {
-                return Err(io::Error::other(
-                    "the session has ended; its transaction may have committed",
-                )
-                .into());
+                return Err(io::Error::other("the session has ended").into());
             }
         }
     }
@@ -206,17 +215,7 @@ impl Session {
     }
 
     async fn wait_until_ready(&mut self) -> Result<(), QueryError> {
-        // Only the server's own errors have a code, and only they show that a commit has failed.
-        let mark_unknown_outcome = |error: QueryError| match error.0.get("code") {
-            Some(_) => error,
-            None => QueryError(json!({
-                "code": "08007", "message": "the transaction may have committed", "detail": error.0["message"],
-            })),
-        };
-        while !matches!(
-            self.receive_message().await.map_err(mark_unknown_outcome)?,
-            Message::ReadyForQuery(_)
-        ) {}
+        while !matches!(self.receive_message().await?, Message::ReadyForQuery(_)) {}
         Ok(())
     }
 }

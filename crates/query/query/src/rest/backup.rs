@@ -4,7 +4,7 @@
 //! Pages bypass the cache and the tenant's quotas. Storage nodes and the log schedule them fairly
 //! between tenants, as they do every bulk read and staged chunk.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -12,18 +12,21 @@ use axum::{
     extract::{Request, State},
     routing::post,
 };
-use futures_util::TryFutureExt;
+use futures_util::{TryFutureExt, future::join_all};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request as Message,
     backup::{
-        BeginRestore, ComparePositions, CompleteBackup, DescribePin, GetMapVersion,
-        GetTenantStatuses, HTTP_PATH_PREFIX, IsTenantDeleted, ListPinnedTimelines,
-        ListReplicaVersions, MAX_TENANTS_PER_SUMMARY, ReadBlocks, RestoreStep, SubmitRecord,
+        ARCHIVE_PROGRESS_DETAIL, BeginRestore, ClusterChanges, ComparePositions, CompleteBackup,
+        DescribePin, ExportSigningKeys, ExportTokens, GetDirectoryVersion, GetMapVersion,
+        GetTenantStatuses, HTTP_PATH_PREFIX, ImportSigningKeys, IsTenantDeleted,
+        ListClusterChanges, ListPartitionChanges, ListPinnedTimelines, ListReplicaVersions,
+        MAX_TENANTS_PER_SUMMARY, ReadBlocks, ReadClocks, RestoreStep, SigningKeys, SubmitRecord,
         SummarizeTenants, TenantStatus, TenantSummary,
     },
     cluster::NodeState,
     directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
+    keys::ChangeTokenKeys,
     quota::Quota,
     record::{Record, RecordOutcome},
     retention::ListReplicas,
@@ -43,6 +46,8 @@ use super::{
 mod replica_selector;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
+/// An unavailable partition delays the archive of the other partitions' tenants by this time.
+const PARTITION_CHANGES_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
     // Has its own connections, so that other requests never wait behind a backup's frames.
@@ -53,6 +58,12 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         Default::default();
     Router::new()
         .merge(create_route(&cluster, summarize_tenants))
+        .merge(create_route(&cluster, list_cluster_changes))
+        .merge(create_route(&cluster, async |context: RequestContext, _, request: ReadClocks| {
+            let mut times = context.state.cluster.query_controller(&request).await?;
+            times.push(context.state.environment.clock.get_time());
+            Ok(times)
+        }))
         .merge(create_route(
             &cluster,
             async |context: RequestContext, _, request: GetMapVersion| {
@@ -71,10 +82,20 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         .merge(create_route(
             &cluster,
             async |context: RequestContext, _, request: CompleteBackup| {
-                context.set_audit_detail(&format!("finish backup {}", request.backup_id));
+                match request.backup_id {
+                    Some(id) => context.set_audit_detail(&format!("finish backup {id}")),
+                    None => context.set_audit_detail(&ARCHIVE_PROGRESS_DETAIL),
+                }
                 Ok(())
             },
         ))
+        .merge(create_route(&cluster, async |_, cluster: Cluster, request: ExportTokens| {
+            cluster.query_tenant(&request).await
+        }))
+        .merge(create_route(&cluster, async |context, _, _: ExportSigningKeys| {
+            export_signing_keys(&context).await
+        }))
+        .merge(create_route(&cluster, import_signing_keys))
         .merge(create_route(&cluster, begin_restore))
         .merge(create_route(&cluster, submit_record))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: DescribePin| {
@@ -139,6 +160,7 @@ fn create_route<M: Message, F: Future<Output = Result<M::Response>> + Send>(
             SummarizeTenants::METHOD,
             CompleteBackup::METHOD,
             BeginRestore::METHOD,
+            ImportSigningKeys::METHOD,
             SubmitRecord::METHOD,
         ]
         .contains(&M::METHOD)
@@ -157,20 +179,23 @@ async fn summarize_tenants(
 ) -> Result<Vec<TenantSummary>> {
     context.set_audit_detail(&"start a backup");
     let directory = &context.state.cluster;
-    let entries = match request {
+    let (entries, partition_ids) = match request {
         SummarizeTenants::Named(name) => {
             context.set_audit_tenant(&name);
-            vec![directory.query_controller(&ResolveTenant { name }).await?]
+            (vec![directory.query_controller(&ResolveTenant { name }).await?], None)
         }
-        SummarizeTenants::After(after) => {
+        SummarizeTenants::After { cursor: after, partition_ids } => {
             if after.is_some() {
                 context.exempt_from_audit();
             }
             let request = ListTenants { deleted: false, after, limit: MAX_TENANTS_PER_SUMMARY };
-            directory.query_controller(&request).await?
+            (directory.query_controller(&request).await?, partition_ids)
         }
     };
-    let tenant_ids = entries.iter().map(|entry| entry.id).collect();
+    let is_requested = |&id: &TenantId| {
+        partition_ids.as_ref().is_none_or(|ids| ids.contains(&cluster.locate_tenant(id)))
+    };
+    let tenant_ids = entries.iter().map(|entry| entry.id).filter(is_requested).collect();
     let create_request = |partition_id, tenant_ids| GetTenantStatuses { partition_id, tenant_ids };
     let mut statuses = BTreeMap::new();
     for (tenant_ids, result) in cluster.query_tenants(tenant_ids, create_request).await {
@@ -184,6 +209,59 @@ async fn summarize_tenants(
         TenantSummary { name, id, partition_id: cluster.locate_tenant(id), created_at, status }
     };
     Ok(entries.into_iter().map(summarize_tenant).collect())
+}
+
+async fn list_cluster_changes(
+    context: RequestContext,
+    cluster: Cluster,
+    ListClusterChanges { cursors }: ListClusterChanges,
+) -> Result<ClusterChanges> {
+    let (map, cluster) = (cluster.get_map(), &cluster);
+    let queries = map.partitions.iter().map(|partition| {
+        let partition_id = partition.id;
+        let request =
+            ListPartitionChanges { partition_id, cursor: cursors.get(&partition_id).copied() };
+        async move {
+            let query = cluster.query_partition(partition_id, &request);
+            let result = tokio::time::timeout(PARTITION_CHANGES_TIMEOUT, query).await;
+            Some((partition_id, result.ok()?.ok()?))
+        }
+    });
+    let (versions, partitions) = tokio::join!(
+        biased;
+        context.state.cluster.query_controller(&GetDirectoryVersion),
+        join_all(queries)
+    );
+    let (map_version, directory_version) = versions?;
+    let partitions = partitions.into_iter().flatten().collect();
+    Ok(ClusterChanges { map_version, directory_version, partitions })
+}
+
+async fn export_signing_keys(context: &RequestContext) -> Result<SigningKeys> {
+    let RestState { authenticator, cluster, .. } = &*context.state;
+    authenticator.read_current_keys().await?;
+    Ok(authenticator.get_signer().export_signing_keys(cluster.get_map().bootstrap_id))
+}
+
+async fn import_signing_keys(
+    context: RequestContext,
+    _: Cluster,
+    ImportSigningKeys(source): ImportSigningKeys,
+) -> Result<()> {
+    context.set_audit_detail(&"import the signing keys of a backup");
+    let SigningKeys { cluster_id, secret_checksum, .. } = export_signing_keys(&context).await?;
+    ensure!(
+        source.secret_checksum == secret_checksum,
+        InvalidArgument,
+        "the backup's tokens need the join secret of its cluster; start the new cluster with that secret, or omit --keep-tokens"
+    );
+    // This cluster may have retired its own keys since the backup.
+    for &key in
+        source.keys.iter().filter(|key| ![source.cluster_id, key.cluster_id].contains(&cluster_id))
+    {
+        context.state.authenticator.change_keys(&ChangeTokenKeys::Import(key)).await?;
+    }
+    Ok(())
 }
 
 async fn begin_restore(

@@ -93,24 +93,27 @@ async fn fetch_branches(
     let (after, limit) = (page.after.clone(), page.get_fetch_limit());
     let permit =
         context.state.client.get_tenant_quota(tenant_id).acquire_list_permit(limit).await?;
+    let mut branches = Vec::new();
     if !deleted {
         let after = after.map(|(name, _)| name);
         let request = ListBranches { tenant_id, principal, after, limit };
-        let branches = cluster.query_tenant(&request).await?;
-        let branches = branches.into_iter().map(|info| describe_branch(context, tenant, info));
-        return Ok((branches.collect(), permit, context.create_token_lease(access)));
+        for info in cluster.query_tenant(&request).await? {
+            branches.push(describe_branch(context, tenant, info).await?);
+        }
+        return Ok((branches, permit, context.create_token_lease(access)));
     }
     let after = after.map(|(name, id)| (name, TimelineId(id)));
     let request = ListDeletedBranches { tenant_id, principal, after, limit };
-    let branches = cluster.query_tenant(&request).await?.into_iter().map(|info| {
+    for info in cluster.query_tenant(&request).await? {
         let deletion = Deletion {
             replaced: info.was_replaced,
             deleted_at: convert_to_api_time(info.deleted_at),
             restorable_until: convert_to_api_time(info.restorable_until),
         };
-        Branch { deletion: Some(deletion), ..describe_branch(context, tenant, info.branch) }
-    });
-    Ok((branches.collect(), permit, context.create_token_lease(access)))
+        let branch = describe_branch(context, tenant, info.branch).await?;
+        branches.push(Branch { deletion: Some(deletion), ..branch });
+    }
+    Ok((branches, permit, context.create_token_lease(access)))
 }
 
 /// Get a branch
@@ -122,7 +125,7 @@ pub(super) async fn get_branch(
 ) -> RestResult<Json<Branch>> {
     let info =
         context.run_with_access(&tenant, |access| context.fetch_branch(access, &name)).await?;
-    Ok(Json(describe_branch(&context, &tenant, info)))
+    Ok(Json(describe_branch(&context, &tenant, info).await?))
 }
 
 /// Change a branch's TTL or protection
@@ -277,22 +280,32 @@ async fn append_branch_record(
     match context.append_record(tenant, record).await? {
         RecordOutcome::Branch { branch, created } => {
             let status = if created { StatusCode::CREATED } else { StatusCode::OK };
-            Ok((status, Json(describe_branch(context, tenant, *branch))))
+            let branch = describe_branch(context, tenant, *branch).await.map_err(|cause| {
+                error!(OutcomeUnknown, "the change was applied, but its url is unknown: {cause}")
+            })?;
+            Ok((status, Json(branch)))
         }
         outcome => Err(create_outcome_error(&outcome).into()),
     }
 }
 
-fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> Branch {
-    Branch {
+async fn describe_branch(
+    context: &RequestContext,
+    tenant: &str,
+    info: BranchInfo,
+) -> Result<Branch> {
+    let database = context.fetch_default_database(info.tenant_id, info.engine).await?;
+    let url = context.format_branch_url(
+        info.tenant_id,
+        tenant,
+        &info.name,
+        database.as_deref(),
+        info.has_nested_name,
+    );
+    Ok(Branch {
         id: info.id.0,
-        url: context.format_branch_url(
-            info.tenant_id,
-            tenant,
-            &info.name,
-            info.engine,
-            info.has_nested_name,
-        ),
+        pooled_url: pagefork_postgres::format_pooled_url(&url),
+        url,
         name: info.name,
         tenant_id: info.tenant_id.0,
         timeline_id: info.timeline_id.0,
@@ -311,5 +324,5 @@ fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> 
             TtlOrigin::Unknown => pagefork_api::TtlOrigin::Unknown,
         }),
         deletion: None,
-    }
+    })
 }

@@ -97,9 +97,10 @@ fn describe_key(key: &TokenKey, keys: &TokenKeys) -> Key {
         id: key.id,
         kind: match key.kind {
             keys::KeyKind::Admin | keys::KeyKind::NamedAdmin { .. } => KeyKind::Admin,
-            keys::KeyKind::Signing => KeyKind::Signing,
+            keys::KeyKind::Signing | keys::KeyKind::Imported { .. } => KeyKind::Signing,
         },
-        current: keys.get_current_key(key.kind).id == key.id,
+        current: !matches!(key.kind, keys::KeyKind::Imported { .. })
+            && keys.get_current_key(key.kind).id == key.id,
         created_at: key.created_at.map(convert_to_api_time),
         retires_at: key.retires_at.map(convert_to_api_time),
     }

@@ -16,6 +16,7 @@ mod error;
 mod history;
 mod idempotency;
 mod import_key;
+mod instances;
 mod keys;
 mod legacy_tokens;
 mod logs;
@@ -33,6 +34,7 @@ mod token_id;
 mod token_list;
 mod tokens;
 mod transfer;
+mod upgrades;
 mod usage;
 mod verification;
 
@@ -130,12 +132,16 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::read_page))
         .routes(routes!(transfer::import_database, transfer::export_database))
         .routes(routes!(history::list_history))
+        .routes(routes!(instances::get_tenant_instance, instances::update_tenant_instance))
+        .routes(routes!(instances::get_branch_instance, instances::update_branch_instance))
         .routes(routes!(logs::list_logs))
         .routes(routes!(diff::diff_branch))
         .routes(routes!(changed_pages::list_changed_pages))
         .routes(routes!(nodes::get_cluster_status))
         .routes(routes!(nodes::drain_node, nodes::cancel_drain))
         .routes(routes!(nodes::remove_node))
+        .routes(routes!(upgrades::list_releases))
+        .routes(routes!(upgrades::finalize_upgrade))
         .routes(routes!(verification::verify_cluster))
         .routes(routes!(operations::get_metrics))
         .routes(routes!(cluster_metrics::get_cluster_metrics))

@@ -233,21 +233,36 @@ impl RequestContext {
         if urls.is_empty() { vec![base_url] } else { urls }
     }
 
+    /// Returns `None` for SQLite.
+    pub async fn fetch_default_database(
+        &self,
+        tenant_id: TenantId,
+        engine: Engine,
+    ) -> Result<Option<Arc<str>>> {
+        match engine {
+            Engine::Sqlite => Ok(None),
+            Engine::Postgres { .. } => {
+                self.state.postgres.fetch_default_database(tenant_id).await.map(Some)
+            }
+        }
+    }
+
+    /// `database` is the result of [`Self::fetch_default_database`].
     pub fn format_branch_url(
         &self,
         tenant_id: TenantId,
         tenant: &str,
         branch: &str,
-        engine: Engine,
+        database: Option<&str>,
         has_nested_name: bool,
     ) -> String {
         let base_url = self.get_base_url();
         let preferred_url =
             self.state.choose_branch_base_url(tenant_id, branch, self.fork_home, &base_url);
-        if engine == Engine::Sqlite {
+        let Some(database) = database else {
             return preferred_url.unwrap_or(base_url)
                 + &format_branch_path(tenant, branch, has_nested_name);
-        }
+        };
         // A `public_url` may name an HTTP proxy, which does not carry PostgreSQL's protocol. So another
         // node's replaces the `Host` only if that is the host of this node's.
         let request_host = self.get_host().expect("RestRequest validates the Host header");
@@ -257,7 +272,7 @@ impl RequestContext {
             .unwrap_or(request_host);
         let has_tls =
             [self.state.url_prefix, &base_url].iter().any(|url| url.starts_with("https://"));
-        self.state.postgres.format_url(host, has_tls, tenant, branch)
+        self.state.postgres.format_url(host, has_tls, tenant, branch, database)
     }
 
     pub fn require_admin(&self, tenant: Option<&str>) -> Result<()> {
@@ -371,10 +386,12 @@ impl RequestContext {
         let (tenant_id, principal) =
             match self.state.authenticator.get_signer().read_tenant_grant(token)? {
                 None => (None, Principal::Admin),
-                Some(grant) if grant.tenant_name == tenant => (
-                    Some(grant.tenant_id),
-                    Principal::from_token(grant.token_id, grant.scope, grant.creators),
-                ),
+                Some(grant) if grant.tenant_name == tenant => {
+                    match self.state.authenticator.get_local_grant(token)? {
+                        Some((tenant_id, principal)) => (Some(tenant_id), principal),
+                        None => return Ok(()),
+                    }
+                }
                 // Every copy with another tenant's token is refused.
                 Some(_) => return Ok(()),
             };
@@ -396,7 +413,9 @@ impl RequestContext {
         let find_home = |access @ Access { tenant_id, .. }| async move {
             let home = match reaches_peers {
                 true => state.homes.place_fork(tenant_id, &fork.parent, permanent_name).await,
-                false => state.engine.try_admit_fork(tenant_id).then_some(ForkHome::Local),
+                false => (state.postgres.try_admit_fork(tenant_id)
+                    && state.engine.try_admit_fork(tenant_id))
+                .then_some(ForkHome::Local),
             };
             // A replay adds no load, so an overload neither refuses it nor moves it to a small cluster's peer.
             let is_overloaded = home.is_none_or(|home| {

@@ -1,14 +1,16 @@
-//! Lists and terminates a tenant's SQLite sessions on all query nodes.
+//! Lists and terminates a tenant's sessions on all query nodes.
 
 use axum::Json;
 use futures_util::future::join_all;
 use pagefork_api::{SessionList, SessionSummary, SlowStatement};
-use pagefork_hrana::{ListActivity, SessionPhase, SessionReport, TerminateSession};
+use pagefork_hrana::{ListActivity, TenantActivity, TerminateSession};
+use pagefork_monitoring::{SessionPhase, SessionReport};
+use pagefork_postgres::{ListPostgresSessions, TerminatePostgresSession};
 use pagefork_protocol::{
     cluster::NodeRole,
     tenant::{Engine, Principal},
 };
-use pagefork_types::{NodeId, Result, TenantId, ensure, error};
+use pagefork_types::{NodeId, Result, TenantId, error};
 
 use super::{
     cluster_metrics::wait_for_response,
@@ -18,27 +20,30 @@ use super::{
 };
 
 /// Requires the tenant token or the admin token.
-async fn resolve_tenant(context: &RequestContext, name: &str) -> Result<TenantId> {
+async fn resolve_tenant(context: &RequestContext, name: &str) -> Result<(TenantId, Engine)> {
     let (info, _) = context.run_with_access(name, |access| context.fetch_tenant(access)).await?;
-    ensure!(
-        info.engine == Engine::Sqlite,
-        InvalidArgument,
-        "this tenant's engine is postgres; use pg_stat_activity and pg_terminate_backend on its branch"
-    );
-    Ok(info.id)
+    Ok((info.id, info.engine))
 }
 
-/// List a SQLite tenant's open sessions and recent slow statements
+/// List a tenant's open sessions, and for SQLite its recent slow statements
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/sessions", params(("tenant" = String, Path)),
     responses((status = 200, description = "The sessions", body = SessionList)))]
 pub(super) async fn list_sessions(
     RestRequest { context, path: tenant, .. }: RestRequest<String>,
 ) -> RestResult<Json<SessionList>> {
-    let (tenant_id, cluster) = (resolve_tenant(&context, &tenant).await?, &context.state.cluster);
+    let ((tenant_id, engine), cluster) =
+        (resolve_tenant(&context, &tenant).await?, &context.state.cluster);
     let node_ids = Vec::from_iter(cluster.get_map().list_nodes(NodeRole::Query).map(|it| it.id));
     let quota = context.state.client.get_tenant_quota(tenant_id);
     let _permit = quota.acquire_list_permit(pagefork_api::MAX_LIST_LIMIT).await?;
-    let send_request = |&id| wait_for_response(cluster.send_to_node(id, &ListActivity(tenant_id)));
+    let send_request = |&id| async move {
+        if engine == Engine::Sqlite {
+            return wait_for_response(cluster.send_to_node(id, &ListActivity(tenant_id))).await;
+        }
+        let sessions =
+            wait_for_response(cluster.send_to_node(id, &ListPostgresSessions(tenant_id))).await?;
+        Some(TenantActivity { sessions, slow_statements: Vec::new() })
+    };
     let responses = join_all(Vec::from_iter(node_ids.iter().map(send_request))).await;
     let format_principal =
         |principal: Principal| principal.get_token().map(|(id, _)| format_token_id(tenant_id, id));
@@ -87,7 +92,8 @@ pub(super) async fn list_sessions(
 pub(super) async fn terminate_session(
     RestRequest { context, path: (tenant, id), .. }: RestRequest<(String, String)>,
 ) -> RestResult<Json<bool>> {
-    let (tenant_id, cluster) = (resolve_tenant(&context, &tenant).await?, &context.state.cluster);
+    let ((tenant_id, engine), cluster) =
+        (resolve_tenant(&context, &tenant).await?, &context.state.cluster);
     let (node_id, session_id) = (id.split_once('-'))
         .and_then(|(node, session)| {
             Some((NodeId(node.parse().ok()?), u64::from_str_radix(session, 16).ok()?))
@@ -98,8 +104,17 @@ pub(super) async fn terminate_session(
     if cluster.get_map().get_node(node_id).is_none_or(|it| it.descriptor.role != NodeRole::Query) {
         return Ok(Json(false));
     }
-    let response = cluster.send_to_node(node_id, &TerminateSession { tenant_id, session_id });
-    let was_open = (wait_for_response(response).await)
-        .ok_or_else(|| error!(OutcomeUnknown, "query node {node_id} did not respond"))?;
+    let response = match engine {
+        Engine::Sqlite => {
+            let request = TerminateSession { tenant_id, session_id };
+            wait_for_response(cluster.send_to_node(node_id, &request)).await
+        }
+        Engine::Postgres { .. } => {
+            let request = TerminatePostgresSession(tenant_id, session_id);
+            wait_for_response(cluster.send_to_node(node_id, &request)).await
+        }
+    };
+    let was_open =
+        response.ok_or_else(|| error!(OutcomeUnknown, "query node {node_id} did not respond"))?;
     Ok(Json(was_open))
 }

@@ -9,6 +9,7 @@ use pagefork_protocol::{
         CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, IsRequestKeyUsed,
         ListTenants, PurgeTenant, RestoreTenant,
     },
+    instances::validate_database_name,
     quota::Quota,
     record::{Record, RecordOutcome},
     tenant::{self, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
@@ -40,12 +41,17 @@ pub(super) async fn create_tenant(
         name,
         engine,
         postgres_version,
+        database,
         retention_seconds,
         default_ttl_seconds,
         quota,
     } = body;
     validate_tenant_name(&name)?;
+    database.as_deref().map_or(Ok(()), validate_database_name)?;
     let engine = match engine.unwrap_or_default() {
+        Engine::Sqlite if database.is_some() => {
+            return Err(error!(InvalidArgument, "database needs engine=postgres").into());
+        }
         Engine::Sqlite if postgres_version.is_some() => {
             return Err(error!(InvalidArgument, "postgres_version needs engine=postgres").into());
         }
@@ -62,7 +68,7 @@ pub(super) async fn create_tenant(
     let request = CreateTenant { request_key, name, engine, settings };
     let entry = context.state.cluster.submit_to_controller(&request).await?;
     if engine != tenant::Engine::Sqlite {
-        context.state.postgres.initialize_tenant(entry.id).await.map_err(|cause| {
+        context.state.postgres.initialize_tenant(entry.id, database).await.map_err(|cause| {
             error!(OutcomeUnknown, "the tenant was created, but its database cannot start: {cause}")
         })?;
     }
@@ -101,7 +107,7 @@ pub(super) async fn get_tenant(
 ) -> RestResult<Json<Tenant>> {
     context.require_admin(Some(&name))?;
     let (info, _) = context.run_with_access(&name, |access| context.fetch_tenant(access)).await?;
-    Ok(Json(describe_tenant(&context, name, info).await))
+    Ok(Json(describe_tenant(&context, name, info).await?))
 }
 
 /// Change a tenant's settings (admin)
@@ -119,7 +125,7 @@ pub(super) async fn update_tenant(
     match context.append_record(&name, Record::UpdateTenant(update)).await? {
         RecordOutcome::Tenant(info) => {
             context.state.client.get_tenant_quota(info.id).refresh_grant().await;
-            Ok(Json(describe_tenant(&context, name, *info).await))
+            Ok(Json(describe_tenant(&context, name, *info).await.map_err(create_read_error)?))
         }
         outcome => Err(create_outcome_error(&outcome).into()),
     }
@@ -219,20 +225,33 @@ async fn describe_changed_tenant(
         },
     )?;
     let access = Access { tenant_id: entry.id, principal: Principal::Admin, expires_at: None };
-    let (info, _) = context.fetch_tenant(access).await.map_err(|cause| {
-        error!(OutcomeUnknown, "the change was applied, but the tenant cannot be read: {cause}")
-    })?;
-    Ok(describe_tenant(context, entry.name, info).await)
+    let (info, _) = context.fetch_tenant(access).await.map_err(create_read_error)?;
+    describe_tenant(context, entry.name, info).await.map_err(create_read_error)
 }
 
-async fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> Tenant {
+fn create_read_error(cause: Error) -> Error {
+    error!(OutcomeUnknown, "the change was applied, but the tenant cannot be read: {cause}")
+}
+
+async fn describe_tenant(
+    context: &RequestContext,
+    name: String,
+    info: TenantInfo,
+) -> Result<Tenant> {
+    let database = context.fetch_default_database(info.id, info.engine).await?;
     let lookup =
         context.state.authenticator.has_nested_name(info.id, Principal::Admin, MAIN_BRANCH);
     // The URL of a branch with a nested name is valid for every branch.
     let has_nested_name = lookup.await.unwrap_or(true);
-    Tenant {
+    Ok(Tenant {
         id: info.id.0,
-        url: context.format_branch_url(info.id, &name, MAIN_BRANCH, info.engine, has_nested_name),
+        url: context.format_branch_url(
+            info.id,
+            &name,
+            MAIN_BRANCH,
+            database.as_deref(),
+            has_nested_name,
+        ),
         query_urls: context.list_query_urls(info.id),
         name,
         engine: convert_engine(info.engine),
@@ -240,6 +259,7 @@ async fn describe_tenant(context: &RequestContext, name: String, info: TenantInf
             tenant::Engine::Sqlite => None,
             tenant::Engine::Postgres { major_version } => Some(major_version),
         },
+        database: database.as_deref().map(Into::into),
         page_size: info.layout.page_size,
         partition_id: context.state.cluster.locate_tenant(info.id).0,
         retention_seconds: info.settings.retention_seconds,
@@ -247,7 +267,7 @@ async fn describe_tenant(context: &RequestContext, name: String, info: TenantInf
         quota: info.settings.quota.list_values().into(),
         last_lsn: info.last_lsn.0,
         created_at: convert_to_api_time(info.created_at),
-    }
+    })
 }
 
 fn convert_engine(engine: tenant::Engine) -> Engine {

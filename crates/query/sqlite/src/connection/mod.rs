@@ -130,6 +130,13 @@ impl Connection {
         Ok(connection)
     }
 
+    /// Makes the drop free the connection's memory in bulk. `sqlite3_close` would visit each block of the schema
+    /// and the statements, which for a long-idle connection is a cache miss.
+    pub fn skip_close(&mut self) {
+        self.statements.abandon_statements();
+        self.database = DatabaseHandle(ptr::null_mut());
+    }
+
     pub fn get_context(&self) -> &Context {
         // SAFETY: the context lives as long as the connection.
         unsafe { &*self.context.as_ptr() }

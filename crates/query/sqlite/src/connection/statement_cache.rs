@@ -66,6 +66,11 @@ impl StatementCache {
         self.statements.insert(sql.into(), statement);
     }
 
+    /// Leaves SQLite's part of each statement to be freed with the connection's other blocks.
+    pub fn abandon_statements(&mut self) {
+        self.statements.drain().for_each(|(_, statement)| statement.abandon_handle());
+    }
+
     pub fn clear(&mut self) {
         self.statements.clear();
         self.sql_bytes = 0;

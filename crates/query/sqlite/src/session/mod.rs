@@ -22,7 +22,7 @@ use std::{
 
 use pagefork_protocol::tenant::{Position, Principal};
 use pagefork_store_client::BranchAddress;
-use pagefork_types::Lsn;
+use pagefork_types::{Lsn, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -72,6 +72,7 @@ pub struct Session {
     speculation: SpeculationState,
     commit_lsn: Option<Lsn>,
     read_lsn: Option<Lsn>,
+    timeline_id: Option<TimelineId>,
     is_cancelled: bool,
     interrupt: Interrupt,
     /// See [`Self::observe_lock`].
@@ -114,6 +115,7 @@ impl Session {
             speculation: SpeculationState::Inactive,
             commit_lsn: None,
             read_lsn: None,
+            timeline_id: None,
             is_cancelled: false,
             interrupt: Interrupt::default(),
             lock_flag: None,
@@ -268,6 +270,11 @@ impl Session {
     pub fn clear_interrupt(&mut self) {
         self.speculation = SpeculationState::Inactive;
         self.interrupt = Interrupt::default();
+    }
+
+    /// Returns the timeline that the last statement with a snapshot has read.
+    pub fn get_timeline_id(&self) -> Option<TimelineId> {
+        self.timeline_id
     }
 
     /// Returns the LSN of the last commit since the previous call, else of the last snapshot read.

@@ -176,6 +176,7 @@ impl Session {
             let lsn =
                 if transaction.is_committed { &mut self.commit_lsn } else { &mut self.read_lsn };
             *lsn = Some(transaction.get_info().lsn);
+            self.timeline_id = Some(transaction.get_info().timeline.id);
             if transaction.is_committed {
                 self.speculation = SpeculationState::Inactive;
                 // No error may follow a commit.

@@ -4,7 +4,9 @@
 mod bulk_runtime;
 mod execution;
 mod functions;
+mod large_files;
 mod memory_limits;
+mod page_groups;
 mod pooling;
 mod sandbox;
 mod scheduling;

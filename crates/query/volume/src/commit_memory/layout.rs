@@ -7,8 +7,10 @@ use std::sync::atomic::AtomicU64;
 pub struct CommitTable {
     /// Set by a backend whose transaction becomes the last one of the branch's history. The node clears it.
     pub has_changes: AtomicU64,
-    /// By the server's process number, which is below 200.
-    pub slots: [CommitSlot; 255],
+    /// Only the processes use it. See `memory_budget.rs` of the library.
+    pub reserved_memory_bytes: AtomicU64,
+    /// By the server's process number, which is below the number of sessions plus 100.
+    pub slots: [CommitSlot; 1279],
 }
 
 #[repr(C)]

@@ -20,7 +20,7 @@ use rustix::fs::OFlags;
 use tokio::runtime::Handle;
 
 use self::{
-    node_id::{Node, decode_node, encode_node, parse_volume_name},
+    node_id::{Node, decode_block_offset, decode_node, encode_node, parse_volume_name},
     target::{CACHE_TTL, ROOT_ATTRIBUTES, Target, convert_result, get_file_type},
 };
 use crate::{
@@ -65,7 +65,7 @@ impl FuseAdapter {
     fn find_file(&self, number: INodeNo) -> Result<(Target, InodeId), Errno> {
         match self.find_node(number)? {
             (target, Node::File(id)) => Ok((target, id)),
-            (_, Node::LsnFile(_)) => Err(Errno::EPERM),
+            (_, Node::LsnFile(_) | Node::BlocksFile) => Err(Errno::EPERM),
         }
     }
 
@@ -281,8 +281,13 @@ impl Filesystem for FuseAdapter {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (branch, id) = match unwrap_or_reply!(reply, self.find_node(number)) {
-            (target, Node::File(id)) => (target.branch, id),
+        let (branch, id, offset) = match unwrap_or_reply!(reply, self.find_node(number)) {
+            (target, Node::File(id)) => (target.branch, id, offset),
+            (target, Node::BlocksFile) => {
+                let (id, offset) =
+                    unwrap_or_reply!(reply, decode_block_offset(offset).ok_or(Errno::EINVAL));
+                (target.branch, id, offset)
+            }
             (target, Node::LsnFile(lsn)) => {
                 let text = target.format_lsn(lsn);
                 let bytes = text.bytes().skip(offset as usize).take(length as usize);

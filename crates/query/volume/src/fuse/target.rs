@@ -11,7 +11,10 @@ use pagefork_protocol::quota::StorageState;
 use pagefork_types::Lsn;
 
 use super::node_id::{Node, complete_lsn, encode_node};
-use crate::branch::{Branch, OperationResult};
+use crate::{
+    branch::{Branch, OperationResult},
+    page_index::layout::{BLOCKS_FILE_NAME, FILE_OFFSET_BITS},
+};
 
 /// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
 /// is the resulting LSN in decimal.
@@ -68,14 +71,15 @@ pub fn get_file_type(is_directory: bool) -> FileType {
 
 impl Target {
     pub fn create_attributes(&self, node: Node, is_directory: bool, size: u64) -> FileAttr {
+        let (uid, gid) = *self.branch.owner_ids.get().expect("a branch in the table has an owner");
         FileAttr {
             ino: encode_node(self.volume_id, node),
             size,
             blocks: size.div_ceil(512),
             kind: get_file_type(is_directory),
             perm: if is_directory { 0o700 } else { 0o600 },
-            uid: self.branch.uid,
-            gid: self.branch.gid,
+            uid,
+            gid,
             ..ROOT_ATTRIBUTES
         }
     }
@@ -92,6 +96,9 @@ impl Target {
         match node {
             Node::LsnFile(lsn) => {
                 Ok(self.create_attributes(node, false, self.format_lsn(lsn).len() as u64))
+            }
+            Node::BlocksFile => {
+                Ok(self.create_attributes(node, false, 1 << (InodeId::BITS + FILE_OFFSET_BITS)))
             }
             Node::File(id) => {
                 let result = self.branch.run_transaction(|files| files.get_metadata(id)).await;
@@ -110,6 +117,9 @@ impl Target {
         if parent == InodeId::ROOT && name == LSN_FILE_NAME.as_bytes() {
             let lsn = self.branch.commit_domain(Domain::Wal).await.or(Err(Errno::EIO))?;
             return Ok((self.get_attributes(Node::LsnFile(lsn)).await?, Duration::ZERO));
+        }
+        if parent == InodeId::ROOT && name == BLOCKS_FILE_NAME.to_bytes() {
+            return Ok((self.get_attributes(Node::BlocksFile).await?, CACHE_TTL));
         }
         if parent == InodeId::ROOT
             && let Some(suffix) = name.strip_prefix(CALL_PREFIX)

@@ -17,16 +17,10 @@ use crate::{
 };
 
 impl Mount {
-    /// Takes the branch over from the owner in `info`, and shows its files to `uid` alone. Fails with
-    /// `HeadMoved` if the owner has changed since `info` was read.
-    pub async fn attach_volume(
-        &self,
-        tenant_id: TenantId,
-        info: &OwnerInfo,
-        uid: u32,
-        gid: u32,
-    ) -> Result<Volume> {
-        let MountState { client, node_address, budget, table, last_volume_id, .. } = &*self.0;
+    /// Takes the branch over from the owner in `info`. Fails with `HeadMoved` if the owner has changed since
+    /// `info` was read.
+    pub async fn attach_volume(&self, tenant_id: TenantId, info: &OwnerInfo) -> Result<Volume> {
+        let MountState { client, node_address, budget, last_volume_id, .. } = &*self.0;
         let node_lease = client.hold_node_lease(tenant_id, node_address);
         let confirmed_time = Instant::now();
         let head =
@@ -57,19 +51,25 @@ impl Mount {
             operation_count: 0,
             confirmed_time,
         };
-        let branch = Arc::new(Branch::new(
-            client.clone(),
-            claim,
-            info.branch_name.clone(),
-            (uid, gid),
-            state,
-        ));
+        let branch = Arc::new(Branch::new(client.clone(), claim, info.branch_name.clone(), state));
         let volume_id = last_volume_id.fetch_add(1, Ordering::Relaxed) + 1;
-        table.insert_branch(volume_id, branch.clone());
         let volume = Volume::new(self.clone(), volume_id, branch.clone());
         branch.clone().watch_ownership(node_lease);
         branch.discard_inherited_shutdown().await?;
         branch.start_commit_tasks();
         Ok(volume)
+    }
+
+    pub(crate) fn publish_branch(
+        &self,
+        volume_id: u64,
+        branch: Arc<Branch>,
+        owner_ids: (u32, u32),
+    ) {
+        assert!(
+            branch.owner_ids.set(owner_ids).is_ok(),
+            "volume_id={volume_id} is already published"
+        );
+        self.0.table.insert_branch(volume_id, branch);
     }
 }

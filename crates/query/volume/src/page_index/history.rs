@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 
 use rustc_hash::FxHashMap;
 
-use super::layout::{BlockKey, MAX_ENTRY_COUNT};
+use super::layout::{BlockKey, MAX_ENTRY_COUNT, WHOLE_FILE};
 
-/// A key is predicted if this many of the last 16 instances have used it. A copy that is not used costs
-/// about a tenth of a FUSE request.
-const MIN_USE_COUNT: u32 = 4;
-const MAX_KEY_COUNT: usize = 3072;
+/// A block is predicted if this many of the last 16 instances have used it. A copy that is not used costs
+/// about a tenth of a FUSE request. A file costs less, and is predicted after one use.
+const MIN_USE_COUNT: u32 = 3;
+const MAX_KEY_COUNT: usize = 3584;
 
 /// Each key has one bit for each recent instance.
 #[derive(Default)]
@@ -33,7 +33,9 @@ impl AccessHistory {
     /// Returns ascending keys.
     pub fn predict_keys(&self) -> Vec<BlockKey> {
         let counts = self.0.iter().map(|(&key, bits)| (Reverse(bits.count_ones()), key));
-        let mut counts = Vec::from_iter(counts.filter(|(count, _)| count.0 >= MIN_USE_COUNT));
+        let mut counts = Vec::from_iter(
+            counts.filter(|(count, key)| count.0 >= MIN_USE_COUNT || key[3] == WHOLE_FILE),
+        );
         counts.sort_unstable();
         let mut keys = Vec::from_iter(counts.into_iter().take(MAX_ENTRY_COUNT).map(|(_, key)| key));
         keys.sort_unstable();
@@ -53,7 +55,7 @@ mod tests {
             keys.extend((index < 20).then_some(common_key));
             history.record_instance(keys.into_iter());
             assert!(history.0.len() <= MAX_KEY_COUNT);
-            let expected_keys = Vec::from_iter((3..32).contains(&index).then_some(common_key));
+            let expected_keys = Vec::from_iter((2..33).contains(&index).then_some(common_key));
             assert_eq!(history.predict_keys(), expected_keys, "index={index}");
         }
     }

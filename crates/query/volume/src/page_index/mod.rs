@@ -6,7 +6,8 @@
 //! write. What the node reads back selects later indexes' keys, and has no other effect.
 
 mod history;
-mod layout;
+pub(crate) mod layout;
+mod recovery_directories;
 
 use std::{
     fs::File,
@@ -25,7 +26,7 @@ use quick_cache::sync::Cache;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::{task, time};
 
-use self::{history::AccessHistory, layout::*};
+use self::{history::AccessHistory, layout::*, recovery_directories::find_empty_directories};
 use crate::branch::Branch;
 
 const MAX_TENANT_COUNT: usize = 512;
@@ -34,13 +35,16 @@ const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pages are freed after an interval without a new access, and at the latest after this many intervals.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_INTERVAL_COUNT: usize = 20;
+/// `IOV_MAX`, because one system call writes them.
+const MAX_PAGE_COUNT: usize = 1024;
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 
 pub(crate) struct AccessHistories(Cache<TenantId, Arc<Mutex<AccessHistory>>>);
 
 #[derive(Default)]
 struct IndexContent {
-    entries: Vec<(BlockKey, u32)>,
+    empty_directory_bits: u32,
+    entries: Vec<(BlockKey, u32, InodeId)>,
     pages: Vec<Bytes>,
 }
 
@@ -56,7 +60,12 @@ impl AccessHistories {
             .0
             .get_or_insert_with(&branch.claim.tenant_id, || Result::<_>::Ok(Arc::default()))?;
         let keys = history.lock().predict_keys();
-        let content = time::timeout(READ_TIMEOUT, read_content(branch, &keys)).await;
+        let content = time::timeout(READ_TIMEOUT, async {
+            let (content, empty_directory_bits) =
+                tokio::try_join!(read_content(branch, &keys), find_empty_directories(branch))?;
+            Result::<_>::Ok(IndexContent { empty_directory_bits, ..content })
+        });
+        let content = content.await;
         let content = content.ok().and_then(Result::ok).unwrap_or_default();
         let write = task::spawn_blocking(|| content.write_file());
         let file = write.await.map_err(io::Error::from)??;
@@ -127,18 +136,22 @@ async fn read_content(branch: &Branch, keys: &[BlockKey]) -> Result<IndexContent
     for ((_, keys), file) in relations.await? {
         let [database_id, file_number, part_number, _] = keys[0];
         let block_count = (file.size / PAGE_BYTES) as u32;
-        content.entries.push(([database_id, file_number, part_number, WHOLE_FILE], block_count));
+        content.entries.push((
+            [database_id, file_number, part_number, WHOLE_FILE],
+            block_count,
+            file.inode_id,
+        ));
         blocks.extend(
             keys.iter().filter(|key| key[3] < block_count).map(|&key| (key, file.inode_id)),
         );
     }
     // A file needs an entry even if only its blocks are among `keys`.
-    blocks.truncate(MAX_ENTRY_COUNT - content.entries.len());
+    blocks.truncate(MAX_PAGE_COUNT.min(MAX_ENTRY_COUNT - content.entries.len()));
     let pages = branch.read_in_batches(blocks, |files, (key, inode_id)| {
         files.read_file(*inode_id, u64::from(key[3]) * PAGE_BYTES, PAGE_SIZE as u32)
     });
-    for ((key, _), mut slices) in pages.await? {
-        content.entries.push((key, content.pages.len() as u32));
+    for ((key, inode_id), mut slices) in pages.await? {
+        content.entries.push((key, content.pages.len() as u32, inode_id));
         content.pages.push(slices.pop().expect("the block is within its file"));
     }
     Ok(content)
@@ -148,10 +161,10 @@ impl IndexContent {
     fn write_file(mut self) -> io::Result<File> {
         let file = File::from(memfd_create("page-index", MemfdFlags::CLOEXEC)?);
         file.set_len(PAGES_OFFSET)?;
-        self.entries.sort_unstable();
-        let mut words = vec![self.entries.len() as u32];
-        for (key, value) in self.entries {
-            words.extend(key.into_iter().chain([value]));
+        self.entries.sort_unstable_by_key(|entry| entry.0);
+        let mut words = vec![self.empty_directory_bits, self.entries.len() as u32];
+        for (key, value, inode_id) in self.entries {
+            words.extend(key.into_iter().chain([value, inode_id.to_bits()]));
         }
         file.write_all_at(&Vec::from_iter(words.into_iter().flat_map(u32::to_ne_bytes)), 0)?;
         // After a short write, the instance reads the remaining pages from its volume.

@@ -181,11 +181,11 @@ impl Tenant {
         branch
     }
 
-    /// Runs `purge` for a timeline whose branch continues on another one, with its tokens and its run.
+    /// Runs `purge` for a timeline whose branch continues on another one, with its tokens, run and settings.
     pub(crate) fn keep_branch_references(&mut self, purge: impl FnOnce(&mut Self)) {
-        let references = (self.run_forks.clone(), self.token_list.clone());
+        let references = (self.run_forks.clone(), self.token_list.clone(), self.instances.clone());
         purge(self);
-        (self.run_forks, self.token_list) = references;
+        (self.run_forks, self.token_list, self.instances) = references;
     }
 
     /// Removes a branch for good, and every timeline that nothing else reads.
@@ -196,6 +196,7 @@ impl Tenant {
         let branch = self.detach_branch(timeline_id);
         if !branch.state.is_replaced() {
             self.run_forks.remove(&branch.id);
+            self.instances.branch_settings.remove(&branch.id);
             self.token_list.remove_tokens_of_branch(branch.id);
         }
         self.retention.remove_history(timeline_id);

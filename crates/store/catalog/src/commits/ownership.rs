@@ -119,6 +119,9 @@ impl Catalog {
             owner,
             owner_lease: NodeLeaseState::Expired,
             is_throwaway,
+            instance_settings: (timeline.branch.as_ref())
+                .map(|branch| tenant.instances.resolve_settings(branch.id))
+                .unwrap_or_default(),
         })
     }
 

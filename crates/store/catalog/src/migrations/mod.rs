@@ -18,4 +18,4 @@ mod rules_upgrade;
 mod snapshot_upgrade;
 
 /// The version of the serialized [`Catalog`].
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;

@@ -52,6 +52,11 @@ impl Catalog {
         self.moves.outgoing.contains_key(&tenant_id)
     }
 
+    /// Returns whether a move with `epoch` has begun or was cancelled. No further attempt can use that epoch.
+    pub fn is_move_epoch_used(&self, tenant_id: TenantId, epoch: u64) -> bool {
+        self.get_tenant(tenant_id).is_some_and(|tenant| tenant.directory_version >= epoch)
+    }
+
     pub fn has_incoming_copy(&self, tenant_id: TenantId) -> bool {
         !self.moves.incoming.is_empty()
             && self.list_incoming_moves().any(|it| it.tenant_id == tenant_id)

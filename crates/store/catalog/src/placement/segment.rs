@@ -41,6 +41,11 @@ impl Segment {
         &self.replicas[..usize::from(self.serving_count)]
     }
 
+    /// Returns the LSNs of the backlog's records up to `max_lsn`, in order.
+    pub fn list_backlog_lsns(&self, max_lsn: Lsn) -> impl Iterator<Item = Lsn> {
+        self.backlog.range(..=max_lsn).map(|(&lsn, _)| lsn)
+    }
+
     /// Returns the records of the backlog after `lsn`, in order.
     pub fn list_records_after(&self, lsn: Lsn) -> impl Iterator<Item = &Arc<SegmentRecord>> {
         self.backlog.range((Bound::Excluded(lsn), Bound::Unbounded)).map(|(_, record)| record)

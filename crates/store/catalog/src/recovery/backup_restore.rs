@@ -22,6 +22,7 @@ use crate::{
         ttl::create_unprotected_state,
     },
     tenant::{ApplyContext, validate_settings},
+    tokens::Tokens,
 };
 
 /// Sorts first, and begins no valid branch name.
@@ -53,9 +54,21 @@ impl Tenant {
                 }
                 Ok(outcome)
             }
+            RestoreStep::SetIdentities { attempt, identities } => {
+                self.check_restore_step(attempt, identities.len())?;
+                self.restore_identities(&identities)
+            }
+            RestoreStep::AddTokens { attempt, tokens } => {
+                self.check_restore_step(attempt, 0)?;
+                self.restore_tokens(*tokens)
+            }
             RestoreStep::SetParents { attempt, branch_parents } => {
                 self.check_restore_step(attempt, branch_parents.len())?;
                 self.set_parents(&branch_parents)
+            }
+            RestoreStep::SetInstances { attempt, instances } => {
+                self.check_restore_step(attempt, 0)?;
+                self.restore_instances(*instances)
             }
             RestoreStep::FinishWithKnownParents { attempt, settings } => {
                 self.check_restore_step(attempt, 0)?;
@@ -69,11 +82,11 @@ impl Tenant {
         self.last_restore.filter(|_| self.settings.is_restoring).map(|(source, _)| source)
     }
 
-    fn set_parents(
-        &mut self,
-        branch_parents: &[(TimelineId, TimelineId)],
-    ) -> Result<RecordOutcome> {
-        for timeline_id in branch_parents.iter().flat_map(|&(id, parent_id)| [id, parent_id]) {
+    pub(super) fn check_branches_exist(
+        &self,
+        timeline_ids: impl Iterator<Item = TimelineId>,
+    ) -> Result<()> {
+        for timeline_id in timeline_ids {
             ensure!(
                 self.timelines
                     .get_unpacked()
@@ -83,8 +96,18 @@ impl Tenant {
                 "timeline_id={timeline_id} has no branch"
             );
         }
+        Ok(())
+    }
+
+    fn set_parents(
+        &mut self,
+        branch_parents: &[(TimelineId, TimelineId)],
+    ) -> Result<RecordOutcome> {
+        self.check_branches_exist(
+            branch_parents.iter().flat_map(|&(id, parent_id)| [id, parent_id]),
+        )?;
         for &(timeline_id, parent_id) in branch_parents {
-            // A restored branch has the ID of its timeline.
+            let parent_id = self.get_named_timeline(parent_id).1.id;
             let branch = self.timelines.get_timeline_mut(timeline_id).branch.as_mut();
             branch.expect("the timeline has a branch").parent_id = Some(parent_id.0).into();
         }
@@ -119,6 +142,10 @@ impl Tenant {
         }
         for &timeline_id in self.names.get_live().clone().values() {
             self.purge_branch(timeline_id, context);
+        }
+        if !std::mem::take(&mut self.token_origins).is_empty() {
+            (self.tokens, self.token_list) =
+                (Tokens::new(context.rules_version), Default::default());
         }
         let attempt = self.allocate_lsn();
         self.last_restore = Some((source, attempt));
@@ -271,7 +298,9 @@ impl Tenant {
         if context.rules_version.restarts_ttls_after_restore() {
             self.restart_ttls(context.now);
         }
-        self.tokens.randomize_generation(context.now);
+        if self.token_origins.is_empty() {
+            self.tokens.randomize_generation(context.now);
+        }
         // Closes the epoch, so that each branch's next commit records the head that it supersedes.
         self.advance_retention(context.now);
         // No earlier time resolves, because the tenant was incomplete then.

@@ -3,16 +3,17 @@
 //! A pin is an O(1) copy of the timeline tree. It changes no branch's behavior: it only adds its
 //! positions and their ancestry to what storage nodes are told to retain.
 
+use imbl::OrdMap;
 use pagefork_protocol::{
     backup::{
-        BranchDescription, MAX_TIMELINES_PER_LISTING, PIN_DURATION, PinAction, PinDescription,
-        PinId, PinnedTimeline, PinnedTimelines, TenantDescription, TenantStatus, TenantVersion,
-        TimelineDescription,
+        BranchDescription, BranchIdentity, MAX_TIMELINES_PER_LISTING, PIN_DURATION, PinAction,
+        PinDescription, PinId, PinnedTimeline, PinnedTimelines, TenantDescription, TenantStatus,
+        TenantVersion, TimelineDescription, compute_checksum,
     },
     record::RecordOutcome,
     retention::RetentionUpdate,
 };
-use pagefork_types::{BranchId, Result, TimelineId, Timestamp, ensure, error};
+use pagefork_types::{BranchId, Result, TimelineId, Timestamp, TokenId, ensure, error};
 
 use crate::{
     Tenant,
@@ -46,7 +47,7 @@ impl Timeline {
         self.branch.as_ref().is_some_and(|branch| branch.state.is_live())
     }
 
-    fn create_description(&self) -> PinnedTimeline {
+    fn create_description(&self, run_forks: &OrdMap<BranchId, BranchId>) -> PinnedTimeline {
         let branch = self.branch.as_ref().filter(|branch| branch.state.is_live());
         let description = TimelineDescription {
             link: self.link,
@@ -66,7 +67,12 @@ impl Timeline {
         };
         PinnedTimeline {
             description,
-            branch_id: branch.map(|branch| branch.id),
+            identity: branch.map(|branch| BranchIdentity {
+                timeline_id: self.link.id,
+                id: branch.id,
+                creator_id: branch.creator.get_value().map(TokenId),
+                run_id: run_forks.get(&branch.id).copied(),
+            }),
             parent_branch_id: branch.and_then(|branch| branch.parent_id.get_value()).map(BranchId),
         }
     }
@@ -154,7 +160,7 @@ impl Tenant {
         let mut remaining_timelines = pin.timelines.range(start_id..).map(|(_, timeline)| timeline);
         let timelines = (remaining_timelines.by_ref().take(MAX_TIMELINES_PER_LISTING))
             .filter(|timeline| timeline.has_live_branch() || timeline.child_count > 0)
-            .map(|timeline| timeline.create_description())
+            .map(|timeline| timeline.create_description(&self.run_forks))
             .collect();
         let next_id = remaining_timelines.next().map(|timeline| timeline.link.id);
         Ok(PinnedTimelines { lsn: pin.lsn, timelines, next_id })
@@ -180,15 +186,17 @@ impl Tenant {
             timelines: Vec::new(),
             branch_parents: None,
             pin_history: self.retention.pin_history.clone(),
+            instances: self.describe_instances(&pin.timelines),
         };
         // What a live timeline reads of its ancestors never changes.
         let live_timelines = (pin.timelines.values().filter(|timeline| timeline.has_live_branch()))
-            .map(|timeline| timeline.create_description());
+            .map(|timeline| timeline.create_description(&self.run_forks));
+        let token_checksum = self.compute_token_checksum();
         let version = TenantVersion {
-            fingerprint: tenant.compute_fingerprint(live_timelines),
+            fingerprint: compute_checksum(&(&tenant, token_checksum), live_timelines),
             is_undeleted: self.directory_version > 0,
         };
-        PinDescription { lsn: pin.lsn, version, tenant }
+        PinDescription { lsn: pin.lsn, version, token_checksum, tenant }
     }
 
     /// Adds the pinned positions and timelines that the tenant would otherwise no longer retain.

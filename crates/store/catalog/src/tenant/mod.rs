@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    backup::{PinId, RestoreSource},
+    backup::{PinId, RestoreSource, TokenOrigin},
     policy::TenantPolicy,
     record::RecordOutcome,
     retention::LeaseId,
@@ -21,6 +21,7 @@ use crate::{
     Effects, PartitionSettings, RulesVersion,
     branches::{name_history::state::NameHistory, names::BranchNames, timelines::Timelines},
     commits::stage::{Stage, StagedCommit},
+    instances::Instances,
     placement::segment::Segments,
     quotas::storage_account::StorageAccount,
     retention::state::Retention,
@@ -64,13 +65,18 @@ pub struct Tenant {
     pub(crate) unconfirmed_staged_commits: Vec<StagedCommit>,
     /// The last LSN before the latest forced recovery, or zero. See `recovery/mod.rs`.
     pub(crate) last_surviving_lsn: Lsn,
+    /// See `Catalog::list_changed_tenants`. It is not stored.
+    pub(crate) change_number: u64,
 
     pub(crate) timelines: Timelines,
     pub(crate) names: BranchNames,
     pub(crate) tokens: Tokens,
     pub(crate) token_list: TokenList,
+    /// Empty unless a restore has kept the tokens.
+    pub(crate) token_origins: Vec<TokenOrigin>,
     /// For each live or restorable fork that a `TokenScope::Run` created, the branch of that scope.
     pub(crate) run_forks: OrdMap<BranchId, BranchId>,
+    pub(crate) instances: Instances,
     pub(crate) retention: Retention,
     pub(crate) storage: StorageAccount,
     pub(crate) stages: OrdMap<StageId, Stage>,
@@ -152,11 +158,14 @@ impl Tenant {
             lifecycle: Lifecycle::Live,
             directory_version: 0,
             last_surviving_lsn: Lsn::ZERO,
+            change_number: 0,
             timelines: Timelines::default(),
             names: BranchNames::default(),
             tokens: Tokens::new(context.rules_version),
             token_list: TokenList::default(),
+            token_origins: Vec::new(),
             run_forks: OrdMap::new(),
+            instances: Instances::default(),
             retention: Retention::new(context.rules_version),
             stages: OrdMap::new(),
             segments: Segments::default(),
@@ -195,7 +204,8 @@ impl Tenant {
 
     pub(crate) fn get_origin(&self) -> TenantOrigin {
         TenantOrigin {
-            is_legacy: self.creation_nonce.is_none(),
+            is_legacy: self.creation_nonce.is_none()
+                || self.token_origins.last().is_some_and(|origin| origin.has_legacy_tokens),
             is_restored: self.last_restore.is_some(),
         }
     }

@@ -6,7 +6,7 @@
 use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    backup::{PinHistory, PinId, RestoreSource},
+    backup::{PinHistory, PinId, RestoreSource, TokenOrigin},
     record::RecordOutcome,
     tenant::{Engine, TenantSettings, TenantUsage},
 };
@@ -25,6 +25,7 @@ use crate::{
         timelines::{Timelines, packed::PackedTimelines},
     },
     commits::stage::{Stage, StagedCommit},
+    instances::Instances,
     placement::segment::Segments,
     quotas::storage_account::StorageAccount,
     retention::{
@@ -96,6 +97,10 @@ pub(super) struct StoredTenant {
     token_list: TokenList,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map_since::<6, _, _, _, _>")]
     run_forks: OrdMap<BranchId, BranchId>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
+    token_origins: Vec<TokenOrigin>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
+    instances: Instances,
 }
 
 impl From<Tenant> for StoredTenant {
@@ -124,9 +129,12 @@ impl From<Tenant> for StoredTenant {
             timelines,
             names,
             tokens,
+            token_origins,
             token_list,
             run_forks,
+            instances,
             retention,
+            change_number: _,
         } = tenant;
         let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
         let (live_branches, restorable_index, replaced_timelines) = names.into_stored();
@@ -168,8 +176,10 @@ impl From<Tenant> for StoredTenant {
             restorable_index,
             packed_timelines,
             last_surviving_lsn,
+            token_origins,
             token_list,
             run_forks,
+            instances,
         }
     }
 }
@@ -197,8 +207,11 @@ impl From<StoredTenant> for Tenant {
             confirmed_lsn: stored.confirmed_lsn,
             unconfirmed_staged_commits: stored.unconfirmed_staged_commits,
             last_surviving_lsn: stored.last_surviving_lsn,
+            change_number: 0,
+            token_origins: stored.token_origins,
             token_list: stored.token_list,
             run_forks: stored.run_forks,
+            instances: stored.instances,
             timelines: Timelines::from_stored((
                 stored.timelines,
                 stored.packed_timelines,

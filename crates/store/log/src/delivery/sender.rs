@@ -11,13 +11,14 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request,
     cluster::LeaderPartition,
-    storage::{GetSegmentStatus, Incarnation, IngestRecords, RepairSegments},
+    storage::{GetSegmentStatus, Incarnation, IngestRecords, RepairSegments, SegmentStatus},
 };
 use pagefork_types::{NodeId, PartitionId, Result, SegmentKey, error};
 use tokio::time::{self, Instant};
 
 use super::{
     Delivery, FULL_CHECK_INTERVAL, NodeQueue, cursors::Report, is_diverged, pacing::DeliveryPacing,
+    route::NodeRoute,
 };
 use crate::partition::PartitionMachine;
 
@@ -30,6 +31,8 @@ const URGENT_STATUS_INTERVAL: Duration = Duration::from_millis(40);
 /// The backlog share from which the node is asked to flush a tenant's segments.
 const FLUSH_BACKLOG_SHARE: f64 = 0.35;
 const MAX_SEGMENTS_PER_STATUS_REQUEST: usize = 8192;
+/// Bounds the time for which reports delay entries. Checking one computes the checksum of a record.
+const MAX_REPORTS_PER_LOCK: usize = 32;
 /// A batch of this size suggests a bulk load, whose backlog can fill within one `STATUS_INTERVAL`.
 const BULK_BATCH_BYTES: usize = 128 * 1024;
 
@@ -44,6 +47,7 @@ pub(super) struct Sender {
     incarnation: Option<Incarnation>,
     next_status_time: Instant,
     pacing: DeliveryPacing,
+    route: NodeRoute,
     /// When the node last had a cursor, as each of its segments has at every full check.
     last_use_time: Instant,
     /// Set once `Delivery::may_start_delivery` has returned true.
@@ -71,6 +75,7 @@ impl Sender {
             incarnation: None,
             next_status_time: Instant::now(),
             pacing: DeliveryPacing::new(Instant::now()),
+            route: NodeRoute::new(partition_id, node_id),
             last_use_time: Instant::now(),
             is_delivering: false,
         }
@@ -95,11 +100,22 @@ impl Sender {
             }
             is_failing = result.is_err();
             self.queue.is_failing.store(is_failing, Ordering::Relaxed);
+            self.route.update_route(&self.cluster, is_failing);
+            self.queue.is_relayed.store(self.route.relayed_address.is_some(), Ordering::Relaxed);
+        }
+    }
+
+    fn send_request<R: Request>(&self, request: &R) -> impl Future<Output = Result<R::Response>> {
+        match &self.route.relayed_address {
+            None => self.cluster.send_to_node(self.node_id, request).left_future(),
+            Some(address) => {
+                self.cluster.get_rpc_client().send_request(address, request).right_future()
+            }
         }
     }
 
     async fn call_node<R: Request>(&self, request: &R) -> Result<R::Response> {
-        time::timeout(REQUEST_TIMEOUT, self.cluster.send_to_node(self.node_id, request))
+        time::timeout(REQUEST_TIMEOUT, self.send_request(request))
             .await
             .map_err(|_| error!(Unavailable, "no response within {REQUEST_TIMEOUT:?}"))?
     }
@@ -203,9 +219,24 @@ impl Sender {
         self.observe_incarnation(response.incarnation);
         self.delivery.record_disk_space(self.node_id, response.disk_space);
         *self.queue.limits.lock() = Some(response.limits);
+        let mut reports = keys.iter().zip(response.statuses).zip(epochs);
+        while reports.len() > 0 {
+            self.apply_reports(reports.by_ref().take(MAX_REPORTS_PER_LOCK));
+            if reports.len() > 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Each report has its segment's placement epoch from before the request.
+    fn apply_reports<'a>(
+        &self,
+        reports: impl Iterator<Item = ((&'a SegmentKey, SegmentStatus), Option<u32>)>,
+    ) {
         let catalog = &self.machine.0.read().catalog;
         let mut cursors = self.queue.cursors.lock();
-        for ((&key, status), placement_epoch) in keys.iter().zip(response.statuses).zip(epochs) {
+        for ((&key, status), placement_epoch) in reports {
             let segment =
                 catalog.get_segment(key).filter(|segment| segment.replicas.contains(&self.node_id));
             if segment.is_some_and(|segment| status.durable_lsn > segment.trimmed_lsn) {
@@ -219,7 +250,6 @@ impl Sender {
                 self.delivery.record_fence(key, self.node_id, is_diverged);
             }
         }
-        Ok(())
     }
 
     /// Asks the node to copy segments for which it lacks trimmed records.
@@ -236,7 +266,7 @@ impl Sender {
             let leader_partition = self.get_leader_partition();
             let request = RepairSegments { repairs, leader_partition };
             // The next reports show whether the repairs succeeded.
-            drop(self.cluster.send_to_node(self.node_id, &request));
+            drop(self.send_request(&request));
         }
     }
 }

@@ -13,6 +13,9 @@ use super::Delivery;
 use crate::{LogConfig, partition::Partition};
 
 const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
+/// Bounds the time for which one command holds the catalog, except for a backlog under pressure.
+const MAX_RECORDS_PER_TRIM: usize = 1024;
+const TRIM_STEP_INTERVAL: Duration = Duration::from_millis(4);
 /// A record is never dropped before this many replicas, or all if there are fewer, hold it durably.
 pub(crate) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
 /// From this backlog share on, only `MIN_DURABLE_REPLICA_COUNT` replicas are awaited, so that a slow or
@@ -35,26 +38,31 @@ pub(super) async fn run_trimmer(
 ) {
     loop {
         delivery.status_reported.notified().await;
-        let trim_points = list_trim_points(partition, delivery, &cluster.get_map(), config);
+        let (trim_points, is_partial) =
+            list_trim_points(partition, delivery, &cluster.get_map(), config);
         if !trim_points.is_empty() {
             // After a failure, the next report produces the same points again.
             let _ = partition.group.propose(Command::TrimBacklog(trim_points)).await;
         }
-        time::sleep(MIN_TRIM_INTERVAL).await;
+        if is_partial {
+            delivery.status_reported.notify_one();
+        }
+        time::sleep(if is_partial { TRIM_STEP_INTERVAL } else { MIN_TRIM_INTERVAL }).await;
     }
 }
 
+/// Also returns whether `MAX_RECORDS_PER_TRIM` has left candidates for the next call.
 fn list_trim_points(
     partition: &Partition,
     delivery: &Delivery,
     map: &ClusterMap,
     config: &LogConfig,
-) -> Vec<TrimPoint> {
+) -> (Vec<TrimPoint>, bool) {
     let keys = std::mem::take(&mut *delivery.trim_candidates.lock());
     let catalog = partition.machine.0.read().catalog.clone();
     let now = time::Instant::now();
     let queues = delivery.queues.read().clone();
-    let find_trim_point = |key: SegmentKey| {
+    let find_trim_point = |key: SegmentKey, is_under_pressure: bool| {
         let segment = catalog
             .get_segment(key)
             .filter(|segment| segment.trimmed_lsn < segment.last_write_lsn)?;
@@ -76,7 +84,6 @@ fn list_trim_points(
         }
         let get_progress = |node_id| reports.get(node_id).copied().unwrap_or_default();
         let mut replicas: Vec<_> = segment.replicas.iter().map(get_progress).collect();
-        let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
         let stall_timeout =
             if is_under_pressure { Duration::ZERO } else { config.replica_stall_timeout };
         let mut durable_lsn = compute_trim_lsn(&mut replicas, stall_timeout);
@@ -95,9 +102,30 @@ fn list_trim_points(
             durable_lsn = durable_lsn.min(compute_domain_limit(domain_lsns));
         }
         let point = TrimPoint { segment: key, epoch: segment.placement_epoch, durable_lsn };
-        (durable_lsn > segment.trimmed_lsn).then_some(point)
+        (durable_lsn > segment.trimmed_lsn).then_some((point, segment))
     };
-    keys.into_iter().filter_map(find_trim_point).collect()
+    let (mut points, mut deferred_keys) = (Vec::new(), Vec::new());
+    let mut remaining_count = MAX_RECORDS_PER_TRIM;
+    for key in keys {
+        let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
+        if remaining_count == 0 && !is_under_pressure {
+            deferred_keys.push(key);
+            continue;
+        }
+        let Some((mut point, segment)) = find_trim_point(key, is_under_pressure) else { continue };
+        if !is_under_pressure {
+            let mut lsns = segment.list_backlog_lsns(point.durable_lsn);
+            let last_lsn =
+                lsns.by_ref().take(remaining_count).inspect(|_| remaining_count -= 1).max();
+            if lsns.next().is_some() {
+                point.durable_lsn = last_lsn.unwrap_or(segment.trimmed_lsn);
+                deferred_keys.push(point.segment);
+            }
+        }
+        points.extend((point.durable_lsn > segment.trimmed_lsn).then_some(point));
+    }
+    delivery.trim_candidates.lock().extend(&deferred_keys);
+    (points, !deferred_keys.is_empty())
 }
 
 /// Returns the highest LSN that is durable on every replica that has not stalled, and on at least

@@ -13,7 +13,7 @@ use pagefork_protocol::{
     },
 };
 use pagefork_rpc::Router;
-use pagefork_types::{PartitionId, Result, TenantId, ensure, error};
+use pagefork_types::{Error, ErrorCode, PartitionId, Result, TenantId, ensure, error};
 use tokio::time::{self, Instant};
 
 use super::{query_peer, target::read_partition_time};
@@ -69,6 +69,8 @@ async fn transfer_tenant(
         Entry::Vacant(entry) => _ = entry.insert(tenant_move),
         Entry::Occupied(_) => return Err(error!(Unavailable, "the tenant's move is in progress")),
     }
+    let was_interrupted =
+        partition.machine.0.read().catalog.is_move_epoch_used(tenant_id, destination.epoch);
     let result = perform_move(&partition, &node.context, tenant_move).await;
     partition.running_moves.lock().remove(&tenant_id);
     if result.is_err() {
@@ -79,7 +81,8 @@ async fn transfer_tenant(
     let cause =
         result.err().ok_or_else(|| error!(Unavailable, "the tenant has already returned"))?;
     tracing::warn!(%tenant_id, ?destination, %cause, "cancelled the move of a tenant");
-    Ok(Err(error!(Unavailable, "the tenant stays in partition {partition_id}: {cause}")))
+    let code = if was_interrupted { ErrorCode::PreconditionFailed } else { ErrorCode::Unavailable };
+    Ok(Err(Error::new(code, format!("the tenant stays in partition {partition_id}: {cause}"))))
 }
 
 /// Has no effect if the move is committed.

@@ -20,7 +20,7 @@ use crate::raft_types::{LogId, RaftTypes, ReplicaId, get_entry_size};
 const MAX_DELAY: Duration = Duration::from_millis(25);
 /// Entries of this total size are sent at once, so a bulk load is not delayed.
 const MAX_DELAYED_BYTES: usize = 192 * 1024;
-/// A commit is late after twice the delayed follower's own response time, and at least after this.
+/// A commit is late after 1.25 times the delayed follower's own response time, plus this.
 const MIN_COMMIT_TIMEOUT: Duration = Duration::from_millis(2);
 /// A group is busy while its entries have this many commands on average.
 const MIN_BUSY_COMMANDS_PER_ENTRY: usize = 3;
@@ -107,7 +107,7 @@ impl DelayedEntries {
 
     /// Returns the time from which the commit of an unsent entry is late.
     pub fn get_commit_deadline(&self) -> Option<Instant> {
-        let timeout = (self.average_response_time * 2).clamp(MIN_COMMIT_TIMEOUT, MAX_DELAY);
+        let timeout = MAX_DELAY.min(MIN_COMMIT_TIMEOUT + self.average_response_time * 5 / 4);
         self.uncommitted_requests.front().map(|&(_, time)| time + timeout)
     }
 

@@ -34,6 +34,7 @@ use crate::{
     },
     client::{ClientState, lock::LockState},
     leader_confirmation::LeaderConfirmations,
+    sender_pacing::SenderPacing,
     tenant_view::SharedTenantView,
 };
 
@@ -98,6 +99,9 @@ struct CompletedBatch {
     has_reads: bool,
     schedule: Option<BatchSchedule>,
     response_time: Instant,
+    /// The records and lookups. An ownership check waits for no interval.
+    request_count: u32,
+    latency: Duration,
 }
 
 pub(crate) struct Batches {
@@ -222,6 +226,7 @@ impl Client {
     ) -> CompletedBatch {
         let (append_count, has_reads) = (requests.appends.len(), requests.has_reads());
         let Requests { appends, lookups, checks } = requests;
+        let (request_count, send_time) = ((append_count + lookups.len()) as u32, Instant::now());
         let (appends, append_senders): (Vec<_>, Vec<_>) = appends.into_iter().unzip();
         let (mut lookups, waiters): (Vec<_>, Vec<_>) = lookups.into_iter().unzip();
         // The update that a tenant's first lookup receives serves the others too.
@@ -257,7 +262,8 @@ impl Client {
             let results = async { confirmations.confirm_reads(batch, reads?, terms).await }.await;
             self.answer_reads(partition_id, waiters, checks, results);
         }
-        CompletedBatch { append_count, has_reads, schedule, response_time }
+        let latency = response_time - send_time;
+        CompletedBatch { append_count, has_reads, schedule, response_time, request_count, latency }
     }
 
     fn answer_reads(
@@ -297,6 +303,7 @@ async fn run_sender(
     sender_id: u64,
 ) {
     let mut timing = BatchTiming::new(Instant::now());
+    let mut pacing = SenderPacing::new(Instant::now());
     let mut pending_batches = FuturesUnordered::new();
     let mut timer = pin!(time::sleep(Duration::ZERO));
     loop {
@@ -340,10 +347,12 @@ async fn run_sender(
         tokio::select! {
             biased;
             Some(batch) = pending_batches.next() => {
-                let CompletedBatch { append_count, has_reads, schedule, response_time } = batch;
+                let CompletedBatch { append_count, has_reads, schedule, response_time, .. } = batch;
                 timing.pending_append_count -= append_count;
                 timing.pending_read_batch_count -= u32::from(has_reads);
                 timing.set_schedule(schedule, response_time);
+                let interval = pacing.record_batch(batch.request_count, batch.latency, response_time);
+                timing.set_own_interval(interval);
             }
             () = &mut timer, if deadline.is_some() => timing.handle_timeout(),
             () = queue.changed.notified() => {}

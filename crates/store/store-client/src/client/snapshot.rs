@@ -28,6 +28,8 @@ const MAX_READ_QUOTA_DELAY: Duration = Duration::from_secs(10);
 /// With the renewal interval of a lock, less than its lease.
 const READ_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// After this time a page is read without its group, of which a page may have no intact replica.
+const GROUP_READ_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_FORK_PAGE_COUNT: usize = 48;
 
 /// An immutable view of a timeline at one LSN.
@@ -157,19 +159,43 @@ impl Snapshot {
         self.look_up_page(page_number).ok()
     }
 
+    /// Returns whether the cache could add all pages of the snapshot without an eviction.
+    pub fn fits_in_free_cache(&self) -> bool {
+        let SnapshotState { client, info, .. } = &*self.0;
+        let size_bytes = u64::from(info.attributes.page_count) * u64::from(info.layout.page_size);
+        size_bytes <= client.0.cache.estimate_free_bytes()
+    }
+
     /// If the page is one of a small fork's own, its neighbours among them are read with it: a node that has not
     /// written one of them probably lacks them all, and a request costs more than a page.
     pub async fn read_page(&self, page_number: PageNumber) -> Result<Bytes> {
+        self.read_page_in_group(page_number, &[]).await
+    }
+
+    /// Like [`Self::read_page`]. Any other page is read with its neighbours in `group`, which ascends, unless
+    /// the tenant is near its quota. A neighbour in `group` that cannot be read causes no error.
+    pub async fn read_page_in_group(
+        &self,
+        page_number: PageNumber,
+        group: &[PageNumber],
+    ) -> Result<Bytes> {
         let SnapshotState { view, info, .. } = &*self.0;
         let fork_pages = view.read().changes.list_fork_pages(info.timeline.id, MAX_FORK_PAGE_COUNT);
-        if let Some(page_numbers) = fork_pages
-            && let Ok(index) = page_numbers.binary_search(&page_number)
+        let fork_neighbors = select_neighbors(fork_pages.as_deref().unwrap_or(&[]), page_number);
+        if fork_neighbors.is_none()
+            && let Some((page_numbers, index)) = select_neighbors(group, page_number)
+            && self.get_quota().has_spare_tokens(Rate::ReadPages, page_numbers.len() as u64)
         {
-            let start = index.min(page_numbers.len().saturating_sub(MAX_PAGES_PER_SMALL_READ));
-            let page_numbers = page_numbers.into_iter().skip(start).take(MAX_PAGES_PER_SMALL_READ);
-            return Ok(self.read_pages(page_numbers).await?.swap_remove(index - start));
+            let read = self.read_pages(page_numbers.iter().copied());
+            if let Ok(Ok(mut pages)) =
+                Box::pin(tokio::time::timeout(GROUP_READ_TIMEOUT, read)).await
+            {
+                return Ok(pages.swap_remove(index));
+            }
         }
-        Ok(self.read_pages([page_number]).await?.remove(0))
+        let (page_numbers, index) =
+            fork_neighbors.unwrap_or((std::slice::from_ref(&page_number), 0));
+        Ok(self.read_pages(page_numbers.iter().copied()).await?.swap_remove(index))
     }
 
     /// Returns the pages in the order of `page_numbers`, and adds them to the cache. The missing
@@ -359,6 +385,17 @@ impl Snapshot {
         let page = client.0.cache.get(&(*tenant_id, position));
         (ForkPointPage { last_change_lsn: position.lsn, is_cached: page.is_some() }, page)
     }
+}
+
+/// Returns the part of `group` that one small read can request with `page_number`, and that page's index in it.
+fn select_neighbors(
+    group: &[PageNumber],
+    page_number: PageNumber,
+) -> Option<(&[PageNumber], usize)> {
+    let index = group.binary_search(&page_number).ok()?;
+    let page_count = group.len().min(MAX_PAGES_PER_SMALL_READ);
+    let start = index.min(group.len() - page_count);
+    Some((&group[start..][..page_count], index - start))
 }
 
 #[cfg(test)]

@@ -271,7 +271,12 @@ fn delete_more_branches_than_the_wal_holds_on_full_disks() {
 #[test]
 #[should_panic(expected = "the full follower does not complete the quorum")]
 fn expect_failure_follower_fills_its_disk_reserve() {
-    run_simulation(0, async |simulation| {
+    // It depends on the timing of snapshots, so only about one seed in three shows it.
+    (5..20).for_each(fill_follower_disk);
+}
+
+fn fill_follower_disk(seed: u64) {
+    run_simulation(seed, async |simulation| {
         let cluster = start_with_large_backlog_limit(&simulation).await;
         let disk = cluster.log_nodes[0].host.get_disk();
         disk.set_capacity(200 << 20);

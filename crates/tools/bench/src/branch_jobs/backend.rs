@@ -129,6 +129,15 @@ pub trait Backend: Send + Sync {
     /// Creates a tenant with an empty branch `main`.
     async fn create_tenant(&self, name: &str) -> Result<(), JobError>;
 
+    /// Removes a tenant, so that its name can be used again.
+    async fn purge_tenant(&self, name: &str) -> Result<(), JobError> {
+        Err(JobError::Failure(format!("this backend cannot purge tenant {name}")))
+    }
+
+    fn count_query_nodes(&self) -> usize {
+        1
+    }
+
     /// Returns the [`BranchRef::node_index`] of one of the tenant's query nodes, other than `excluded_index`.
     fn choose_node(
         &self,
@@ -137,6 +146,11 @@ pub trait Backend: Send + Sync {
         excluded_index: Option<usize>,
     ) -> usize {
         choose_any_node(random_index, excluded_index)
+    }
+
+    /// Like [`Self::choose_node`], for the SQL of the parent at `level`.
+    fn choose_parent_node(&self, tenant: &str, _level: usize, random_index: usize) -> usize {
+        self.choose_node(tenant, random_index, None)
     }
 
     /// Creates `branch` at the head of `parent`.

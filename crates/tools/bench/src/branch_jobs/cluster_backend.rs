@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -33,6 +33,7 @@ use super::{
     },
     http_client::{HttpClient, HttpRequest, HttpResponse},
     postgres_backend::PostgresBackend,
+    shards::Shard,
 };
 use crate::postgres;
 use crate::{
@@ -49,10 +50,14 @@ const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Only a `Host` header. No connection is opened to it.
 const BALANCER_HOST: &str = "balancer.invalid";
 const MAX_CONCURRENT_DELETION_COUNT: usize = 16;
+/// The query nodes that a request tries while it cannot connect.
+const MAX_CONNECT_ATTEMPT_COUNT: usize = 3;
+/// The least time between two requests for a tenant's `query_urls`.
+const URL_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct ClusterBackend {
     /// One for each query node.
-    admin_clients: Vec<ApiClient>,
+    admin_clients: Arc<[ApiClient]>,
     /// In the same order.
     http_clients: Vec<HttpClient>,
     /// The names of tenants and branches need no percent-encoding.
@@ -61,6 +66,7 @@ pub struct ClusterBackend {
     engine: Engine,
     postgres_version: Option<u8>,
     follows_urls: bool,
+    shard: Shard,
     /// Counts the requests, with `--round-robin`.
     round_robin_counter: Option<AtomicUsize>,
     /// The query node that clients know only from the `url` of a fork.
@@ -78,7 +84,7 @@ struct TenantAccess {
     token: String,
     /// The nodes of its `query_urls`, with `--follow-urls`.
     node_indexes: Mutex<Vec<usize>>,
-    is_refreshing: AtomicBool,
+    next_refresh_time: Mutex<Instant>,
 }
 
 impl TenantAccess {
@@ -106,6 +112,7 @@ impl ClusterBackend {
             engine: Engine::Sqlite,
             postgres_version: None,
             follows_urls: false,
+            shard: Shard::default(),
             round_robin_counter: None,
             unlisted_node_index: RwLock::default(),
             last_placement_time: Mutex::default(),
@@ -121,6 +128,10 @@ impl ClusterBackend {
 
     pub fn with_url_routing(self, follows_urls: bool) -> Self {
         Self { follows_urls, ..self }
+    }
+
+    pub fn with_shard(self, shard: Shard) -> Self {
+        Self { shard, ..self }
     }
 
     pub fn with_round_robin(mut self, is_enabled: bool) -> Self {
@@ -196,17 +207,21 @@ impl ClusterBackend {
     fn refresh_query_urls(&self, tenant: &str, node_index: usize) {
         let access = self.get_access(tenant);
         let is_outdated = |indexes: &[usize]| indexes.len() > 1 && !indexes.contains(&node_index);
-        if !is_outdated(&access.node_indexes.lock())
-            || access.is_refreshing.swap(true, Ordering::AcqRel)
-        {
+        let now = Instant::now();
+        if !is_outdated(&access.node_indexes.lock()) || now < *access.next_refresh_time.lock() {
             return;
         }
+        *access.next_refresh_time.lock() = now + URL_REFRESH_INTERVAL;
         let (clients, tenant) = (self.admin_clients.clone(), tenant.to_owned());
         tokio::spawn(async move {
-            if let Ok(tenant) = clients[node_index].get_tenant(&tenant).await {
-                access.set_query_urls(&clients, &tenant.query_urls);
+            // Only a node that already receives the tenant's requests knows whether it is busy.
+            let listed_index = access.node_indexes.lock().first().copied();
+            for index in listed_index.into_iter().chain([node_index]) {
+                let client = clients[index].with_timeout(URL_REFRESH_INTERVAL);
+                if let Ok(tenant) = client.get_tenant(&tenant).await {
+                    return access.set_query_urls(&clients, &tenant.query_urls);
+                }
             }
-            access.is_refreshing.store(false, Ordering::Release);
         });
     }
 
@@ -216,7 +231,7 @@ impl ClusterBackend {
             Some(_) => client.get_metrics().await,
             None => client.with_timeout(METRICS_TIMEOUT).get_metrics().await,
         };
-        let node_indexes = 0..self.admin_clients.len();
+        let node_indexes = self.shard.list_sampled_nodes(self.admin_clients.len());
         let node_indexes =
             Vec::from_iter(node_indexes.filter(|&it| self.skip_unlisted_node(it) == it));
         let clients = Vec::from_iter(node_indexes.iter().map(|&index| &self.admin_clients[index]));
@@ -262,15 +277,19 @@ impl ClusterBackend {
         let access = self.get_access(branch.tenant);
         let mut node_index = (self.round_robin_counter.as_ref())
             .map_or(branch.node_index, |counter| counter.fetch_add(1, Ordering::Relaxed));
+        let mut failed_indexes = Vec::new();
         loop {
+            node_index %= self.http_clients.len();
             let request = HttpRequest { method, path, token: &access.token, json };
-            let client = &self.http_clients[node_index % self.http_clients.len()];
-            match client.send_request(request, &mut decode_response).await {
+            match self.http_clients[node_index].send_request(request, &mut decode_response).await {
                 // The manual tells the client of a failed home to use the same path on another node.
                 Err(ApiError::Connect { .. })
-                    if self.skip_unlisted_node(node_index) != node_index =>
+                    if failed_indexes.len() + 1 < MAX_CONNECT_ATTEMPT_COUNT =>
                 {
-                    node_index += 1
+                    failed_indexes.push(node_index);
+                    let mut listed_indexes = access.node_indexes.lock().clone();
+                    listed_indexes.retain(|index| !failed_indexes.contains(index));
+                    node_index = listed_indexes.first().copied().unwrap_or(node_index + 1);
                 }
                 result => return result,
             }
@@ -294,13 +313,21 @@ impl Backend for ClusterBackend {
         let access = TenantAccess {
             token: created.token,
             node_indexes: Mutex::default(),
-            is_refreshing: false.into(),
+            next_refresh_time: Instant::now().into(),
         };
         if self.follows_urls {
             access.set_query_urls(&self.admin_clients, &created.tenant.query_urls);
         }
         self.tenants.write().insert(name.to_owned(), access.into());
         Ok(())
+    }
+
+    async fn purge_tenant(&self, name: &str) -> Result<(), JobError> {
+        Ok(self.admin_clients[0].delete_tenant(name, true).await?)
+    }
+
+    fn count_query_nodes(&self) -> usize {
+        self.http_clients.len()
     }
 
     fn choose_node(
@@ -320,6 +347,12 @@ impl Backend for ClusterBackend {
             true => self.skip_unlisted_node(node_index + 1),
             false => node_index,
         }
+    }
+
+    /// An application has one URL for a database, so a parent keeps its entry of `query_urls`.
+    fn choose_parent_node(&self, tenant: &str, level: usize, random_index: usize) -> usize {
+        let has_query_urls = self.get_access(tenant).node_indexes.lock().len() > 1;
+        self.choose_node(tenant, if has_query_urls { level } else { random_index }, None)
     }
 
     async fn fork_branch(

@@ -25,6 +25,8 @@ use tokio_util::either::Either;
 
 /// Less than the server's idle timeout, so that a request does not race the server's close.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(30);
+/// Less than a request's default timeout, which leaves time to try another node.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 const MIN_READ_BYTES: usize = 4096;
 const MAX_HEADER_COUNT: usize = 32;
 
@@ -134,8 +136,8 @@ impl HttpClient {
     async fn open_connection(&self) -> io::Result<Connection> {
         let host = self.uri.host().unwrap_or_default().trim_matches(['[', ']']);
         let default_port = if self.tls_connector.is_some() { 443 } else { 80 };
-        let stream =
-            TcpStream::connect((host, self.uri.port_u16().unwrap_or(default_port))).await?;
+        let connect = TcpStream::connect((host, self.uri.port_u16().unwrap_or(default_port)));
+        let stream = tokio::time::timeout(CONNECT_TIMEOUT, connect).await??;
         stream.set_nodelay(true)?;
         let socket = match &self.tls_connector {
             None => Either::Left(stream),

@@ -166,7 +166,11 @@ impl<'a> Job<'a> {
     }
 
     async fn send_to_parent(&self, step: Step, query: Query) -> Result<Answer, JobError> {
-        let node_index = self.choose_node(self.random_index / 2, None);
+        let node_index = self.context.backend.choose_parent_node(
+            &self.tenant.name,
+            self.parent.level,
+            self.random_index / 2,
+        );
         let branch = BranchRef { tenant: &self.tenant.name, name: &self.parent.name, node_index };
         self.send_queries(branch, step, &[query], None).await
     }

@@ -16,8 +16,12 @@ use super::{
 };
 
 const MAX_CONCURRENT_TENANT_COUNT: usize = 12;
-/// Of all shards. With 120, a log leader refused writes for longer than their timeout.
-const MAX_TOTAL_CONCURRENT_TENANT_COUNT: usize = 36;
+/// All shards together load this many tenants at once, or one for every [`QUERY_NODES_PER_LOAD`] if that is more.
+/// With 120 on 67 query nodes, a log leader refused writes for longer than their timeout.
+const MIN_TOTAL_CONCURRENT_TENANT_COUNT: usize = 36;
+const QUERY_NODES_PER_LOAD: usize = 3;
+/// One failed request among those of thousands of tenants must not end the run of every shard.
+const MAX_SHARDED_RELOAD_COUNT: usize = 3;
 /// The largest table has a fifth of the rows, so more connections would not finish sooner.
 const MAX_CONNECTIONS_PER_TENANT: u64 = 5;
 const MIN_ROWS_PER_CONNECTION: u64 = 500_000;
@@ -36,13 +40,24 @@ pub async fn load_tenants(
     let mut order: Vec<_> = (0..tenants.len()).filter(|&index| shard.has_tenant(index)).collect();
     let progress = indicatif::ProgressBar::new(order.len() as u64);
     order.sort_by_key(|&index| std::cmp::Reverse(tenants[index].data.get_row_count(0)));
-    let loads = stream::iter(order).map(|node_index| async move {
-        let tenant = &tenants[node_index];
-        let result = load_tenant(backend, tenant, node_index).await;
+    let loads = stream::iter(order).map(|tenant_index| async move {
+        let tenant = &tenants[tenant_index];
+        let mut result = load_tenant(backend, tenant, tenant_index).await;
+        for _ in 0..if shard.count > 1 { MAX_SHARDED_RELOAD_COUNT } else { 0 } {
+            let Err(error @ (JobError::Failure(_) | JobError::Overloaded(_))) = &result else {
+                break;
+            };
+            eprintln!("Loading {} again after {error}", tenant.name);
+            if let Err(error) = backend.purge_tenant(&tenant.name).await {
+                eprintln!("Cannot purge {}: {error}", tenant.name);
+            }
+            result = load_tenant(backend, tenant, tenant_index).await;
+        }
         result.map_err(|error| error.add_context(format_args!("loading {}", tenant.name)))
     });
-    let concurrent_count =
-        (MAX_TOTAL_CONCURRENT_TENANT_COUNT / shard.count).clamp(1, MAX_CONCURRENT_TENANT_COUNT);
+    let total_count =
+        MIN_TOTAL_CONCURRENT_TENANT_COUNT.max(backend.count_query_nodes() / QUERY_NODES_PER_LOAD);
+    let concurrent_count = (total_count / shard.count).clamp(1, MAX_CONCURRENT_TENANT_COUNT);
     let sizes = loads.buffer_unordered(concurrent_count).inspect(|_| progress.inc(1));
     Ok(sizes.try_collect::<Vec<_>>().await?.into_iter().sum())
 }
@@ -50,9 +65,10 @@ pub async fn load_tenants(
 async fn load_tenant(
     backend: &dyn Backend,
     tenant: &Tenant,
-    node_index: usize,
+    tenant_index: usize,
 ) -> Result<u64, JobError> {
     backend.create_tenant(&tenant.name).await?;
+    let node_index = backend.choose_node(&tenant.name, tenant_index, None);
     let main = BranchRef { tenant: &tenant.name, name: &tenant.parents[0].name, node_index };
     run_transaction(backend, tenant, main, tenant.data.build_schema_statements()).await?;
 

@@ -81,6 +81,7 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
             backend
                 .with_url_routing(options.follow_urls)
                 .with_round_robin(options.round_robin)
+                .with_shard(options.shard.unwrap_or_default())
                 .with_operation_counters(),
         ))
     };

@@ -30,7 +30,7 @@ pub struct WindowSamples {
     /// Until its last job had reached its lifetime.
     busy_duration: Duration,
     statistics: Statistics,
-    /// Of the whole cluster.
+    /// Of the query nodes that the shard samples.
     page_reads: PageReadHistogram,
     generator_cpu_seconds: f64,
     machine_cpu_seconds: f64,
@@ -56,6 +56,7 @@ impl WindowSamples {
     pub fn add_shard(&mut self, other: &Self) {
         self.busy_duration = self.busy_duration.max(other.busy_duration);
         self.statistics.add_statistics(&other.statistics);
+        self.page_reads.add_histogram(other.page_reads.clone());
         self.generator_cpu_seconds += other.generator_cpu_seconds;
         self.machine_cpu_seconds += other.machine_cpu_seconds;
         self.live_job_count += other.live_job_count;

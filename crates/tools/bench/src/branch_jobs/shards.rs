@@ -48,6 +48,11 @@ impl Shard {
         tenant_index % self.count == self.index
     }
 
+    /// Returns the indexes of the query nodes whose metrics this shard reads.
+    pub fn list_sampled_nodes(self, node_count: usize) -> impl Iterator<Item = usize> {
+        (self.index..node_count).step_by(self.count)
+    }
+
     /// Announces the end of this shard's load by creating an empty tenant, and waits for those of the others.
     pub async fn wait_for_other_shards(
         self,

@@ -20,13 +20,16 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_sdk::ApiClient;
 
-pub use self::options::NoisyNeighborOptions;
 use self::{
     noise::{NoisyTenant, Resource},
     options::Phase,
     phases::{MANY_TENANT_COUNT, Workload, list_resources},
-    quiet::QuietTenants,
     report::{NodeFigures, NoisyNeighborFigures, PhaseFigures},
+};
+pub use self::{
+    options::{NoisyNeighborOptions, QuietOptions},
+    quiet::{QuietFigures, QuietTenants},
+    tenant::{Tenant, extract_request_error},
 };
 use crate::{
     harness::Interrupt,
@@ -76,7 +79,8 @@ pub async fn run_noisy_neighbor(
     interrupt.run_until_set(run).await
 }
 
-async fn delete_tenants(client: &ApiClient, prefix: &str) -> Result<()> {
+/// Purges the tenants whose names begin with `prefix`.
+pub async fn delete_tenants(client: &ApiClient, prefix: &str) -> Result<()> {
     let mut tenants = client.list_all_tenants(false).await?;
     tenants.retain(|tenant| tenant.name.starts_with(prefix));
     let deletions = stream::iter(tenants).map(|tenant| async move {
@@ -92,8 +96,11 @@ async fn load_workload(options: &NoisyNeighborOptions, prefix: &str) -> Result<W
         let token = options.token.as_deref().unwrap_or_default();
         options.url.iter().map(|url| ApiClient::new(url, token)).collect::<Result<Vec<_>, _>>()
     };
-    eprintln!("Loading {} quiet tenants", options.quiet_tenants);
-    let quiet_tenants = Arc::new(QuietTenants::load(&create_clients()?, prefix, options).await?);
+    eprintln!("Loading {} quiet tenants", options.quiet.quiet_tenants);
+    let quiet_tenants = Arc::new(
+        QuietTenants::load(&create_clients()?, prefix, options.quiet, options.generator.seed)
+            .await?,
+    );
 
     eprintln!("Loading the noisy tenants");
     let (clients, phases) = (create_clients()?, options.list_phases());

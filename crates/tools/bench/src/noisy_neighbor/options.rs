@@ -35,6 +35,21 @@ pub enum Phase {
     Overload,
 }
 
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct QuietOptions {
+    #[arg(long, default_value_t = STANDARD_QUIET_TENANT_COUNT, value_parser = clap::value_parser!(u32).range(1..=100_000), help_heading = "Quiet tenants")]
+    pub quiet_tenants: u32,
+    /// The rows of each, of one page each.
+    #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u32).range(2..=256), help_heading = "Quiet tenants")]
+    pub quiet_rows: u32,
+    /// Page reads per second, in all.
+    #[arg(long, default_value_t = 5200.0, value_parser = parse_positive_number, help_heading = "Quiet tenants")]
+    pub quiet_read_rate: f64,
+    /// SQL reads per second, and as many commits.
+    #[arg(long, default_value_t = 200.0, value_parser = parse_positive_number, help_heading = "Quiet tenants")]
+    pub quiet_sql_rate: f64,
+}
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct NoisyNeighborOptions {
     /// The phases to run, in this order [default: all]
@@ -56,17 +71,8 @@ pub struct NoisyNeighborOptions {
     #[arg(long, default_value_t = STANDARD_STORAGE_CORE_COUNT, value_name = "COUNT")]
     pub storage_cores: u16,
 
-    #[arg(long, default_value_t = STANDARD_QUIET_TENANT_COUNT, value_parser = clap::value_parser!(u32).range(1..=100_000), help_heading = "Quiet tenants")]
-    pub quiet_tenants: u32,
-    /// The rows of each, of one page each.
-    #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u32).range(2..=256), help_heading = "Quiet tenants")]
-    pub quiet_rows: u32,
-    /// Page reads per second, in all.
-    #[arg(long, default_value_t = 5200.0, value_parser = parse_positive_number, help_heading = "Quiet tenants")]
-    pub quiet_read_rate: f64,
-    /// SQL reads per second, and as many commits.
-    #[arg(long, default_value_t = 200.0, value_parser = parse_positive_number, help_heading = "Quiet tenants")]
-    pub quiet_sql_rate: f64,
+    #[command(flatten)]
+    pub quiet: QuietOptions,
 
     /// The engine of the noisy tenants: sqlite or postgres. The quiet ones run SQLite.
     #[arg(long, default_value = "sqlite", value_name = "ENGINE", help_heading = "Noisy tenants")]
@@ -103,16 +109,16 @@ impl NoisyNeighborOptions {
 
     /// Returns how the run differs from the standard one.
     pub fn list_unmet_conditions(&self, is_temporary: bool) -> Vec<&'static str> {
-        let read_count = self.quiet_read_rate * self.phase_seconds.as_secs_f64();
+        let read_count = self.quiet.quiet_read_rate * self.phase_seconds.as_secs_f64();
         let is_standard_cluster = self.cluster.storage_nodes == STANDARD_STORAGE_NODE_COUNT
             && self.storage_cores == STANDARD_STORAGE_CORE_COUNT;
         let conditions = [
             (
-                self.quiet_tenants < STANDARD_QUIET_TENANT_COUNT,
+                self.quiet.quiet_tenants < STANDARD_QUIET_TENANT_COUNT,
                 "there are fewer than 2,000 quiet tenants",
             ),
             (
-                read_count < MIN_READS_PER_TENANT * f64::from(self.quiet_tenants),
+                read_count < MIN_READS_PER_TENANT * f64::from(self.quiet.quiet_tenants),
                 "a quiet tenant has fewer than 100 reads in a phase",
             ),
             (!is_temporary, "the cores and caches of a cluster at --url are not checked"),

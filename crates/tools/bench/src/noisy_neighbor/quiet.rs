@@ -24,7 +24,7 @@ use serde::Serialize;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::{
-    options::NoisyNeighborOptions,
+    options::QuietOptions,
     tenant::{PAYLOAD_BYTES, Tenant, extract_request_error},
 };
 use crate::{
@@ -56,7 +56,8 @@ struct QuietTenant {
 
 pub struct QuietTenants {
     tenants: Vec<QuietTenant>,
-    options: NoisyNeighborOptions,
+    options: QuietOptions,
+    seed: u64,
     /// The requests so far, by `RequestKind`.
     request_counts: [AtomicU64; 3],
     pub verified_page_count: AtomicU64,
@@ -102,11 +103,12 @@ impl QuietTenants {
     pub async fn load(
         admin_clients: &[ApiClient],
         prefix: &str,
-        options: &NoisyNeighborOptions,
+        options: QuietOptions,
+        seed: u64,
     ) -> Result<Self> {
         let load_tenant = |index| {
             let (clients, name) = (admin_clients.to_vec(), format!("{prefix}quiet-{index}"));
-            let (seed, row_count) = (options.generator.seed, options.quiet_rows);
+            let row_count = options.quiet_rows;
             let task = tokio::spawn(async move {
                 let tenant = Tenant::create(&clients, name, Engine::Sqlite).await?;
                 let values: Vec<_> = (0..row_count).map(|id| format!("({id}, ?)")).collect();
@@ -122,7 +124,7 @@ impl QuietTenants {
         let loads = stream::iter(0..options.quiet_tenants as usize).map(load_tenant);
         let tenants = loads.buffered(LOAD_CONCURRENCY).try_collect().await?;
         let (request_counts, verified_page_count) = Default::default();
-        Ok(Self { tenants, options: options.clone(), request_counts, verified_page_count })
+        Ok(Self { tenants, options, seed, request_counts, verified_page_count })
     }
 
     /// Sends requests until `end` is cancelled, and waits for their responses.
@@ -169,7 +171,7 @@ impl QuietTenants {
         let (read_rate, sql_rate) = (self.options.quiet_read_rate, self.options.quiet_sql_rate);
         let total_rate = read_rate + 2.0 * sql_rate;
         let first_number = self.request_counts[0].load(Ordering::Relaxed);
-        let mut random = create_random(self.options.generator.seed, &[first_number]);
+        let mut random = create_random(self.seed, &[first_number]);
         let (requests, mut arrival) = (TaskTracker::new(), Instant::now());
         while !end.is_cancelled() {
             arrival += Duration::from_secs_f64(random.sample::<f64, _>(Exp1) / total_rate);
@@ -207,7 +209,7 @@ impl QuietTenants {
             &self.tenants[tenant_index];
         let row_id =
             ((round * ROW_STRIDE + kind as u64) % u64::from(self.options.quiet_rows)) as u32;
-        let create_payload = || generate_payload(self.options.generator.seed, tenant_index, row_id);
+        let create_payload = || generate_payload(self.seed, tenant_index, row_id);
         let node_index = tenant_index + round as usize;
         match kind {
             RequestKind::PageRead => {

@@ -30,7 +30,7 @@ pub struct DiffCommand {
     /// Exit with 1 if there is a difference.
     #[arg(long)]
     exit_code: bool,
-    /// PostgreSQL: the database to compare [default: postgres].
+    /// PostgreSQL: the database to compare [default: the tenant's].
     #[arg(long, value_name = "NAME")]
     database: Option<String>,
 }

@@ -75,6 +75,7 @@ pub async fn create_tenant_from_template(
         "--engine differs from the engine of template {template_name:?}"
     );
     request.postgres_version = request.postgres_version.or(template.postgres_version);
+    request.database = request.database.or(template.database);
     let signals = SignalListener::new()?;
     let copy_source = async |source: &Branch| {
         let created = client.create_tenant(&request).await?;

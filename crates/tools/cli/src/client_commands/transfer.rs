@@ -86,7 +86,7 @@ pub struct ExportCommand {
     /// values in full-text indexes and statistics.
     #[arg(long)]
     raw: bool,
-    /// PostgreSQL: the database to export. Required if the branch has others than postgres.
+    /// PostgreSQL: the database to export. Required if the branch has others than the tenant's default.
     #[arg(long, value_name = "NAME")]
     database: Option<String>,
 }

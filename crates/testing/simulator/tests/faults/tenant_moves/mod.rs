@@ -2,6 +2,7 @@
 
 mod balancing;
 mod fixture;
+mod instance_settings;
 mod interruptions;
 mod recoveries;
 mod sessions;

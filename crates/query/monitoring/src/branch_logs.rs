@@ -1,4 +1,4 @@
-//! The recent server messages of each branch. The node that ran an instance keeps them in memory,
+//! The recent errors and slow statements of each branch. The node that ran them keeps them in memory,
 //! and a reader asks every query node.
 
 use std::{
@@ -9,20 +9,18 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream};
+use pagefork_membership::Cluster;
 use pagefork_protocol::{cluster::NodeRole, define_request};
 use pagefork_rpc::Router;
-use pagefork_store_client::BranchAddress;
-use pagefork_types::{Result, TenantId, TimelineId, ensure};
+use pagefork_types::{TenantId, TimelineId};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
-use crate::Service;
-
 const MAX_BRANCH_COUNT: usize = 1024;
 const MAX_BRANCH_BYTES: usize = 32 << 10;
 const MAX_ENTRY_BYTES: usize = 2000;
-const MAX_ENTRY_COUNT: usize = 200;
+pub const MAX_ENTRY_COUNT: usize = 200;
 const MAX_CONCURRENT_NODES: usize = 64;
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Any other line continues the previous entry.
@@ -44,10 +42,15 @@ pub struct LogEntry {
 pub struct BranchLogs(Cache<LogKey, Arc<Mutex<VecDeque<LogEntry>>>>);
 
 impl BranchLogs {
-    pub fn new() -> Self {
-        Self(Cache::new(MAX_BRANCH_COUNT))
+    pub fn new(router: &mut Router) -> Arc<Self> {
+        let logs = Arc::new(Self(Cache::new(MAX_BRANCH_COUNT)));
+        router.add_route(logs.clone(), |logs, ListLogEntries(key)| async move {
+            Ok(logs.list_entries(key))
+        });
+        logs
     }
 
+    /// `line` has the format of PostgreSQL's log.
     pub fn add_line(&self, key: LogKey, line: &str) {
         let Ok(entries) = self.0.get_or_insert_with(&key, || Ok::<_, Infallible>(Arc::default()));
         let mut entries = entries.lock();
@@ -81,7 +84,7 @@ impl BranchLogs {
 }
 
 /// Truncates `message` at the first literal after the keyword `PASSWORD`.
-fn redact_password(message: &mut String) {
+pub fn redact_password(message: &mut String) {
     if let Some(start) = message.to_ascii_lowercase().find("password")
         && let Some(length) = message[start..].find(['\'', '$'])
     {
@@ -89,32 +92,9 @@ fn redact_password(message: &mut String) {
     }
 }
 
-pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
-    router.add_route(service.clone(), |service, ListLogEntries(key)| async move {
-        Ok(service.branch_logs.list_entries(key))
-    });
-}
-
 /// Returns the entries, oldest first, and the number of query nodes that have not responded.
-pub async fn collect_entries(
-    service: &Service,
-    branch: &BranchAddress,
-) -> Result<(Vec<LogEntry>, u32)> {
-    let snapshot = service.client.find_owner(branch).await?.snapshot;
-    ensure!(
-        crate::get_major_version(snapshot.engine).is_ok(),
-        InvalidArgument,
-        "only a PostgreSQL branch has logs"
-    );
-    ensure!(
-        snapshot.is_writable,
-        PermissionDenied,
-        "logs contain the statements of other sessions, and require a token that can write to the branch"
-    );
-    let quota = service.client.get_tenant_quota(branch.tenant_id);
-    let _permit = quota.acquire_list_permit(MAX_ENTRY_COUNT as u32).await?;
-    let (cluster, request) =
-        (&service.cluster, &ListLogEntries(LogKey(branch.tenant_id, snapshot.timeline.id)));
+pub async fn collect_entries(cluster: &Cluster, key: LogKey) -> (Vec<LogEntry>, u32) {
+    let request = &ListLogEntries(key);
     let addresses = Vec::from_iter(
         cluster.get_map().list_nodes(NodeRole::Query).map(|node| node.descriptor.address.clone()),
     );
@@ -129,7 +109,7 @@ pub async fn collect_entries(
     let failure_count = results.iter().filter(|result| result.is_err()).count() as u32;
     let mut entries = Vec::from_iter(results.into_iter().flatten().flatten());
     entries.sort_by_key(|entry| entry.time);
-    Ok((entries.split_off(entries.len().saturating_sub(MAX_ENTRY_COUNT)), failure_count))
+    (entries.split_off(entries.len().saturating_sub(MAX_ENTRY_COUNT)), failure_count)
 }
 
 #[cfg(test)]
@@ -138,7 +118,7 @@ mod tests {
 
     #[test]
     fn bound_a_flooded_log() {
-        let (logs, key) = (BranchLogs::new(), LogKey(TenantId(1), TimelineId(1)));
+        let (logs, key) = (BranchLogs(Cache::new(1)), LogKey(TenantId(1), TimelineId(1)));
         for index in 0..1000 {
             logs.add_line(key, &format!("LOG:  {index}"));
             (0..3).for_each(|_| logs.add_line(key, &"ü".repeat(900)));

@@ -3,6 +3,8 @@
 //! Prefetched pages are kept here until the scan has passed them, so a small cache cannot evict
 //! them before they are used.
 
+mod page_groups;
+
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use pagefork_store_client::Snapshot;
 use pagefork_types::{PageNumber, PageRange, Result};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::page_groups::choose_page_group;
 use crate::{Permit, SqlResult, coroutine, scan_admission::ScanPermit, spill_file::ScratchSpace};
 
 /// A table's leaves alternate with those of its indexes, so a scan skips pages.
@@ -25,6 +28,8 @@ const ADMISSION_DISTANCE: PageNumber = 32;
 
 pub(crate) struct ReadAhead {
     space: Arc<ScratchSpace>,
+    /// Empty until it is read.
+    first_page: Bytes,
     /// The most recently extended run is last.
     runs: VecDeque<MissRun>,
     /// Adjacent ranges, in the direction of the scan.
@@ -54,12 +59,21 @@ struct Window {
 
 impl ReadAhead {
     pub fn new(space: Arc<ScratchSpace>) -> Self {
-        let (runs, windows) = Default::default();
-        Self { space, runs, windows, is_descending: false, start_page_number: 0, scan_permit: None }
+        let (first_page, runs, windows) = Default::default();
+        Self {
+            space,
+            first_page,
+            runs,
+            windows,
+            is_descending: false,
+            start_page_number: 0,
+            scan_permit: None,
+        }
     }
 
     /// Precedes a change of snapshot.
     pub fn clear(&mut self) {
+        self.first_page = Bytes::new();
         self.runs.clear();
         self.scan_permit = None;
         self.windows.clear();
@@ -74,6 +88,16 @@ impl ReadAhead {
 
     /// Every call must pass the same `snapshot`.
     pub fn read_page(&mut self, snapshot: &Snapshot, page_number: PageNumber) -> SqlResult<Bytes> {
+        if page_number != 0 {
+            return self.load_page(snapshot, page_number);
+        }
+        if self.first_page.is_empty() {
+            self.first_page = self.load_page(snapshot, 0)?;
+        }
+        Ok(self.first_page.clone())
+    }
+
+    fn load_page(&mut self, snapshot: &Snapshot, page_number: PageNumber) -> SqlResult<Bytes> {
         if let Some(page) = self.read_from_window(snapshot, page_number)? {
             return Ok(page);
         }
@@ -81,7 +105,10 @@ impl ReadAhead {
             return Ok(page);
         }
         let run = self.record_miss(page_number);
-        if run.miss_count >= MISSES_BEFORE_PREFETCH {
+        let mut group = Vec::new();
+        if run.miss_count < MISSES_BEFORE_PREFETCH {
+            group = choose_page_group(snapshot, &self.first_page, page_number);
+        } else {
             self.windows.clear();
             self.start_page_number = page_number;
             self.is_descending = page_number < run.first_page_number;
@@ -92,7 +119,7 @@ impl ReadAhead {
             };
             self.add_window(snapshot, start..page_number.saturating_add(MIN_WINDOW_PAGES + 1));
         }
-        Ok(coroutine::block_on(snapshot.read_page(page_number))??)
+        Ok(coroutine::block_on(snapshot.read_page_in_group(page_number, &group))??)
     }
 
     /// Returns the run that the miss extends or starts.
