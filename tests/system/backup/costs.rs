@@ -18,7 +18,9 @@ pub async fn read_no_shared_pack_until_its_verification_is_due() {
     load_tenant(&cluster.client, "idle", 200).await;
     location.run_command(&cluster, "create").await;
     // Any read of these packs now fails.
-    location.list_files("pack").iter().for_each(|path| fs::write(path, "").unwrap());
+    for path in location.list_files("pack") {
+        fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    }
     update_rows(&cluster.client, "acme", "main", "id = 1").await;
     let report = location.run_command(&cluster, CREATE_WITHOUT_VERIFICATION).await;
     assert!(report["read_pages"].as_u64() < Some(5), "{report}");

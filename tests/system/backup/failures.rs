@@ -106,6 +106,44 @@ pub async fn replace_damaged_objects() {
     }
 }
 
+pub async fn build_on_no_missing_or_truncated_object() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 20).await;
+    location.run_command(&cluster, "create").await;
+    for (prefix, is_truncated, is_changed) in [
+        ("pack", false, false),
+        ("pack", false, true),
+        ("pack", true, false),
+        ("pack", true, true),
+        ("index", false, false),
+        ("index", true, false),
+        ("manifest", true, false),
+    ] {
+        location.run_command(&cluster, "create").await;
+        let [path] = &location.list_files(prefix)[..] else { panic!("expected one {prefix}") };
+        let (bytes, name) = (fs::read(path).unwrap(), path.file_name().unwrap().to_str().unwrap());
+        match is_truncated {
+            true => fs::write(path, &bytes[..bytes.len() - 1]).unwrap(),
+            false => fs::remove_file(path).unwrap(),
+        }
+        let error = location.capture_error(&cluster, "delete --keep 1 --yes").await;
+        assert_contains(&error, "nothing was deleted");
+        assert_contains(&error, name);
+
+        if is_changed {
+            update_rows(&cluster.client, "acme", "main", "id = 1").await;
+        }
+        let report = location.run_command(&cluster, "create --verify-interval 1000000d").await;
+        assert_contains(&report["previous_backup_errors"].to_string(), name);
+        if prefix == "pack" {
+            // A damaged backup that remains beside an intact newer one does not stop the expiry.
+            location.run_command(&cluster, "delete --keep 2 --yes").await;
+        }
+        location.run_command(&cluster, "delete --keep 1 --yes").await;
+        location.run_command(&cluster, "verify").await;
+    }
+}
+
 pub async fn keep_the_only_intact_backup() {
     let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
     load_tenant(&cluster.client, "acme", 20).await;

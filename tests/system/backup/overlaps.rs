@@ -352,3 +352,26 @@ pub async fn keep_the_backup_of_a_tenant_that_is_deleted_twice_in_one_pass() {
     location.run_command(&cluster, "delete --keep 1 --yes").await;
     location.run_command(&cluster, "verify --tenant acme").await;
 }
+
+pub async fn omit_a_tenant_that_is_replaced_between_two_pages_of_the_listing() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "acme", 2).await;
+    location.run_command(&cluster, "create").await;
+    let (former_id, is_replaced) = (client.get_tenant("acme").await.unwrap().id, Cell::new(false));
+    let replace_tenant = async |request: &ProxiedRequest| {
+        if matches!(request.decode_body(), Some(SummarizeTenants::After(Some(_))))
+            && !is_replaced.replace(true)
+        {
+            // Only a greater ID follows the cursor.
+            while client.get_tenant("acme").await.unwrap().id <= former_id {
+                client.delete_tenant("acme", true).await.unwrap();
+                load_tenant(client, "acme", 3).await;
+            }
+        }
+    };
+    let output = location.run_through_proxy(&cluster, "create", replace_tenant).await;
+    assert_eq!(output.unwrap().parse::<serde_json::Value>().unwrap()["tenant_count"], 1);
+    location.run_command(&cluster, "restore --tenant acme --as copy").await;
+    assert_eq!(read_rows(client, "copy", "main").await.len(), 3);
+}

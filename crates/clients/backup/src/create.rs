@@ -81,6 +81,14 @@ impl Progress {
             FailedTenant { name: summary.name.clone(), key: summary.into(), restore_source };
         self.results.insert(tenant.key, Err((tenant, failure)));
     }
+
+    /// For a tenant that only the listing after the last pass has. It replaces the former holder of its name.
+    fn add_late_failure(&mut self, pass: &Pass, summary: &TenantSummary, error: String) {
+        if let Some(predecessor) = pass.summaries.iter().find(|it| it.name == summary.name) {
+            self.results.remove(&predecessor.into());
+        }
+        self.add_failure(summary, error);
+    }
 }
 
 fn is_undeleted(summary: &TenantSummary) -> bool {
@@ -201,13 +209,13 @@ impl BackupJob {
                 let (restoring_tenants, new_tenants): (Vec<_>, Vec<_>) = (new_tenants.into_iter())
                     .partition(|summary| matches!(summary.status, TenantStatus::Restoring(_)));
                 for summary in restoring_tenants {
-                    progress.add_failure(summary, INCOMPLETE_RESTORE_ERROR.to_owned());
+                    progress.add_late_failure(&pass, summary, INCOMPLETE_RESTORE_ERROR.to_owned());
                 }
                 let required_tenants = new_tenants.into_iter().filter(|_| is_incomplete);
                 for summary in undeleted_tenants.into_iter().chain(required_tenants) {
                     let error =
                         format!("it was deleted during the last of {MAX_PASS_COUNT} passes");
-                    progress.add_failure(summary, error);
+                    progress.add_late_failure(&pass, summary, error);
                 }
                 break;
             }

@@ -1,7 +1,8 @@
 //! Deletes backups, and then every object that no remaining backup uses.
 //!
-//! Invariant: nothing is deleted unless the metadata of every remaining backup has been read. Roots go
-//! first, so an interrupted deletion leaves no backup that lacks an object.
+//! Invariant: nothing is deleted unless the metadata of every remaining backup has been read, and each
+//! tenant's newest remaining copy has all its packs. Roots go first, so an interrupted deletion leaves no backup
+//! that lacks an object.
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -12,8 +13,9 @@ use serde::Serialize;
 use crate::{
     Repository,
     expiry::list_marked_ids,
-    format::{ObjectId, TENANT_DIRECTORY, parse_object_id},
+    format::{ObjectId, TENANT_DIRECTORY, TenantKey},
     lock::LockKind,
+    object_sizes::ObjectSizes,
     staged_files::remove_staged_files,
 };
 
@@ -39,9 +41,11 @@ pub async fn delete_backups(
         }
         let (deleted_ids, kept_ids): (Vec<_>, _) =
             all_ids.into_iter().partition(|id| ids.contains(id));
-        let mut used_ids = FxHashSet::default();
+        let mut objects = repository.list_tenant_objects(&TENANT_DIRECTORY.into()).await?;
+        let mut used = UsedObjects::default();
+        used.sizes.add_objects(&objects);
         for id in kept_ids {
-            (mark_used_objects(repository, &id, &mut used_ids).await).with_context(|| {
+            (used.add_backup(repository, &id).await).with_context(|| {
                 format!("nothing was deleted, because backup {id} cannot be read")
             })?;
         }
@@ -63,12 +67,8 @@ pub async fn delete_backups(
             }
         }
 
-        let objects = repository.store.list(Some(&TENANT_DIRECTORY.into()));
-        let unused_objects = objects.try_filter(|object| {
-            let object_id = parse_object_id(&object.location);
-            std::future::ready(object_id.is_some_and(|id| !used_ids.contains(&id)))
-        });
-        let unused_objects: Vec<_> = unused_objects.try_collect().await?;
+        objects.retain(|(id, _)| !used.ids.contains(id));
+        let unused_objects: Vec<_> = objects.into_iter().map(|(_, object)| object).collect();
         for objects in unused_objects.chunks(MAX_OBJECTS_PER_DELETION) {
             lock.check_validity()?;
             let paths: Vec<_> = objects.iter().map(|object| Ok(object.location.clone())).collect();
@@ -89,26 +89,39 @@ pub async fn delete_backups(
     deletion.await
 }
 
-async fn mark_used_objects(
-    repository: &Repository,
-    backup_id: &str,
-    used_ids: &mut FxHashSet<ObjectId>,
-) -> Result<()> {
-    let mut tenants = repository.read_root(backup_id).await?.tenants;
-    tenants.retain(|tenant| used_ids.insert(tenant.manifest_id));
-    let mut manifests = stream::iter(tenants)
-        .map(async |tenant| anyhow::Ok((tenant.key, repository.read_manifest(&tenant).await?)))
-        .buffer_unordered(MAX_CONCURRENT_READS);
-    let mut index_ids = Vec::new();
-    while let Some((key, manifest)) = manifests.try_next().await? {
-        let ids = manifest.segments.values().map(|reference| reference.index_id);
-        index_ids.extend(ids.filter(|&id| used_ids.insert(id)).map(|id| (key, id)));
+/// The objects of the backups that remain, which are added newest first.
+#[derive(Default)]
+struct UsedObjects {
+    ids: FxHashSet<ObjectId>,
+    tenant_keys: FxHashSet<TenantKey>,
+    sizes: ObjectSizes,
+}
+
+impl UsedObjects {
+    /// Fails if a tenant's newest copy lacks a pack. For an older copy, that is a warning.
+    async fn add_backup(&mut self, repository: &Repository, backup_id: &str) -> Result<()> {
+        let mut tenants = repository.read_root(backup_id).await?.tenants;
+        tenants.retain(|tenant| self.ids.insert(tenant.manifest_id));
+        let mut manifests = stream::iter(&tenants)
+            .map(async |tenant| anyhow::Ok((tenant.key, repository.read_manifest(tenant).await?)))
+            .buffer_unordered(MAX_CONCURRENT_READS);
+        let mut index_ids = Vec::new();
+        while let Some((key, manifest)) = manifests.try_next().await? {
+            let ids = manifest.segments.values().map(|reference| reference.index_id);
+            index_ids.extend(ids.filter(|&id| self.ids.insert(id)).map(|id| (key, id)));
+        }
+        let mut indexes = stream::iter(index_ids)
+            .map(async |(key, id)| anyhow::Ok((key, repository.read_index(key, id).await?)))
+            .buffer_unordered(MAX_CONCURRENT_READS);
+        while let Some((key, index)) = indexes.try_next().await? {
+            self.ids.extend(index.pack_page_counts.keys());
+            match self.sizes.check_packs(key, &index) {
+                Err(error) if self.tenant_keys.contains(&key) => (repository.warnings)
+                    .add_message(format!("the older backup {backup_id} is not intact: {error:#}")),
+                result => result?,
+            }
+        }
+        self.tenant_keys.extend(tenants.iter().map(|tenant| tenant.key));
+        Ok(())
     }
-    let mut indexes = stream::iter(index_ids)
-        .map(|(key, index_id)| repository.read_index(key, index_id))
-        .buffer_unordered(MAX_CONCURRENT_READS);
-    while let Some(index) = indexes.try_next().await? {
-        used_ids.extend(index.pack_page_counts.keys());
-    }
-    Ok(())
 }

@@ -68,9 +68,12 @@ impl From<&TenantSummary> for TenantKey {
 }
 
 impl TenantKey {
+    pub fn format_directory(self) -> String {
+        format!("{TENANT_DIRECTORY}/{:016x}-{:016x}", self.id.0, self.created_at.0)
+    }
+
     pub fn format_path(self, kind: ObjectKind, object_id: ObjectId) -> Path {
-        let (id, time) = (self.id.0, self.created_at.0);
-        format!("{TENANT_DIRECTORY}/{id:016x}-{time:016x}/{kind}-{object_id:032x}").into()
+        format!("{}/{kind}-{object_id:032x}", self.format_directory()).into()
     }
 }
 
@@ -116,6 +119,27 @@ pub struct Root {
     /// The tenants that existed, but could not be copied. A restore takes them from another backup.
     #[serde(deserialize_with = "codec::deserialize_since::<5, _, _>")]
     pub failed_tenants: Vec<FailedTenant>,
+}
+
+impl Root {
+    /// Earlier releases could record both a tenant that was deleted during `create` and the next holder of its
+    /// name. Keeps only the latter, and returns such names.
+    pub fn remove_replaced_tenants(&mut self) -> Vec<String> {
+        // A deleted tenant is omitted instead of failing, so a failed tenant is the later one.
+        let copies = self.tenants.iter().map(|it| (it.name.clone(), false, it.key));
+        let failures = self.failed_tenants.iter().map(|it| (it.name.clone(), true, it.key));
+        let mut holders: Vec<_> = copies.chain(failures).collect();
+        holders.sort_by_cached_key(|(name, has_failed, key)| {
+            (name.clone(), *has_failed, key.created_at)
+        });
+        let (names, keys): (Vec<_>, Vec<_>) = (holders.windows(2))
+            .filter(|pair| pair[0].0 == pair[1].0)
+            .map(|pair| (pair[0].0.clone(), pair[0].2))
+            .unzip();
+        self.tenants.retain(|tenant| !keys.contains(&tenant.key));
+        self.failed_tenants.retain(|tenant| !keys.contains(&tenant.key));
+        names
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -328,6 +352,31 @@ mod tests {
             branch_parents: None,
             pin_history: Default::default(),
         }
+    }
+
+    #[test]
+    fn keep_only_the_last_holder_of_each_name() {
+        let create_key = |time| TenantKey { id: TenantId(9 - time), created_at: Timestamp(time) };
+        let create_entry = |(name, time): (&str, u64)| TenantEntry {
+            name: name.into(),
+            key: create_key(time),
+            fingerprint: 0,
+            manifest_id: 0,
+            branch_count: 1,
+            verified_at: Timestamp(0),
+        };
+        let failure = FailedTenant { name: "c".into(), key: create_key(4), restore_source: None };
+        let mut root = Root {
+            created_at: Timestamp(9),
+            selection: Vec::new(),
+            tenants: [("a", 2), ("a", 1), ("b", 3), ("c", 5)].map(create_entry).into(),
+            map_version: None,
+            deleted_tenant_ids: BTreeSet::new(),
+            failed_tenants: vec![failure],
+        };
+        assert_eq!(root.remove_replaced_tenants(), ["a", "c"]);
+        assert_eq!(Vec::from_iter(root.tenants.iter().map(|it| it.key)), [2, 3].map(create_key));
+        assert_eq!(root.failed_tenants.len(), 1);
     }
 
     #[test]

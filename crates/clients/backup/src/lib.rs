@@ -7,7 +7,8 @@
 //! - Each object is checked when it is read, and each page against its writer's checksum.
 //! - A verification and a restore compare each live head and fork point with a digest that the source's storage
 //!   nodes computed.
-//! - A new backup shares only objects that were written or verified within its verification interval.
+//! - A new backup shares only objects that exist in full length, and that were written or verified within its
+//!   verification interval.
 //! - A backup expires only if a newer, intact one continues the history of each of its tenants, or shows
 //!   that a user deleted the tenant.
 
@@ -20,6 +21,7 @@ mod expiry;
 mod format;
 mod job;
 mod lock;
+mod object_sizes;
 mod pass;
 mod pin;
 mod previous;

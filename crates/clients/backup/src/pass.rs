@@ -79,6 +79,10 @@ impl BackupJob {
             }
             summaries.extend(page);
         }
+        // A tenant that replaced another between two pages follows it in the listing.
+        summaries.reverse();
+        summaries.dedup_by(|earlier, later| earlier.name == later.name);
+        summaries.reverse();
         if selection.is_empty() {
             let mut incomplete_tenants: Vec<_> =
                 summaries.extract_if(.., |it| is_incomplete(it)).collect();

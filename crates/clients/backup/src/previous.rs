@@ -1,4 +1,4 @@
-//! Finds the copies that a new backup builds on, and verifies those that are due.
+//! Finds the copies that a new backup builds on, checks that they are complete, and verifies those that are due.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,12 +10,17 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     create::MAX_CONCURRENT_TENANTS,
-    format::{TenantEntry, TenantKey},
+    format::{TENANT_DIRECTORY, TenantEntry, TenantKey},
     job::BackupJob,
+    object_sizes::ObjectSizes,
     repository::is_damage,
     spawn_task,
     verify::verify_tenant,
 };
+
+/// For more tenants, one listing covers the whole location.
+const MAX_LISTED_DIRECTORIES: usize = 16;
+const MAX_CONCURRENT_INDEXES: usize = 4;
 
 /// Each tenant is due once in each `interval`, at a phase that its key selects. The tenants of one full backup
 /// are therefore spread over the interval.
@@ -37,29 +42,63 @@ impl BackupJob {
         summaries: &[TenantSummary],
         verify_interval: Duration,
     ) -> Result<FxHashMap<TenantKey, TenantEntry>> {
-        let mut entries = (self.find_previous_entries(summaries).await)
+        let previous_entries = (self.find_previous_entries(summaries).await)
             .context("cannot build on the previous backup; --full ignores it")?;
-        let due_entries: Vec<_> = (entries.extract_if(|&key, entry| {
-            is_verification_due(key, entry.verified_at, self.start_time, verify_interval)
-        }))
-        .collect();
-        let mut verifications = stream::iter(due_entries)
-            .map(|(_, entry)| {
-                let task = spawn_task(verify_tenant(self.repository.clone(), entry.clone()));
-                async move { (entry, task.await) }
+        let sizes = Arc::new(self.list_object_sizes(&previous_entries).await?);
+        let mut checks = stream::iter(previous_entries.into_values())
+            .map(|entry| {
+                let name = entry.name.clone();
+                let check = self.clone().check_previous_copy(entry, sizes.clone(), verify_interval);
+                let task = spawn_task(check);
+                async move { (name, task.await) }
             })
             .buffer_unordered(MAX_CONCURRENT_TENANTS);
-        while let Some((entry, result)) = verifications.next().await {
+        let mut entries = FxHashMap::default();
+        while let Some((name, result)) = checks.next().await {
             match result {
-                Ok(page_count) => {
-                    self.verified_pages.add_value(page_count as usize);
-                    entries
-                        .insert(entry.key, TenantEntry { verified_at: self.start_time, ..entry });
-                }
-                Err(error) => self.report_unusable_copy(&entry.name, &error),
+                Ok(entry) => drop(entries.insert(entry.key, entry)),
+                Err(error) => self.report_unusable_copy(&name, &error),
             }
         }
         Ok(entries)
+    }
+
+    async fn list_object_sizes(
+        &self,
+        entries: &FxHashMap<TenantKey, TenantEntry>,
+    ) -> Result<ObjectSizes> {
+        let directories = match entries.len() <= MAX_LISTED_DIRECTORIES {
+            true => entries.keys().map(|key| key.format_directory()).collect(),
+            false => vec![TENANT_DIRECTORY.to_owned()],
+        };
+        let mut sizes = ObjectSizes::default();
+        for directory in directories {
+            sizes.add_objects(&self.repository.list_tenant_objects(&directory.into()).await?);
+        }
+        Ok(sizes)
+    }
+
+    /// Reads the copy's metadata and checks the sizes of its packs. Reads the packs only if that is due.
+    async fn check_previous_copy(
+        self: Arc<Self>,
+        entry: TenantEntry,
+        sizes: Arc<ObjectSizes>,
+        verify_interval: Duration,
+    ) -> Result<TenantEntry> {
+        if is_verification_due(entry.key, entry.verified_at, self.start_time, verify_interval) {
+            let page_count = verify_tenant(self.repository.clone(), entry.clone()).await?;
+            self.verified_pages.add_value(page_count as usize);
+            return Ok(TenantEntry { verified_at: self.start_time, ..entry });
+        }
+        let segments = self.repository.read_manifest(&entry).await?.segments;
+        let mut indexes = stream::iter(segments.into_values())
+            .map(|reference| self.repository.read_index(entry.key, reference.index_id))
+            .buffer_unordered(MAX_CONCURRENT_INDEXES);
+        while let Some(content) = indexes.next().await {
+            sizes.check_packs(entry.key, &content?)?;
+        }
+        drop(indexes);
+        Ok(entry)
     }
 
     /// Finds each tenant's newest entry, back to the newest backup of the whole cluster that did not fail for

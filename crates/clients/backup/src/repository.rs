@@ -32,11 +32,11 @@ const TRANSFER_TIMEOUT: &str = "1h";
 
 #[derive(Debug, thiserror::Error)]
 #[error("backup object {0} is damaged")]
-struct DamagedObject(Path);
+pub(crate) struct DamagedObject(pub Path);
 
 #[derive(Debug, thiserror::Error)]
 #[error("backup object {0} is missing")]
-struct MissingObject(Path);
+pub(crate) struct MissingObject(pub Path);
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot write backup object {path}: {cause}")]
@@ -300,6 +300,11 @@ impl Repository {
             let mut root = (self.read_root(&id).await).with_context(|| {
                 format!("cannot read backup {id}; `backup list` shows the others")
             })?;
+            for name in root.remove_replaced_tenants() {
+                self.warnings.add_message(format!(
+                    "backup {id} has two tenants named {name:?}; the one that was deleted during the backup is ignored"
+                ));
+            }
             if names.is_empty() {
                 if root.selection.is_empty() || backup_id.is_some() {
                     return Ok((id, root));
