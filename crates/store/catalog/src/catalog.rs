@@ -76,10 +76,20 @@ impl IndexedValues {
 }
 
 impl Catalog {
-    /// Starts an entry: moves the time forward, never back, and applies the deadlines that passed.
+    /// Starts an entry that does not raise the rules version.
     pub fn advance_time(&mut self, time: Timestamp, effects: &mut Effects) {
+        self.start_entry(time, &[], effects);
+    }
+
+    /// Moves the time forward, never back, and applies the deadlines that passed. The caller then applies `commands`.
+    pub fn start_entry(&mut self, time: Timestamp, commands: &[Command], effects: &mut Effects) {
         self.previous_entry_time = self.time;
         self.time = self.time.max(time);
+        if let Some(&Command::SetRulesVersion(version)) = commands.first()
+            && version.precedes_overdue_deadlines()
+        {
+            self.raise_rules_version(version, effects);
+        }
         self.outcomes.remove_expired_entries(self.time);
         if let Some(tenant) = self.discarded_tenants.last_mut()
             && Arc::make_mut(tenant).free_memory_slice()

@@ -19,11 +19,13 @@ pub enum RulesVersion {
     OutageDetection,
     /// Version 5 keeps millions of deleted branches restorable.
     PackedTimelines,
+    /// Version 6 keeps a moved tenant through the forced recovery of any group.
+    DurableMoves,
 }
 
 impl RulesVersion {
     /// A leader commits this version before it proposes a record.
-    pub const CURRENT: Self = Self::PackedTimelines;
+    pub const CURRENT: Self = Self::DurableMoves;
 }
 
 /// Defines a method for each rule, which returns whether a version has that rule.
@@ -122,5 +124,9 @@ define_rules! {
         waits_for_legacy_keys,
         /// A purge releases the whole charge of a timeline without expired history, and each release expires.
         expires_released_bytes,
+    }
+    DurableMoves {
+        /// The entry that installs the rules applies its overdue deadlines under them.
+        precedes_overdue_deadlines,
     }
 }

@@ -166,12 +166,17 @@ impl StateMachine for PartitionMachine {
         )
     }
 
+    fn get_upgrade_command(&self) -> Option<Command> {
+        (self.0.read().catalog.get_rules_version() < RulesVersion::CURRENT)
+            .then_some(Command::SetRulesVersion(RulesVersion::CURRENT))
+    }
+
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {
         let PartitionState { catalog, leader, needs_erasure, checks_invariants } =
             &mut *self.0.write();
         let mut effects = Effects::default();
         let previous_catalog = checks_invariants.then(|| catalog.clone());
-        catalog.advance_time(time, &mut effects);
+        catalog.start_entry(time, &commands, &mut effects);
         let outputs = commands
             .into_iter()
             .map(|command| {

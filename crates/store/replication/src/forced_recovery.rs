@@ -194,6 +194,13 @@ pub(crate) async fn force_recovery(
     let term = latest_term.max(replica.log.get_term()) + 1;
     let voter = (replica.id, group.node.config.address.as_str());
     replica.log.write_vote(Vote::new_committed(term, replica.id)).await;
+    let upgrade_commands =
+        replica.application.with_application(|it| Ok(it.encode_upgrade_commands()));
+    if let Ok(Some(commands)) = upgrade_commands {
+        // The time must not advance before the recovery, because a lost entry may have cancelled a deadline.
+        let batch = CommandBatch { id: 0, time: Timestamp(0), commands: commands.into() };
+        replica.log.write_entry(term, Payload::Normal(batch)).await;
+    }
     let marker = CommandBatch { id: MARKER_ID, time, commands: Default::default() };
     replica.log.write_entry(term, Payload::Normal(marker)).await;
     let membership = admission::create_membership([voter].into_iter());

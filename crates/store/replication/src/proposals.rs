@@ -244,7 +244,11 @@ impl<S: StateMachine> Proposer<S> {
     }
 
     /// Submits the entry, and returns a future that resolves when it is applied or has failed.
-    async fn propose_batch(&self, batch: PendingBatch<S>) -> impl Future<Output = ()> {
+    async fn propose_batch(&self, mut batch: PendingBatch<S>) -> impl Future<Output = ()> {
+        if let Some(command) = self.state_machine.get_upgrade_command() {
+            batch.commands.insert(0, command);
+            batch.responders.insert(0, oneshot::channel().0);
+        }
         let mut commands = Vec::with_capacity(batch.size);
         codec::encode_into(&batch.commands, &mut commands);
         commands.shrink_to_fit();
@@ -305,6 +309,10 @@ impl<S: StateMachine> Application for Proposer<S> {
             let _ = responder.send(Ok(output));
         }
         Ok(())
+    }
+
+    fn encode_upgrade_commands(&self) -> Option<Vec<u8>> {
+        self.state_machine.get_upgrade_command().map(|command| codec::encode(&vec![command]))
     }
 
     fn get_transient_bytes(&self) -> u64 {

@@ -34,6 +34,12 @@ pub trait StateMachine: Send + Sync + 'static {
         true
     }
 
+    /// Returns the idempotent command that converts the state of an earlier release, unless it has been applied.
+    /// It becomes the first command of each entry, and precedes a forced recovery.
+    fn get_upgrade_command(&self) -> Option<Self::Command> {
+        None
+    }
+
     /// Applies one entry, and returns one output per command. `time` lies between the proposal of
     /// each command and the present, and can be earlier than that of a previous entry.
     fn apply_commands(&self, time: Timestamp, commands: Vec<Self::Command>) -> Vec<Self::Output>;
@@ -74,6 +80,8 @@ pub(crate) type SnapshotEncoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
 /// A [`StateMachine`] without its types.
 pub(crate) trait Application: Send + Sync + 'static {
     fn apply_batch(&self, batch: CommandBatch) -> Result<()>;
+    /// Returns the commands of an entry that holds only [`StateMachine::get_upgrade_command`].
+    fn encode_upgrade_commands(&self) -> Option<Vec<u8>>;
     fn capture_state(&self) -> SnapshotEncoder;
     fn get_transient_bytes(&self) -> u64;
     fn take_erasure_request(&self) -> bool;

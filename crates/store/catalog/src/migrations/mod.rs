@@ -9,8 +9,9 @@
 //! | A struct of a command gains a field | A new variant at the end of `Command` or `Record`, because entries have no version |
 //!
 //! A moving tenant is stored in the target's entries and snapshots as an `IncomingCopy`, with its own format
-//! version. `moves` must apply every later conversion when it activates one. A new rules version must first
-//! cancel the outgoing moves, because `modify_all_tenants` skips a frozen tenant.
+//! version. `moves` must apply every later conversion when it activates one, so a rule prepares a tenant in
+//! `Tenant::upgrade_rules`. A new rules version first cancels the outgoing moves, because `modify_all_tenants`
+//! skips a frozen tenant.
 //!
 //! The first such change after a release adds a version. Later ones share it until the next release.
 
@@ -18,4 +19,4 @@ mod rules_upgrade;
 mod snapshot_upgrade;
 
 /// The version of the serialized [`Catalog`].
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;

@@ -6,13 +6,19 @@ use std::{collections::BTreeSet, time::Duration};
 
 use pagefork_protocol::tenant::TtlOrigin;
 
-use crate::{Catalog, Effects, RulesVersion, Tenant, branches::timeline::BranchState};
+use crate::{
+    Catalog, Effects, RulesVersion, Tenant, branches::timeline::BranchState, tenant::ApplyContext,
+};
 
 impl Catalog {
     pub(crate) fn raise_rules_version(&mut self, version: RulesVersion, effects: &mut Effects) {
         let (previous_version, time) = (self.rules_version, self.get_time());
         let is_new =
             |has_rule: fn(RulesVersion) -> bool| has_rule(version) && !has_rule(previous_version);
+        if version <= previous_version {
+            return;
+        }
+        self.cancel_outgoing_moves();
         if is_new(RulesVersion::tracks_name_history) {
             self.modify_all_tenants(effects, |tenant, _| tenant.invalidate_name_history(time));
         }
@@ -51,14 +57,29 @@ impl Catalog {
         if is_new(RulesVersion::keeps_permanent_branches) {
             self.modify_all_tenants(effects, |tenant, _| tenant.identify_throwaway_branches());
         }
-        if is_new(RulesVersion::packs_restorable_timelines) {
-            self.modify_all_tenants(effects, |tenant, _| tenant.pack_all_timelines(version));
-        }
-        self.rules_version = previous_version.max(version);
+        self.rules_version = version;
+        self.modify_all_tenants(effects, |tenant, context| {
+            tenant.upgrade_rules(previous_version, context);
+        });
     }
 }
 
 impl Tenant {
+    /// Applies the last steps of an upgrade. A tenant that was moving at the time gets them at its activation, so
+    /// every step after `RulesVersion::PackedTimelines` belongs here.
+    pub(crate) fn upgrade_rules(
+        &mut self,
+        previous_version: RulesVersion,
+        context: &mut ApplyContext,
+    ) {
+        let version = context.rules_version;
+        let is_new =
+            |has_rule: fn(RulesVersion) -> bool| has_rule(version) && !has_rule(previous_version);
+        if is_new(RulesVersion::packs_restorable_timelines) {
+            self.pack_all_timelines(version);
+        }
+    }
+
     /// Gives the full retention period to the timelines that `RulesVersion::Initial` limited to the TTL which
     /// their branch had at the reset.
     fn extend_replaced_timelines(&mut self) {

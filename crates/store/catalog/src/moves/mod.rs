@@ -17,7 +17,9 @@ use pagefork_types::{
 };
 
 use self::state::{IncomingCopy, TenantCopy};
-use crate::{Catalog, Effects, FORMAT_VERSION, MoveStep, UsageUpdate, tenant::Lifecycle};
+use crate::{
+    Catalog, Effects, FORMAT_VERSION, MoveStep, RulesVersion, UsageUpdate, tenant::Lifecycle,
+};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// The approximate encoded sizes of a timeline with its index entries.
@@ -116,6 +118,7 @@ impl Catalog {
             time: self.get_time(),
             tenant: self.tenants[&tenant_move.tenant_id].clone(),
             outcomes: self.outcomes.copy_tenant(tenant_move.tenant_id),
+            rules_version: Some(self.rules_version),
         });
         let chunk_count = bytes.len().div_ceil(CHUNK_BYTES) as u32;
         let create_chunk = |(index, bytes): (u32, &[u8])| StoreTenantChunk {
@@ -228,13 +231,14 @@ impl Catalog {
             AlreadyExists,
             "tenant_id={tenant_id} has already reached {destination:?}"
         );
-        let TenantCopy { time, tenant, outcomes } = copy.decode_copy()?;
+        let TenantCopy { time, tenant, outcomes, rules_version } = copy.decode_copy()?;
         self.time = self.time.max(*time);
         self.moves.departures.remove(&tenant_id);
         self.moves.arrivals.insert(tenant_id, destination);
         self.insert_tenant(tenant.clone(), effects);
         self.outcomes.insert_tenant(tenant_id, outcomes);
         self.modify_tenant(tenant_id, effects, |tenant, context| {
+            tenant.upgrade_rules(rules_version.unwrap_or(RulesVersion::PackedTimelines), context);
             tenant.confirm_lsn(tenant.last_lsn);
             tenant.apply_usage_update(UsageUpdate::Counters(counters), context.rules_version);
             for (_, segment) in tenant.list_segments() {
@@ -249,11 +253,15 @@ impl Catalog {
         Ok(())
     }
 
-    /// Cancels the outgoing moves, and marks the incoming ones.
-    pub(crate) fn recover_moves(&mut self, time: Timestamp) {
+    pub(crate) fn cancel_outgoing_moves(&mut self) {
         for tenant_move in Vec::from_iter(self.list_outgoing_moves()) {
             self.unfreeze_tenant(tenant_move.tenant_id);
         }
+    }
+
+    /// Cancels the outgoing moves, and marks the incoming ones.
+    pub(crate) fn recover_moves(&mut self, time: Timestamp) {
+        self.cancel_outgoing_moves();
         for tenant_move in Vec::from_iter(self.list_incoming_moves()) {
             self.moves.incoming[&tenant_move].recovery_time = Some(time);
         }

@@ -7,7 +7,7 @@ use pagefork_protocol::tenant_moves::{StoreTenantChunk, TenantMove};
 use pagefork_types::{Result, TenantId, TenantLocation, Timestamp, codec, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{idempotency::transfer::OutcomeCopy, tenant::Tenant};
+use crate::{RulesVersion, idempotency::transfer::OutcomeCopy, tenant::Tenant};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Moves {
@@ -33,6 +33,9 @@ pub(crate) struct TenantCopy {
     pub time: Timestamp,
     pub tenant: Arc<Tenant>,
     pub outcomes: OutcomeCopy,
+    /// The source's rules. `None` in format version 6, which has `RulesVersion::PackedTimelines`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
+    pub rules_version: Option<RulesVersion>,
 }
 
 /// The chunks of a [`TenantCopy`] that awaits its source's decision.

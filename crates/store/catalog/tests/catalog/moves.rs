@@ -168,3 +168,16 @@ fn keep_each_idempotency_key_until_its_original_expiry() {
     assert_ne!(target.apply_command(command).unwrap(), outcome);
     assert_eq!(target.apply_command(other_command).unwrap(), other_outcome);
 }
+
+#[test]
+fn cancel_an_outgoing_move_only_when_the_rules_version_rises() {
+    let (mut source, tenant_move) =
+        (Fixture::with_rules(RulesVersion::PackedTimelines), create_move(1));
+    apply_step(&mut source, MoveStep::Freeze(tenant_move)).unwrap();
+    source.set_rules(RulesVersion::PackedTimelines);
+    assert_eq!(source.catalog.get_move_decision(tenant_move), MoveDecision::Pending);
+    source.set_rules(RulesVersion::CURRENT);
+    assert_eq!(source.catalog.get_move_decision(tenant_move), MoveDecision::Cancelled);
+    apply_step(&mut source, MoveStep::Freeze(tenant_move)).unwrap_err();
+    source.write_branch("main", 1).unwrap();
+}

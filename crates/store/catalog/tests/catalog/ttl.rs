@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefork_catalog::RulesVersion;
+use pagefork_catalog::{Command, RulesVersion};
 use pagefork_protocol::{
     record::{BranchCondition, BranchPrecondition, Fork, Record, RecordOutcome},
     tenant::{Position, Principal, TtlOrigin},
@@ -118,4 +118,27 @@ fn keep_a_branch_of_version_4_unless_its_ttl_began_at_its_creation() {
     fixture.advance_time(TTL);
     let end_time = fixture.catalog.get_time() + RETENTION;
     assert_eq!(list_restorable_branches(&fixture), [("main".into(), end_time)]);
+}
+
+#[test]
+fn keep_a_branch_of_version_4_whose_added_ttl_ends_during_the_upgrade() {
+    // The entries that installed version 5 keep their effect.
+    for (version, expected_count) in
+        [(RulesVersion::PackedTimelines, 0), (RulesVersion::CURRENT, 2)]
+    {
+        let mut fixture = Fixture::with_rules(RulesVersion::OutageDetection);
+        fixture.fork_branch("a", "main").unwrap();
+        reset_branch(&mut fixture);
+        fixture.advance_time(Duration::from_secs(1));
+        set_ttl(&mut fixture, "a", Some(TTL));
+        let time = fixture.catalog.get_time() + TTL * 2;
+        fixture.catalog.start_entry(
+            time,
+            &[Command::SetRulesVersion(version)],
+            &mut fixture.effects,
+        );
+        fixture.set_rules(version);
+        assert_eq!(fixture.get_tenant().get_timeline_id("a"), None);
+        assert_eq!(list_restorable_branches(&fixture).len(), expected_count, "{version:?}");
+    }
 }
