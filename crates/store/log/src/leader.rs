@@ -32,7 +32,15 @@ pub(crate) async fn run_leader_terms(
     config: LogConfig,
 ) {
     let mut leadership = partition.group.subscribe_to_leadership();
-    while leadership.wait_for(Option::is_some).await.is_ok() {
+    let mut previous_term = None;
+    while let Ok(term) = leadership.wait_for(Option::is_some).await.map(|term| *term) {
+        // A term is interrupted whenever the followers are silent. No other leader has served meanwhile.
+        if std::mem::replace(&mut previous_term, term) == term {
+            partition.locks.restart_leases();
+        } else {
+            partition.locks.clear();
+            partition.accounts.clear();
+        }
         let delivery = Arc::new(Delivery::new(context.isolation));
         let confirmations = Arc::<Confirmations>::default();
         partition.machine.0.write().leader = Some(LeaderState {
@@ -42,7 +50,6 @@ pub(crate) async fn run_leader_terms(
             confirmations: confirmations.clone(),
             term_nonce: context.environment.random.generate_u64(),
         });
-        let term = *leadership.borrow_and_update();
         let serve_tenants = async {
             correct_locations(&partition, &context.cluster).await;
             tokio::select! {
@@ -62,8 +69,9 @@ pub(crate) async fn run_leader_terms(
             () = resolve_interrupted_moves(&partition, &context) => {}
         }
         partition.machine.0.write().leader = None;
-        partition.locks.clear();
-        partition.accounts.clear();
+        partition.locks.interrupt_waits();
+        // Their expiry assumes that renewals could arrive without an interruption.
+        partition.locks.node_leases.clear();
     }
 }
 

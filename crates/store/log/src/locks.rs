@@ -126,10 +126,25 @@ impl LockTable {
         keys.retain(|_, key| key.0 != tenant_id);
     }
 
-    /// Drops every lock and node lease, and cancels every wait.
+    /// Fails the waiting requests, so that their clients find the leader again. Each keeps its position.
+    pub fn interrupt_waits(&self) {
+        for waiter in self.locks.lock().by_key.values_mut().flat_map(|lock| &mut lock.waiters) {
+            waiter.grant = oneshot::channel().0;
+        }
+    }
+
+    /// Gives every holder and waiter a whole lease, after a time in which none could renew its own.
+    pub fn restart_leases(&self) {
+        let expires_at = Instant::now() + LOCK_LEASE_DURATION;
+        for lock in self.locks.lock().by_key.values_mut() {
+            lock.expires_at = expires_at;
+            lock.waiters.iter_mut().for_each(|waiter| waiter.expires_at = expires_at);
+        }
+    }
+
+    /// Drops every lock, and cancels every wait.
     pub fn clear(&self) {
         *self.locks.lock() = Locks::default();
-        self.node_leases.clear();
     }
 }
 

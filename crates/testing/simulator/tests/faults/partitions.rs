@@ -2,6 +2,7 @@
 
 use std::{slice, time::Duration};
 
+use futures_util::future::join_all;
 use pagefork_controller::ControllerConfig;
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
@@ -10,7 +11,7 @@ use pagefork_protocol::{
     tenant::Position,
 };
 use pagefork_simulated_platform::{Host, Simulation, run_simulation};
-use pagefork_store_client::BranchAddress;
+use pagefork_store_client::{BranchAddress, CommitBuilder};
 use pagefork_types::{Lsn, PartitionId};
 use tokio::time::{self, Instant};
 
@@ -417,4 +418,40 @@ fn expect_failure_log_and_query_nodes_reach_different_storage_replicas() {
         cut_links(&simulation, &cluster.query_host, &cluster.storage_nodes[1..]);
         assert_new_commit_is_readable(&mut tenant).await;
     });
+}
+
+#[test]
+fn keep_locks_and_their_queue_while_a_leader_has_no_quorum() {
+    // The longest pause exceeds the lease of a lock.
+    for pause_ms in [600, 700, 900, 1500, 5000] {
+        run_simulation(pause_ms, async move |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let tenant = TestTenant::create(&cluster, 1).await;
+            time::sleep(Duration::from_secs(10)).await;
+            let (leader, address) =
+                (find_preferred_leader(&cluster, &tenant), tenant.get_main_address());
+            assert!(is_leader(&cluster, &tenant, leader).await);
+            let run_transaction = async |index: u64| {
+                time::sleep(Duration::from_millis(20 * index)).await;
+                let timeout = Duration::from_secs(60);
+                let (base, lock) = tenant.client.lock_branch(&address, timeout).await.unwrap();
+                time::sleep(Duration::from_secs(if index == 0 { 10 } else { 0 })).await;
+                let attributes = base.get_info().attributes;
+                let commit = CommitBuilder::new(base, address.principal, Vec::new());
+                commit.commit(attributes, Some(lock)).await.unwrap();
+                Instant::now()
+            };
+            let pause_followers = async {
+                let hosts = cluster.log_nodes.iter().map(|node| &node.host);
+                let followers = hosts.filter(|host| host.get_name() != leader.host.get_name());
+                time::sleep(Duration::from_millis(900)).await;
+                followers.clone().for_each(Host::pause_process);
+                time::sleep(Duration::from_millis(pause_ms)).await;
+                followers.for_each(Host::resume_process);
+            };
+            let (commit_times, ()) =
+                tokio::join!(join_all((0..6).map(&run_transaction)), pause_followers);
+            assert!(commit_times.is_sorted(), "pause_ms={pause_ms}: {commit_times:?}");
+        });
+    }
 }
