@@ -71,23 +71,62 @@ pub async fn gain_no_privilege_from_a_script(major_version: u8) -> TestResult {
     let setup = "CREATE FUNCTION run_inlined() RETURNS name RETURN current_user;
         CREATE FUNCTION run_procedural() RETURNS void LANGUAGE plpgsql AS 'BEGIN ALTER ROLE postgres SUPERUSER; END';
         CREATE TABLE settings ();
+        CREATE DOMAIN address AS bigint;
+        CREATE DOMAIN transferred AS bigint; ALTER DOMAIN transferred OWNER TO pg_database_owner;
+        CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = integer, RIGHTARG = integer);
         CREATE DOMAIN file_name AS text CHECK (pg_read_file(VALUE)::boolean);
         CREATE DOMAIN query AS text CHECK (query_to_xml(VALUE, true, true, '')::text::boolean)";
     run_query(&session, setup).await;
+    let write_script = |version: &str, script: &str| {
+        let path = format!("usr/share/postgresql/15/extension/unqualified--{version}.sql");
+        std::fs::write(directory.path().join(path), script).unwrap();
+    };
+    let declare_function = |type_name| {
+        format!(
+            "CREATE OR REPLACE FUNCTION get_length({type_name}) RETURNS integer LANGUAGE internal AS 'textlen'"
+        )
+    };
     for (script, expected_error) in [
+        (declare_function("address").as_str(), "must not use type public.address"),
+        (&declare_function("address[]"), "must not use type public.address[]"),
+        (&declare_function("transferred"), "must not use type public.transferred"),
+        (&declare_function("settings"), "must not use type public.settings"),
+        ("CREATE DOMAIN derived AS address", "must not use type public.address"),
+        ("CREATE TYPE pair AS (first address)", "must not use type public.address"),
+        ("CREATE VIEW names AS SELECT run_inlined()", "must not use function public.run_inlined"),
+        ("CREATE VIEW results AS SELECT 1 === 1", "must not use operator public.==="),
+        ("CREATE TABLE names (value name DEFAULT run_inlined())", "run_inlined"),
         ("SELECT run_inlined()", "must not use function run_inlined"),
         ("SELECT run_procedural()", "must not use function run_procedural"),
         ("INSERT INTO settings DEFAULT VALUES", "must not use relation settings"),
         ("SELECT 'PG_VERSION'::file_name", "must not use function pg_read_file"),
         ("SELECT 'TABLE pg_authid'::query", "denied for the passwords"),
     ] {
-        std::fs::write(
-            directory.path().join("usr/share/postgresql/15/extension/unqualified--1.sql"),
-            script,
-        )
-        .unwrap();
+        write_script("1", script);
         let result = try_query(&session, "CREATE EXTENSION unqualified").await;
         assert_contains(&describe_error(result), expected_error);
+    }
+
+    // The script sees a type that the transaction's snapshot does not.
+    write_script("1", &declare_function("concurrent"));
+    run_query(&session, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    run_query(&fixture.connect(0, "main").await, "CREATE DOMAIN concurrent AS bigint").await;
+    let result = try_query(&session, "CREATE EXTENSION unqualified").await;
+    assert_contains(&describe_error(result), "must not use type public.concurrent");
+    run_query(&session, "ROLLBACK").await;
+
+    // An update could also replace the body of a function that the tenant has added, and still owns.
+    write_script("1", "");
+    run_query(&session, "CREATE EXTENSION unqualified").await;
+    let add_function = "CREATE FUNCTION get_length(text) RETURNS integer RETURN 0;
+        ALTER EXTENSION unqualified ADD FUNCTION get_length(text);";
+    for (setup, type_name, expected_error) in [
+        ("", "address", "must not use type public.address"),
+        (add_function, "text", "must not use function public.get_length"),
+    ] {
+        write_script("1--2", &declare_function(type_name));
+        let sql = format!("{setup} ALTER EXTENSION unqualified UPDATE TO '2'");
+        assert_contains(&describe_error(try_query(&session, &sql).await), expected_error);
     }
     for sql in [
         "CREATE EXTENSION bloom",

@@ -2865,6 +2865,7 @@ unsafe extern "C" {
     pub fn InitProcessGlobals();
     pub static mut UsedShmemSegAddr: *mut ::core::ffi::c_void;
     pub static mut creating_extension: bool;
+    pub static mut CurrentExtensionObject: Oid;
     pub fn get_extension_oid(extname: *const ::core::ffi::c_char, missing_ok: bool) -> Oid;
     pub fn systable_beginscan(
         heapRelation: Relation,

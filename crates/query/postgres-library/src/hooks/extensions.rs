@@ -2,6 +2,7 @@
 //! scripts were not written for that, so a tenant's object could take the place of one that they name.
 //!
 //! Invariant: such a script uses no function or relation of a tenant, and no restricted built-in function.
+//! Nothing that it defines belongs to a tenant, or depends on a tenant's object other than a schema or an extension.
 
 use std::{ffi::CStr, ptr};
 
@@ -14,8 +15,12 @@ const GRANT_RESET_FUNCTION: &CStr = c"DO $$ DECLARE function_id regprocedure; BE
         WHERE proname = 'pg_stat_statements_reset' AND probin LIKE '%pg_stat_statements'
     LOOP EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO postgres WITH GRANT OPTION', function_id);
     END LOOP; END $$";
+/// A format string, whose argument is the extension's ID.
+const CHECK_DEFINITIONS: &str = concat!(include_str!("check_extension_definitions.sql"), "\0");
 
 static HAS_CONFIGURED_TRACKING: Global<bool> = Global::new(false);
+/// The last extension for which the current command has run a superuser's script, or 0.
+static UNCHECKED_EXTENSION_ID: Global<Oid> = Global::new(0);
 
 unsafe fn is_in_superuser_script() -> bool {
     creating_extension && superuser()
@@ -64,7 +69,19 @@ pub unsafe fn check_relation(relation_id: Oid) {
     }
 }
 
+/// Checks the definitions of the extension whose scripts have ended. With `CASCADE`, one command installs several.
+unsafe fn check_previous_extension(next_extension_id: Oid) {
+    let extension_id = UNCHECKED_EXTENSION_ID.replace(next_extension_id);
+    if extension_id != 0 && extension_id != next_extension_id {
+        CommandCounterIncrement();
+        run_superuser_sql(psprintf(CHECK_DEFINITIONS.as_ptr().cast(), extension_id));
+    }
+}
+
 pub unsafe fn run_command(statement: *mut Node, execute: impl Fn() + Copy) {
+    if is_in_superuser_script() {
+        check_previous_extension(CurrentExtensionObject);
+    }
     let (name, may_run_update) = match (*statement).type_ {
         T_CreateExtensionStmt => {
             let CreateExtensionStmt { extname, options, .. } = *statement.cast();
@@ -79,7 +96,8 @@ pub unsafe fn run_command(statement: *mut Node, execute: impl Fn() + Copy) {
         let message = "permission denied to select a version of PostGIS; an export and import installs the current one";
         raise_error(INSUFFICIENT_PRIVILEGE, message);
     }
-    execute();
+    run_with_error_handler(execute, || UNCHECKED_EXTENSION_ID.set(0));
+    check_previous_extension(0);
     set_up_statement_statistics();
 }
 
