@@ -114,6 +114,8 @@ def match_local_file() -> None:
         for database in [local, connection]:
             database.executescript(f"PRAGMA auto_vacuum = {seed % 2}; CREATE TABLE log(step)")
         for step in range(700):
+            if step % 50 == 0:
+                print(f"{seed=} {step=}", file=sys.stderr)
             if not local.in_transaction:
                 connection = generator.choice(connections)
                 if generator.random() < 0.2:

@@ -1,4 +1,5 @@
 use pagefork_sdk::TokenAccess;
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 
 use crate::{
     fixture::*,
@@ -16,9 +17,12 @@ pub async fn show_errors_slow_statements_and_stops(major_version: u8) -> TestRes
     wait_until_stopped(&fixture).await;
     try_query(&fixture.connect(1, "main").await, "TABLE second_owner").await.unwrap_err();
 
-    let logs =
-        run_command(&mut fixture.create_pagefork_command(&["branch", "logs", TENANT, "main"]))
-            .await;
+    let read_logs = async || {
+        run_command(&mut fixture.create_pagefork_command(&["branch", "logs", TENANT, "main"])).await
+    };
+    // The node reads the server's log from a pipe, possibly after the client has its response.
+    wait_until(async || read_logs().await.contains("second_owner"), TEST_TIMEOUT).await;
+    let logs = read_logs().await;
     let mut rest = logs.as_str();
     for text in [
         "instance started",

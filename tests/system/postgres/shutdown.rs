@@ -37,8 +37,9 @@ pub async fn omit_a_draining_node_with_a_public_url(major_version: u8) -> TestRe
 pub async fn remove_the_directory_after_a_late_unmount(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let node = fixture.cluster.get_node(fixture.get_node_id(0));
-    let is_unmounter =
-        |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains("umount");
+    let is_unmounter = |pid: &Pid| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("umount"))
+    };
     let children = list_children(Pid::from_raw(node.pid as i32).unwrap());
     let pid = children.into_iter().find(is_unmounter).unwrap();
     let input = fs::File::options().write(true).open(format!("/proc/{pid}/fd/0")).unwrap();

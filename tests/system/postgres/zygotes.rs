@@ -20,7 +20,9 @@ use crate::{
 /// Returns a session on a new fork of `main`, and that fork's postmaster.
 pub async fn start_fork(fixture: &Fixture, name: &str) -> (Client, Pid) {
     let list_postmasters = || {
-        let is_postmaster = |&pid: &Pid| read_status_field(pid, "Name:").unwrap() == "postgres";
+        // The sandbox of a stopped instance, or a surplus prepared one, can exit at any time.
+        let is_postmaster =
+            |&pid: &Pid| read_status_field(pid, "Name:").is_some_and(|name| name == "postgres");
         Vec::from_iter(fixture.list_sandboxes().into_iter().filter(is_postmaster))
     };
     let previous_pids = list_postmasters();

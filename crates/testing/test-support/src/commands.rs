@@ -1,10 +1,17 @@
 //! Runs programs against a cluster.
 
-use std::{ffi::OsStr, process::Stdio};
+use std::{ffi::OsStr, process::Stdio, time::Duration};
 
-use tokio::{process::Command, time};
+use tokio::{
+    io::AsyncReadExt,
+    process::Command,
+    time::{self, Instant},
+};
 
 use crate::TEST_TIMEOUT;
+
+/// Ends a command that keeps printing without making progress.
+const MAX_COMMAND_DURATION: Duration = Duration::from_secs(600);
 
 /// Returns a command with `PAGEFORK_URL` and `PAGEFORK_TOKEN`, and without standard input.
 pub fn create_client_command(program: impl AsRef<OsStr>, url: &str, token: &str) -> Command {
@@ -14,12 +21,32 @@ pub fn create_client_command(program: impl AsRef<OsStr>, url: &str, token: &str)
     command
 }
 
-/// Returns standard output, or both outputs if the command fails.
+/// Returns standard output, or both outputs if the command fails. Panics if the command neither prints
+/// nor exits for [`TEST_TIMEOUT`], so a long workload must print its progress.
 pub async fn capture_output(command: &mut Command) -> Result<String, String> {
-    let output = time::timeout(TEST_TIMEOUT, command.output()).await;
-    let output = output.expect("the command has not ended").expect("cannot start the command");
-    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
-    if output.status.success() { Ok(stdout.into()) } else { Err(format!("{stdout}{stderr}")) }
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let mut child = child.expect("cannot start the command");
+    drop(child.stdin.take());
+    let mut stdout_pipe = child.stdout.take().expect("stdout is piped");
+    let mut stderr_pipe = child.stderr.take().expect("stderr is piped");
+    let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
+    let deadline = Instant::now() + MAX_COMMAND_DURATION;
+    let status = loop {
+        let read_or_wait = async {
+            tokio::select! {
+                Ok(1..) = stdout_pipe.read_buf(&mut stdout) => None,
+                Ok(1..) = stderr_pipe.read_buf(&mut stderr) => None,
+                else => Some(child.wait().await.expect("cannot wait for the command")),
+            }
+        };
+        match time::timeout_at(deadline.min(Instant::now() + TEST_TIMEOUT), read_or_wait).await {
+            Ok(None) => {}
+            result => break result.ok().flatten(),
+        }
+    };
+    let [stdout, stderr] = [&stdout, &stderr].map(|it| String::from_utf8_lossy(it));
+    let status = status.unwrap_or_else(|| panic!("the command has not ended:\n{stdout}{stderr}"));
+    if status.success() { Ok(stdout.into()) } else { Err(format!("{stdout}{stderr}")) }
 }
 
 #[track_caller]

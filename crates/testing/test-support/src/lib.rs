@@ -25,7 +25,7 @@ const MEMORY_BUDGET_BYTES: u64 = 256 << 20;
 const REPORTED_LOG_LINE_COUNT: usize = 30;
 
 /// A [`LocalCluster`] in a temporary directory. Dropping it kills the nodes and removes the directory;
-/// if the test has panicked, it first prints the end of each node's log.
+/// if the test has panicked, it first prints the end of each node's log, and the status of each unexpected exit.
 pub struct TestCluster {
     /// The administrator's client of the first query node.
     pub client: ApiClient,
@@ -88,7 +88,9 @@ impl Drop for TestCluster {
         if std::thread::panicking() {
             for node in self.get_description().nodes {
                 let log_tail = node.read_log_tail(REPORTED_LOG_LINE_COUNT);
-                eprintln!("--- {} (node_id={})\n{log_tail}", node.log_file.display(), node.id);
+                let (path, exit_status) = (node.log_file.display(), self.get_exit_status(node.id));
+                let exit_text = exit_status.map(|it| format!(", {it}")).unwrap_or_default();
+                eprintln!("--- {path} (node_id={}{exit_text})\n{log_tail}", node.id);
             }
         }
     }

@@ -192,6 +192,11 @@ impl LocalCluster {
         self.access_process(node_id, |process| process.send_signal(Signal::CONT))
     }
 
+    /// Returns the status of a node that has exited, unless this cluster has ended it.
+    pub fn get_exit_status(&self, node_id: u32) -> Option<ExitStatus> {
+        self.access_process(node_id, ChildProcess::get_exit_status).ok().flatten()
+    }
+
     /// Kills the node and empties its data directory.
     pub async fn erase_node(&self, node_id: u32) -> Result<()> {
         self.kill_node(node_id).await;

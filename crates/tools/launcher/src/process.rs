@@ -104,6 +104,10 @@ impl ChildProcess {
         }
     }
 
+    pub fn get_exit_status(&self) -> Option<ExitStatus> {
+        *self.exit_status.borrow()
+    }
+
     pub fn wait_for_exit(&self) -> impl Future<Output = Option<ExitStatus>> + Send + use<> {
         let mut exit_status = self.exit_status.clone();
         async move { *exit_status.wait_for(Option::is_some).await.ok()? }
