@@ -72,6 +72,8 @@ pub trait File: Any + Send + Sync {
     fn sync_data(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Frees the space of `range`, which is aligned for direct I/O. Its content is then unspecified.
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
 }
 
 /// A buffer for a read of up to this size is reused, which saves zeroing it.

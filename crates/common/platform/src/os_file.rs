@@ -2,9 +2,12 @@
 
 use std::{
     fs, io,
-    os::unix::fs::FileExt,
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
+
+use rustix::fs::FallocateFlags;
 
 use crate::{File, gradual_removal::release_handle};
 
@@ -52,5 +55,16 @@ impl File for OsFile {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         add_path(self.file.set_len(length), "resize", &self.path)
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let result = match add_path(self.file.metadata(), "stat", &self.path)?.nlink() {
+            // The other name may belong to a copy of the directory that still needs the range.
+            link_count @ 2.. => Err(io::Error::other(format!("it has link_count={link_count}"))),
+            _ => rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start)
+                .map_err(Into::into),
+        };
+        add_path(result, "punch a hole in", &self.path)
     }
 }

@@ -9,9 +9,10 @@
 use std::{
     collections::BTreeMap,
     io,
+    ops::Range,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
@@ -63,10 +64,30 @@ impl FileRange {
     }
 }
 
-/// Keeps its file from being removed.
+/// Keeps its bytes on the disk.
 #[derive(Clone)]
 pub(crate) struct Object {
     pub location: Location,
+    _extent: Arc<Extent>,
+}
+
+impl Object {
+    fn new(location: Location, file: Arc<DataFile>) -> Self {
+        let range = location.offset..location.offset + location.length;
+        let extent = Arc::new(Extent { range, _file: file.clone() });
+        let mut extents = file.extents.lock();
+        if extents.len() == extents.capacity() {
+            extents.retain(|extent| extent.strong_count() > 0);
+            let count = extents.len();
+            extents.reserve(count);
+        }
+        extents.push(Arc::downgrade(&extent));
+        Self { location, _extent: extent }
+    }
+}
+
+struct Extent {
+    range: Range<u64>,
     _file: Arc<DataFile>,
 }
 
@@ -75,6 +96,21 @@ pub(crate) struct DataFile {
     pub length: AtomicU64,
     /// Whether a manifest on the disk may refer to the file.
     pub is_published: AtomicBool,
+    /// The size of the holes that this process has punched.
+    pub punched_bytes: AtomicU64,
+    extents: Mutex<Vec<Weak<Extent>>>,
+}
+
+impl DataFile {
+    /// Returns the ranges of the file's [`Object`]s.
+    pub fn list_open_ranges(&self) -> Vec<Range<u64>> {
+        let extents = self.extents.lock();
+        extents.iter().filter_map(|extent| Some(extent.upgrade()?.range.clone())).collect()
+    }
+
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.length.load(Ordering::Relaxed) - self.punched_bytes.load(Ordering::Relaxed)
+    }
 }
 
 #[derive(Default)]
@@ -148,8 +184,11 @@ impl DataFiles {
     pub fn register_file(&self, file_id: FileId) -> Result<()> {
         let length =
             self.open_file(file_id).and_then(|file| file.get_length().map_err(convert_read_error));
-        let file =
-            DataFile { length: length.clone().unwrap_or(0).into(), is_published: true.into() };
+        let file = DataFile {
+            length: length.clone().unwrap_or(0).into(),
+            is_published: true.into(),
+            ..DataFile::default()
+        };
         self.files.lock().insert(file_id, Arc::new(file));
         length.map(drop)
     }
@@ -165,7 +204,7 @@ impl DataFiles {
                     self.get_path(location.file_id).display()
                 )
             })?;
-        Ok(Object { location, _file: file })
+        Ok(Object::new(location, file))
     }
 
     pub fn read_range(&self, range: FileRange) -> Result<AlignedBuffer> {
@@ -270,7 +309,7 @@ impl FileWriter {
     pub fn finish_object(&self, root: BlockHandle) -> Object {
         let (offset, length) = (self.object_offset, self.get_object_length());
         let location = Location { file_id: self.file_id, offset, length, root };
-        Object { location, _file: self.file.clone() }
+        Object::new(location, self.file.clone())
     }
 
     pub fn append_block(&mut self, block: &[u8]) -> BlockHandle {

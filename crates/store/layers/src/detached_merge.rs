@@ -83,6 +83,8 @@ pub struct DetachedMerge {
     range: Range<usize>,
     rules: Option<Arc<RetentionRules>>,
     is_collecting: bool,
+    /// As in [`crate::RewriteRequest`]. It is 0 unless it is set before the first step.
+    pub image_budget_bytes: u64,
     /// `None` before the first step.
     writer: Option<(FileWriter, Merge)>,
     result: MergedLayers,
@@ -99,16 +101,33 @@ impl DetachedMerge {
         rules: Option<Arc<RetentionRules>>,
         is_collecting: bool,
     ) -> Option<Self> {
+        Self::from_range(store, segment, merge_from..usize::MAX, rules, is_collecting)
+    }
+
+    /// Like [`Self::new`], but covers only the layers with an index in `indexes`.
+    pub fn from_range(
+        store: Arc<Store>,
+        segment: Arc<Segment>,
+        indexes: Range<usize>,
+        rules: Option<Arc<RetentionRules>>,
+        is_collecting: bool,
+    ) -> Option<Self> {
         let stack = segment.state.read().stack.clone();
-        let locations: Vec<_> =
-            stack.layers.iter().map_while(Layer::get_location).skip(merge_from).collect();
+        let locations: Vec<_> = stack
+            .layers
+            .iter()
+            .map_while(Layer::get_location)
+            .take(indexes.end)
+            .skip(indexes.start)
+            .collect();
         segment.reserved_locations.lock().push(*locations.last()?);
         Some(Self {
-            range: merge_from..merge_from + locations.len(),
+            range: indexes.start..indexes.start + locations.len(),
             is_collecting: is_collecting && stack.is_collectable(rules.as_deref()),
             store,
             stack,
             rules,
+            image_budget_bytes: 0,
             writer: None,
             result: MergedLayers {
                 input: ReservedLayers { segment, locations },
@@ -152,6 +171,7 @@ impl Job for DetachedMerge {
                     self.range.clone(),
                     self.rules.clone(),
                     self.is_collecting,
+                    self.image_budget_bytes,
                     &mut file,
                 )?;
                 self.writer.insert((file, merge))

@@ -36,6 +36,7 @@ pub struct GarbageScan {
     history: PageHistory,
     estimates: Vec<GarbageEstimate>,
     is_deep: bool,
+    has_oldest_layer: bool,
     ambiguous_bytes: u64,
     /// The discards that are the last one of a scanned page at a retained position.
     visible_discards: BTreeSet<Discard>,
@@ -60,6 +61,7 @@ impl GarbageScan {
             history,
             estimates,
             is_deep: false,
+            has_oldest_layer: true,
             ambiguous_bytes: 0,
             visible_discards: BTreeSet::new(),
             dependencies: ScanDependencies::default(),
@@ -69,6 +71,14 @@ impl GarbageScan {
     /// Like [`Self::new`], but also reads the ambiguous runs.
     pub fn new_deep(segment: &Segment, rules: Arc<RetentionRules>) -> Self {
         Self { is_deep: true, ..Self::new(segment, rules) }
+    }
+
+    /// Estimates what a merge of only the layer at `index` would remove. Returns `None` if that is no file layer.
+    pub fn from_layer(segment: &Segment, rules: Arc<RetentionRules>, index: usize) -> Option<Self> {
+        let scan = Self::new(segment, rules);
+        let (layers, estimates) =
+            (vec![scan.layers.get(index)?.clone()], vec![scan.estimates[index]]);
+        Some(Self { layers, estimates, has_oldest_layer: index == 0, ..scan })
     }
 
     /// Returns the most garbage that a deep scan could add to the estimates.
@@ -96,6 +106,7 @@ impl Job for GarbageScan {
             history,
             estimates,
             is_deep,
+            has_oldest_layer,
             ambiguous_bytes,
             visible_discards,
             dependencies,
@@ -130,7 +141,10 @@ impl Job for GarbageScan {
                     layer.as_file().is_some_and(|layer| layer.summary.min_lsn <= discard.lsn)
                 });
                 estimates[layer_index.unwrap_or(0)].garbage_bytes += ENTRY_BYTES;
-            } else if discard.lsn <= rules.lsn && !visible_discards.contains(discard) {
+            } else if *has_oldest_layer
+                && discard.lsn <= rules.lsn
+                && !visible_discards.contains(discard)
+            {
                 // Only a merge that includes the oldest layer drops it.
                 estimates[0].garbage_bytes += ENTRY_BYTES;
             }

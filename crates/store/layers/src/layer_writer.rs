@@ -70,6 +70,10 @@ impl LayerWriter {
         &self.page_entries
     }
 
+    pub fn has_open_run(&self) -> bool {
+        self.run.is_some()
+    }
+
     /// Adds `version` to the open run if it is a delta and fits. Returns whether it did.
     pub fn extend_run(&mut self, version: &Version) -> bool {
         let has_space = self.run.as_ref().is_some_and(|run| {

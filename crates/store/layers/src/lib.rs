@@ -9,8 +9,8 @@
 //! - A read sees one immutable stack together with the set of positions that collections have made
 //!   unreadable, so it is exact or fails.
 //! - A durable LSN advances only after the data file and then the manifest are synced.
-//! - A data file is removed only when neither the manifest nor a reader refers to it, and it is not
-//!   quarantined.
+//! - A data file, or a range of one, is freed only when neither the manifest nor a reader refers to it, and it
+//!   is not quarantined.
 
 mod block_cache;
 mod block_reader;
@@ -18,12 +18,15 @@ mod change_scan;
 mod collected_set;
 mod collected_set_cache;
 mod data_file;
+mod dead_space;
+mod delta_bases;
 mod detached_merge;
 mod discard;
 #[cfg(test)]
 mod fault;
 mod file_layer;
 mod garbage;
+mod image_budget;
 mod layer_discards;
 mod layer_format;
 mod layer_writer;
@@ -60,6 +63,7 @@ mod version_scan;
 pub use block_reader::ReadError;
 pub use change_scan::ChangeScan;
 pub use data_file::{FileRange, convert_read_error};
+pub use dead_space::SparseFile;
 pub use detached_merge::{DetachedMerge, MergedLayers};
 pub use garbage::{GarbageEstimate, GarbageScan};
 pub use location::FileId;

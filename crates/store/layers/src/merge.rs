@@ -5,7 +5,7 @@
 //!   consulted, so the bases of their deltas still look current, and are kept.
 //! - A dropped version that is the base of a needed delta is folded into that delta.
 //! - A read needs at most `max_chain_runs` runs from file layers, across ancestors too, unless the
-//!   ancestry was unknown when a run was written.
+//!   ancestry was unknown when a run was written, or the [`ImageBudget`] was used up.
 
 use std::{
     collections::BTreeSet,
@@ -21,9 +21,11 @@ use crate::{
     RetentionRules, Segment,
     block_reader::{BlockReader, ReadError, ReadPurpose},
     data_file::FileWriter,
+    delta_bases::DeltaBases,
     discard::Discard,
     file_layer::{FileLayer, find_last_entry},
     has_fault,
+    image_budget::ImageBudget,
     layer_format::IndexEntry,
     layer_writer::LayerWriter,
     lineage::Ancestry,
@@ -91,6 +93,8 @@ pub(crate) struct Merge {
     /// The current page's last image that a lookup produced. It shortens the next lookup.
     last_image: Option<Version>,
     page_buffer: Vec<u8>,
+    image_budget: ImageBudget,
+    delta_bases: DeltaBases,
     /// The output runs from the current page's earlier batches, on the timelines that have children.
     ancestor_entries: Vec<IndexEntry>,
     /// The newest timelines in the output, whose links it stores.
@@ -110,6 +114,7 @@ impl Merge {
         input: Range<usize>,
         rules: Option<Arc<RetentionRules>>,
         is_collecting: bool,
+        image_budget_bytes: u64,
         file: &mut FileWriter,
     ) -> Result<Self> {
         let (files, page_size) = (&segment.files, segment.layout.page_size);
@@ -130,6 +135,8 @@ impl Merge {
             lookup_reader: BlockReader::new(files, ReadPurpose::Lookup(segment.key.tenant_id)),
             last_image: None,
             page_buffer: vec![0; page_size as usize],
+            image_budget: ImageBudget::new(image_budget_bytes),
+            delta_bases: DeltaBases::default(),
             ancestor_entries: Vec::new(),
             timeline_ids: BTreeSet::new(),
             masking_discards: BTreeSet::new(),
@@ -167,6 +174,7 @@ impl Merge {
             self.save_ancestor_entries();
         } else {
             self.ancestor_entries.clear();
+            self.delta_bases.clear();
         }
         self.writer.finish_page(file);
         self.history = history;
@@ -193,12 +201,20 @@ impl Merge {
     ) -> Result<()> {
         let VersionKey { page_number, timeline_id, lsn: first_lsn } = runs[0].key;
         let rule = get_rule(rules, timeline_id);
+        if rules.is_some_and(|rules| rules.has_child(timeline_id)) {
+            self.delta_bases.add_timeline(timeline_id, first_lsn);
+        }
         if !rule.is_needed(first_lsn..Lsn::MAX, &history.masks) {
             self.record_dropped_change(&rule, first_lsn);
             return Ok(());
         }
-        // An ancestor's version is kept for a deleted timeline only while a point sees it directly.
-        let has_base = rule.is_live() || rule.is_needed(Lsn::ZERO..first_lsn, &history.masks);
+        // A deleted timeline does not itself retain its ancestor's version.
+        let has_base = rule.is_live()
+            || rule.is_needed(Lsn::ZERO..first_lsn, &history.masks)
+            || (rules.is_some_and(|rules| !rules.is_garbage_timeline(timeline_id))
+                && self.find_ancestry(timeline_id).is_some_and(|ancestry| {
+                    self.delta_bases.is_base_kept(&ancestry, first_lsn, &history.discards)
+                }));
         let mut fold = Fold::new(if has_base { FoldBase::Previous } else { FoldBase::Unknown });
         let (mut previous_lsn, mut versions) = (Lsn::ZERO, Vec::new());
         for (index, run) in runs.iter().enumerate() {
@@ -217,8 +233,9 @@ impl Merge {
                 }
                 previous_lsn = lsn;
                 let next_lsn = run_versions.peek().map_or(next_run_lsn, |next| next.lsn);
-                if rule.is_needed(history.get_lifetime(timeline_id, lsn, next_lsn), &history.masks)
-                {
+                let lifetime = history.get_lifetime(timeline_id, lsn, next_lsn);
+                if rule.is_needed(lifetime.clone(), &history.masks) {
+                    self.delta_bases.add_kept_version(timeline_id, lifetime);
                     let key = VersionKey::new(page_number, timeline_id, lsn);
                     let fold = std::mem::replace(&mut fold, Fold::new(FoldBase::Previous));
                     let input_chain_runs = match &run.content {
@@ -281,15 +298,27 @@ impl Merge {
         if self.writer.extend_run(&version) {
             return Ok(());
         }
+        let follows_full_run = self.writer.has_open_run();
         self.writer.finish_run(file);
         let mut chain_runs = 1;
         if !version.is_image() {
             match self.find_ancestry(key.timeline_id) {
                 None => chain_runs = u8::MAX,
-                Some(ancestry) => match self.count_chain_runs(key, &ancestry, input_chain_runs)? {
-                    Some(run_count) => chain_runs = run_count,
-                    None => version = self.look_up_image(key, &version, &ancestry)?,
-                },
+                Some(ancestry) => {
+                    let (run_count, max_run_count) =
+                        self.count_chain_runs(key, &ancestry, input_chain_runs)?;
+                    if run_count > max_run_count
+                        && (follows_full_run
+                            || self.image_budget.permits_image(run_count, max_run_count))
+                    {
+                        version = self.look_up_image(key, &version, &ancestry)?;
+                        if !follows_full_run {
+                            self.image_budget.charge_bytes(version.payload.len());
+                        }
+                    } else {
+                        chain_runs = run_count;
+                    }
+                }
             }
         }
         self.add_timeline(key.timeline_id);
@@ -304,26 +333,27 @@ impl Merge {
         }
     }
 
-    /// Returns the chain length of a run that begins with the delta at `key`, or `None` if it would
-    /// exceed the bound.
+    /// Returns the chain length of a run that begins with the delta at `key`, and the bound for it.
     fn count_chain_runs(
         &mut self,
         key: VersionKey,
         ancestry: &Ancestry,
         input_chain_runs: Option<u8>,
-    ) -> Result<Option<u8>> {
+    ) -> Result<(u8, u8)> {
         let (files, max_lsn) = (&*self.segment.files, Lsn(key.lsn.0.saturating_sub(1)));
         let (page_number, max_chain_runs) = (key.page_number, files.options.max_chain_runs);
         let mut base = self.find_output_run(key, ancestry);
-        if base.is_none() && input_chain_runs.is_some_and(|count| count <= max_chain_runs) {
-            return Ok(input_chain_runs);
+        if let Some(count) =
+            input_chain_runs.filter(|&count| base.is_none() && count <= max_chain_runs)
+        {
+            return Ok((count, max_chain_runs));
         }
         for (index, layer) in self.stack.layers[..self.input.start].iter().enumerate().rev() {
             match layer {
                 _ if base.is_some() => break,
                 Layer::Memory(layer) => {
                     if layer.list_visible_versions(ancestry, page_number, max_lsn).is_some() {
-                        return Ok(None);
+                        return Ok((u8::MAX, max_chain_runs));
                     }
                 }
                 Layer::File(layer) => {
@@ -336,7 +366,7 @@ impl Merge {
                         && root.pages.contains(page_number)
                         && !layer.may_have_chain(files, reader, &root, page_number)?
                     {
-                        return Ok(Some(2));
+                        return Ok((2, max_chain_runs));
                     }
                     base = layer
                         .find_visible_run(files, reader, &root, ancestry, page_number, max_lsn)?
@@ -344,14 +374,14 @@ impl Merge {
                 }
             }
         }
-        let Some(base) = base else { return Ok(Some(1)) };
+        let Some(base) = base else { return Ok((1, max_chain_runs)) };
         // A timeline's own runs use only half of the bound. Otherwise every child of a parent whose
         // chain is at the bound would store an image of its own.
         let max_chain_runs = match max_chain_runs {
             run_count if base.key.timeline_id == key.timeline_id => run_count.div_ceil(2),
             run_count => run_count,
         };
-        Ok((base.chain_runs < max_chain_runs).then(|| base.chain_runs + 1))
+        Ok((base.chain_runs.saturating_add(1), max_chain_runs))
     }
 
     /// Returns the last finished run of the output that `ancestry` sees before `key`.

@@ -17,8 +17,11 @@ pub struct StoreOptions {
     pub max_block_discards: usize,
     /// The deltas in one run of a layer file, and between two images that reads leave in memory.
     pub max_run_deltas: usize,
-    /// The runs, and so the data blocks, that a read of one page needs from layer files.
+    /// The runs, and so the data blocks, that a read of one page needs from layer files, as far as
+    /// [`crate::RewriteRequest::image_budget_bytes`] allows.
     pub max_chain_runs: u8,
+    /// A version that only deltas of deleted timelines need is dropped if that turns at most this many into images.
+    pub max_folded_images: usize,
     /// A scan or merge holds about this many runs of a page from each file layer, which bounds its memory when
     /// millions of forks have written the page. A write on a deleted timeline masks only the versions in
     /// its own batch, so such a page can keep a few versions that no retained position sees.
@@ -45,6 +48,7 @@ impl Default for StoreOptions {
             max_block_discards: 4096,
             max_run_deltas: 64,
             max_chain_runs: 4,
+            max_folded_images: 4,
             max_batch_runs: 16_384,
             max_leaf_links: 1024,
             min_manifest_log_bytes: 1 << 20,

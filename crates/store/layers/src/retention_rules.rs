@@ -249,6 +249,12 @@ pub(crate) struct Mask {
     end: u32,
 }
 
+/// Sorts `masks`, and counts those that contain no other.
+pub(crate) fn count_disjoint_masks(masks: &mut [Mask]) -> usize {
+    masks.sort_unstable();
+    masks.chunk_by(|left, right| right.start < left.end).count()
+}
+
 /// The retained positions of one timeline.
 #[derive(Clone, Copy)]
 pub(crate) struct TimelineRule<'a> {

@@ -12,7 +12,7 @@ use crate::{
     file_layer::FileLayer,
     layer_format::{IndexBlock, IndexEntry},
     lookup::Layer,
-    retention_rules::{Mask, TimelineRule},
+    retention_rules::{Mask, TimelineRule, count_disjoint_masks},
     stored_set::StoredSet,
     version::{Version, VersionKey},
 };
@@ -83,6 +83,28 @@ impl PageHistory {
 
 pub(crate) fn get_rule(rules: Option<&RetentionRules>, id: TimelineId) -> TimelineRule<'_> {
     rules.map_or(TimelineRule::KEEP_ALL, |rules| rules.get_rule(id))
+}
+
+/// Dropping a version turns each delta that applies to it into an image. Deltas therefore mask nothing if so many
+/// unrelated timelines have one that this could multiply the page's size.
+fn list_write_masks(
+    history: &PageHistory,
+    rules: Option<&RetentionRules>,
+    max_image_count: usize,
+) -> Vec<Mask> {
+    let (mut masks, mut delta_masks) = (Vec::new(), Vec::new());
+    for Run { key, content, .. } in history.list_series().map(|runs| &runs[0]) {
+        let mask = get_rule(rules, key.timeline_id).create_mask(key.lsn);
+        match content {
+            RunContent::Memory(version) if version.is_image() => masks.extend(mask),
+            RunContent::File(entry) if entry.chain_runs == 1 => masks.extend(mask),
+            _ => delta_masks.extend(mask),
+        }
+    }
+    if count_disjoint_masks(&mut delta_masks) <= max_image_count {
+        masks.append(&mut delta_masks);
+    }
+    masks
 }
 
 /// A position in a file layer's index.
@@ -183,9 +205,7 @@ impl PageScan {
         let remaining_discards = &self.discards[self.next_discard_index..];
         let new_count = remaining_discards.partition_point(|discard| discard.start <= page_number);
         let create_mask = |timeline_id, lsn| get_rule(rules, timeline_id).create_mask(lsn);
-        let write_masks: Vec<_> = (history.list_series())
-            .filter_map(|runs| create_mask(runs[0].key.timeline_id, runs[0].key.lsn))
-            .collect();
+        let write_masks = list_write_masks(history, rules, self.files.options.max_folded_images);
         history.has_changed_discards = new_count > 0
             || page_number >= history.min_discard_end
             || write_masks != history.write_masks;

@@ -34,6 +34,8 @@ pub struct RewriteRequest {
     /// A source of ancestry, and if `is_collecting`, of what to keep.
     pub rules: Option<Arc<RetentionRules>>,
     pub is_collecting: bool,
+    /// The output may grow by about this much, for images that shorten delta chains.
+    pub image_budget_bytes: u64,
 }
 
 enum Task {
@@ -140,7 +142,8 @@ impl SegmentRewrite {
 
     /// Does a small part of the first task. Returns its cost, apart from the output.
     pub fn advance_task(&mut self, file: &mut FileWriter) -> Result<u64> {
-        let RewriteRequest { segment, rules, is_collecting, .. } = &self.request;
+        let RewriteRequest { segment, rules, is_collecting, image_budget_bytes, .. } =
+            &self.request;
         let mut cost_bytes = 0;
         match &self.tasks[0] {
             Task::Keep(layer) => self.new_layers.push(layer.clone()),
@@ -153,6 +156,7 @@ impl SegmentRewrite {
                         input.clone(),
                         rules.clone(),
                         *is_collecting,
+                        *image_budget_bytes,
                         file,
                     )?)),
                 };

@@ -1,12 +1,11 @@
 //! All segments of one node.
 
 use std::{
-    collections::BTreeSet,
     path::PathBuf,
     sync::{Arc, atomic::Ordering},
 };
 
-use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment, File};
+use pagefork_platform::{Environment, File};
 use pagefork_protocol::{retention::RetentionSnapshot, storage::SegmentStatus};
 use pagefork_types::{Error, ErrorCode, Lsn, Result, SegmentKey, TenantLayout};
 use parking_lot::{Mutex, RwLock};
@@ -14,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileId, MemoryCharge, RetentionRules, Segment, SegmentGuard, SegmentManifest, StoreOptions,
+    FileId, MemoryCharge, RetentionRules, Segment, SegmentGuard, StoreOptions,
     data_file::DataFiles,
     manifest::{Manifest, ManifestChange},
     segment::SegmentState,
@@ -283,46 +282,6 @@ impl Store {
         cache.set_capacity(capacity.max(cache_bytes / MIN_CACHE_DIVISOR));
     }
 
-    /// Chooses the files to empty, those with the largest dead share first, so that dead space is at
-    /// most `max_dead_ratio` of the live bytes, and all with data of a removed tenant. Returns them, and
-    /// each segment with its bytes in them. Blocks.
-    pub fn plan_relocation(
-        &self,
-        max_dead_ratio: f64,
-    ) -> (BTreeSet<FileId>, Vec<(SegmentKey, u64)>) {
-        let manifest = self.manifest.lock();
-        let mut candidates: Vec<_> = (self.files.files.lock().iter())
-            .filter_map(|(&file_id, file)| {
-                let live_bytes = *manifest.live_bytes.get(&file_id)?;
-                let padded_bytes = live_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT as u64);
-                let dead_bytes = file.length.load(Ordering::Relaxed).saturating_sub(padded_bytes);
-                Some((dead_bytes as f64 / live_bytes as f64, file_id, dead_bytes))
-            })
-            .collect();
-        candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
-        let max_dead_bytes = manifest.live_bytes.values().sum::<u64>() as f64 * max_dead_ratio;
-        let mut kept_dead_bytes = 0;
-        let file_ids: BTreeSet<_> = (candidates.into_iter())
-            .filter_map(|(_, file_id, dead_bytes)| {
-                kept_dead_bytes += dead_bytes;
-                (kept_dead_bytes as f64 > max_dead_bytes).then_some(file_id)
-            })
-            .chain(manifest.list_files_of_removed_tenants())
-            .collect();
-        if file_ids.is_empty() {
-            return (file_ids, Vec::new());
-        }
-        let measure_segment = |segment: &SegmentManifest| {
-            let locations = segment.list_locations();
-            let sparse_locations =
-                locations.filter(|location| file_ids.contains(&location.file_id));
-            let size_bytes = sparse_locations.map(|location| location.length).sum();
-            (size_bytes > 0).then_some((segment.key, size_bytes))
-        };
-        let segments = manifest.segments.values().filter_map(measure_segment).collect();
-        (file_ids, segments)
-    }
-
     /// Makes reads visit every ancestor in turn, instead of skipping those that did not write the
     /// page. It gains nothing, and exists as the benchmarks' baseline; see journal/decisions/version-lookup.md.
     pub fn set_naive_ancestor_walk(&self, is_enabled: bool) {
@@ -344,9 +303,9 @@ impl Store {
         self.files.unflushed_memory.total.get_bytes()
     }
 
-    /// Returns the total length of the data files.
+    /// Returns the space that the data files occupy.
     pub fn get_disk_bytes(&self) -> u64 {
-        self.files.files.lock().values().map(|file| file.length.load(Ordering::Relaxed)).sum()
+        self.files.files.lock().values().map(|file| file.get_allocated_bytes()).sum()
     }
 
     /// Visits every segment.

@@ -1,5 +1,5 @@
-//! Chooses the layers to merge. A merge always extends to the newest file layer, which keeps the chain
-//! lengths recorded in the layers close to exact.
+//! Chooses the layers to merge. A merge extends to the newest file layer if the disk has space for that, which keeps the
+//! chain lengths recorded in the layers close to exact.
 
 use std::time::Duration;
 

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use pagefork_layers::{FileId, RetentionRules, Rewrite, RewriteRequest, SegmentGuard};
+use pagefork_layers::{FileId, RetentionRules, Rewrite, RewriteRequest, Segment, SegmentGuard};
 use pagefork_types::{Error, Result, SegmentKey, TenantId};
 use tokio::time::Instant;
 
@@ -20,6 +20,11 @@ use crate::{
 const BATCH_SIZE_FACTOR: u64 = 8;
 /// The fixed cost of one segment in a batch, as a number of bytes.
 const SEGMENT_COST_BYTES: u64 = 4096;
+/// A rewrite may add images of this size plus this fraction of its segment, which the quota counts only afterwards.
+const MIN_IMAGE_BUDGET_BYTES: u64 = 1 << 20;
+const IMAGE_GROWTH_DIVISOR: u64 = 4;
+/// Those images take at most this fraction of the free space. It exceeds the number of concurrent rewrites.
+const IMAGE_SPACE_DIVISOR: u64 = 32;
 const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +47,20 @@ impl Node {
         plan.size_bytes >= self.config.small_rewrite_bytes
     }
 
+    pub fn get_max_batch_bytes(&self) -> u64 {
+        BATCH_SIZE_FACTOR * self.config.small_rewrite_bytes
+    }
+
     /// Groups small plans, first, and gives each large one its own batch and so its own file.
-    pub fn split_into_batches(&self, plans: Vec<RewritePlan>) -> Vec<Vec<RewritePlan>> {
+    pub fn split_into_batches(
+        &self,
+        kind: RewriteKind,
+        plans: Vec<RewritePlan>,
+    ) -> Vec<Vec<RewritePlan>> {
+        let limit_bytes = match kind {
+            RewriteKind::Collection => self.ledger.get_collection_limit_bytes() / 2,
+            RewriteKind::Flush | RewriteKind::Compaction => u64::MAX,
+        };
         let (large_plans, small_plans): (Vec<_>, Vec<_>) =
             plans.into_iter().partition(|plan| self.is_large_rewrite(plan));
         let (mut batches, mut free_bytes) = (Vec::<Vec<_>>::new(), 0);
@@ -52,7 +69,7 @@ impl Node {
                 Some(batch) if plan.size_bytes < free_bytes => batch.push(plan),
                 _ => {
                     batches.push(vec![plan]);
-                    free_bytes = BATCH_SIZE_FACTOR * self.config.small_rewrite_bytes;
+                    free_bytes = self.get_max_batch_bytes().min(limit_bytes);
                 }
             }
             free_bytes = free_bytes.saturating_sub(plan.size_bytes + SEGMENT_COST_BYTES);
@@ -71,7 +88,11 @@ impl Node {
         // Locking in key order prevents a deadlock between two callers.
         plans.sort_unstable_by_key(|plan| plan.key);
         let (sparse_files, mut result) = (Arc::new(sparse_files), Ok(()));
-        for plans in self.split_into_batches(plans) {
+        for plans in self.split_into_batches(kind, plans) {
+            if kind == RewriteKind::Collection {
+                // The input of the previous batch shares its files with other segments.
+                self.reclaim_space(plans.iter().map(|plan| plan.size_bytes).sum()).await;
+            }
             let mut batch = Vec::new();
             for plan in plans {
                 batch.extend(self.lock_segment(plan.key).await.map(|guard| (guard, plan)));
@@ -101,9 +122,34 @@ impl Node {
         kind: RewriteKind,
         segment: SegmentGuard,
         plan: &RewritePlan,
+        batch_length: usize,
     ) -> RewriteRequest {
         let ((rules, is_collecting), merge_from) = (self.choose_rules(kind, plan), plan.merge_from);
-        RewriteRequest { segment, merged_layers: None, merge_from, rules, is_collecting }
+        let image_budget_bytes = self.compute_image_budget(kind, &segment, batch_length);
+        RewriteRequest {
+            segment,
+            merged_layers: None,
+            merge_from,
+            rules,
+            is_collecting,
+            image_budget_bytes,
+        }
+    }
+
+    /// Returns the bytes by which one of `batch_length` segments may grow, for images that shorten delta chains.
+    pub fn compute_image_budget(
+        &self,
+        kind: RewriteKind,
+        segment: &Segment,
+        batch_length: usize,
+    ) -> u64 {
+        // No write precedes a collection, so no quota could stop repeated ones.
+        if kind == RewriteKind::Collection {
+            return 0;
+        }
+        let max_bytes = self.ledger.get_free_bytes() / IMAGE_SPACE_DIVISOR / batch_length as u64;
+        max_bytes
+            .min(MIN_IMAGE_BUDGET_BYTES + segment.get_summary().file_bytes / IMAGE_GROWTH_DIVISOR)
     }
 
     /// Rewrites locked segments from [`Self::split_into_batches`].
@@ -119,7 +165,9 @@ impl Node {
             _ if kind == RewriteKind::Flush => None,
             _ => Some(SHARED_TENANT_ID),
         };
-        let create_request = |(segment, plan)| self.create_rewrite_request(kind, segment, &plan);
+        let batch_length = batch.len();
+        let create_request =
+            |(segment, plan)| self.create_rewrite_request(kind, segment, &plan, batch_length);
         let requests = batch.into_iter().map(create_request).collect();
         self.run_rewrite(kind, tenant_id, requests, sparse_files).await
     }

@@ -2,7 +2,11 @@
 //!
 //! Invariant: sectors that hold only zeros are not stored, and all bytes past `length` are zero.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -20,6 +24,8 @@ pub(crate) struct FileContent {
     unsynced_sectors: BTreeMap<u64, UnsyncedSector>,
     /// Every length since the last sync, except the current one.
     earlier_lengths: Vec<u64>,
+    /// The sectors that occupy no space.
+    punched_sectors: BTreeSet<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -49,6 +55,18 @@ impl FileContent {
         self.length
     }
 
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.length - (self.punched_sectors.len() * SECTOR_BYTES) as u64
+    }
+
+    pub fn punch_hole(&mut self, range: Range<u64>) {
+        let sector_bytes = SECTOR_BYTES as u64;
+        for index in range.start.div_ceil(sector_bytes)..range.end.min(self.length) / sector_bytes {
+            self.write_sector(index, ZERO_SECTOR);
+            self.punched_sectors.insert(index);
+        }
+    }
+
     fn get_sector(&self, sector_index: u64) -> &[u8; SECTOR_BYTES] {
         self.sectors.get(&sector_index).map_or(&ZERO_SECTOR, |sector| sector)
     }
@@ -61,6 +79,7 @@ impl FileContent {
     }
 
     fn write_sector(&mut self, sector_index: u64, bytes: [u8; SECTOR_BYTES]) {
+        self.punched_sectors.remove(&sector_index);
         let sector = (bytes != ZERO_SECTOR).then(|| Arc::new(bytes));
         let is_zero = sector.is_none();
         let previous_version = self.replace_sector(sector_index, sector);
@@ -103,6 +122,7 @@ impl FileContent {
 
     fn clear_bytes_past_length(&mut self) {
         let first_index = self.length / SECTOR_BYTES as u64;
+        self.punched_sectors.split_off(&first_index);
         let indexes: Vec<u64> = self.sectors.range(first_index..).map(|entry| *entry.0).collect();
         for sector_index in indexes {
             let mut bytes = *self.get_sector(sector_index);

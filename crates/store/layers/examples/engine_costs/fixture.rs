@@ -93,6 +93,7 @@ impl Fixture {
                 merge_from,
                 rules,
                 is_collecting: true,
+                image_budget_bytes: u64::MAX,
             }
         });
         let rewrite = run_job(Rewrite::new(self.store.clone(), requests.collect(), Arc::default()));

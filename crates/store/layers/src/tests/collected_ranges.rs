@@ -92,6 +92,7 @@ fn return_no_wrong_page_when_a_merge_spans_a_recovery_that_undoes_a_purge() {
         merge_from: None,
         rules: None,
         is_collecting: false,
+        image_budget_bytes: u64::MAX,
     };
     run_job(Rewrite::new(store, vec![request], Arc::default())).unwrap();
     replica.check_position(&model, model.get_head(child_id)).unwrap();

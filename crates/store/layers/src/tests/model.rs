@@ -70,6 +70,8 @@ impl ModelTest {
                 .choose(&mut random)
                 .unwrap(),
             max_block_discards: [1, 3, 4096][seed as usize % 3],
+            // The model's count of needed versions includes no base of a delta.
+            max_folded_images: usize::MAX,
             min_manifest_log_bytes: 2000,
             file_per_segment: random.random_bool(0.2),
             ..StoreOptions::default()
@@ -314,10 +316,13 @@ impl ModelTest {
                     merge_from,
                     rules,
                     is_collecting,
+                    image_budget_bytes: u64::MAX,
                 }
             }));
         }
-        let (sparse_files, _) = self.replica.store.plan_relocation(self.random.random());
+        let sparse_files = self.replica.store.plan_relocation(self.random.random());
+        let sparse_files =
+            std::collections::BTreeSet::from_iter(sparse_files.iter().map(|file| file.file_id));
         self.rewrites.push(Rewrite::new(
             self.replica.store.clone(),
             requests,
@@ -340,7 +345,11 @@ impl ModelTest {
             self.durable_lsns.insert(segment.key, segment.get_summary().durable_lsn);
         }
         self.replica.store.release_resources();
-        if self.has_disk_faults { Ok(()) } else { result }
+        if self.has_disk_faults {
+            Ok(())
+        } else {
+            result.and(self.replica.store.punch_dead_space())
+        }
     }
 
     fn advance_merge(&mut self) -> Result<()> {
@@ -456,6 +465,10 @@ impl ModelTest {
             (replica.store.get_statistics(), model.list_needed_versions());
         let staged_count: usize = model.stages.values().map(BTreeMap::len).sum();
         let needed_count = (needed_versions.len() + staged_count) as u64;
+        if replica.options.max_folded_images < usize::MAX && statistics.version_count > needed_count
+        {
+            return Ok(());
+        }
         ensure!(
             statistics.version_count == needed_count,
             Internal,
@@ -579,6 +592,17 @@ fn match_model_under_random_operations() {
 #[test]
 fn match_model_with_many_discards_and_evictions_during_reads() {
     run_seeds(24, run_seed_with_evictions);
+}
+
+#[test]
+fn match_model_while_the_bases_of_deltas_stay() {
+    run_seeds(50, |seed| {
+        let mut test = ModelTest::new(seed, seed % 10 == 9);
+        test.replica.options.max_folded_images = seed as usize % 3;
+        test.replica.restart_store(false)?;
+        (0..2000).try_for_each(|_| test.run_operation())?;
+        test.check_all_positions()
+    });
 }
 
 #[test]

@@ -97,11 +97,12 @@ impl Replica {
             merge_from,
             rules: rules.clone(),
             is_collecting: true,
+            image_budget_bytes: u64::MAX,
         });
         Rewrite::new(
             self.store.clone(),
             requests.collect(),
-            self.store.plan_relocation(0.0).0.into(),
+            Arc::new(self.store.plan_relocation(0.0).iter().map(|file| file.file_id).collect()),
         )
     }
 

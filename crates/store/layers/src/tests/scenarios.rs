@@ -69,8 +69,14 @@ fn keep_the_newer_collected_set_when_a_detached_merge_ends() {
     replica.catch_up(&model);
     let rewrite_segment = |merged_layers, rules| {
         let (segment, merge_from) = (segment.try_lock().unwrap(), None);
-        let request =
-            RewriteRequest { segment, merged_layers, merge_from, rules, is_collecting: true };
+        let request = RewriteRequest {
+            segment,
+            merged_layers,
+            merge_from,
+            rules,
+            is_collecting: true,
+            image_budget_bytes: u64::MAX,
+        };
         run_job(Rewrite::new(store.clone(), vec![request], Default::default())).unwrap();
     };
     rewrite_segment(None, Some(replica.create_rules(model.create_snapshot())));
@@ -415,6 +421,45 @@ fn keep_files_that_a_running_job_reads() {
 }
 
 #[test]
+fn punch_only_ranges_that_neither_a_reader_nor_a_restart_needs() {
+    // The two segments share a file.
+    let (mut model, mut replica) = create_tenant(512);
+    replica.flush_all(&model).unwrap();
+    let replace_layer = |replica: &Replica, model: &TenantModel| {
+        replica.catch_up(model);
+        let request = RewriteRequest {
+            segment: replica.store.list_segments()[0].try_lock().unwrap(),
+            merged_layers: None,
+            merge_from: Some(0),
+            rules: None,
+            is_collecting: false,
+            image_budget_bytes: u64::MAX,
+        };
+        run_job(Rewrite::new(replica.store.clone(), vec![request], Default::default())).unwrap();
+    };
+    let measure_punched_bytes = |replica: &Replica| {
+        let used_bytes = replica.disk.get_used_bytes();
+        replica.store.punch_dead_space().unwrap();
+        used_bytes - replica.disk.get_used_bytes()
+    };
+    let scrub = replica.store.list_segments()[0].create_scrub();
+    model.edit_pages(ROOT_ID, 0..10);
+    replace_layer(&replica, &model);
+    assert_eq!(measure_punched_bytes(&replica), 0);
+    run_job(scrub).unwrap();
+
+    // This process cannot tell whether the manifest that it has loaded is durable.
+    replica.disk.set_error_probability(DiskOperation::Sync, 1.0);
+    replica.restart_store(false).unwrap();
+    assert_eq!(measure_punched_bytes(&replica), 0);
+    replica.disk.clear_faults();
+    replica.store.release_resources();
+    assert!(measure_punched_bytes(&replica) > 0);
+    replica.check_retained_positions(&model).unwrap();
+    check_in_every_state(&model, &mut replica);
+}
+
+#[test]
 fn survive_a_power_loss_at_every_write_of_a_compaction() {
     for mutation_count in 0.. {
         let (mut model, mut replica) = create_tenant(300);
@@ -615,6 +660,7 @@ fn refuse_collected_positions_that_a_forced_recovery_retains_again() {
                 merge_from: None,
                 rules: None,
                 is_collecting: false,
+                image_budget_bytes: u64::MAX,
             };
             run_job(Rewrite::new(store, vec![request], Default::default())).unwrap();
         } else {

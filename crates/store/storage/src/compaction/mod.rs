@@ -115,6 +115,13 @@ impl Node {
         if plan.merge_from.is_none() {
             return self.run_plans(kind, vec![plan], BTreeSet::new()).await;
         }
+        let mut layer_plan = None;
+        if job == SegmentJob::Collection
+            && plan.size_bytes > self.ledger.get_collection_limit_bytes()
+        {
+            layer_plan = self.plan_layer_collection(&segment).await;
+        }
+        let plan = layer_plan.unwrap_or(plan);
         let request = PermitRequest::new(tenant_id, Priority::Low, plan.size_bytes);
         let slot = self.compaction_queue.merge_slots.acquire_permit(request).await?;
         self.refresh_retention([tenant_id].into_iter()).await;
@@ -130,9 +137,13 @@ impl Node {
         }
         let (rules, is_collecting) = self.choose_rules(kind, &plan);
         let is_free = index >= segment.get_merge_floor();
-        let create_merge =
-            || DetachedMerge::new(self.store.clone(), segment, index, rules, is_collecting);
-        let Some(merge) = is_free.then(create_merge).flatten() else { return Ok(()) };
+        let image_budget_bytes = self.compute_image_budget(kind, &segment, 1);
+        let indexes = index..if layer_plan.is_some() { index + 1 } else { usize::MAX };
+        let create_merge = || {
+            DetachedMerge::from_range(self.store.clone(), segment, indexes, rules, is_collecting)
+        };
+        let Some(mut merge) = is_free.then(create_merge).flatten() else { return Ok(()) };
+        merge.image_budget_bytes = image_budget_bytes;
 
         let get_output_bytes = DetachedMerge::get_output_bytes;
         let merge =
@@ -151,7 +162,7 @@ impl Node {
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
         let size_bytes = guard.get_summary().memory_bytes;
         let plan = RewritePlan { key, merge_from: None, size_bytes };
-        let mut request = self.create_rewrite_request(RewriteKind::Flush, guard, &plan);
+        let mut request = self.create_rewrite_request(RewriteKind::Flush, guard, &plan, 1);
         request.merged_layers = Some(merged_layers);
         let tenant_id = Some(tenant_id).filter(|_| self.is_large_rewrite(&plan));
         self.run_rewrite(kind, tenant_id, vec![request], Arc::default()).await

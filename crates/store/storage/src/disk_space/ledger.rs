@@ -18,6 +18,10 @@ use parking_lot::Mutex;
 
 /// Growth is limited while the free space is less than the used space divided by this.
 pub(super) const RATIONED_SPACE_DIVISOR: u64 = 9;
+/// The most space that is rationed on a disk of which a tenth is less.
+pub(super) const MAX_SMALL_RATIONED_BYTES: u64 = 512 << 20;
+/// On such a disk, this multiple of the reserve is rationed.
+const SMALL_RATIONED_RESERVE_FACTOR: u64 = 8;
 const MAX_RESERVE_BYTES: u64 = 256 << 20;
 /// A collection leaves this fraction of the reserve, for the records that arrive during one of its steps.
 const COLLECTION_MARGIN_DIVISOR: u64 = 16;
@@ -30,7 +34,7 @@ pub(crate) enum SpaceUse {
     Compaction,
     /// A merge that frees space, and so may borrow the reserve. Its output can be far below its reservation.
     Collection,
-    /// The copy of a segment that moves to this node.
+    /// The copy of a segment that moves to this node, or is repaired.
     Move,
 }
 
@@ -65,6 +69,20 @@ impl Balance {
     pub fn has_unrationed_space(&self, added_bytes: u64) -> bool {
         let rationed_bytes = self.used_bytes.saturating_add(added_bytes) / RATIONED_SPACE_DIVISOR;
         self.free_bytes >= added_bytes.saturating_add(rationed_bytes)
+    }
+
+    /// Returns the free space at which tenants' growth is limited.
+    pub fn get_rationed_bytes(&self) -> u64 {
+        // A bulk load would cross a tenth of a small disk before the log has received a report.
+        let min_rationed_bytes = (SMALL_RATIONED_RESERVE_FACTOR * self.reserve_bytes)
+            .min(MAX_SMALL_RATIONED_BYTES)
+            .min(self.used_bytes);
+        (self.used_bytes / RATIONED_SPACE_DIVISOR).max(min_rationed_bytes)
+    }
+
+    /// Returns whether writing `added_bytes` could begin or prolong that limit.
+    pub fn is_short(&self, added_bytes: u64) -> bool {
+        self.free_bytes.saturating_sub(added_bytes) <= 2 * self.get_rationed_bytes()
     }
 }
 
@@ -142,6 +160,17 @@ impl SpaceLedger {
         free_bytes - free_bytes / COMPACTION_MARGIN_DIVISOR
     }
 
+    /// Returns the largest output that a job can write if it frees its input, and so may borrow the reserve.
+    pub fn get_collection_limit_bytes(&self) -> u64 {
+        let margin_bytes = self.store.get_unflushed_bytes() + self.get_collection_margin_bytes();
+        self.state.lock().available_bytes.saturating_sub(margin_bytes)
+    }
+
+    /// Without free space, no write depends on the margin, and only a collection can end that state.
+    fn get_collection_margin_bytes(&self) -> u64 {
+        (self.reserve_bytes / COLLECTION_MARGIN_DIVISOR).min(self.get_free_bytes())
+    }
+
     /// The reservation may exceed the space; see [`Reservation::get_cumulative_bytes`].
     pub fn reserve_space(
         self: &Arc<Self>,
@@ -192,8 +221,7 @@ impl Reservation {
             let total_bytes = reserved_bytes + reserved_bytes / COMPACTION_MARGIN_DIVISOR;
             ledger.reserve_bytes + total_bytes.saturating_sub(output_bytes)
         } else {
-            // Without free space, no write depends on the margin, and only a collection can end that state.
-            (ledger.reserve_bytes / COLLECTION_MARGIN_DIVISOR).min(ledger.get_free_bytes())
+            ledger.get_collection_margin_bytes()
         };
         let spare_bytes =
             ledger.state.lock().available_bytes.saturating_sub(ledger.store.get_unflushed_bytes());

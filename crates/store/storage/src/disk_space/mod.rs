@@ -11,9 +11,9 @@ use pagefork_types::ErrorCode;
 use tokio::time;
 
 pub(crate) use self::ledger::{Balance, Reservation, SpaceLedger, SpaceLimitedJob, SpaceUse};
-use self::rationing::{MAX_SMALL_RATIONED_BYTES, Rationing};
 pub(crate) use self::state::DiskSpace;
-use crate::node::Node;
+use self::{ledger::MAX_SMALL_RATIONED_BYTES, rationing::Rationing};
+use crate::{node::Node, rewrite::RewriteKind};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval below `MAX_SMALL_RATIONED_BYTES` of free space, which a bulk load uses up in seconds.
@@ -36,6 +36,35 @@ impl Node {
     /// Returns the memory that records may take while flushes fail, if the node holds no metadata.
     pub fn get_backlog_capacity_bytes(&self) -> u64 {
         self.max_unflushed_bytes + self.store.get_max_reclaimable_cache_bytes()
+    }
+
+    /// Frees the dead space in shared files, if space is short for `added_bytes`.
+    pub async fn reclaim_space(&self, added_bytes: u64) -> Balance {
+        match self.ledger.compute_balance() {
+            balance if balance.is_short(added_bytes) => {
+                self.measure_and_reclaim_space(added_bytes).await
+            }
+            balance => balance,
+        }
+    }
+
+    /// Like [`Self::reclaim_space`], but does not rely on the last measurement.
+    pub async fn measure_and_reclaim_space(&self, added_bytes: u64) -> Balance {
+        let (ledger, store) = (self.ledger.clone(), self.store.clone());
+        let punch_holes = move || {
+            let balance = ledger.measure_balance();
+            if !balance.is_short(added_bytes) {
+                return (balance, Ok(()));
+            }
+            store.release_resources();
+            let result = store.punch_dead_space();
+            (ledger.measure_balance(), result)
+        };
+        let (balance, result) = self.environment.run_blocking(punch_holes).await;
+        if let Err(error) = result {
+            self.report_rewrite_error(RewriteKind::Collection, None, &error);
+        }
+        balance
     }
 
     pub async fn monitor_disk_space(self: Arc<Self>) {

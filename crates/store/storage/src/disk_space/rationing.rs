@@ -18,10 +18,6 @@ use pagefork_types::TenantId;
 
 use super::ledger::{Balance, RATIONED_SPACE_DIVISOR};
 
-/// The most space that is rationed on a disk of which a tenth is less.
-pub(super) const MAX_SMALL_RATIONED_BYTES: u64 = 512 << 20;
-/// On such a disk, this multiple of the reserve is rationed.
-const SMALL_RATIONED_RESERVE_FACTOR: u64 = 8;
 /// A tenant's unflushed bytes count this many more times as growth: for the replicas that may share
 /// the disk, and for the records in transit.
 const UNFLUSHED_MARGIN_FACTOR: u64 = 3;
@@ -89,14 +85,9 @@ impl Rationing {
     }
 
     fn is_space_short(&self, balance: Balance) -> bool {
-        let Balance { used_bytes, reserve_bytes, free_bytes, .. } = balance;
-        // A bulk load would cross a tenth of a small disk before the log has received a report.
-        let min_rationed_bytes = (SMALL_RATIONED_RESERVE_FACTOR * reserve_bytes)
-            .min(MAX_SMALL_RATIONED_BYTES)
-            .min(used_bytes);
         // Only twice the space ends the limit, so that a small deletion does not reset the growth.
         let factor = if self.base_sizes.is_some() { 2 } else { 1 };
-        free_bytes <= (used_bytes / RATIONED_SPACE_DIVISOR).max(min_rationed_bytes) * factor
+        balance.free_bytes <= balance.get_rationed_bytes() * factor
     }
 
     /// The deletions of all tenants may take half of the reserve, and small ones another quarter. The rest is for

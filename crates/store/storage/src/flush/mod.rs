@@ -53,7 +53,7 @@ impl Node {
         let check_interval = self.config.flush_age / CHECKS_PER_FLUSH_AGE;
         loop {
             let _ = time::timeout(check_interval, self.flush_queue.signal.notified()).await;
-            for plans in self.split_into_batches(self.plan_flushes()) {
+            for plans in self.split_into_batches(RewriteKind::Flush, self.plan_flushes()) {
                 let owner = self.is_large_rewrite(&plans[0]).then_some(plans[0].key.tenant_id);
                 if !self.flush_queue.has_free_slot(owner) {
                     continue;

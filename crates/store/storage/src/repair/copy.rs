@@ -95,7 +95,12 @@ impl BatchCopy<'_> {
 
     /// Keeps the requests whose segment is exported and has space, and returns their manifests.
     async fn accept_outcomes(&mut self, outcomes: Vec<ExportOutcome>) -> Vec<SegmentManifest> {
-        let balance = self.measure_balance().await;
+        let sizes = outcomes.iter().map(|outcome| match outcome {
+            ExportOutcome::Exported(manifest) => manifest.compute_size_bytes(),
+            ExportOutcome::Deferred | ExportOutcome::Failed(_) => 0,
+        });
+        let copy_bytes = sizes.fold(0, u64::saturating_add);
+        let balance = self.node.measure_and_reclaim_space(copy_bytes).await;
         let (mut manifests, mut deferred_requests) = (Vec::new(), Vec::new());
         for (request, outcome) in std::mem::take(&mut self.requests).into_iter().zip(outcomes) {
             match outcome {
@@ -120,23 +125,18 @@ impl BatchCopy<'_> {
         manifests
     }
 
-    async fn measure_balance(&self) -> Balance {
-        let ledger = self.node.ledger.clone();
-        self.node.environment.run_blocking(move || ledger.measure_balance()).await
-    }
-
-    /// A replica that is damaged or behind is repaired even on a nearly full disk, so only a move reserves.
     fn reserve_space(&mut self, is_move: bool, balance: Balance, size_bytes: u64) -> Result<()> {
-        if is_move {
-            self.reservations.push(self.node.reserve_move_space(balance, size_bytes)?);
-        }
+        self.reservations.push(match is_move {
+            true => self.node.reserve_move_space(balance, size_bytes)?,
+            false => self.node.reserve_repair_space(size_bytes)?,
+        });
         Ok(())
     }
 
     /// Returns `import`, which has one segment, with the objects that the source has added to it.
     async fn copy_increment(&mut self, import: &SegmentImport) -> Result<SegmentImport> {
         // The measurement includes what has been copied so far.
-        let balance = self.measure_balance().await;
+        let balance = self.node.measure_and_reclaim_space(0).await;
         self.reservations.clear();
         let segments = import.list_manifests().map(|it| (it.key, it.lsn)).collect();
         let (export_id, outcomes) = self.call_source(&BeginExport { segments }).await?;

@@ -169,6 +169,20 @@ impl Node {
         Ok(reservation)
     }
 
+    /// A replica that is damaged or behind is repaired even on a nearly full disk, so this fails only if the copy
+    /// and the running ones would take the space of a flush.
+    fn reserve_repair_space(&self, copy_bytes: u64) -> Result<Reservation> {
+        let reservation = self.ledger.reserve_space(SpaceUse::Move, copy_bytes);
+        let (added_bytes, limit_bytes) =
+            (reservation.get_cumulative_bytes(), self.ledger.get_collection_limit_bytes());
+        ensure!(
+            added_bytes <= limit_bytes,
+            StorageFull,
+            "the running copies need added_bytes={added_bytes}, but the disk has limit_bytes={limit_bytes}"
+        );
+        Ok(reservation)
+    }
+
     /// Returns whether a copy that was recently refused for its size still does not fit.
     pub fn lacks_move_space(&self) -> bool {
         let mut refused_copy = self.repairs.refused_copy.lock();

@@ -5,6 +5,7 @@
 //! position that saw one of its versions is no longer retained. Large segments go to their tenant's
 //! queue, so that the sweep waits for no long job.
 
+mod relocation;
 mod state;
 
 use std::{
@@ -13,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use pagefork_layers::{GarbageScan, RetentionRules, ScanDependencies, Segment};
+use pagefork_layers::{GarbageEstimate, GarbageScan, RetentionRules, ScanDependencies, Segment};
 use pagefork_types::{Result, SegmentKey};
 use tokio::time::{self, Instant};
 
@@ -36,6 +37,7 @@ impl Node {
     pub async fn run_sweeps(self: Arc<Self>) {
         loop {
             time::sleep(self.config.sweep_interval).await;
+            self.reclaim_space(0).await;
             for segments in self.store.list_segments().chunks(SEGMENTS_PER_GROUP) {
                 let result = self.sweep_segments(segments).await;
                 if let Err(error) = result.and(self.remove_replaced_segments(segments).await) {
@@ -195,6 +197,27 @@ impl Node {
         Some(RewritePlan { key, merge_from: Some(index), size_bytes })
     }
 
+    /// Chooses the layer that frees the most if it is collected alone, among those whose output fits on the disk.
+    pub async fn plan_layer_collection(&self, segment: &Segment) -> Option<RewritePlan> {
+        let (key, mut candidates) = (segment.key, Vec::new());
+        let rules = self.get_retention_rules(key)?;
+        for index in 0.. {
+            let Some(scan) = GarbageScan::from_layer(segment, rules.clone(), index) else { break };
+            let scan = self.run_job(&self.scan_pacer, Some(key.tenant_id), scan).await;
+            let GarbageEstimate { size_bytes, garbage_bytes } =
+                scan.inspect_err(|error| self.report_error(key, error)).ok()?.get_estimates()[0];
+            let min_ratio = self.config.max_garbage_ratio / IDLE_GARBAGE_DIVISOR;
+            if garbage_bytes as f64 > min_ratio * size_bytes as f64
+                && size_bytes.saturating_sub(garbage_bytes)
+                    <= self.ledger.get_collection_limit_bytes()
+            {
+                candidates.push((garbage_bytes, index, size_bytes));
+            }
+        }
+        let (_, index, size_bytes) = candidates.into_iter().max()?;
+        Some(RewritePlan { key, merge_from: Some(index), size_bytes })
+    }
+
     /// Removes those of `segments`, which are in key order, whose tenant is purged. Returns the others.
     pub async fn remove_purged_segments(
         &self,
@@ -216,22 +239,5 @@ impl Node {
             self.retention.remove_tenant(segment.key.tenant_id);
         }
         Ok(other_segments)
-    }
-
-    /// Copies live objects out of the sparsest files, until at most `max_dead_ratio` is dead space.
-    pub async fn relocate_objects(&self, max_dead_ratio: f64) -> Result<()> {
-        let store = self.store.clone();
-        let (sparse_files, segments) =
-            self.environment.run_blocking(move || store.plan_relocation(max_dead_ratio)).await;
-        // Moving the input of a running merge would waste that merge.
-        let is_free =
-            |key| self.store.get_segment(key).is_some_and(|segment| segment.get_merge_floor() == 0);
-        let plans = (segments.into_iter())
-            .filter(|&(key, _)| is_free(key))
-            .map(|(key, size_bytes)| RewritePlan { key, merge_from: None, size_bytes })
-            .collect();
-        let result = self.run_plans(RewriteKind::Compaction, plans, sparse_files).await;
-        self.release_resources().await;
-        result
     }
 }

@@ -1,6 +1,6 @@
 //! A disk with a limit on its throughput, in virtual time. It serves requests in arrival order.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{io, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use pagefork_platform::{
@@ -85,6 +85,10 @@ impl File for Capped<Arc<dyn File>> {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.inner.set_length(length)
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.inner.punch_hole(range)
     }
 }
 

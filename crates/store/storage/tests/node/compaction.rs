@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use pagefork_layers::tenant_model::ROOT_TIMELINE_ID;
+use pagefork_layers::tenant_model::{ModelCommit, ROOT_TIMELINE_ID};
 use pagefork_protocol::storage::WriteRestriction;
 use pagefork_simulated_platform::{Simulation, run_simulation};
 use pagefork_storage::StorageConfig;
 use pagefork_types::TenantId;
 use tokio::time;
 
-use crate::cluster::{TestCluster, wait_until};
+use crate::cluster::{TestCluster, generate_pages, wait_until};
 
 const INITIAL_LAYER_COUNT: u64 = 8;
 const PAGES_PER_LAYER: u32 = 256;
@@ -147,4 +147,36 @@ fn restrict_no_other_tenant_during_a_collection_that_needs_the_reserve_or_does_n
             cluster.check_retained_positions(0, 0).await;
         });
     }
+}
+
+#[test]
+fn collect_layer_by_layer_if_the_live_data_exceeds_the_free_space() {
+    run_simulation(1, async |simulation| {
+        let cluster =
+            TestCluster::start(&simulation, |config| config.min_merge_layers = usize::MAX).await;
+        let mut fork_ids = Vec::new();
+        for seed in 0..2 * INITIAL_LAYER_COUNT {
+            {
+                let mut model = cluster.get_tenant(0);
+                let (head, pages) = (model.get_head(ROOT_TIMELINE_ID), generate_pages(seed, 0..12));
+                let id = *fork_ids.push_mut(model.fork_timeline(head));
+                model.apply_commit(id, ModelCommit { pages, ..ModelCommit::default() });
+            }
+            if seed % 2 == 1 {
+                cluster.deliver_records(0, 0).await;
+                cluster.wait_until_durable(0, 0).await;
+            }
+        }
+        let (disk, initial_bytes) = (cluster.hosts[0].get_disk(), cluster.measure_disk_bytes(0));
+        disk.set_capacity(disk.get_used_bytes() + initial_bytes / 4);
+        for &id in fork_ids.iter().step_by(2) {
+            cluster.get_tenant(0).set_retained_from(id, None);
+        }
+        wait_until("the garbage is freed", async || {
+            cluster.measure_disk_bytes(0) < initial_bytes * 2 / 3
+        })
+        .await;
+        cluster.restart_node(0).await;
+        cluster.check_retained_positions(0, 0).await;
+    });
 }

@@ -4,6 +4,8 @@ mod capped_disk;
 mod cluster;
 mod collection;
 mod compaction;
+mod dead_space;
+mod delta_growth;
 mod durability;
 mod isolation;
 mod reads;

@@ -10,7 +10,7 @@ mod async_reader;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -281,7 +281,7 @@ impl DiskState {
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.list_disk_files().map(|(_, inode)| inode.lock().get_length()).sum()
+        self.list_disk_files().map(|(_, inode)| inode.lock().get_allocated_bytes()).sum()
     }
 
     fn get_inode(&self, path: &Path) -> io::Result<Inode> {
@@ -505,6 +505,12 @@ impl File for SimulatedFile {
         let mut state = self.disk.start_operation(DiskOperation::Write)?;
         state.check_space(&self.inode, length)?;
         self.inode.lock().set_length(length);
+        Ok(())
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        let _state = self.disk.start_operation(DiskOperation::Write)?;
+        self.inode.lock().punch_hole(range);
         Ok(())
     }
 }
