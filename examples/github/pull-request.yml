@@ -23,4 +23,5 @@ jobs:
         run: npm ci && npm test
         env:
           DATABASE_URL: ${{ steps.database.outputs.url }}
+          PAGEFORK_BRANCH: ${{ steps.database.outputs.branch }}
           PAGEFORK_TOKEN: ${{ steps.database.outputs.token }}

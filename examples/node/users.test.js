@@ -6,7 +6,8 @@ import { after, test } from "node:test";
 import { createClient } from "@libsql/client";
 
 const url = process.env.DATABASE_URL;
-assert.ok(url, "DATABASE_URL is not set; run the tests with `pagefork branch run`");
+// The application's own DATABASE_URL must not get the test's migration.
+assert.ok(url && process.env.PAGEFORK_BRANCH, "run the tests with `pagefork branch run`");
 const database = createClient({ url, authToken: process.env.PAGEFORK_TOKEN });
 after(() => database.close());
 

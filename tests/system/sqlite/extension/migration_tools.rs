@@ -1,5 +1,6 @@
 //! The recipes of docs/guide/migrations.md, on SQLite.
 
+use pagefork_sdk::{CreateTokenRequest, TokenAccess};
 use pagefork_test_support::{assert_contains, capture_output};
 
 use crate::extension::{drivers::create_command, fixture::*};
@@ -31,6 +32,30 @@ async fn run_parallel_django_tests() {
     let script = "PYTHONPATH=$PYTHONPATH:../../examples/django /usr/bin/python3 -m django test \
                   --settings=django_project.sqlite_settings --parallel=3 django_project";
     assert_contains(&run_on_fork(script).await, "Found 3 test(s)");
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn keep_the_configured_branch_out_of_django_tests() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    let request = CreateTokenRequest { access: TokenAccess::Write, branch: None, ttl_seconds: None };
+    let write_token = client.create_token("acme", &request).await.unwrap().token;
+    let script = "PYTHONPATH=$PYTHONPATH:../../examples/django /usr/bin/python3 -m django test \
+                  --settings=django_project.sqlite_settings django_project.tests.RollbackTest";
+    for (token, can_fork) in [(&write_token, false), (&fixture.token, true)] {
+        let mut command = create_command(&fixture, "sh", &["-c", script]).await;
+        let result = capture_output(command.env("PAGEFORK_TOKEN", token)).await;
+        assert_eq!(
+            fixture.query_value("SELECT count(*) FROM sqlite_schema").await,
+            pagefork_sdk::Value::Integer(0)
+        );
+        match can_fork {
+            true => assert_contains(&result.unwrap(), "Found 1 test(s)"),
+            false => assert_contains(&result.unwrap_err(), "a token that can create"),
+        }
+        assert_eq!(client.list_all_branches("acme", false).await.unwrap().len(), 1);
+    }
 }
 
 #[tokio::test]
