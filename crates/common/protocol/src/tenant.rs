@@ -1,9 +1,14 @@
 //! Descriptions of tenants, branches and the callers that act on them.
 
-use pagefork_types::{BranchId, Lsn, TenantId, TenantLayout, TimelineId, Timestamp, TokenId};
+use pagefork_types::{
+    BranchId, Lsn, TenantId, TenantLayout, TimelineId, Timestamp, TokenId, codec, mix_bits,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::quota::{Quota, QuotaUpdate, UsageCounters};
+use crate::{
+    keys::AdminRole,
+    quota::{Quota, QuotaUpdate, UsageCounters},
+};
 
 /// The engine that interprets a tenant's pages. The store knows only its [`Self::get_policy`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,7 +210,7 @@ pub enum Position {
 /// catalog checks revocation and scope, atomically with the operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Principal {
-    /// The administrator, or a node acting for the cluster.
+    /// A node acting for the cluster. In the entries of earlier releases, also every admin token.
     Admin,
     Token {
         id: TokenId,
@@ -217,6 +222,11 @@ pub enum Principal {
         scope: TokenScope,
         creators: TokenCreators,
     },
+    /// The admin token of the key `key_id`. The unnamed one has `AdminRole::Full`.
+    AdminToken {
+        key_id: u64,
+        role: AdminRole,
+    },
 }
 
 impl Principal {
@@ -227,10 +237,23 @@ impl Principal {
         }
     }
 
+    /// Returns whether this is an admin token, or a node acting for the cluster.
+    pub fn is_admin(&self) -> bool {
+        self.get_token().is_none()
+    }
+
+    /// Separates the principals' idempotency keys, so it must not change. It is 0 for `Admin`.
+    pub fn compute_key_space(&self) -> u64 {
+        match *self {
+            Self::Admin => 0,
+            _ => codec::encode(self).iter().fold(1, |hash, &byte| mix_bits(hash ^ u64::from(byte))),
+        }
+    }
+
     /// Returns `None` for the administrator.
     pub fn get_token(&self) -> Option<(TokenId, TokenScope)> {
         match *self {
-            Self::Admin => None,
+            Self::Admin | Self::AdminToken { .. } => None,
             Self::Token { id, scope } | Self::DerivedToken { id, scope, .. } => Some((id, scope)),
         }
     }
@@ -238,7 +261,7 @@ impl Principal {
     pub fn get_creators(&self) -> TokenCreators {
         match self {
             Self::DerivedToken { creators, .. } => *creators,
-            Self::Admin | Self::Token { .. } => TokenCreators::default(),
+            Self::Admin | Self::AdminToken { .. } | Self::Token { .. } => TokenCreators::default(),
         }
     }
 }

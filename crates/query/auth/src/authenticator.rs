@@ -22,7 +22,7 @@ use pagefork_types::{
     validate_tenant_name,
 };
 use quick_cache::sync::Cache;
-use tokio::time::Instant;
+use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     TokenSigner,
@@ -49,6 +49,8 @@ pub struct DataRead {
     pub action: &'static str,
 }
 
+/// Locked while the event is stored, so that concurrent reads cause one.
+type ReadAuditTime = Arc<Mutex<Option<Instant>>>;
 type ReadAuditor = Box<dyn Fn(DataRead) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
 
 /// An authenticated caller within one tenant.
@@ -88,7 +90,7 @@ struct AuthenticatorState {
     unambiguous_names: Cache<(TenantId, String), ()>,
     read_auditor: OnceLock<ReadAuditor>,
     /// By key ID, tenant and action.
-    read_audit_times: Cache<(u64, TenantId, &'static str), Instant>,
+    read_audit_times: Cache<(u64, TenantId, &'static str), ReadAuditTime>,
 }
 
 impl Authenticator {
@@ -122,23 +124,30 @@ impl Authenticator {
     }
 
     /// Precedes a read of a tenant's data with an admin token, and returns once its event is durable.
+    /// Without `tenant_name`, the event has the name in the node's copy of the directory, or else the ID.
     pub async fn audit_read(
         &self,
         token: Option<&str>,
         tenant_id: TenantId,
-        tenant_name: &str,
+        tenant_name: Option<&str>,
         action: &'static str,
     ) -> Result<()> {
         let AuthenticatorState { read_auditor, read_audit_times, .. } = &*self.0;
         let key = &self.verify_token(token)?.key;
-        let last_time = read_audit_times.get(&(key.id, tenant_id, action));
+        let create_entry = || Ok::<_, Infallible>(ReadAuditTime::default());
+        let Ok(entry) =
+            read_audit_times.get_or_insert_with(&(key.id, tenant_id, action), create_entry);
+        let mut last_time = entry.lock().await;
         if last_time.is_none_or(|time| time.elapsed() >= READ_AUDIT_INTERVAL)
             && let Some(record_read) = read_auditor.get()
         {
             let actor = Actor::Admin { key_id: key.id, name: key.kind.get_name() };
-            record_read(DataRead { actor, tenant_name: tenant_name.to_owned(), action }).await;
+            let tenant_name = (tenant_name.map(str::to_owned))
+                .or_else(|| self.0.directory.find_tenant_name(tenant_id))
+                .unwrap_or_else(|| format!("id={tenant_id}"));
+            record_read(DataRead { actor, tenant_name, action }).await;
             // Only now, so that a cancelled request does not exempt the next one.
-            read_audit_times.insert((key.id, tenant_id, action), Instant::now());
+            *last_time = Some(Instant::now());
         }
         Ok(())
     }
@@ -146,6 +155,10 @@ impl Authenticator {
     /// Returns the key that signed `token`.
     pub fn get_key(&self, token: Option<&str>) -> Result<TokenKey> {
         Ok(self.verify_token(token)?.key.clone())
+    }
+
+    pub fn get_principal(&self, token: Option<&str>) -> Result<Principal> {
+        Ok(self.verify_token(token)?.get_principal())
     }
 
     /// Like [`Self::check_token`], and refuses a named admin token unless its role `is_permitted`.
@@ -169,11 +182,12 @@ impl Authenticator {
     /// which confirms that the ID is that of the tenant now called `tenant_name`.
     pub async fn authenticate(&self, token: Option<&str>, tenant_name: &str) -> Result<Access> {
         self.run_with_access(token, tenant_name, |access| async move {
-            if access.principal == Principal::Admin {
+            if access.principal.is_admin() {
                 self.check_role(token, |role| role == AdminRole::Full)?;
                 // Boxed, so that the future stays small for tenant tokens.
                 Box::pin(self.confirm_tenant_exists(access.tenant_id)).await?;
-                Box::pin(self.audit_read(token, access.tenant_id, tenant_name, "SQL")).await?;
+                Box::pin(self.audit_read(token, access.tenant_id, Some(tenant_name), "SQL"))
+                    .await?;
             }
             Ok(access)
         })
@@ -191,18 +205,15 @@ impl Authenticator {
         operation: impl Fn(Access) -> F,
     ) -> Result<T> {
         self.wait_for_keys(token).await?;
-        let claims = &self.verify_token(token)?.claims;
-        let (mut cached_id, principal) = match &claims.grant {
-            Grant::Tenant(grant) if grant.tenant_name == tenant_name => (
-                Some(grant.tenant_id),
-                Principal::from_token(grant.token_id, grant.scope, grant.creators),
-            ),
+        let token = self.verify_token(token)?;
+        let mut cached_id = match &token.claims.grant {
+            Grant::Tenant(grant) if grant.tenant_name == tenant_name => Some(grant.tenant_id),
             Grant::Tenant(_) => return Err(create_missing_tenant_error(tenant_name)),
-            Grant::Admin => (self.0.directory.get_tenant_id(tenant_name), Principal::Admin),
+            Grant::Admin => self.0.directory.get_tenant_id(tenant_name),
         };
-        let expires_at = claims.get_expiry_time();
+        let (principal, expires_at) = (token.get_principal(), token.claims.get_expiry_time());
         loop {
-            let may_be_stale = principal == Principal::Admin && cached_id.is_some();
+            let may_be_stale = principal.is_admin() && cached_id.is_some();
             let tenant_id = match cached_id.take() {
                 Some(tenant_id) => tenant_id,
                 None => Box::pin(self.resolve_tenant(tenant_name)).await?,
@@ -351,8 +362,7 @@ impl Authenticator {
         let token = self.verify_signature(token)?;
         let mut result = token.check_validity(self.0.clock.get_time());
         if let (Ok(()), Grant::Tenant(grant)) = (&result, &token.claims.grant) {
-            let principal = Principal::from_token(grant.token_id, grant.scope, grant.creators);
-            result = self.refuse_revoked_token(grant.tenant_id, principal).await;
+            result = self.refuse_revoked_token(grant.tenant_id, token.get_principal()).await;
         }
         match result {
             Err(_) if token.refusal_count.fetch_add(1, Ordering::Relaxed) < MAX_REFUSAL_COUNT => {
@@ -409,7 +419,7 @@ impl Authenticator {
 
     /// Keeps a revoked token from spending its tenant's quotas before the catalog refuses it.
     async fn refuse_revoked_token(&self, tenant_id: TenantId, principal: Principal) -> Result<()> {
-        if principal == Principal::Admin {
+        if principal.is_admin() {
             return Ok(());
         }
         let status = self.get_revocation_status(tenant_id, principal);

@@ -60,6 +60,10 @@ impl DirectoryMirror {
         matches.map(|(name, &tenant_id)| (tenant_id, name.clone())).collect()
     }
 
+    pub fn find_tenant_name(&self, tenant_id: TenantId) -> Option<String> {
+        self.0.read().iter().find(|&(_, &id)| id == tenant_id).map(|(name, _)| name.clone())
+    }
+
     /// Asks the controller, and keeps the answer unless the entry has changed meanwhile.
     pub async fn resolve_tenant(&self, cluster: &Cluster, name: &str) -> Result<TenantId> {
         let previous_id = self.get_tenant_id(name);

@@ -13,8 +13,8 @@ use std::{sync::atomic::AtomicU64, time::Duration};
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use pagefork_protocol::{
-    keys::{KeyKind, TokenKey, TokenKeys},
-    tenant::{TokenCreators, TokenScope},
+    keys::{AdminRole, KeyKind, TokenKey, TokenKeys},
+    tenant::{Principal, TokenCreators, TokenScope},
 };
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{Result, TenantId, Timestamp, TokenId, ensure, error};
@@ -73,6 +73,17 @@ pub(crate) struct VerifiedToken {
 }
 
 impl VerifiedToken {
+    pub fn get_principal(&self) -> Principal {
+        let role = match (&self.claims.grant, self.key.kind) {
+            (Grant::Tenant(grant), _) => {
+                return Principal::from_token(grant.token_id, grant.scope, grant.creators);
+            }
+            (Grant::Admin, KeyKind::NamedAdmin { role, .. }) => role,
+            (Grant::Admin, _) => AdminRole::Full,
+        };
+        Principal::AdminToken { key_id: self.key.id, role }
+    }
+
     /// Returns when the token expires or its key retires, whichever is first.
     pub fn get_end_time(&self) -> Option<Timestamp> {
         self.claims.get_expiry_time().into_iter().chain(self.key.retires_at).min()

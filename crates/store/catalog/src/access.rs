@@ -85,10 +85,6 @@ pub(crate) fn require_tenant_scope(principal: Principal) -> Result<()> {
 }
 
 pub(crate) fn require_admin(principal: Principal) -> Result<()> {
-    ensure!(
-        principal == Principal::Admin,
-        PermissionDenied,
-        "the operation requires the admin token"
-    );
+    ensure!(principal.is_admin(), PermissionDenied, "the operation requires the admin token");
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pagefork_protocol::{
+    keys::AdminRole,
     record::{IdempotencyKey, Record, RecordOutcome, StoredOutcome},
     tenant::{Position, Principal, TenantSettings, TenantSettingsUpdate},
 };
@@ -12,7 +13,7 @@ use crate::{
     RecordCommand, Tenant,
     access::{Permission, require_admin, require_tenant_scope},
     branches::{ForkKind, nested_names::NameRule, timeline::BranchState},
-    idempotency::store::{IDEMPOTENCY_WINDOW, compute_key},
+    idempotency::store::{IDEMPOTENCY_WINDOW, compute_legacy_key},
     tenant::{ApplyContext, Deadline, Lifecycle, validate_settings},
 };
 
@@ -39,13 +40,22 @@ impl Tenant {
         } else {
             self.check_admission(principal)?;
         }
+        if let Principal::AdminToken { role: AdminRole::Backup, .. } = principal {
+            // Each `RestoreStep` checks `is_restoring` itself.
+            ensure!(
+                matches!(record, Record::ChangePin { .. } | Record::RestoreBackup(_))
+                    || (self.settings.is_restoring && record.is_part_of_restore()),
+                PermissionDenied,
+                "a restore never writes to a complete tenant; another restore may have completed it"
+            );
+        }
         self.check_undelete_lsn(&record, undelete_lsn)?;
         let Some(IdempotencyKey { key_hash, request_hash }) = idempotency_key else {
             return self.dispatch_record(principal, record, context);
         };
 
         // Only entries from before `RulesVersion::PartitionOutcomes` arrive here with a key.
-        let key = compute_key(principal, key_hash);
+        let key = compute_legacy_key(principal, key_hash);
         if let Some((original_hash, outcome)) = self.idempotent_outcomes.get(&key) {
             let outcome =
                 StoredOutcome { request_hash: *original_hash, result: Ok(outcome.clone()) };

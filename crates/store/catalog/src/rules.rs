@@ -128,5 +128,7 @@ define_rules! {
     DurableMoves {
         /// The entry that installs the rules applies its overdue deadlines under them.
         precedes_overdue_deadlines,
+        /// Each principal has its own idempotency keys.
+        separates_keys_by_principal,
     }
 }

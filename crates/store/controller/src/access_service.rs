@@ -27,7 +27,9 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
         async |controller: Arc<Controller>, Ticketed { ticket, request }| {
             let command = Command::ChangeTokenKeys(ChangeTokenKeys::clone(&request));
             let (command, request_key) = match request {
-                ChangeTokenKeys::Rotate { request_key, .. } => (command, Some(request_key)),
+                ChangeTokenKeys::Rotate { request_key, .. } => {
+                    (Command::RotateTokenKey(request), Some(request_key))
+                }
                 ChangeTokenKeys::Retire { .. } => (command, None),
                 ChangeTokenKeys::RetireOnce { request_key, .. } => {
                     (Command::ApplyWithKey { request_key, command: command.into() }, None)

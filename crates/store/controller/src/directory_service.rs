@@ -38,7 +38,7 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
         controller.clone(),
         async |controller: Arc<Controller>, IsRequestKeyUsed { request_key }| {
             controller.group.confirm_leadership().await?;
-            Ok(controller.state_machine.read_state().directory.is_request_key_used(request_key))
+            Ok(controller.state_machine.read_state().is_request_key_used(request_key))
         },
     );
     router.add_route(

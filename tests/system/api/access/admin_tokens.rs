@@ -25,7 +25,7 @@ async fn start_cluster() -> TestCluster {
 }
 
 /// Returns a client of the other query node.
-async fn create_operator(cluster: &TestCluster, name: &str, role: AdminRole) -> ApiClient {
+pub async fn create_operator(cluster: &TestCluster, name: &str, role: AdminRole) -> ApiClient {
     let request = CreateAdminTokenRequest { name: name.into(), role };
     cluster.create_client(
         1,
@@ -33,7 +33,7 @@ async fn create_operator(cluster: &TestCluster, name: &str, role: AdminRole) -> 
     )
 }
 
-async fn run_command(client: &ApiClient, arguments: &str) -> Result<String, String> {
+pub async fn run_command(client: &ApiClient, arguments: &str) -> Result<String, String> {
     let token = str::from_utf8(client.get_token()).unwrap();
     capture_output(
         create_client_command(BINARY_PATH, client.get_url(), token).args(arguments.split(' ')),

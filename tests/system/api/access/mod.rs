@@ -5,6 +5,7 @@ mod audit;
 mod fixture;
 mod markers;
 mod openapi;
+mod principals;
 mod rebuilt_cluster;
 mod refusals;
 mod rotation;

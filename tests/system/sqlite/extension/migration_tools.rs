@@ -39,7 +39,8 @@ async fn run_parallel_django_tests() {
 async fn keep_the_configured_branch_out_of_django_tests() {
     let fixture = Fixture::start().await;
     let client = &fixture.cluster.client;
-    let request = CreateTokenRequest { access: TokenAccess::Write, branch: None, ttl_seconds: None };
+    let request =
+        CreateTokenRequest { access: TokenAccess::Write, branch: None, ttl_seconds: None };
     let write_token = client.create_token("acme", &request).await.unwrap().token;
     let script = "PYTHONPATH=$PYTHONPATH:../../examples/django /usr/bin/python3 -m django test \
                   --settings=django_project.sqlite_settings django_project.tests.RollbackTest";

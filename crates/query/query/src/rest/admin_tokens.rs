@@ -29,7 +29,8 @@ pub(super) async fn create_admin_token(
     };
     let (name, creator_key_id) = (AdminName::parse(&body.name)?, context.get_token_key()?.id);
     let kind = KeyKind::NamedAdmin { name, role, creator_key_id };
-    let (request_key, salt) = (create_request_key(&context, &kind)?, generate_random_key(&context));
+    let (request_key, salt) =
+        (create_request_key(&context, &kind).await?, generate_random_key(&context));
     let change = ChangeTokenKeys::Rotate { request_key, kind, salt, overlap: None };
     let authenticator = &context.state.authenticator;
     let key = (authenticator.change_keys(&change).await?.0.created_key).ok_or_else(|| {

@@ -24,6 +24,7 @@ use pagefork_protocol::{
     },
     cluster::NodeState,
     directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
+    keys::AdminRole,
     quota::Quota,
     record::{Record, RecordOutcome},
     retention::ListReplicas,
@@ -37,7 +38,10 @@ use pagefork_types::{
 
 use self::replica_selector::ReplicaSelector;
 use super::{
-    RestState, error::RestResult, request::RequestContext, request_key::generate_random_key,
+    RestState,
+    error::RestResult,
+    request::{RequestContext, get_bearer_token},
+    request_key::generate_random_key,
 };
 
 mod replica_selector;
@@ -111,9 +115,17 @@ fn create_replica_route<M: Message>(
     get_target: fn(&M) -> (SegmentKey, u32),
 ) -> Router<Arc<RestState>> {
     let selector = selector.clone();
-    create_route(cluster, move |_, cluster, request: M| {
-        send_to_replica(cluster, selector.clone(), get_target(&request), None, request)
-            .map_ok(|(_, response)| response)
+    create_route(cluster, move |context: RequestContext, cluster, request: M| {
+        let (selector, target) = (selector.clone(), get_target(&request));
+        async move {
+            let token = get_bearer_token(&context.headers);
+            context
+                .state
+                .authenticator
+                .audit_read(token, target.0.tenant_id, None, "BACKUP")
+                .await?;
+            Ok(send_to_replica(cluster, selector, target, None, request).await?.1)
+        }
     })
 }
 
@@ -194,7 +206,7 @@ async fn begin_restore(
     context.set_audit_tenant(&name);
     context.set_audit_detail(&"start a restore");
     validate_tenant_name(&name)?;
-    let RestState { cluster, client, postgres, .. } = &*context.state;
+    let RestState { cluster, postgres, .. } = &*context.state;
     if let Engine::Postgres { major_version } = engine {
         // The client would retry `Unavailable`, but only an operator can make PostgreSQL usable.
         (postgres.select_engine(Some(major_version)).await)
@@ -216,7 +228,7 @@ async fn begin_restore(
     };
     context.state.authenticator.refresh_tenant_name(&entry.name, entry.id).await?;
     let record = Record::RestoreBackup(RestoreStep::Begin { source, engine, page_size });
-    Ok((entry.id, client.append_record(entry.id, Principal::Admin, record, None).await?))
+    Ok((entry.id, append_record(&context, entry.id, record).await?))
 }
 
 async fn submit_record(
@@ -229,15 +241,29 @@ async fn submit_record(
     ) = record
     {
         context.set_audit_detail(&format!("finish the restore of tenant_id={tenant_id}"));
-    } else {
-        ensure!(
-            record.is_part_of_restore() || matches!(record, Record::ChangePin { .. }),
-            InvalidArgument,
-            "the record is not part of a backup or restore"
-        );
+        return append_record(&context, tenant_id, record).await;
+    }
+    ensure!(
+        record.is_part_of_restore() || matches!(record, Record::ChangePin { .. }),
+        InvalidArgument,
+        "the record is not part of a backup or restore"
+    );
+    let result = append_record(&context, tenant_id, record).await;
+    if !result.as_ref().is_err_and(|error| error.code == ErrorCode::PermissionDenied) {
         context.exempt_from_audit();
     }
-    context.state.client.append_record(tenant_id, Principal::Admin, record, None).await
+    result
+}
+
+/// Every admin token has the role `backup` on these routes, so the catalog lets none write to a live tenant.
+async fn append_record(
+    context: &RequestContext,
+    tenant_id: TenantId,
+    record: Record,
+) -> Result<RecordOutcome> {
+    let principal =
+        Principal::AdminToken { key_id: context.get_token_key()?.id, role: AdminRole::Backup };
+    context.state.client.append_record(tenant_id, principal, record, None).await
 }
 
 /// Tries each replica at most once, healthy ones first, in an order that `stripe` selects. If

@@ -6,9 +6,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use axum::http::HeaderMap;
 use pagefork_api::IDEMPOTENCY_KEY_HEADER;
 use pagefork_auth::Access;
-use pagefork_protocol::{
-    record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
-    tenant::Principal,
+use pagefork_protocol::record::{
+    FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome,
 };
 use pagefork_types::{Error, Result, TenantId, codec, ensure};
 use serde::Serialize;
@@ -63,7 +62,7 @@ pub(super) async fn find_outcome(
     let is_undecided = |outcome: &Option<StoredOutcome>| {
         outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)
     };
-    if principal == Principal::Admin && is_undecided(&outcome) {
+    if principal.is_admin() && is_undecided(&outcome) {
         for (_, result) in state.cluster.query_tenants(predecessor_ids, create_request).await {
             if is_undecided(&outcome) {
                 outcome = result?.outcome.or(outcome);
@@ -83,7 +82,7 @@ pub(super) async fn select_former_tenant(
     refusal: Error,
 ) -> Result<Access> {
     // Every copy with a tenant's token reaches the same tenant.
-    let Some(key) = key.filter(|_| access.principal == Principal::Admin) else {
+    let Some(key) = key.filter(|_| access.principal.is_admin()) else {
         return Err(refusal);
     };
     let former_access = Access { tenant_id: former_id, ..access };
@@ -114,7 +113,7 @@ pub(super) async fn append_record_once(
     let append =
         state.client.append_record(access.tenant_id, access.principal, record.clone(), key);
     let Some(IdempotencyKey { key_hash, request_hash }) = key else { return append.await };
-    if access.principal == Principal::Admin
+    if access.principal.is_admin()
         && let Some(outcome) = find_outcome(state, access, key_hash).await?
     {
         return outcome.replay_result(request_hash);

@@ -45,7 +45,7 @@ pub(super) async fn rotate_key(
         KeyKind::Admin => (keys::KeyKind::Admin, body.overlap_seconds.or(Some(0))),
         KeyKind::Signing => (keys::KeyKind::Signing, body.overlap_seconds),
     };
-    let request_key = create_request_key(&context, &("rotate", kind, overlap_seconds))?;
+    let request_key = create_request_key(&context, &("rotate", kind, overlap_seconds)).await?;
     let (salt, overlap) = (generate_random_key(&context), overlap_seconds.map(Duration::from_secs));
     let authenticator = &context.state.authenticator;
     let (ChangedTokenKeys { keys, created_key }, confirmed) = authenticator
@@ -78,7 +78,7 @@ pub(super) async fn confirm_retirement(
     context: &RequestContext,
     key_id: u64,
 ) -> RestResult<StatusCode> {
-    let request_key = create_request_key(context, &("retire", key_id))? as u64;
+    let request_key = create_request_key(context, &("retire", key_id)).await? as u64;
     let change = ChangeTokenKeys::RetireOnce { request_key, key_id };
     let (_, is_confirmed) = context.state.authenticator.change_keys(&change).await?;
     if !is_confirmed {

@@ -93,7 +93,7 @@ pub(super) async fn cancel_drain(
 }
 
 async fn submit_drain(context: &RequestContext, drain: DrainNode) -> Result<NodeInfo> {
-    let request_key = create_request_key(context, &("drain", &drain))? as u64;
+    let request_key = create_request_key(context, &("drain", &drain)).await? as u64;
     context.state.cluster.submit_to_controller(&DrainNodeOnce { request_key, drain }).await
 }
 
@@ -104,7 +104,7 @@ pub(super) async fn remove_node(
     RestRequest { context, path: id, .. }: RestRequest<u32>,
 ) -> RestResult<StatusCode> {
     context.require_admin(None)?;
-    let request_key = create_request_key(&context, &("remove", id))? as u64;
+    let request_key = create_request_key(&context, &("remove", id)).await? as u64;
     let request = RemoveNodeOnce { request_key, node_id: NodeId(id) };
     context.state.cluster.submit_to_controller(&request).await?;
     Ok(StatusCode::NO_CONTENT)

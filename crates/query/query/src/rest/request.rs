@@ -178,6 +178,10 @@ impl RequestContext {
         self.state.authenticator.get_key(self.get_token())
     }
 
+    pub fn get_principal(&self) -> Result<Principal> {
+        self.state.authenticator.get_principal(self.get_token())
+    }
+
     pub fn check_token_and_role(&self) -> Result<()> {
         let is_permitted = |role| is_route_permitted(role, &self.method, self.route.as_str());
         self.state.authenticator.check_role(self.get_token(), is_permitted)
@@ -330,14 +334,14 @@ impl RequestContext {
                     access = Box::pin(selection).await?;
                 }
             }
-            if access.principal == Principal::Admin
+            if access.principal.is_admin()
                 && let Some(action) = describe_data_read(&self.method, self.route.as_str())
             {
                 let authenticator = &self.state.authenticator;
                 Box::pin(authenticator.audit_read(
                     self.get_token(),
                     access.tenant_id,
-                    tenant,
+                    Some(tenant),
                     action,
                 ))
                 .await?;
@@ -368,16 +372,17 @@ impl RequestContext {
 
     async fn store_tenant_refusal(&self, tenant: &str, key: IdempotencyKey) -> Result<()> {
         let token = self.get_token().expect("RestRequest requires a token");
-        let (tenant_id, principal) =
-            match self.state.authenticator.get_signer().read_tenant_grant(token)? {
-                None => (None, Principal::Admin),
-                Some(grant) if grant.tenant_name == tenant => (
-                    Some(grant.tenant_id),
-                    Principal::from_token(grant.token_id, grant.scope, grant.creators),
-                ),
-                // Every copy with another tenant's token is refused.
-                Some(_) => return Ok(()),
-            };
+        let tenant_id = match self.state.authenticator.get_signer().read_tenant_grant(token)? {
+            None => None,
+            Some(grant) if grant.tenant_name == tenant => Some(grant.tenant_id),
+            // Every copy with another tenant's token is refused.
+            Some(_) => return Ok(()),
+        };
+        let principal = self.get_principal()?;
+        // The controller keeps one refusal for each token ID and `key_hash`, and principals can share an ID.
+        // The catalog uses the XOR of the two halves of `key_hash`, which this does not change.
+        let key_space = u128::from(principal.compute_key_space());
+        let key = IdempotencyKey { key_hash: key.key_hash ^ (key_space << 64 | key_space), ..key };
         let request = StoreTenantRefusal { name: tenant.to_owned(), tenant_id, principal, key };
         let cause = match self.state.cluster.submit_to_controller(&request).await {
             Ok(true) => return Ok(()),

@@ -6,8 +6,8 @@ use pagefork_api::{
 use pagefork_auth::Access;
 use pagefork_protocol::{
     directory::{
-        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, IsRequestKeyUsed,
-        ListTenants, PurgeTenant, RestoreTenant,
+        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, ListTenants, PurgeTenant,
+        RestoreTenant,
     },
     quota::Quota,
     record::{Record, RecordOutcome},
@@ -22,7 +22,7 @@ use super::{
     error::{RestResult, create_outcome_error},
     paging::PageRequest,
     request::{NoFields, RequestContext, RestRequest},
-    request_key::create_request_key,
+    request_key::{create_request_key, find_legacy_key},
     time::convert_to_api_time,
     tokens::create_initial_token,
 };
@@ -58,7 +58,7 @@ pub(super) async fn create_tenant(
     quota.validate_values()?;
     let settings =
         TenantSettings { retention_seconds, default_ttl_seconds, quota, is_restoring: false };
-    let request_key = create_request_key(&context, &("create", &name, engine, &settings))?;
+    let request_key = create_request_key(&context, &("create", &name, engine, &settings)).await?;
     let request = CreateTenant { request_key, name, engine, settings };
     let entry = context.state.cluster.submit_to_controller(&request).await?;
     if engine != tenant::Engine::Sqlite {
@@ -137,14 +137,16 @@ pub(super) async fn delete_tenant(
     context.require_admin(Some(&name))?;
     validate_tenant_name(&name)?;
     let expected_id = context.restrict_precondition(&[])?.tenant_id.map(TenantId);
-    let mut request_key =
-        create_request_key(&context, &("delete", &name, query.purge, query.id, expected_id))?;
+    // 0.1.0 did not hash `expected_id`.
+    let request_key =
+        match find_legacy_key(&context, &("delete", &name, query.purge, query.id)).await? {
+            Some(legacy_key) => legacy_key,
+            None => {
+                create_request_key(&context, &("delete", &name, query.purge, query.id, expected_id))
+                    .await?
+            }
+        };
     let cluster = &context.state.cluster;
-    // The key that 0.1.0 gave this request.
-    let legacy_key = create_request_key(&context, &("delete", &name, query.purge, query.id))?;
-    if cluster.query_controller(&IsRequestKeyUsed { request_key: legacy_key }).await? {
-        request_key = legacy_key;
-    }
     match (query.purge, query.id.map(TenantId), expected_id) {
         (purge, None, Some(tenant_id)) => {
             cluster
@@ -175,7 +177,7 @@ pub(super) async fn undelete_tenant(
     if context.restrict_precondition(&[])?.tenant_id.is_some() {
         return Err(create_tenant_id_error().into());
     }
-    let request_key = create_request_key(&context, &("undelete", &name, body.id))?;
+    let request_key = create_request_key(&context, &("undelete", &name, body.id)).await?;
     let request = RestoreTenant { request_key, name, tenant_id: body.id.map(TenantId) };
     let entry = context.state.cluster.submit_to_controller(&request).await?;
     Ok(Json(describe_changed_tenant(&context, entry).await?))
@@ -195,7 +197,8 @@ pub(super) async fn move_tenant(
     validate_tenant_name(&name)?;
     let tenant_id = context.restrict_precondition(&[])?.tenant_id.map(TenantId);
     let partition_id = body.partition_id.map(PartitionId);
-    let request_key = create_request_key(&context, &("move", &name, tenant_id, partition_id))?;
+    let request_key =
+        create_request_key(&context, &("move", &name, tenant_id, partition_id)).await?;
     let request = MoveTenant { request_key, name, tenant_id, partition_id };
     let entry = context.state.cluster.submit_to_controller(&request).await??;
     Ok(Json(describe_changed_tenant(&context, entry).await?))

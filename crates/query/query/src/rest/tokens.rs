@@ -27,7 +27,7 @@ use super::{
     idempotency::{append_record_once, compute_hash, create_record_key, find_outcome},
     legacy_tokens::may_have_unrecorded_descendants,
     request::{RequestContext, RestRequest, get_bearer_token},
-    request_key::create_request_key,
+    request_key::hash_request,
     time::convert_to_api_time,
     token_id::{format_token_id, parse_token_id, parse_unverified_id},
 };
@@ -79,11 +79,13 @@ pub(super) async fn create_token(
         IdempotencyKey { key_hash: compute_hash(&request), ..key }
     });
     let resolve_outcome = |access| resolve_outcome_once(&context, access, &body, key);
-    let (outcome, principal) = context.run_with_key(&tenant, key, resolve_outcome).await?;
+    let (outcome, access) = context.run_with_key(&tenant, key, resolve_outcome).await?;
     let RecordOutcome::TokenCreated { tenant_id, token_id, scope, expires_at } = outcome else {
         return Err(create_outcome_error(&outcome).into());
     };
-    let creators = list_creators(principal)?;
+    // The outcome may be that of a token that differs from the caller's only by a later expiry.
+    let expires_at = expires_at.into_iter().chain(access.expires_at).min();
+    let creators = list_creators(access.principal)?;
     let id = format_token_id(tenant_id, token_id);
     let creator_count = creators.list_ids().count();
     context.set_audit_detail(&json!({ "id": id, "request": body, "creator_count": creator_count }));
@@ -103,13 +105,13 @@ pub(super) async fn create_token(
     Ok((StatusCode::CREATED, Json(token)))
 }
 
-/// Returns the first outcome of `key`, and the principal of `access`.
+/// Returns the first outcome of `key`, and `access`.
 async fn resolve_outcome_once(
     context: &RequestContext,
     access: Access,
     request: &CreateTokenRequest,
     key: Option<IdempotencyKey>,
-) -> Result<(RecordOutcome, Principal)> {
+) -> Result<(RecordOutcome, Access)> {
     let resolve_token = async {
         let (scope, id) = resolve_grant(context, access, request).await?;
         check_precondition(context, access, request, scope).await?;
@@ -122,10 +124,7 @@ async fn resolve_outcome_once(
     let mut result: Result<_> = match resolve_token.await {
         Ok(token) if get_delegating_id(access.principal).is_none() => {
             let record = Record::RegisterToken(token.into());
-            return Ok((
-                append_record_once(&context.state, access, &record, key).await?,
-                access.principal,
-            ));
+            return Ok((append_record_once(&context.state, access, &record, key).await?, access));
         }
         result => result.map(|token| token.create_outcome(access.tenant_id)),
     };
@@ -137,14 +136,14 @@ async fn resolve_outcome_once(
     if key.is_some() && is_final && !is_always_refused {
         let record = Record::StoreOutcome(result.into());
         result = append_record_once(&context.state, access, &record, key).await;
-    } else if let Some(key) = key.filter(|_| access.principal == Principal::Admin)
+    } else if let Some(key) = key.filter(|_| access.principal.is_admin())
         && result.as_ref().is_err_and(|error| error.code == ErrorCode::TenantNotFound)
         && let Some(outcome) = find_outcome(&context.state, access, key.key_hash).await?
     {
         // A precondition can select a deleted tenant.
         result = outcome.replay_result(key.request_hash);
     }
-    Ok((result?, access.principal))
+    Ok((result?, access))
 }
 
 fn validate_request(request: &CreateTokenRequest) -> Result<()> {
@@ -221,8 +220,7 @@ async fn resolve_grant(
         Some(name) => Some(context.fetch_branch(access, name).await?.id),
         None => None,
     });
-    let request_key =
-        create_request_key(context, &(tenant_id, principal, scope, request.ttl_seconds))?;
+    let request_key = hash_request(context, &(tenant_id, principal, scope, request.ttl_seconds))?;
     Ok((scope, TokenId::new(info.token_generation, request_key as u64)))
 }
 
@@ -294,7 +292,7 @@ pub(super) async fn revoke_token(
     // Without its tenant, the record is unknown. A later copy is then refused as a different request.
     let key = create_record_key(&context.headers, &("revoke", &public_id))?;
     let fetch_tenant = async |access: Access| {
-        if let Some(key) = key.filter(|_| access.principal == Principal::Admin)
+        if let Some(key) = key.filter(|_| access.principal.is_admin())
             && let Some(outcome) = find_outcome(&context.state, access, key.key_hash).await?
             && is_applied_revocation(&outcome, &public_id)
         {

@@ -48,11 +48,13 @@ fn is_outside_scope(principal: Principal, record: &Record) -> bool {
 
 impl Catalog {
     pub fn find_outcome(&self, request: &FindOutcome) -> Result<OutcomeLookup> {
-        let (store, key) = (&self.outcomes, compute_key(request.principal, request.key_hash));
+        let store = &self.outcomes;
         request.tenant_ids.iter().try_for_each(|&id| self.check_residence(id))?;
         request.tenant_ids.iter().try_for_each(|&id| store.check_legacy_window(id))?;
         let outcome = (request.tenant_ids.iter())
-            .filter_map(|&id| store.get_outcome(id, key).transpose())
+            .filter_map(|&id| {
+                store.find_outcome(id, request.principal, request.key_hash).transpose()
+            })
             .min_by_key(|outcome| outcome.as_ref().is_ok_and(StoredOutcome::is_tenant_refusal));
         let predecessor_ids = (request.tenant_ids.iter().take(1))
             .flat_map(|&id| store.predecessors.range((id, TenantId(0))..=(id, TenantId(u64::MAX))))
@@ -81,20 +83,17 @@ impl Catalog {
         }
         if let Record::AddRefusals(keys) = command.record {
             require_admin(principal)?;
-            self.outcomes.add_refusals(tenant_id, keys, now);
+            self.outcomes.add_refusals(tenant_id, keys, now, self.rules_version);
             return Ok(RecordOutcome::Done);
         }
-        let key =
-            (command.idempotency_key.take()).map(|IdempotencyKey { key_hash, request_hash }| {
-                (compute_key(principal, key_hash), request_hash)
-            });
+        let key = command.idempotency_key.take();
         let mut reserve_kind = None;
-        if let Some((key, request_hash)) = key {
+        if let Some(IdempotencyKey { key_hash, request_hash }) = key {
             self.find_tenant(tenant_id, principal)?;
             if self.rules_version.waits_for_legacy_keys() {
                 self.outcomes.check_legacy_window(tenant_id)?;
             }
-            if let Some(outcome) = self.outcomes.get_outcome(tenant_id, key)? {
+            if let Some(outcome) = self.outcomes.find_outcome(tenant_id, principal, key_hash)? {
                 // The writer would cache its pages at the LSN of the other commit.
                 ensure!(
                     !matches!(command.record, Record::Commit(_)),
@@ -116,7 +115,10 @@ impl Catalog {
             .as_ref()
             .err()
             .is_none_or(|error| stores_refusal && error.code.is_final_refusal());
-        let Some((key, request_hash)) = key.filter(|_| is_final) else { return result };
+        let Some(IdempotencyKey { key_hash, request_hash }) = key.filter(|_| is_final) else {
+            return result;
+        };
+        let key = compute_key(principal, key_hash, self.rules_version);
         let outcome = StoredOutcome { request_hash, result };
         self.outcomes.add_outcome(tenant_id, key, &outcome, reserve_kind, now);
         outcome.result

@@ -10,6 +10,8 @@ use pagefork_protocol::{
 use pagefork_types::{Lsn, Result, TenantId, Timestamp, codec, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::RulesVersion;
+
 pub(crate) const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(600);
 /// The memory of an outcome's allocation header and index entries.
 const OUTCOME_OVERHEAD_BYTES: u64 = 88;
@@ -59,8 +61,19 @@ pub(super) struct TenantOutcomes {
     pub(super) size_bytes: u64,
 }
 
-/// Each token has its own key space, so one token cannot read another's outcomes.
-pub(crate) fn compute_key(principal: Principal, key_hash: u128) -> u64 {
+/// Each principal has its own key space, so one token cannot read another's outcomes.
+pub(super) fn compute_key(
+    principal: Principal,
+    key_hash: u128,
+    rules_version: RulesVersion,
+) -> u64 {
+    let key_space =
+        if rules_version.separates_keys_by_principal() { principal.compute_key_space() } else { 0 };
+    compute_legacy_key(principal, key_hash) ^ key_space
+}
+
+/// All admin tokens share one key space, as do all tokens with one ID.
+pub(crate) fn compute_legacy_key(principal: Principal, key_hash: u128) -> u64 {
     key_hash as u64 ^ (key_hash >> 64) as u64 ^ principal.get_token().map_or(0, |(id, _)| id.0)
 }
 
@@ -76,6 +89,21 @@ fn compute_outcome_size(outcome: &StoredOutcome, encoded_bytes: usize) -> u64 {
 }
 
 impl OutcomeStore {
+    /// Also finds the outcomes of earlier rules, which expire ten minutes after an upgrade.
+    pub(super) fn find_outcome(
+        &self,
+        tenant_id: TenantId,
+        principal: Principal,
+        key_hash: u128,
+    ) -> Result<Option<StoredOutcome>> {
+        match self.get_outcome(tenant_id, compute_legacy_key(principal, key_hash))? {
+            None => {
+                self.get_outcome(tenant_id, compute_key(principal, key_hash, RulesVersion::CURRENT))
+            }
+            outcome => Ok(outcome),
+        }
+    }
+
     pub(super) fn get_outcome(
         &self,
         tenant_id: TenantId,
@@ -112,10 +140,11 @@ impl OutcomeStore {
         tenant_id: TenantId,
         keys: Vec<(Principal, IdempotencyKey)>,
         now: Timestamp,
+        rules_version: RulesVersion,
     ) {
         for (principal, IdempotencyKey { key_hash, request_hash }) in keys {
-            let key = compute_key(principal, key_hash);
-            if self.get_outcome(tenant_id, key) == Ok(None) {
+            if self.find_outcome(tenant_id, principal, key_hash) == Ok(None) {
+                let key = compute_key(principal, key_hash, rules_version);
                 let outcome = StoredOutcome::create_tenant_refusal(request_hash);
                 self.add_outcome(tenant_id, key, &outcome, None, now);
             }

@@ -215,7 +215,7 @@ impl Tenant {
             }
             Record::ResetBranch { .. } | Record::ResetToParent { .. } => (false, true),
             Record::RestoreBranch { .. } | Record::LegacyRestoreBranch { .. } => (true, false),
-            Record::RevokeToken { .. } if principal != Principal::Admin => {
+            Record::RevokeToken { .. } if !principal.is_admin() => {
                 ensure!(
                     self.tokens.get_revoked_count() < MAX_REVOKED_TOKEN_COUNT,
                     QuotaExceeded,

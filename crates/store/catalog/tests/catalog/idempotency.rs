@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use pagefork_catalog::{Command, PartitionSettings, RecordCommand, RulesVersion};
 use pagefork_protocol::{
+    keys::AdminRole,
     record::{Fork, IdempotencyKey, Record, RecordOutcome},
     tenant::{Engine, Principal, TokenScope},
 };
@@ -43,6 +44,24 @@ fn keep_the_outcomes_of_earlier_rules() {
         fixture.set_rules(RulesVersion::OutageDetection);
         assert_eq!(append_with_key(&mut fixture, 2, fork), Ok(outcome));
         fixture.advance_time(WINDOW);
+    }
+}
+
+#[test]
+fn replay_the_outcomes_of_shared_key_spaces_after_an_upgrade() {
+    let token = Principal::Token { id: TokenId(1), scope: TokenScope::Tenant };
+    let admin_token = Principal::AdminToken { key_id: 1, role: AdminRole::Full };
+    for (former_principal, principal) in [(token, token), (Principal::Admin, admin_token)] {
+        let mut fixture = Fixture::with_rules(RulesVersion::PackedTimelines);
+        let fork_main = |fixture: &mut Fixture, principal| {
+            let idempotency_key = Some(IdempotencyKey { key_hash: 1, request_hash: 1 });
+            let command = fixture.create_command(Record::Fork(create_fork("a", "main")));
+            let command = Command::Record(RecordCommand { principal, idempotency_key, ..command });
+            fixture.catalog.apply_command(command, &mut Default::default()).unwrap()
+        };
+        let outcome = fork_main(&mut fixture, former_principal);
+        fixture.set_rules(RulesVersion::CURRENT);
+        assert_eq!(fork_main(&mut fixture, principal), outcome);
     }
 }
 

@@ -540,6 +540,16 @@ impl Membership {
         self.min_delta_base_version = self.map.version;
     }
 
+    /// Lets another rotation use `request_key`, unless the key that it created is recent.
+    pub(super) fn expire_request_key(&mut self, request_key: u128, now: Timestamp) {
+        let mut keys = self.map.token_keys.keys.iter();
+        if let Some(index) =
+            keys.position(|key| key.request_key == request_key && !super::is_recent(key, now))
+        {
+            self.modify_map().token_keys.keys[index].request_key = 0;
+        }
+    }
+
     pub(super) fn change_token_keys(
         &mut self,
         change: &ChangeTokenKeys,

@@ -104,6 +104,7 @@ pub(crate) enum Command {
         descriptor: NodeDescriptor,
         map_version: u64,
     },
+    /// Only old logs hold it with a rotation, which it ignores for as long as a key has its `request_key`.
     ChangeTokenKeys(ChangeTokenKeys),
     /// Applies `command`, unless `request_key` has had a result within [`directory::OUTCOME_RETENTION`].
     ApplyWithKey {
@@ -128,6 +129,8 @@ pub(crate) enum Command {
     ReplaceBlockedPartition(PartitionId),
     /// Like `SetBootstrapId`, and also salts a new cluster's first admin key.
     FoundCluster(BootstrapId),
+    /// Applies a rotation, unless its `request_key` has created a key within [`directory::OUTCOME_RETENTION`].
+    RotateTokenKey(ChangeTokenKeys),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -156,6 +159,11 @@ pub(crate) struct ControllerState {
     /// The keys that rotations have created within [`directory::OUTCOME_RETENTION`], oldest first.
     recent_keys: Vector<TokenKey>,
     pub tenant_refusals: tenant_refusals::TenantRefusals,
+}
+
+/// Returns whether the request that created `key` can still be repeated.
+fn is_recent(key: &TokenKey, now: Timestamp) -> bool {
+    key.created_at.is_some_and(|time| now < time + directory::OUTCOME_RETENTION)
 }
 
 impl ControllerState {
@@ -201,6 +209,20 @@ impl ControllerState {
     pub fn find_created_key(&self, request_key: u128) -> Option<TokenKey> {
         let mut keys = self.membership.get_map().token_keys.keys.iter().chain(&self.recent_keys);
         keys.find(|key| key.request_key == request_key).cloned()
+    }
+
+    /// Returns whether a request with `request_key` is in progress, or has an outcome.
+    pub fn is_request_key_used(&self, request_key: u128) -> bool {
+        self.directory.is_request_key_used(request_key)
+            || self.find_created_key(request_key).is_some_and(|key| is_recent(&key, self.time))
+            || self.ticket_results.keys().any(|ticket| ticket.nonce == request_key as u64)
+    }
+
+    fn rotate_token_key(&mut self, change: &ChangeTokenKeys) -> Result<()> {
+        if let ChangeTokenKeys::Rotate { request_key, .. } = *change {
+            self.membership.expire_request_key(request_key, self.time);
+        }
+        self.change_token_keys(change)
     }
 
     fn change_token_keys(&mut self, change: &ChangeTokenKeys) -> Result<()> {
@@ -282,6 +304,7 @@ impl ControllerState {
                 directory.begin_change(request_key, name, change, membership, constraints, *time)?
             }
             Command::ChangeTokenKeys(change) => self.change_token_keys(&change)?,
+            Command::RotateTokenKey(change) => self.rotate_token_key(&change)?,
             Command::LegacyChangeTokenKeys(change) => {
                 self.membership.change_token_keys(&change, self.time)?
             }

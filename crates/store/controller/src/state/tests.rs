@@ -466,3 +466,24 @@ fn decode_snapshots_of_format_versions_2_and_3() {
     let state = ControllerStateMachine::decode_older_snapshot(2, &bytes).unwrap();
     assert_eq!(codec::encode(&state), expected);
 }
+
+#[test]
+fn repeat_a_rotation_only_within_the_retention_period() {
+    let mut fixture = Fixture::create_serving();
+    let change =
+        ChangeTokenKeys::Rotate { request_key: 1, kind: KeyKind::Signing, salt: 1, overlap: None };
+    for (delay, command, expected_key_id) in [
+        (Duration::ZERO, Command::RotateTokenKey(change.clone()), 3),
+        (OUTCOME_RETENTION / 2, Command::RotateTokenKey(change.clone()), 3),
+        (OUTCOME_RETENTION / 2, Command::ChangeTokenKeys(change.clone()), 3),
+        (Duration::ZERO, Command::RotateTokenKey(change.clone()), 4),
+        (Duration::ZERO, Command::RotateTokenKey(change), 4),
+    ] {
+        fixture.advance_time(delay);
+        fixture.apply_command(command).unwrap();
+        assert_eq!(fixture.state.find_created_key(1).unwrap().id, expected_key_id);
+    }
+    assert!(fixture.state.is_request_key_used(1));
+    fixture.advance_time(OUTCOME_RETENTION);
+    assert!(!fixture.state.is_request_key_used(1));
+}

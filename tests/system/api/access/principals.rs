@@ -1,0 +1,143 @@
+//! No token shares its outcomes, batons or permissions with another, even if both have one ID or are admin tokens.
+
+use pagefork_protocol::{
+    Request,
+    backup::{HTTP_PATH_PREFIX, SubmitRecord},
+    record::{Commit, Record},
+};
+use pagefork_sdk::{
+    AdminRole, ApiClient, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, KeyKind,
+    Method, RotateKeyRequest, TokenAccess,
+};
+use pagefork_test_support::assert_contains;
+use pagefork_types::{Lsn, TenantId, TimelineId, codec};
+
+use crate::access::{
+    admin_tokens::{create_operator, run_command},
+    fixture::*,
+};
+
+fn use_constant_key(client: &ApiClient) -> ApiClient {
+    client.with_idempotency_key("constant").unwrap()
+}
+
+#[tokio::test]
+async fn refuse_and_audit_the_writes_of_a_restore_to_a_live_tenant() {
+    let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    create_tenant(&cluster.client, "acme", "marker").await;
+    let main = cluster.client.get_branch("acme", "main").await.unwrap();
+    let (tenant_id, timeline_id) = (TenantId(main.tenant_id), TimelineId(main.timeline_id));
+    let truncation = Record::Commit(Commit {
+        timeline_id,
+        base_lsn: Lsn(main.head_lsn),
+        attributes: Default::default(),
+        discards: Vec::new(),
+        stage_id: None,
+        pages: Default::default(),
+        may_use_storage_reserve: false,
+    });
+    let stage = Record::BeginStage { timeline_id, may_use_storage_reserve: false };
+    for (name, role) in [("nightly", AdminRole::Backup), ("ada", AdminRole::Full)] {
+        let client = create_operator(&cluster, name, role).await;
+        for record in [truncation.clone(), stage.clone()] {
+            let path = format!("{HTTP_PATH_PREFIX}{}", SubmitRecord::METHOD);
+            let body = codec::encode(&SubmitRecord { tenant_id, record });
+            assert_eq!(client.send_raw(Method::POST, &path, &[], body).await.unwrap().status, 403);
+        }
+        let location = directory.path().join(name);
+        run_command(&client, &format!("backup create {}", location.display())).await.unwrap();
+        let mut events =
+            cluster.client.list_audit_events(&Default::default()).await.unwrap().events;
+        events.retain(|it| it.actor == format!("admin:{name}"));
+        assert_eq!(events.iter().filter(|it| it.outcome == "permission_denied").count(), 2);
+        events.retain(|it| it.action == "BACKUP");
+        assert_eq!(Vec::from_iter(events.iter().map(|it| it.tenant.as_deref())), [Some("acme")]);
+    }
+    assert_eq!(read_marker(&cluster.client, "acme", "main").await.unwrap(), "marker");
+}
+
+#[tokio::test]
+async fn separate_the_idempotency_keys_of_tokens_with_one_id() {
+    let cluster = start_cluster().await;
+    create_tenant(&cluster.client, "acme", "marker").await;
+    let fork_token = create_token(&cluster.client, TokenAccess::Fork, None).await.token;
+    let runner = use_constant_key(&cluster.create_client(0, &fork_token));
+    let create_run_token = async |client: &ApiClient, branch: &str, ttl_seconds| {
+        let request = CreateTokenRequest {
+            access: TokenAccess::Run,
+            branch: Some(branch.into()),
+            ttl_seconds,
+        };
+        client.create_token("acme", &request).await
+    };
+    let start_job = async |branch, ttl_seconds| {
+        let token = create_run_token(&runner, branch, ttl_seconds).await.unwrap().token;
+        use_constant_key(&cluster.create_client(0, &token))
+    };
+    for name in ["first", "second"] {
+        create_branch(&cluster.create_client(0, &fork_token), "acme", name).await;
+    }
+    let jobs = [start_job("first", None).await, start_job("second", Some(600)).await];
+    let error = create_run_token(&jobs[1], "first", None).await.unwrap_err();
+    assert_eq!(error.get_code(), Some("branch_not_found"));
+
+    create_run_token(&jobs[0], "first", None).await.unwrap();
+    let expiring_job = start_job("first", Some(600)).await;
+    assert!(create_run_token(&expiring_job, "first", None).await.unwrap().expires_at.is_some());
+
+    let request = CreateBranchRequest::default();
+    for (job, parent) in jobs.iter().zip(["first", "second"]) {
+        let fork = job.create_branch("acme", &request).await.unwrap();
+        assert_eq!(fork.parent.as_deref(), Some(parent));
+        assert_eq!(job.create_branch("acme", &request).await.unwrap().id, fork.id);
+    }
+
+    // Each token's `tenant_not_found` is final.
+    let jobs = jobs.map(|job| job.with_idempotency_key("refused").unwrap());
+    cluster.client.delete_tenant("acme", false).await.unwrap();
+    for job in &jobs {
+        assert_eq!(job.create_branch("acme", &request).await.unwrap_err().get_status(), Some(404));
+    }
+    cluster.client.undelete_tenant("acme", &Default::default()).await.unwrap();
+    for job in &jobs {
+        assert_eq!(job.create_branch("acme", &request).await.unwrap_err().get_status(), Some(412));
+    }
+}
+
+#[tokio::test]
+async fn separate_the_idempotency_keys_of_admin_tokens() {
+    let cluster = start_cluster().await;
+    create_tenant(&cluster.client, "acme", "marker").await;
+    let ada = use_constant_key(&create_operator(&cluster, "ada", AdminRole::Full).await);
+    let first_token = use_constant_key(&cluster.client).rotate_tokens("acme").await.unwrap();
+    let second_token = ada.rotate_tokens("acme").await.unwrap();
+    assert_ne!(first_token.id, second_token.id);
+    assert_eq!(ada.rotate_tokens("acme").await.unwrap().id, second_token.id);
+}
+
+#[tokio::test]
+async fn separate_the_idempotency_keys_of_an_admin_token_and_its_successor() {
+    let cluster = start_cluster().await;
+    let mut admin = use_constant_key(&cluster.client);
+    for _ in 0..2 {
+        admin.create_tenant(&CreateTenantRequest::new("acme")).await.unwrap();
+        admin.get_tenant("acme").await.unwrap();
+        admin.delete_tenant("acme", true).await.unwrap();
+        let request = RotateKeyRequest { kind: KeyKind::Admin, overlap_seconds: None };
+        let token = admin.rotate_key(&request).await.unwrap().admin_token.unwrap();
+        assert_eq!(admin.list_keys().await.unwrap_err().get_status(), Some(401));
+        admin = use_constant_key(&admin.with_token(&token).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn refuse_the_baton_of_another_admin_token() {
+    let cluster = start_cluster().await;
+    create_tenant(&cluster.client, "acme", "marker").await;
+    let ada = create_operator(&cluster, "ada", AdminRole::Full).await;
+    let grace = create_operator(&cluster, "grace", AdminRole::Full).await;
+    let mut stream = ada.open_stream("acme", "main");
+    stream.execute("BEGIN").await.unwrap();
+    stream.set_client(&grace);
+    assert_contains(&stream.execute("COMMIT").await.unwrap_err().to_string(), "baton");
+}
