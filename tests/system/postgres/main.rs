@@ -9,6 +9,7 @@ mod bulk_writes;
 mod clients;
 mod collations;
 mod commands;
+mod copies;
 mod cut_link;
 mod database_copies;
 mod directories;
@@ -146,6 +147,8 @@ fn main() -> ExitCode {
         database_copies::keep_file_copies_in_repeated_recoveries: [15, 18],
         database_copies::disconnect_from_the_template_during_a_slow_checkpoint: [15, 18],
         directories::list_all_files_beside_other_scans: [15],
+        copies::export_during_a_migration: [15, 18],
+        copies::resolve_names_like_the_source: [15, 18],
         dumps::import_roles_and_a_created_database: [15, 18],
         dumps::list_every_obstacle: [18],
         extensions::install_and_use_the_default_extensions: [15, 18],

@@ -1,13 +1,19 @@
 //! Copies a branch's roles and databases into an empty branch, through dumps.
 //!
 //! A dump has no dead row, WAL or statistic, and its import builds each index and materialized view again.
+//!
+//! Invariant: a copy fails unless its tables have the source's rows, and its definitions use the source's
+//! operators and functions.
 
-use anyhow::{Context, Result};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
 use pagefork_sqlite_transfer::BranchCopy;
 
 use crate::{
     export::{ExportSource, export_dump, select_database},
     import::{PostgresImportOptions, import_dump},
+    name_resolution::{decode_pairs, list_references},
     properties::{connect_for_catalog_queries, quote_identifier},
     session::convert_error,
 };
@@ -56,5 +62,45 @@ async fn copy_database(
     export_dump(client, source, Some(database), Some(&path), false, report_warning).await?;
     report_progress(&format!("Importing database {database}"));
     let url = select_database(&target.url, Some(database));
-    import_dump(client, &url, Some(&path), &PostgresImportOptions::default()).await.map(drop)
+    import_dump(client, &url, Some(&path), &PostgresImportOptions::default()).await?;
+    report_progress(&format!("Checking database {database}"));
+    compare_databases(copy, database).await
+}
+
+async fn compare_databases(copy: &BranchCopy<'_>, database: &str) -> Result<()> {
+    let describe_database = async |branch_url: &str| -> Result<_> {
+        let url = select_database(branch_url, Some(database));
+        let client = connect_for_catalog_queries(copy.client, &url).await?;
+        let rows = match copy.is_schema_only {
+            true => Vec::new(),
+            false => {
+                client.query(include_str!("hash_tables.sql"), &[]).await.map_err(convert_error)?
+            }
+        };
+        Ok((list_references(&client, false).await?, decode_pairs(&rows)?))
+    };
+    let ((expected_references, expected_hashes), (references, hashes)) =
+        tokio::try_join!(describe_database(&copy.source.url), describe_database(&copy.target.url))?;
+    let names = list_differing_keys(&references, &expected_references);
+    ensure!(
+        names.is_empty(),
+        "the definitions of these objects would use other operators or functions: {names:.500}"
+    );
+    let names = list_differing_keys(&hashes, &expected_hashes);
+    ensure!(
+        names.is_empty(),
+        "these tables would have other rows: {names:.500}\n\
+         hint: a copy computes generated columns again, with the database's settings; to update the stored \
+         values, run UPDATE ... SET column = DEFAULT"
+    );
+    Ok(())
+}
+
+fn list_differing_keys(
+    left: &BTreeMap<String, String>,
+    right: &BTreeMap<String, String>,
+) -> String {
+    let keys = left.keys().chain(right.keys().filter(|&key| !left.contains_key(key)));
+    Vec::from_iter(keys.filter(|&key| left.get(key) != right.get(key)).map(String::as_str))
+        .join(", ")
 }

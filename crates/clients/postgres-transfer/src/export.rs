@@ -1,9 +1,11 @@
 //! `pagefork export` of a branch of a PostgreSQL tenant, with `pg_dump`.
 
 use std::{
+    fs,
     os::fd::AsFd,
     path::{Path, PathBuf},
     process::Stdio,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,14 +14,19 @@ use pagefork_sdk::{ApiClient, encode_path_segment};
 use pagefork_sqlite_transfer::write_output_file;
 use tokio::{
     fs::File,
-    io::{self, AsyncSeekExt, AsyncWrite, AsyncWriteExt, SeekFrom},
-    process::Command,
+    io::{self, AsyncReadExt, AsyncSeekExt, AsyncWrite, AsyncWriteExt, SeekFrom},
+    process::{Child, Command},
+    time,
+};
+use tokio_postgres::Client;
+
+use crate::{
+    export_snapshot::ExportSnapshot,
+    properties::{connect_for_catalog_queries, dump_properties, dump_script_header, mark_archive},
 };
 
-use crate::properties::{
-    connect_for_catalog_queries, dump_properties, dump_script_header, mark_archive,
-};
-
+const MAX_ATTEMPT_COUNT: usize = 10;
+const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LIST_OTHER_DATABASES: &str = "SELECT string_agg(quote_ident(datname), ', ' ORDER BY datname)
     FROM pg_catalog.pg_database WHERE datname NOT IN ('postgres', 'template0', 'template1')";
 const LIST_UNLOGGED_RELATIONS: &str =
@@ -80,10 +87,37 @@ pub async fn export_dump(
 ) -> Result<()> {
     let url = &select_database(source.url, database);
     let connection = connect_for_catalog_queries(client, url).await?;
+    check_database(&connection, &source, database.is_some(), report_warning).await?;
+    let source = &ExportSource { url, ..source };
+    let Some(path) = path else {
+        let mut dump = start_dump(client, connection, source, None).await?;
+        dump.write_dump(&mut io::stdout()).await?;
+        return Ok(io::copy(&mut &dump.properties[..], &mut io::stdout()).await.map(drop)?);
+    };
+    let is_archive = !path.extension().is_some_and(|it| it.eq_ignore_ascii_case("sql"));
+    let write = async |file: &mut File| {
+        let archive =
+            is_archive.then(|| file.as_fd().try_clone_to_owned()).transpose()?.map(fs::File::from);
+        let mut dump = start_dump(client, connection, source, archive.as_ref()).await?;
+        dump.write_dump(file).await?;
+        if let Some(archive) = archive.filter(|_| !dump.properties.is_empty()) {
+            mark_archive(&archive)?;
+        }
+        file.seek(SeekFrom::End(0)).await?;
+        file.write_all(&dump.properties).await?;
+        Ok(file.flush().await?)
+    };
+    write_output_file(path, may_overwrite, write).await
+}
+
+async fn check_database(
+    connection: &Client,
+    source: &ExportSource<'_>,
+    has_database_option: bool,
+    report_warning: impl FnOnce(&str),
+) -> Result<()> {
     let list_names = async |sql| connection.query_one_scalar::<Option<String>, _>(sql, &[]).await;
-    if database.is_none()
-        && let Some(names) = list_names(LIST_OTHER_DATABASES).await?
-    {
+    if !has_database_option && let Some(names) = list_names(LIST_OTHER_DATABASES).await? {
         bail!(
             "a dump holds one database, and besides postgres the branch has {names:.500}; export \
              each with --database"
@@ -108,52 +142,88 @@ pub async fn export_dump(
             String::from_utf8_lossy(&names)
         ));
     }
-    let query = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000";
-    let major_version: i32 = connection.query_one(query, &[]).await?.try_get(0)?;
-    let is_script =
-        path.is_none_or(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("sql")));
-    let properties = dump_properties(&connection, !is_script).await?;
-    let header = if is_script { dump_script_header(&connection).await? } else { Vec::new() };
-    drop(connection);
-    let mut command = create_tool_command("pg_dump", major_version.try_into().ok());
-    command.args(["--no-password", if is_script { "--format=plain" } else { "--format=custom" }]);
-    command.args(source.is_schema_only.then_some("--schema-only"));
-    // pg_dump appends to its standard output, and so could not write an archive's offsets.
-    if !is_script {
-        command.args(["--file=/dev/stdout", "--no-sync"]);
-    }
-    client.set_libpq_target(command.as_std_mut(), url);
-    // pg_dump 15 ignores a failure of its last write to standard output, so a script is piped.
-    command.stdout(Stdio::piped());
-    let Some(path) = path else {
-        // `copy` also flushes.
-        io::copy(&mut &header[..], &mut io::stdout()).await?;
-        run_dump(&mut command, &mut io::stdout()).await?;
-        return Ok(io::copy(&mut &properties[..], &mut io::stdout()).await.map(drop)?);
-    };
-    let write = async |file: &mut File| {
-        io::copy(&mut &header[..], file).await?;
-        if !is_script {
-            command.stdout(file.as_fd().try_clone_to_owned()?);
-        }
-        run_dump(&mut command, file).await?;
-        if !is_script && !properties.is_empty() {
-            mark_archive(&file.as_fd().try_clone_to_owned()?.into())?;
-        }
-        file.seek(SeekFrom::End(0)).await?;
-        file.write_all(&properties).await?;
-        Ok(file.flush().await?)
-    };
-    write_output_file(path, may_overwrite, write).await
+    Ok(())
 }
 
-/// Copies the standard output of `command` to `output`, if it is piped.
-async fn run_dump(command: &mut Command, output: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
-    let mut child = command.spawn().context("cannot run pg_dump; install postgresql-client")?;
-    if let Some(pipe) = &mut child.stdout {
-        io::copy(pipe, output).await.context("cannot write the dump")?;
+/// A `pg_dump` whose snapshot can read every table.
+struct RunningDump {
+    child: Child,
+    /// For a script, the export's header and the first output of `child`.
+    prefix: Vec<u8>,
+    properties: Vec<u8>,
+}
+
+/// Starts again while a table changes before `pg_dump` has locked it. Without `archive`, the dump is a script.
+async fn start_dump(
+    client: &ApiClient,
+    mut connection: Client,
+    source: &ExportSource<'_>,
+    archive: Option<&fs::File>,
+) -> Result<RunningDump> {
+    let query = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000";
+    let major_version: i32 = connection.query_one(query, &[]).await?.try_get(0)?;
+    let mut attempt_count = 0;
+    loop {
+        let mut command = create_tool_command("pg_dump", major_version.try_into().ok());
+        command.arg("--no-password").args(source.is_schema_only.then_some("--schema-only"));
+        match archive {
+            // pg_dump appends to its standard output, and so could not write an archive's offsets.
+            Some(file) => {
+                file.set_len(0)?;
+                command.args(["--format=custom", "--file=/dev/stdout", "--no-sync"]);
+                command.stdout(file.try_clone()?)
+            }
+            // pg_dump 15 ignores a failure of its last write to standard output, so a script is piped.
+            None => command.arg("--format=plain").stdout(Stdio::piped()),
+        };
+        client.set_libpq_target(command.as_std_mut(), source.url);
+        connection.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
+        let properties = dump_properties(&connection, archive.is_some()).await?;
+        let prefix =
+            if archive.is_none() { dump_script_header(&connection).await? } else { Vec::new() };
+        let snapshot = ExportSnapshot::export_snapshot(connection).await?;
+        command.args(snapshot.as_ref().map(|snapshot| format!("--snapshot={}", snapshot.id)));
+        let child = command.spawn().context("cannot run pg_dump; install postgresql-client")?;
+        let mut dump = RunningDump { child, prefix, properties };
+        let Some(snapshot) = snapshot else { return Ok(dump) };
+        dump.wait_for_output(archive).await?;
+        let Some(name) = snapshot.find_changed_table().await? else { return Ok(dump) };
+        dump.child.kill().await?;
+        attempt_count += 1;
+        ensure!(
+            attempt_count < MAX_ATTEMPT_COUNT,
+            "a table was altered or truncated at the start of each of {MAX_ATTEMPT_COUNT} attempts, \
+             last {name}; repeat the export, or export a fork"
+        );
+        connection = connect_for_catalog_queries(client, source.url).await?;
     }
-    let status = child.wait().await?;
-    ensure!(status.success(), "pg_dump failed with {status}");
-    Ok(())
+}
+
+impl RunningDump {
+    /// `pg_dump` locks every table before its first output. Also returns if it has ended.
+    async fn wait_for_output(&mut self, archive: Option<&fs::File>) -> Result<()> {
+        if let Some(pipe) = &mut self.child.stdout {
+            pipe.take(1).read_to_end(&mut self.prefix).await?;
+        }
+        while let Some(file) = archive
+            && file.metadata()?.len() == 0
+            && self.child.try_wait()?.is_none()
+        {
+            time::sleep(OUTPUT_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Copies a script to `output`, and waits for the end of `pg_dump`.
+    async fn write_dump(&mut self, output: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+        if let Some(pipe) = &mut self.child.stdout {
+            // `copy` also flushes.
+            io::copy(&mut self.prefix.chain(pipe), output)
+                .await
+                .context("cannot write the dump")?;
+        }
+        let status = self.child.wait().await?;
+        ensure!(status.success(), "pg_dump failed with {status}");
+        Ok(())
+    }
 }

@@ -2,7 +2,9 @@
 
 mod branch_copy;
 mod export;
+mod export_snapshot;
 mod import;
+mod name_resolution;
 mod properties;
 mod session;
 mod splitter;

@@ -187,6 +187,9 @@ async fn run_archive(
         }
     }
     apply_stored_settings(transaction).await?;
+    for line in properties.split(|&byte| byte == b'\n') {
+        transaction.name_resolution.parse_line(line)?;
+    }
 
     let mut command = create_tool_command("pg_restore", None);
     command.args(["--file=-", "--"]).arg(path).stdout(Stdio::piped());

@@ -62,7 +62,11 @@ pub async fn run_adapted_script(
             match line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line).trim_ascii() {
                 DUMP_HEADER => is_complete = false,
                 CLUSTER_DUMP_HEADER => (is_complete, is_cluster_dump) = (false, true),
-                DUMP_TRAILER | CLUSTER_DUMP_TRAILER => is_complete = true,
+                DUMP_TRAILER | CLUSTER_DUMP_TRAILER => {
+                    is_complete = true;
+                    let result = transaction.finish_dump().await;
+                    transaction.handle_result(result).await?;
+                }
                 EXPORT_HEADER => is_export_complete = false,
                 EXPORT_TRAILER => is_export_complete = true,
                 text if text.starts_with(b"\\restrict ") || text.starts_with(b"\\unrestrict ") => {
@@ -79,7 +83,7 @@ pub async fn run_adapted_script(
                     transaction.handle_result(result).await?;
                     line = b"\n".into();
                 }
-                _ => {}
+                text => transaction.name_resolution.parse_line(text)?,
             }
         }
         splitter.add_input(&line);
@@ -89,6 +93,9 @@ pub async fn run_adapted_script(
             let line_number = line_number + data_line_count;
             let run_adapted_statement = async {
                 let sql = String::from_utf8_lossy(&bytes);
+                if !is_complete {
+                    transaction.set_search_path(&sql).await?;
+                }
                 let replacement = match &database {
                     Some((database, target_name)) => database.adapt_statement(&sql, target_name)?,
                     None => is_cluster_dump.then(|| adapt_role_statement(&sql)).flatten(),

@@ -15,6 +15,7 @@ use super::{
     roles::{check_syntax, execute_statement, run_with_roles},
 };
 use crate::{
+    name_resolution::{NameResolution, set_local_search_path},
     session::convert_error,
     splitter::{list_tokens, split_keywords},
 };
@@ -57,6 +58,7 @@ pub struct ImportTransaction<'a> {
     series: Option<DataSeries>,
     /// Present for `--check`, which loads no rows, commits each statement and continues after an error.
     pub obstacles: Option<Vec<String>>,
+    pub name_resolution: NameResolution,
 }
 
 /// Consecutive `INSERT`, `COPY` and `SET` statements outside a block. Their deferred keys are checked
@@ -86,6 +88,7 @@ impl<'a> ImportTransaction<'a> {
             is_at_block_start: false,
             series: None,
             obstacles: None,
+            name_resolution: NameResolution::default(),
         })
     }
 
@@ -118,6 +121,23 @@ impl<'a> ImportTransaction<'a> {
         if !self.is_in_block {
             // It rolls a failed transaction back.
             self.client.batch_execute("COMMIT; BEGIN").await.map_err(convert_error)?;
+        }
+        Ok(())
+    }
+
+    /// Precedes each statement of `pg_dump`, which is a transaction of the script.
+    pub async fn set_search_path(&mut self, sql: &str) -> Result<()> {
+        let Some(path) = self.name_resolution.select_search_path(sql) else { return Ok(()) };
+        self.end_series(sql).await?;
+        set_local_search_path(self.client, &path).await
+    }
+
+    /// Follows the last statement of `pg_dump`.
+    pub async fn finish_dump(&mut self) -> Result<()> {
+        let name_resolution = std::mem::take(&mut self.name_resolution);
+        if name_resolution.has_operators() {
+            name_resolution.check_operators(self.client).await?;
+            self.finish_statement("").await?;
         }
         Ok(())
     }

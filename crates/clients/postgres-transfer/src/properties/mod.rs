@@ -16,7 +16,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use tokio_postgres::Client;
 
 pub use self::locale::DatabaseLocale;
-use crate::session::convert_error;
+use crate::{name_resolution::dump_directives, session::convert_error};
 
 /// The first and the last line of a plain export.
 pub const EXPORT_HEADER: &[u8] = b"-- Pagefork export";
@@ -33,7 +33,9 @@ const FOOTER_BYTES: usize = size_of::<u64>() + FOOTER_MAGIC.len();
 /// Opens a session whose queries cannot resolve to the functions or operators of a less privileged role.
 pub async fn connect_for_catalog_queries(api_client: &ApiClient, url: &str) -> Result<Client> {
     let client = api_client.connect_postgres(url).await.map_err(convert_error)?;
-    let settings = "SET search_path = pg_catalog; SET standard_conforming_strings = on";
+    let settings = "SET search_path = pg_catalog; SET standard_conforming_strings = on;
+        SELECT set_config(name, '0', false) FROM pg_settings
+        WHERE name IN ('statement_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout')";
     client.batch_execute(settings).await.map_err(convert_error)?;
     Ok(client)
 }
@@ -70,13 +72,17 @@ async fn query_script(client: &Client, sql: &str) -> Result<String> {
 pub async fn dump_script_header(client: &Client) -> Result<Vec<u8>> {
     let comment = DatabaseLocale::read_current(client).await?.format_comment()?;
     let statements = list_session_statements(client).await?;
-    let text = format!("\n{comment}SET client_encoding = 'UTF8';\n{statements}");
+    let directives = dump_directives(client).await?;
+    let text = format!("\n{comment}{directives}SET client_encoding = 'UTF8';\n{statements}");
     Ok([EXPORT_HEADER, text.as_bytes()].concat())
 }
 
 /// Returns the bytes that follow the output of `pg_dump`.
 pub async fn dump_properties(client: &Client, is_archive: bool) -> Result<Vec<u8>> {
-    let statements = list_property_statements(client).await?;
+    let mut statements = list_property_statements(client).await?;
+    if is_archive {
+        statements += &dump_directives(client).await?;
+    }
     if is_archive && statements.is_empty() {
         return Ok(Vec::new());
     }
