@@ -55,6 +55,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A log partition has not started. Start or add log nodes."
+      - alert: PageforkTenantMoveStalled
+        expr: max by (job) (pagefork_problems{kind="tenant_moving"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A tenant's move does not finish. Check the links between the log nodes."
       - alert: PageforkControllersRevived
         expr: max by (job) (pagefork_problems{kind="revived_controllers"}) > 0
         for: 1m

@@ -12,7 +12,7 @@ use pagefork_rpc::{Attempts, Outcome, RpcClient};
 use pagefork_types::{Error, NodeId, PartitionId, Result, TenantId, TenantLocation, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::{sync::watch, task::AbortHandle};
+use tokio::{sync::watch, task::AbortHandle, time::Instant};
 
 use crate::{
     leader_route::{LeaderRoute, RetryPolicy},
@@ -26,13 +26,20 @@ const MAX_EXTERNAL_RELAYS: usize = 8;
 #[derive(Clone)]
 pub struct Cluster(pub(crate) Arc<ClusterState>);
 
+/// A location from a redirect that was later than the map's.
+#[derive(Clone, Copy)]
+pub(crate) struct LocationHint {
+    pub location: TenantLocation,
+    /// Set by the first redirect to an earlier location. Such a redirect after this time replaces the hint.
+    pub expiry_time: Option<Instant>,
+}
+
 pub(crate) struct ClusterState {
     pub rpc: RpcClient,
     pub route_searches: Arc<RouteSearches>,
     join_addresses: Vec<String>,
     pub map: watch::Receiver<Arc<ClusterMap>>,
-    /// The locations from redirects that were later than the map's.
-    pub tenant_locations: Arc<RwLock<FxHashMap<TenantId, TenantLocation>>>,
+    pub tenant_locations: Arc<RwLock<FxHashMap<TenantId, LocationHint>>>,
     controller_route: Arc<LeaderRoute>,
     partition_routes: Arc<RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>>,
     pub stored_keys_version: Arc<AtomicU64>,

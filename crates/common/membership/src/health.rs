@@ -1,6 +1,7 @@
 //! Asks the leader of every group for its replicas, and concludes which nodes the cluster can spare.
 //!
-//! Invariant: a leader that does not respond makes every node that it may depend on count as required.
+//! Invariant: a leader that does not respond makes every node that it may depend on count as required. So does
+//! a tenant's move that may hide its segments.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +15,7 @@ use pagefork_protocol::{
         ClusterMap, GetControllerStatus, GetPartitionStatus, GroupStatus, IsMapOfOtherHistory,
         NodeInfo, NodeRole, NodeState,
     },
-    verification::{CountSegments, SegmentCounts},
+    verification::SegmentCounts,
 };
 use pagefork_types::{NodeId, PartitionId, Result};
 use tokio::time;
@@ -26,7 +27,9 @@ use crate::{
 
 /// The status must be available while a group has no leader.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_CONCURRENT_REQUESTS: usize = 128;
+pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 128;
+const MOVING_TENANT_MESSAGE: &str =
+    "a tenant is moving between log partitions, so its segments cannot be counted";
 
 pub struct ClusterHealth {
     pub map: Arc<ClusterMap>,
@@ -36,6 +39,8 @@ pub struct ClusterHealth {
     pub has_revived_controllers: bool,
     /// Omits the partitions whose leader did not respond.
     pub partitions: BTreeMap<PartitionId, PartitionHealth>,
+    /// Whether the counts in `partitions` may lack the segments of a tenant.
+    pub has_moving_tenant: bool,
 }
 
 pub struct PartitionHealth {
@@ -68,6 +73,7 @@ pub enum ProblemKind {
     SegmentsDiverged,
     DiskWriteError,
     LinkCut,
+    TenantMoving,
 }
 
 impl ProblemKind {
@@ -82,6 +88,7 @@ impl ProblemKind {
         Self::SegmentsDiverged,
         Self::DiskWriteError,
         Self::LinkCut,
+        Self::TenantMoving,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -96,11 +103,12 @@ impl ProblemKind {
             Self::SegmentsDiverged => "segments_diverged",
             Self::DiskWriteError => "disk_write_error",
             Self::LinkCut => "link_cut",
+            Self::TenantMoving => "tenant_moving",
         }
     }
 }
 
-async fn wait_for_leader<T>(response: impl Future<Output = Result<T>>) -> Option<T> {
+pub(crate) async fn wait_for_leader<T>(response: impl Future<Output = Result<T>>) -> Option<T> {
     time::timeout(LEADER_TIMEOUT, response).await.ok()?.ok()
 }
 
@@ -125,33 +133,30 @@ async fn detect_revived_controllers(cluster: &Cluster, map: &ClusterMap) -> bool
 impl ClusterHealth {
     pub async fn collect_health(cluster: &Cluster) -> Self {
         let map = cluster.get_map();
-        let ask_partition = async |partition_id| {
-            let requests = (GetPartitionStatus { partition_id }, CountSegments { partition_id });
-            let (group, segments) = tokio::join!(
-                biased;
-                wait_for_leader(cluster.query_partition(partition_id, &requests.0)),
-                wait_for_leader(cluster.query_partition(partition_id, &requests.1)),
-            );
-            Some((partition_id, group?, segments?))
-        };
-        let partition_ids: Vec<_> = map.partitions.iter().map(|partition| partition.id).collect();
-        let responses = stream::iter(partition_ids).map(ask_partition);
-        let (controller, has_revived_controllers, partitions, cut_links) = tokio::join!(
+        let (controller, has_revived_controllers, groups, mut counts, cut_links) = tokio::join!(
             biased;
             wait_for_leader(cluster.query_controller(&GetControllerStatus)),
             detect_revived_controllers(cluster, &map),
-            responses.buffer_unordered(MAX_CONCURRENT_REQUESTS).collect::<Vec<_>>(),
+            cluster.query_partitions(&map, |partition_id| GetPartitionStatus { partition_id }),
+            cluster.count_segments(&map),
             list_cut_links(cluster, &map),
         );
-        let partitions = partitions.into_iter().flatten().map(|(id, group, segments)| {
+        let partitions = groups.into_iter().filter_map(|(id, group)| {
+            let segments = counts.partitions.remove(&id)?;
             let is_replica = |node_id| {
                 segments.nodes.contains_key(node_id)
                     || map.get_partition(id).is_some_and(|it| it.replicas.contains(node_id))
             };
             let cut_links = cut_links.iter().filter(|link| is_replica(&link.1)).copied().collect();
-            (id, PartitionHealth { group, segments, cut_links })
+            Some((id, PartitionHealth { group, segments, cut_links }))
         });
-        Self { partitions: partitions.collect(), map, controller, has_revived_controllers }
+        Self {
+            partitions: partitions.collect(),
+            map,
+            controller,
+            has_revived_controllers,
+            has_moving_tenant: counts.overlaps_move,
+        }
     }
 
     /// Lists what is failing or short of replicas. A healthy cluster has no problem.
@@ -201,6 +206,9 @@ impl ClusterHealth {
                 ));
             }
         }
+        if self.has_moving_tenant {
+            problems.push((TenantMoving, MOVING_TENANT_MESSAGE.to_owned()));
+        }
         let flush_errors: BTreeMap<_, _> =
             self.partitions.values().flat_map(|health| &health.segments.flush_errors).collect();
         for (node_id, message) in flush_errors {
@@ -246,6 +254,9 @@ impl ClusterHealth {
                 for partition in &self.map.partitions {
                     let counts = self.partitions.get(&partition.id).map(|health| &health.segments);
                     health.add_segments(node.id, partition.id, counts);
+                }
+                if self.has_moving_tenant {
+                    health.add_blocker(|| MOVING_TENANT_MESSAGE.to_owned());
                 }
             }
         }
@@ -316,9 +327,12 @@ impl NodeHealth {
 
     fn add_silent_group(&mut self, name: impl std::fmt::Display, may_depend_on_node: bool) {
         if may_depend_on_node {
-            let reason = || format!("{name} has no leader that responds");
-            self.stop_blocker.get_or_insert_with(reason);
-            self.removal_blocker.get_or_insert_with(reason);
+            self.add_blocker(|| format!("{name} has no leader that responds"));
         }
+    }
+
+    fn add_blocker(&mut self, describe_reason: impl Fn() -> String) {
+        self.stop_blocker.get_or_insert_with(&describe_reason);
+        self.removal_blocker.get_or_insert_with(describe_reason);
     }
 }

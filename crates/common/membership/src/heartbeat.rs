@@ -12,7 +12,7 @@ use std::{
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::{
     ClusterMap, ClusterMapV2, ClusterMapV3, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, MapUpdate,
-    NodeDescriptor, NodeRole, NodeState, SendHeartbeat,
+    NodeDescriptor, NodeRole, NodeState, ReadmitPartition, SendHeartbeat,
 };
 use pagefork_rpc::RpcClient;
 use pagefork_types::{BootstrapId, ErrorCode, Result};
@@ -167,10 +167,31 @@ impl Heartbeat {
         if let Some(update) = update.filter(|update| update.changes.version > known_map.version) {
             let map = Arc::new(update.apply_to(&known_map));
             self.bootstrap_id.adopt_id(map.bootstrap_id)?;
-            self.map_sender.send_replace(map);
+            if !self.readmit_partitions(&known_map, &map).await? {
+                self.map_sender.send_replace(map);
+            }
         }
         self.store_map().await;
         Ok(())
+    }
+
+    /// Reports the founded partitions that a forced recovery has removed from `new_map`. Returns whether the
+    /// controller now has a later map. A location check relies on no node forgetting such a partition.
+    async fn readmit_partitions(
+        &self,
+        known_map: &ClusterMap,
+        new_map: &ClusterMap,
+    ) -> Result<bool> {
+        let mut is_readmitted = false;
+        for id in Vec::from_iter(known_map.list_founded_partitions().map(|it| it.id)) {
+            if known_map.bootstrap_id == new_map.bootstrap_id && !new_map.has_founded_partition(id)
+            {
+                let request =
+                    ReadmitPartition::new(known_map, id, &known_map.list_replica_addresses(id));
+                is_readmitted |= self.cluster.query_controller(&request).await?;
+            }
+        }
+        Ok(is_readmitted)
     }
 
     /// A node whose disk is stalled sends no heartbeats, so that it is replaced. It still serves, and

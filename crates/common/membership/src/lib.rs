@@ -13,6 +13,7 @@ mod peer_map;
 mod query_routes;
 mod relay;
 mod route_search;
+mod segment_counts;
 mod segment_statuses;
 mod tenant_routing;
 mod token_keys;
@@ -30,6 +31,7 @@ pub use pagefork_rpc::{Attempts, Outcome};
 use pagefork_scheduler::Isolation;
 pub use query_routes::QueryRoutes;
 pub use relay::RelayListener;
+pub use segment_counts::ClusterSegmentCounts;
 pub use segment_statuses::fetch_segment_statuses;
 pub use tenant_routing::Redirects;
 

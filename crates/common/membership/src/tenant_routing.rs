@@ -11,12 +11,15 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::{Attempts, Outcome};
 use pagefork_types::{Error, ErrorCode, PartitionId, Result, TenantId, TenantLocation, ensure};
-use tokio::time;
+use tokio::time::{self, Instant};
 
-use crate::Cluster;
+use crate::{Cluster, cluster::LocationHint};
 
 const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(2);
 const MAX_REDIRECT_DELAY: Duration = Duration::from_millis(50);
+/// The target of a move redirects to an earlier location until it has activated the tenant. If that lasts longer,
+/// a forced recovery may have lost the move.
+const HINT_EXPIRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The redirects of one request.
 #[derive(Default)]
@@ -54,16 +57,24 @@ impl Cluster {
     /// Returns the tenant's partition, according to the map and to the redirects that this node has received.
     pub fn locate_tenant(&self, tenant_id: TenantId) -> PartitionId {
         let map_location = self.0.map.borrow().locate_tenant(tenant_id);
-        let location = self.0.tenant_locations.read().get(&tenant_id).copied();
+        let location = self.0.tenant_locations.read().get(&tenant_id).map(|hint| hint.location);
         location.unwrap_or(map_location).max(map_location).partition_id
     }
 
-    /// Has no effect if the node knows a later location.
+    /// Records the location in a redirect.
     pub fn record_tenant_location(&self, tenant_id: TenantId, location: TenantLocation) {
-        if location > self.get_map().locate_tenant(tenant_id) {
-            let mut locations = self.0.tenant_locations.write();
-            let known_location = locations.entry(tenant_id).or_insert(location);
-            *known_location = location.max(*known_location);
+        let (map_location, now) = (self.get_map().locate_tenant(tenant_id), Instant::now());
+        let mut hints = self.0.tenant_locations.write();
+        if let Some(hint) = hints.get_mut(&tenant_id)
+            && location < hint.location
+            && now < *hint.expiry_time.get_or_insert(now + HINT_EXPIRY_DELAY)
+        {
+            return;
+        }
+        if location > map_location {
+            hints.insert(tenant_id, LocationHint { location, expiry_time: None });
+        } else {
+            hints.remove(&tenant_id);
         }
     }
 

@@ -248,6 +248,11 @@ impl ClusterMap {
         self.partitions.iter().filter(|it| !self.unfounded_partition_ids.contains(&it.id))
     }
 
+    pub fn has_founded_partition(&self, partition_id: PartitionId) -> bool {
+        self.get_partition(partition_id).is_some()
+            && !self.unfounded_partition_ids.contains(&partition_id)
+    }
+
     pub fn locate_tenant(&self, tenant_id: TenantId) -> TenantLocation {
         let tenant = self.moved_tenants.get(&tenant_id);
         tenant.map_or(tenant_id.get_initial_location(), |tenant| tenant.location)
@@ -363,6 +368,25 @@ pub struct SendHeartbeat {
 }
 // The update is present if the map is newer than `known_map_version`.
 define_request!(100, SendHeartbeat => Option<MapUpdate>);
+
+/// Lists a founded partition again that a forced recovery of the controller has lost. Returns whether the
+/// controller's map has it as founded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadmitPartition {
+    pub partition_id: PartitionId,
+    /// With their IDs in the sender's map.
+    pub replicas: Vec<(NodeId, NodeDescriptor)>,
+    pub map_version: u64,
+}
+define_request!(120, ReadmitPartition => bool);
+
+impl ReadmitPartition {
+    pub fn new(map: &ClusterMap, partition_id: PartitionId, replica_addresses: &[String]) -> Self {
+        let nodes = replica_addresses.iter().filter_map(|address| map.find_node(address));
+        let replicas = nodes.map(|node| (node.id, node.descriptor.clone())).collect();
+        Self { partition_id, replicas, map_version: map.version }
+    }
+}
 
 /// Asks the controller's leader whether a map lists a controller that its own history never had. It then
 /// refuses the heartbeats of every node with that map.

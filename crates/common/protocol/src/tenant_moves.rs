@@ -1,6 +1,8 @@
 //! Moves a tenant from one log partition, the *source*, to another, the *target*.
 //! See docs/internals/tenant-moves.md.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use pagefork_types::{PartitionId, Result, TenantId, TenantLocation, TimelineId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,7 @@ define_request!(127, MoveTenant => Result<DirectoryEntry>, needs_ticket = true);
 
 /// Makes the source perform a move. The inner result is final for every copy of the request: `Ok` comes from
 /// the target once it serves the tenant, and an error from the source once it has cancelled the move.
+/// That error is `PreconditionFailed` if an attempt with a later epoch may succeed, as after a change of leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransferTenant {
     pub tenant_id: TenantId,
@@ -50,7 +53,7 @@ pub struct GetPartitionTime {
 define_request!(291, GetPartitionTime => Timestamp);
 
 /// Appends a part of the encoded tenant to the target's log. Idempotent. The request that completes the copy
-/// fails unless the copy can be decoded.
+/// fails unless the copy can be decoded, and every replica of the target has stored it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreTenantChunk {
     pub tenant_move: TenantMove,
@@ -87,13 +90,48 @@ pub struct VolatileTenantState {
 }
 
 /// A linearizable read of the last location that a partition knows for each tenant that has moved. Fails with
-/// `Unavailable` while it has a copy from `source_id` that awaits its decision.
+/// `Unavailable` while a move between it and `source_id` awaits its decision.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListTenantLocations {
     pub partition_id: PartitionId,
     pub source_id: PartitionId,
 }
 define_request!(295, ListTenantLocations => Vec<(TenantId, TenantLocation)>);
+
+/// A linearizable read, with one result for each tenant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetTenantResidences {
+    pub partition_id: PartitionId,
+    pub tenant_ids: Vec<TenantId>,
+}
+define_request!(285, GetTenantResidences => Vec<TenantResidence>);
+
+/// What one partition has of a tenant.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TenantResidence {
+    /// The last location that the partition knows.
+    pub location: TenantLocation,
+    /// Whether `location` names the partition, and it holds or has purged the tenant.
+    pub is_resident: bool,
+    pub has_incoming_copy: bool,
+}
+
+/// A linearizable read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMoveState {
+    pub partition_id: PartitionId,
+}
+define_request!(286, GetMoveState => MoveState);
+
+/// Shows whether a tenant has entered or left a partition between two reads.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveState {
+    /// Increases with each arrival and departure, because a tenant's location only increases.
+    pub epoch_sum: u128,
+    pub has_incoming_copy: bool,
+    /// The partitions of the locations that this one knows.
+    pub partition_ids: BTreeSet<PartitionId>,
+}
 
 /// Asks the partition of `location` to cede a tenant that it has lost to `holder_id`, which has an earlier copy.
 /// The result is `location` if that partition holds or has purged the tenant, and otherwise a later location.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pagefork_types::{Lsn, NodeId, PartitionId, SegmentKey, TenantId};
 use serde::{Deserialize, Serialize};
 
-use crate::{define_request, retention::TimelineLink};
+use crate::{define_request, retention::TimelineLink, tenant_moves::MoveState};
 
 /// A linearizable read of a partition's segments from `start` on, in key order. It includes those of
 /// restorable tenants. Fails with `TenantMoved` if another partition answers for the tenant of `start`.
@@ -33,7 +33,8 @@ pub struct SegmentPlacement {
     pub replicas: Vec<NodeId>,
 }
 
-/// Answered by the partition's leader, which asks the storage node of every replica.
+/// Answered by the partition's leader, which asks the storage node of every replica. A sum over the partitions
+/// can miss a moving tenant, so it must come from `Cluster::count_segments`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountSegments {
     pub partition_id: PartitionId,
@@ -55,6 +56,8 @@ pub struct SegmentCounts {
     pub nodes: BTreeMap<NodeId, ReplicaCounts>,
     /// The error message of each storage node whose flushes fail despite free space.
     pub flush_errors: BTreeMap<NodeId, String>,
+    /// That of the catalog whose segments were counted.
+    pub move_state: MoveState,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

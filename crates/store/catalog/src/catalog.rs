@@ -33,7 +33,7 @@ pub struct Catalog {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) tenants: OrdMap<TenantId, Arc<Tenant>>,
     /// The evidence on which storage nodes delete a tenant's segments.
-    purged_tenants: OrdSet<TenantId>,
+    pub(crate) purged_tenants: OrdSet<TenantId>,
     /// Each tenant's earliest deadline.
     pub(crate) deadlines: OrdSet<(Timestamp, TenantId)>,
     /// The tenants that are near their storage quota.
@@ -256,8 +256,16 @@ impl Catalog {
                 self.tenants.insert(tenant_id, tenant.into());
             }
             // This also fences a delayed CreateTenant for a tenant whose creation was abandoned.
-            Record::DeleteTenant { .. } if !self.tenants.contains_key(&tenant_id) => {
+            Record::DeleteTenant { purge, .. } if !self.tenants.contains_key(&tenant_id) => {
                 require_admin(command.principal)?;
+                ensure!(
+                    *purge
+                        || !self.has_lost_tenant(tenant_id)
+                        || !self.rules_version.keeps_pages_of_lost_tenants(),
+                    InvalidArgument,
+                    "a forced recovery lost the move of tenant_id={tenant_id} to this log partition, so \
+                     its deletion could not be undone; delete it with purge=true, and restore a backup"
+                );
                 self.purged_tenants.insert(tenant_id);
                 return Ok(RecordOutcome::TenantDeleted { restorable_until: None });
             }

@@ -74,12 +74,19 @@ pub enum MoveStep {
     },
     /// Follows the source's `Cancel`.
     Discard(TenantMove),
-    /// Applies the moves that the log of `partition_id`, which is this one, has lost.
+    /// Like `SetLocations` without `needs_check`, and does not store `partition_id`. Only old logs hold it.
     CorrectLocations {
         partition_id: PartitionId,
         locations: Vec<(TenantId, TenantLocation)>,
     },
     Reclaim(ReclaimTenant),
+    /// Applies the moves that the log of `partition_id`, which is this one, has lost. With `needs_check`, it may
+    /// have lost others, and the partition does not serve.
+    SetLocations {
+        partition_id: PartitionId,
+        locations: Vec<(TenantId, TenantLocation)>,
+        needs_check: bool,
+    },
 }
 
 /// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.
@@ -156,9 +163,10 @@ impl Command {
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,
                 Self::ConfirmLsns(lsns) => size_of_val(&**lsns),
                 Self::MoveTenant(MoveStep::StoreChunk(chunk)) => chunk.bytes.len(),
-                Self::MoveTenant(MoveStep::CorrectLocations { locations, .. }) => {
-                    size_of_val(&**locations)
-                }
+                Self::MoveTenant(
+                    MoveStep::CorrectLocations { locations, .. }
+                    | MoveStep::SetLocations { locations, .. },
+                ) => size_of_val(&**locations),
                 Self::AdvanceTime
                 | Self::MoveTenant(_)
                 | Self::SetRulesVersion(_)

@@ -130,5 +130,7 @@ define_rules! {
         precedes_overdue_deadlines,
         /// Each principal has its own idempotency keys.
         separates_keys_by_principal,
+        /// Only an explicit purge deletes a tenant whose arrival a forced recovery has lost.
+        keeps_pages_of_lost_tenants,
     }
 }

@@ -18,7 +18,7 @@ use pagefork_protocol::{
     ticket::{Ticket, Ticketed},
 };
 use pagefork_rpc::Router;
-use pagefork_types::{ErrorCode, Result, error, validate_tenant_name};
+use pagefork_types::{Error, ErrorCode, Result, error, validate_tenant_name};
 use tokio::{task::JoinSet, time};
 
 use crate::{
@@ -31,6 +31,8 @@ use crate::{
 
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Ends a move that itself makes each leader of its source fail.
+const MAX_MOVE_RESTARTS: u32 = 3;
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
@@ -217,7 +219,12 @@ impl Controller {
                     }
                     PartitionAction::Move(destination) => {
                         let request = TransferTenant { tenant_id: operation.entry.id, destination };
-                        self.cluster.submit_to_tenant(&request).await?.map(|()| None)
+                        match self.cluster.submit_to_tenant(&request).await? {
+                            Err(error) if operation.restart_count >= MAX_MOVE_RESTARTS => {
+                                Err(Error::new(ErrorCode::Unavailable, error.message))
+                            }
+                            result => result.map(|()| None),
+                        }
                     }
                 };
                 self.group.propose(Command::FinishChange { operation_id, result }).await?

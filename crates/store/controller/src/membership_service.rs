@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
     AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, IsMapOfOtherHistory,
-    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeLoad, NodeRole, NodeState, RemoveNode,
-    RemoveNodeOnce, SendHeartbeat,
+    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeLoad, NodeRole, NodeState, ReadmitPartition,
+    RemoveNode, RemoveNodeOnce, SendHeartbeat,
 };
 use pagefork_protocol::ticket::{Ticket, Ticketed};
 use pagefork_rpc::Router;
@@ -25,6 +25,7 @@ const CHANGE_DELAY_PER_NODE: Duration = Duration::from_millis(1);
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), Controller::handle_heartbeat);
     router.add_route(controller.clone(), Controller::handle_shutdown);
+    router.add_route(controller.clone(), Controller::readmit_partition);
     router.add_route(controller.clone(), Controller::drain_node);
     router.add_route(controller.clone(), Controller::drain_node_once);
     router.add_route(
@@ -126,6 +127,16 @@ impl Controller {
         let _ = time::timeout(interval, wait).await;
     }
 
+    async fn readmit_partition(self: Arc<Self>, request: ReadmitPartition) -> Result<bool> {
+        self.group.confirm_leadership().await?;
+        let partition_id = request.partition_id;
+        if !self.cluster.get_map().has_founded_partition(partition_id) {
+            tracing::warn!(%partition_id, "readmitting a partition that a forced recovery lost");
+            self.group.propose(Command::ReadmitPartition(request)).await??;
+        }
+        Ok(self.cluster.get_map().has_founded_partition(partition_id))
+    }
+
     async fn handle_shutdown(self: Arc<Self>, request: AnnounceShutdown) -> Result<()> {
         self.group.confirm_leadership().await?;
         let node_id = self.cluster.get_map().find_node(&request.address).map(|node| node.id);
@@ -176,16 +187,6 @@ impl Controller {
         {
             return Err(error!(NodeRequired, "cannot remove node {node_id}: {reason}"));
         }
-        // Neither partition may have counted the segments of a moving tenant.
-        let state = self.state_machine.read_state();
-        ensure!(
-            node.descriptor.role != NodeRole::Storage
-                || (state.directory.list_pending_move_targets().is_empty()
-                    && state.membership.get_map().moved_tenants
-                        == membership.get_map().moved_tenants),
-            Unavailable,
-            "a tenant moved while the replicas of node {node_id} were counted"
-        );
         tracing::info!(%node_id, address = node.descriptor.address, "removing a node");
         Ok(Command::RemoveNode { node_id, version: node.version })
     }

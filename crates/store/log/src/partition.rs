@@ -15,7 +15,7 @@ use pagefork_protocol::{
     tenant_moves::TenantMove,
 };
 use pagefork_replication::{Group, StateMachine};
-use pagefork_types::{Error, ErrorCode, Lsn, PartitionId, Result, TenantId, Timestamp, ensure};
+use pagefork_types::{Error, ErrorCode, Lsn, PartitionId, Result, TenantId, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
@@ -39,20 +39,17 @@ pub(crate) struct Partition {
     pub tenant_loads: TenantLoads,
     /// The moves that a task of this process is performing.
     pub running_moves: Mutex<BTreeMap<TenantId, TenantMove>>,
+    /// Whether the node runs with the override, under which an empty log can replace one that had tenants.
+    pub is_recovery_forced: bool,
+    /// Why the last check of the tenants' locations failed.
+    pub location_wait_reason: Mutex<Option<String>>,
 }
 
 impl Partition {
     /// Fails unless this node believes that it leads, and that the catalog's tenants are in no other partition.
     pub fn check_is_serving(&self) -> Result<()> {
         self.group.check_leadership()?;
-        ensure!(
-            !self.machine.0.read().catalog.needs_location_check(),
-            Unavailable,
-            "after its forced recovery, partition {} needs the controller or all other partitions to confirm \
-             that its tenants have not moved",
-            self.id
-        );
-        Ok(())
+        self.require_checked_locations()
     }
 
     /// Returns once the catalog applies this release's rules. It precedes the proposal of each record.

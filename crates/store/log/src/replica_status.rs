@@ -126,7 +126,8 @@ fn count_replicas(
     settings: &PartitionSettings,
     statuses: &ReplicaStatuses,
 ) -> SegmentCounts {
-    let mut counts = SegmentCounts::default();
+    let mut counts =
+        SegmentCounts { move_state: catalog.compute_move_state(), ..Default::default() };
     let installed_nodes = catalog.get_settings().storage_nodes.iter();
     for node in installed_nodes.filter(|node| !node.assignment.is_draining) {
         counts.nodes.entry(node.id).or_default();

@@ -106,7 +106,13 @@ pub async fn start_log_node(
 
     let handle = LogNodeHandle { node: node.clone(), host: host.clone() };
     let mut request_receiver = host.subscribe_to_requested_groups();
-    let mut opener = PartitionOpener { node, config, host, member_senders: FxHashMap::default() };
+    let mut opener = PartitionOpener {
+        node,
+        config,
+        host,
+        is_recovery_forced,
+        member_senders: FxHashMap::default(),
+    };
     opener.apply_map().await?;
     tokio::spawn(async move {
         loop {
@@ -150,6 +156,7 @@ struct PartitionOpener {
     node: Arc<LogNode>,
     config: LogConfig,
     host: ReplicationHost<PartitionMachine>,
+    is_recovery_forced: bool,
     member_senders: FxHashMap<PartitionId, watch::Sender<Vec<String>>>,
 }
 
@@ -189,6 +196,8 @@ impl PartitionOpener {
                     accounts: Accounts::default(),
                     tenant_loads: Default::default(),
                     running_moves: Default::default(),
+                    is_recovery_forced: self.is_recovery_forced,
+                    location_wait_reason: Default::default(),
                 });
                 tokio::spawn(run_leader_terms(
                     partition.clone(),

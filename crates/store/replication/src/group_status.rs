@@ -15,8 +15,10 @@ impl<S: StateMachine> Group<S> {
         let mut metrics = self.proposer.group.get_replica()?.get_raft()?.metrics();
         let last_index = metrics.borrow_watched().last_log_index;
         loop {
-            let has_lagging_replica = (metrics.borrow_watched().replication.iter().flatten())
-                .any(|(_, matched)| matched.index() < last_index);
+            let has_lagging_replica = (metrics.borrow_watched().replication.as_ref())
+                .map(|replicas| replicas.values().any(|matched| matched.index() < last_index));
+            let has_lagging_replica =
+                has_lagging_replica.ok_or_else(|| self.proposer.group.create_not_leader_error())?;
             if !has_lagging_replica {
                 return Ok(());
             }

@@ -1,15 +1,11 @@
 //! Deletes the files that damage found at startup left without a segment, once nothing can need them.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use pagefork_protocol::verification::CountSegments;
 use pagefork_types::{Result, ensure, error};
 use tokio::time;
 
 use crate::node::Node;
-
-/// Exceeds the time for which a leader waits for the reports of storage nodes.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
     /// The files' segments are unknown, so every segment of the cluster must be safe without them. The
@@ -18,15 +14,15 @@ impl Node {
         let store = self.store.clone();
         let map = self.cluster.get_map();
         ensure!(!map.partitions.is_empty(), Unavailable, "the cluster map lists no partition");
+        let cluster_counts = self.cluster.count_segments(&map).await;
+        ensure!(
+            !cluster_counts.overlaps_move,
+            Unavailable,
+            "a tenant is moving between log partitions"
+        );
         for partition_id in map.partitions.iter().map(|partition| partition.id) {
-            let request = CountSegments { partition_id };
-            let response = self.cluster.query_partition(partition_id, &request);
-            let counts = time::timeout(REQUEST_TIMEOUT, response).await.map_err(|_| {
-                error!(
-                    Unavailable,
-                    "partition {partition_id} did not respond in {REQUEST_TIMEOUT:?}"
-                )
-            })??;
+            let counts = (cluster_counts.partitions.get(&partition_id))
+                .ok_or_else(|| error!(Unavailable, "partition {partition_id} did not respond"))?;
             ensure!(
                 counts.critical_count == 0,
                 Unavailable,

@@ -75,6 +75,9 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<tenant_moves::GetMoveDecision>();
     fuzz_request::<tenant_moves::ListTenantLocations>();
     fuzz_request::<tenant_moves::ListTenantMoves>();
+    fuzz_request::<tenant_moves::GetTenantResidences>();
+    fuzz_request::<tenant_moves::GetMoveState>();
+    fuzz_request::<cluster::ReadmitPartition>();
     fuzz_request::<backup::DescribePin>();
     fuzz_request::<backup::GetTenantStatuses>();
     fuzz_request::<backup::ComparePositions>();

@@ -6,15 +6,14 @@
 //! - A frozen tenant answers lookups, and no record, deadline, trim or placement changes it.
 //! - A catalog that a tenant has left answers `TenantMoved` for ever. It never creates or purges that tenant.
 
+mod locations;
 pub(crate) mod state;
 
 use pagefork_protocol::{
     quota::UsageCounters,
-    tenant_moves::{MoveDecision, ReclaimTenant, StoreTenantChunk, TenantMove},
+    tenant_moves::{MoveDecision, StoreTenantChunk, TenantMove},
 };
-use pagefork_types::{
-    Error, ErrorCode, PartitionId, Result, TenantId, TenantLocation, Timestamp, codec, ensure,
-};
+use pagefork_types::{Result, TenantId, TenantLocation, Timestamp, codec, ensure};
 
 use self::state::{IncomingCopy, TenantCopy};
 use crate::{
@@ -27,31 +26,13 @@ const TIMELINE_BYTES: u64 = 128;
 const PACKED_TIMELINE_BYTES: u64 = 48;
 
 impl Catalog {
-    /// Fails with `TenantMoved` if another partition answers for the tenant. The absence of a tenant means
-    /// nothing unless this succeeds.
-    pub fn check_residence(&self, tenant_id: TenantId) -> Result<()> {
-        let is_incoming =
-            || self.has_incoming_copy(tenant_id) && self.get_tenant(tenant_id).is_none();
-        let location = (self.moves.departures.get(&tenant_id).copied())
-            .or_else(|| is_incoming().then(|| tenant_id.get_initial_location()));
-        location.map_or(Ok(()), |location| {
-            let code = ErrorCode::TenantMoved { tenant_id, location };
-            Err(Error::new(code, format!("tenant_id={tenant_id} is in another log partition")))
-        })
-    }
-
-    /// Returns the first tenant ID after `start_id` for which another partition than `own_id` may answer.
-    pub fn find_residence_end(&self, own_id: PartitionId, start_id: TenantId) -> Result<TenantId> {
-        self.check_residence(start_id)?;
-        if start_id.get_initial_partition_id() != own_id {
-            return Ok(TenantId(start_id.0.saturating_add(1)));
-        }
-        let end_id = TenantId::new(PartitionId(own_id.0 + 1), 0);
-        Ok(self.moves.departures.range(start_id..end_id).next().map_or(end_id, |(&id, _)| id))
-    }
-
     pub fn is_frozen(&self, tenant_id: TenantId) -> bool {
         self.moves.outgoing.contains_key(&tenant_id)
+    }
+
+    /// Returns whether a move with `epoch` has begun or was cancelled. No further attempt can use that epoch.
+    pub fn is_move_epoch_used(&self, tenant_id: TenantId, epoch: u64) -> bool {
+        self.get_tenant(tenant_id).is_some_and(|tenant| tenant.directory_version >= epoch)
     }
 
     pub fn has_incoming_copy(&self, tenant_id: TenantId) -> bool {
@@ -69,22 +50,6 @@ impl Catalog {
 
     pub fn list_outgoing_moves(&self) -> impl Iterator<Item = TenantMove> {
         self.moves.outgoing.values().copied()
-    }
-
-    pub fn list_tenant_locations(&self) -> impl Iterator<Item = (TenantId, TenantLocation)> {
-        let entries = self.moves.arrivals.iter().chain(&self.moves.departures);
-        entries.map(|(&tenant_id, &location)| (tenant_id, location))
-    }
-
-    pub fn get_tombstone(&self, tenant_id: TenantId) -> Option<TenantLocation> {
-        self.moves.departures.get(&tenant_id).copied()
-    }
-
-    /// Returns the last location of the tenant that this catalog knows.
-    pub fn get_location(&self, tenant_id: TenantId) -> TenantLocation {
-        let location =
-            self.moves.arrivals.get(&tenant_id).or(self.moves.departures.get(&tenant_id));
-        location.copied().unwrap_or(tenant_id.get_initial_location())
     }
 
     /// This catalog must be the source, and must have frozen the tenant for `tenant_move`.
@@ -165,6 +130,9 @@ impl Catalog {
             MoveStep::Reclaim(request) => self.cede_lost_tenant(request, effects)?,
             MoveStep::CorrectLocations { partition_id, locations } => {
                 self.correct_locations(partition_id, locations, effects);
+            }
+            MoveStep::SetLocations { partition_id, locations, needs_check } => {
+                self.set_locations(partition_id, locations, needs_check, effects);
             }
         }
         Ok(())
@@ -266,58 +234,5 @@ impl Catalog {
             self.moves.incoming[&tenant_move].recovery_time = Some(time);
         }
         self.moves.needs_location_check = true;
-    }
-
-    /// Returns whether the leader must propose `MoveStep::CorrectLocations` before it serves or delivers.
-    pub fn needs_location_check(&self) -> bool {
-        self.moves.needs_location_check
-    }
-
-    fn cede_lost_tenant(
-        &mut self,
-        ReclaimTenant { tenant_id, location, holder_id }: ReclaimTenant,
-        effects: &mut Effects,
-    ) -> Result<()> {
-        ensure!(
-            !self.has_incoming_copy(tenant_id),
-            Unavailable,
-            "a move of tenant_id={tenant_id} awaits its decision"
-        );
-        if location < self.get_location(tenant_id) {
-            return Ok(());
-        }
-        if self.get_tenant(tenant_id).is_some() || self.is_purged(tenant_id) {
-            // The caller now drops its copy, so no earlier location may drop this one.
-            self.moves.arrivals.insert(tenant_id, location);
-        } else {
-            let reclaim_count = location.reclaim_count + 1;
-            self.record_departure(
-                tenant_id,
-                TenantLocation { reclaim_count, partition_id: holder_id, ..location },
-                effects,
-            );
-        }
-        Ok(())
-    }
-
-    fn correct_locations(
-        &mut self,
-        own_id: PartitionId,
-        locations: Vec<(TenantId, TenantLocation)>,
-        effects: &mut Effects,
-    ) {
-        for (tenant_id, location) in locations {
-            if location <= self.get_location(tenant_id) {
-                continue;
-            }
-            if location.partition_id != own_id {
-                self.record_departure(tenant_id, location, effects);
-            } else {
-                // The arrival is lost. Two tombstones would redirect to each other.
-                self.moves.departures.remove(&tenant_id);
-                self.moves.arrivals.insert(tenant_id, location);
-            }
-        }
-        self.moves.needs_location_check = false;
     }
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 use pagefork_protocol::tenant_moves::{StoreTenantChunk, TenantMove};
-use pagefork_types::{Result, TenantId, TenantLocation, Timestamp, codec, ensure};
+use pagefork_types::{PartitionId, Result, TenantId, TenantLocation, Timestamp, codec, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{RulesVersion, idempotency::transfer::OutcomeCopy, tenant::Tenant};
@@ -22,8 +22,11 @@ pub(crate) struct Moves {
     /// The tombstones of the tenants that have left, and not returned.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub departures: OrdMap<TenantId, TenantLocation>,
-    /// A forced recovery may have lost a departure. No command reads it.
+    /// The log may have lost a move. No command reads it.
     pub needs_location_check: bool,
+    /// This catalog's partition.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
+    pub partition_id: Option<PartitionId>,
 }
 
 /// Everything that moves with a tenant.

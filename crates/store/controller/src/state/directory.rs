@@ -69,7 +69,8 @@ pub(crate) enum DirectoryChange {
     },
 }
 
-/// A partition's final answer to a record. For a deletion, the value is `restorable_until`.
+/// A partition's final answer to a record. For a deletion, the value is `restorable_until`. For a move,
+/// `PreconditionFailed` starts another attempt under a new operation ID.
 pub(crate) type RecordResult = Result<Option<Timestamp>>;
 
 /// A change that has begun. Its ID is also the record's `directory_version`.
@@ -78,6 +79,9 @@ pub(crate) struct Operation {
     request_key: DirectoryRequestKey,
     pub entry: DirectoryEntry,
     change: DirectoryChange,
+    /// Only the leader's choice of a result depends on it, so it may differ between replicas.
+    #[serde(skip)]
+    pub restart_count: u32,
 }
 
 impl Operation {
@@ -335,15 +339,18 @@ impl Directory {
                 if let Some(deadline) = get_expiry_deadline(&entry) {
                     self.deadlines.remove(&deadline);
                 }
-                self.last_operation_id += 1;
-                self.operations
-                    .insert(self.last_operation_id, Operation { request_key, entry, change });
+                self.add_operation(Operation { request_key, entry, change, restart_count: 0 });
                 self.locked_names.insert(name);
                 self.outcomes.insert(request_key, None);
             }
             Err(error) => self.set_outcome(request_key, Err(error), now),
         }
         Ok(())
+    }
+
+    fn add_operation(&mut self, operation: Operation) {
+        self.last_operation_id += 1;
+        self.operations.insert(self.last_operation_id, operation);
     }
 
     pub(super) fn finish_change(
@@ -353,11 +360,14 @@ impl Directory {
         membership: &mut Membership,
         now: Timestamp,
     ) {
-        let Some(Operation { request_key, mut entry, change }) =
-            self.operations.remove(&operation_id)
-        else {
-            return;
-        };
+        let Some(operation) = self.operations.remove(&operation_id) else { return };
+        if matches!(operation.change, DirectoryChange::Move { .. })
+            && result.as_ref().is_err_and(|error| error.code == ErrorCode::PreconditionFailed)
+        {
+            let restart_count = operation.restart_count + 1;
+            return self.add_operation(Operation { restart_count, ..operation });
+        }
+        let Operation { request_key, mut entry, change, .. } = operation;
         self.locked_names.remove(&entry.name);
         let key = (entry.name.clone(), entry.id);
         match (change, &result) {

@@ -6,6 +6,7 @@
 //!   last change.
 
 pub(super) mod migration;
+mod readmission;
 
 use std::{collections::BTreeMap, sync::Arc};
 

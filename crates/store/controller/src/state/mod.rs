@@ -21,7 +21,7 @@ use directory::TenantIdConstraints;
 use imbl::{OrdMap, Vector};
 use pagefork_protocol::{
     audit::AppendAuditEvents,
-    cluster::{NodeDescriptor, NodeState},
+    cluster::{NodeDescriptor, NodeState, ReadmitPartition},
     directory::{DirectoryRequestKey, StoreTenantRefusal},
     keys::{ChangeTokenKeys, KeyKind, TokenKey},
     ticket::Ticket,
@@ -131,6 +131,8 @@ pub(crate) enum Command {
     FoundCluster(BootstrapId),
     /// Applies a rotation, unless its `request_key` has created a key within [`directory::OUTCOME_RETENTION`].
     RotateTokenKey(ChangeTokenKeys),
+    /// Ignored unless a forced recovery may have lost the partition, and enough of its replicas are known.
+    ReadmitPartition(ReadmitPartition),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -336,6 +338,7 @@ impl ControllerState {
                     self.membership.replace_partition(partition_id, replicas);
                 }
             }
+            Command::ReadmitPartition(request) => self.membership.readmit_partition(request),
             Command::ReadmitNode { node_id, descriptor, map_version } => {
                 self.membership.readmit_node(node_id, descriptor, map_version)
             }

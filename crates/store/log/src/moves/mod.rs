@@ -2,7 +2,9 @@
 //!
 //! Invariant: the two leaders end every move that has begun, so a frozen tenant never waits for the controller.
 
+mod partition_discovery;
 mod recovery;
+mod replica_checks;
 mod source;
 mod target;
 
@@ -11,7 +13,10 @@ use std::{sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use pagefork_catalog::{Command, MoveStep};
 use pagefork_membership::{Cluster, NodeContext};
-use pagefork_protocol::{Request, tenant_moves::TakePartitionLoad};
+use pagefork_protocol::{
+    Request,
+    tenant_moves::{GetMoveState, TakePartitionLoad},
+};
 use pagefork_rpc::Router;
 use pagefork_types::{PartitionId, Result, TenantId, error};
 use tokio::time::{self, Instant};
@@ -19,7 +24,7 @@ use tokio::time::{self, Instant};
 pub(crate) use self::recovery::correct_locations;
 use crate::{node::LogNode, partition::Partition};
 
-/// A move is cancelled if its target takes longer for one request.
+/// An attempt of a move is cancelled if its target takes longer for one request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const RECORD_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECORD_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -30,6 +35,12 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     target::add_routes(node, router);
     router.add_route(node.clone(), recovery::list_tenant_locations);
     router.add_route(node.clone(), recovery::cede_tenant);
+    router.add_route(node.clone(), recovery::get_tenant_residences);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetMoveState| {
+        let partition = node.confirm_partition(request.partition_id).await?;
+        let catalog = partition.machine.0.read().catalog.clone();
+        Ok(catalog.compute_move_state())
+    });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: TakePartitionLoad| {
         let partition = node.find_led_partition(request.partition_id)?;
         let catalog = partition.machine.0.read().catalog.clone();
@@ -58,7 +69,7 @@ impl Partition {
     }
 }
 
-/// `request` must be idempotent.
+/// `request` must be idempotent. A timeout gives `PreconditionFailed`, so that the controller repeats the move.
 async fn query_peer<R: Request>(
     cluster: &Cluster,
     partition_id: PartitionId,
@@ -67,14 +78,14 @@ async fn query_peer<R: Request>(
     time::timeout(REQUEST_TIMEOUT, cluster.query_partition(partition_id, request)).await.map_err(
         |_| {
             error!(
-                Unavailable,
+                PreconditionFailed,
                 "partition {partition_id} did not answer within {REQUEST_TIMEOUT:?}"
             )
         },
     )?
 }
 
-/// Ends the moves that a failure has interrupted. Runs until its future is dropped.
+/// Ends the moves that a failure has interrupted, and applies those that it has lost. Runs until its future is dropped.
 pub(crate) async fn resolve_interrupted_moves(partition: &Partition, context: &NodeContext) {
     let cancel_outgoing_moves = async {
         loop {
@@ -93,5 +104,11 @@ pub(crate) async fn resolve_interrupted_moves(partition: &Partition, context: &N
             time::sleep(RESOLUTION_INTERVAL).await;
         }
     };
-    tokio::join!(biased; cancel_outgoing_moves, resolve_incoming_moves);
+    tokio::join!(
+        biased;
+        cancel_outgoing_moves,
+        resolve_incoming_moves,
+        recovery::run_location_checks(partition, &context.cluster),
+        partition_discovery::request_readmission(partition, &context.cluster),
+    );
 }

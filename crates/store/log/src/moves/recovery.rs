@@ -1,110 +1,232 @@
-//! Finds the moves that a partition's log has lost.
+//! Finds the moves that a partition's log has lost, and decides which copy of such a tenant continues.
 //!
 //! Invariants:
-//! - After a forced recovery, the partition serves and delivers nothing until it has dropped each tenant that has
-//!   moved away. The records of its stale copy would replace that tenant's newer pages on storage nodes.
-//! - It drops a tenant only once another partition has stated that it holds or has purged that tenant.
-//! - It replaces a tombstone only once the target of that move has applied the decision.
+//! - A partition that may have lost a move serves nothing until every other partition has stated what it holds.
+//!   The records of a stale copy would replace the tenant's newer pages on storage nodes, and a missing copy would
+//!   count as a purge.
+//! - The copy that was activated last continues. Only that copy raises its location, so every partition chooses it.
+//! - A partition replaces a tombstone only once the target of that move has applied the decision.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
-use pagefork_catalog::MoveStep;
+use pagefork_catalog::{Catalog, MoveStep};
 use pagefork_membership::Cluster;
-use pagefork_protocol::tenant_moves::{
-    ListTenantLocations, ListTenantMoves, ReclaimTenant, TenantMoveList,
+use pagefork_protocol::{
+    cluster::ClusterMap,
+    tenant_moves::{GetTenantResidences, ListTenantLocations, ReclaimTenant, TenantResidence},
 };
 use pagefork_types::{PartitionId, Result, TenantId, TenantLocation, ensure};
 use tokio::time;
 
-use super::{REQUEST_TIMEOUT, query_peer};
+use super::{RECORD_POLL_INTERVAL, partition_discovery::discover_partitions};
 use crate::{node::LogNode, partition::Partition};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Precedes a leader's work for its tenants.
-pub(crate) async fn correct_locations(partition: &Partition, cluster: &Cluster) {
-    while let Err(error) = try_correct_locations(partition, cluster).await {
-        tracing::warn!(%error, partition_id = %partition.id, "cannot check which tenants have moved");
-        time::sleep(RETRY_DELAY).await;
-    }
-}
-
-async fn try_correct_locations(partition: &Partition, cluster: &Cluster) -> Result<()> {
-    let catalog = partition.machine.0.read().catalog.clone();
-    // Old disks can revive a log without a forced recovery.
-    let mut locations = Vec::from_iter(cluster.get_map().list_tenant_locations());
-    if catalog.needs_location_check() {
+impl Partition {
+    pub(crate) fn require_checked_locations(&self) -> Result<()> {
         ensure!(
-            catalog.list_incoming_moves().next().is_none(),
+            !self.needs_location_check(),
             Unavailable,
-            "a move to the partition awaits its decision"
+            "after its forced recovery, partition {} needs all other partitions and a storage node to \
+             confirm which tenants have moved: {}",
+            self.id,
+            self.location_wait_reason.lock().as_deref().unwrap_or("not all have responded")
         );
-        locations.extend(fetch_locations(cluster, partition.id).await?);
-    } else {
-        locations.retain(|&(tenant_id, _)| catalog.get_tenant(tenant_id).is_some());
+        Ok(())
     }
-    locations.retain(|&(tenant_id, location)| location > catalog.get_location(tenant_id));
-    if locations.is_empty() && !catalog.needs_location_check() {
-        return Ok(());
+
+    fn needs_location_check(&self) -> bool {
+        let catalog = &self.machine.0.read().catalog;
+        catalog.needs_location_check()
+            || (self.is_recovery_forced
+                && catalog.get_partition_id().is_none()
+                && catalog.get_settings().map_version == 0)
     }
-    locations.sort_by(|left, right| right.cmp(left));
-    locations.dedup_by_key(|&mut (tenant_id, _)| tenant_id);
-    let mut resolved_target_ids = BTreeSet::new();
-    for (tenant_id, location) in &mut locations {
-        let (tenant_id, holder_id) = (*tenant_id, partition.id);
-        // Without the tombstone, the decision would be `Cancelled`, and a recovered target would discard the only copy.
-        if let Some(TenantLocation { partition_id, .. }) = catalog.get_tombstone(tenant_id) {
-            let request = ListTenantLocations { partition_id, source_id: holder_id };
-            if resolved_target_ids.insert(partition_id) {
-                query_peer(cluster, partition_id, &request).await?;
-            }
-        }
-        while catalog.get_tenant(tenant_id).is_some() && location.partition_id != holder_id {
-            let request = ReclaimTenant { tenant_id, location: *location, holder_id };
-            *location = query_peer(cluster, location.partition_id, &request).await?;
-            if *location == request.location {
-                break;
-            }
+
+    /// Old disks can revive a log without a forced recovery, and a move can reach the map after a check.
+    fn may_have_lost_move(&self, map: &ClusterMap) -> bool {
+        self.needs_location_check() || {
+            let catalog = self.machine.0.read().catalog.clone();
+            map.list_tenant_locations()
+                .any(|(id, location)| is_lost_move(&catalog, self.id, id, location))
         }
     }
-    partition
-        .propose_move_step(MoveStep::CorrectLocations { partition_id: partition.id, locations })
+
+    async fn set_locations(
+        &self,
+        locations: Vec<(TenantId, TenantLocation)>,
+        needs_check: bool,
+    ) -> Result<()> {
+        self.propose_move_step(MoveStep::SetLocations {
+            partition_id: self.id,
+            locations,
+            needs_check,
+        })
         .await
+    }
 }
 
-/// Asks the controller and the targets of its unfinished moves, or else all other partitions.
-async fn fetch_locations(
-    cluster: &Cluster,
-    source_id: PartitionId,
-) -> Result<Vec<(TenantId, TenantLocation)>> {
-    let response = time::timeout(REQUEST_TIMEOUT, cluster.query_controller(&ListTenantMoves)).await;
-    let (locations, partition_ids) = match response {
-        Ok(Ok(TenantMoveList { locations, pending_target_ids })) => (locations, pending_target_ids),
-        _ => (Vec::new(), cluster.get_map().list_founded_partitions().map(|it| it.id).collect()),
-    };
-    let queries =
-        partition_ids.into_iter().filter(|&id| id != source_id).map(|partition_id| async move {
-            query_peer(cluster, partition_id, &ListTenantLocations { partition_id, source_id })
-                .await
-        });
-    Ok(try_join_all(queries).await?.into_iter().flatten().chain(locations).collect())
+/// Returns whether `location` shows a move from or to the partition `own_id` that its `catalog` lacks.
+fn is_lost_move(
+    catalog: &Catalog,
+    own_id: PartitionId,
+    tenant_id: TenantId,
+    location: TenantLocation,
+) -> bool {
+    let known_location = catalog.get_location(tenant_id);
+    location > known_location
+        && [location, known_location].iter().any(|it| it.partition_id == own_id)
+}
+
+/// Precedes a leader's work for its tenants. Returns once [`run_location_checks`] has corrected the locations.
+pub(crate) async fn correct_locations(partition: &Partition, cluster: &Cluster) {
+    while partition.may_have_lost_move(&cluster.get_map()) {
+        time::sleep(RECORD_POLL_INTERVAL).await;
+    }
+}
+
+/// Checks the locations at the start of the term, and whenever those of the map change. Never returns.
+pub(super) async fn run_location_checks(partition: &Partition, cluster: &Cluster) {
+    let mut maps = cluster.subscribe_to_map();
+    loop {
+        let map = cluster.get_map();
+        if let Err(error) = check_locations(partition, cluster, &map).await {
+            tracing::warn!(%error, partition_id = %partition.id, "cannot check which tenants have moved");
+            *partition.location_wait_reason.lock() = Some(error.message);
+            time::sleep(RETRY_DELAY).await;
+        } else if maps
+            .wait_for(|it| !Arc::ptr_eq(&it.moved_tenants, &map.moved_tenants))
+            .await
+            .is_err()
+        {
+            return std::future::pending().await;
+        }
+    }
+}
+
+async fn check_locations(partition: &Partition, cluster: &Cluster, map: &ClusterMap) -> Result<()> {
+    let needs_check = partition.may_have_lost_move(map);
+    let catalog = partition.machine.0.read().catalog.clone();
+    // Only a move can route a tenant's request to another partition than its initial one.
+    let needs_partition_id = catalog.get_partition_id().is_none() && !map.moved_tenants.is_empty();
+    if needs_partition_id || catalog.needs_location_check() != needs_check {
+        partition.set_locations(Vec::new(), needs_check).await?;
+    }
+    if needs_check { apply_lost_moves(partition, cluster).await } else { Ok(()) }
+}
+
+async fn apply_lost_moves(partition: &Partition, cluster: &Cluster) -> Result<()> {
+    let own_id = partition.id;
+    let (mut partition_ids, mut locations) = discover_partitions(cluster).await?;
+    partition_ids.remove(&own_id);
+    let queries = partition_ids.iter().map(|&partition_id| async move {
+        cluster
+            .query_partition(partition_id, &ListTenantLocations { partition_id, source_id: own_id })
+            .await
+    });
+    locations.extend(try_join_all(queries).await?.into_iter().flatten());
+    let catalog = partition.machine.0.read().catalog.clone();
+    ensure!(
+        catalog.list_incoming_moves().next().is_none(),
+        Unavailable,
+        "a move to the partition awaits its decision"
+    );
+    locations.sort();
+    let latest_locations = BTreeMap::from_iter(locations.iter().copied());
+    locations.retain(|&(tenant_id, location)| is_lost_move(&catalog, own_id, tenant_id, location));
+    let mut tenant_ids = Vec::from_iter(locations.into_iter().map(|(tenant_id, _)| tenant_id));
+    tenant_ids.dedup();
+
+    // These reads follow those of the locations, so a partition without a record of its location has lost it.
+    let queries = partition_ids.iter().map(|&partition_id| {
+        let request = GetTenantResidences { partition_id, tenant_ids: tenant_ids.clone() };
+        async move { cluster.query_partition(partition_id, &request).await }
+    });
+    let responses = try_join_all(queries).await?;
+    let mut new_locations = Vec::new();
+    for (index, &tenant_id) in tenant_ids.iter().enumerate() {
+        let mut residences = BTreeMap::from([(own_id, catalog.get_residence(own_id, tenant_id))]);
+        residences.extend(partition_ids.iter().zip(&responses).map(|(&id, it)| (id, it[index])));
+        let location = latest_locations[&tenant_id];
+        let Some(new_location) = choose_location(location, &residences) else { continue };
+        if new_location.partition_id == own_id
+            && new_location != location
+            && !residences[&location.partition_id].is_resident
+        {
+            // That partition may have ended its own check before this copy returned.
+            let request = ReclaimTenant { tenant_id, location, holder_id: own_id };
+            if cluster.query_partition(location.partition_id, &request).await? != new_location {
+                continue;
+            }
+        }
+        tracing::warn!(%tenant_id, ?new_location, "applying a move that the log has lost");
+        new_locations.push((tenant_id, new_location));
+    }
+    let undecided_count = tenant_ids.len() - new_locations.len();
+    if undecided_count == 0 || !new_locations.is_empty() {
+        partition.set_locations(new_locations, undecided_count > 0).await?;
+    }
+    ensure!(
+        undecided_count == 0,
+        Unavailable,
+        "{undecided_count} tenants are moving, or are in a partition that no cluster map lists"
+    );
+    Ok(())
+}
+
+/// Returns the location of the tenant's latest copy, or `latest_location` if no copy remains. Returns `None` if
+/// `residences` may lack a copy.
+fn choose_location(
+    latest_location: TenantLocation,
+    residences: &BTreeMap<PartitionId, TenantResidence>,
+) -> Option<TenantLocation> {
+    if residences.values().any(|it| it.has_incoming_copy || it.location > latest_location) {
+        return None;
+    }
+    match residences.values().filter(|it| it.is_resident).map(|it| it.location).max() {
+        Some(TenantLocation { partition_id, .. })
+            if partition_id != latest_location.partition_id =>
+        {
+            let reclaim_count = latest_location.reclaim_count + 1;
+            (residences.contains_key(&latest_location.partition_id)).then_some(TenantLocation {
+                reclaim_count,
+                partition_id,
+                ..latest_location
+            })
+        }
+        _ => Some(latest_location),
+    }
+}
+
+/// Two recovered partitions wait for each other's answer, so this precedes their own checks.
+async fn read_unchecked_catalog(node: &LogNode, partition_id: PartitionId) -> Result<Catalog> {
+    let partition = node.find_partition(partition_id)?;
+    partition.group.confirm_leadership().await?;
+    Ok(partition.machine.0.read().catalog.clone())
 }
 
 pub(super) async fn list_tenant_locations(
     node: Arc<LogNode>,
     ListTenantLocations { partition_id, source_id }: ListTenantLocations,
 ) -> Result<Vec<(TenantId, TenantLocation)>> {
-    // Two recovered partitions wait for each other's answer, so this precedes their own checks.
-    let partition = node.find_partition(partition_id)?;
-    partition.group.confirm_leadership().await?;
-    let catalog = partition.machine.0.read().catalog.clone();
+    let catalog = read_unchecked_catalog(&node, partition_id).await?;
     ensure!(
-        catalog.list_incoming_moves().all(|tenant_move| tenant_move.source_id != source_id),
+        catalog.list_incoming_moves().all(|it| it.source_id != source_id)
+            && catalog.list_outgoing_moves().all(|it| it.destination.partition_id != source_id),
         Unavailable,
-        "a move from partition {source_id} to partition {partition_id} awaits its decision"
+        "a move between partitions {source_id} and {partition_id} awaits its decision"
     );
     Ok(catalog.list_tenant_locations().collect())
+}
+
+pub(super) async fn get_tenant_residences(
+    node: Arc<LogNode>,
+    GetTenantResidences { partition_id, tenant_ids }: GetTenantResidences,
+) -> Result<Vec<TenantResidence>> {
+    let catalog = read_unchecked_catalog(&node, partition_id).await?;
+    Ok(tenant_ids.into_iter().map(|id| catalog.get_residence(partition_id, id)).collect())
 }
 
 /// Like [`list_tenant_locations`], this precedes the partition's own check.

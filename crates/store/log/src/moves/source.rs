@@ -13,10 +13,14 @@ use pagefork_protocol::{
     },
 };
 use pagefork_rpc::Router;
-use pagefork_types::{PartitionId, Result, TenantId, ensure, error};
+use pagefork_types::{Error, ErrorCode, PartitionId, Result, TenantId, ensure, error};
 use tokio::time::{self, Instant};
 
-use super::{query_peer, target::read_partition_time};
+use super::{
+    query_peer,
+    replica_checks::{wait_for_ready_replicas, wait_for_replication},
+    target::read_partition_time,
+};
 use crate::{node::LogNode, partition::Partition, replica_status::request_flushes};
 
 /// A move must not expire a tenant's data early, or advance the target's time by much.
@@ -79,7 +83,11 @@ async fn transfer_tenant(
     let cause =
         result.err().ok_or_else(|| error!(Unavailable, "the tenant has already returned"))?;
     tracing::warn!(%tenant_id, ?destination, %cause, "cancelled the move of a tenant");
-    Ok(Err(error!(Unavailable, "the tenant stays in partition {partition_id}: {cause}")))
+    let code = match cause.code {
+        ErrorCode::PreconditionFailed => ErrorCode::PreconditionFailed,
+        _ => ErrorCode::Unavailable,
+    };
+    Ok(Err(Error::new(code, format!("the tenant stays in partition {partition_id}: {cause}"))))
 }
 
 /// Has no effect if the move is committed.
@@ -95,7 +103,14 @@ async fn perform_move(
 ) -> Result<()> {
     let NodeContext { cluster, environment, .. } = context;
     let (tenant_id, target_id) = (tenant_move.tenant_id, tenant_move.destination.partition_id);
+    let epoch = tenant_move.destination.epoch;
+    ensure!(
+        !partition.machine.0.read().catalog.is_move_epoch_used(tenant_id, epoch),
+        PreconditionFailed,
+        "the move with epoch={epoch} was interrupted"
+    );
     partition.machine.check_divergence()?;
+    wait_for_ready_replicas(cluster, partition.id, target_id).await?;
     reduce_backlog(partition, cluster, tenant_id).await?;
     compare_times(partition, cluster, target_id).await?;
     partition.install_rules().await?;
@@ -108,6 +123,7 @@ async fn perform_move(
     let size_bytes: usize = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
     let store_chunk = |chunk| async move { query_peer(cluster, target_id, &chunk).await };
     stream::iter(chunks).map(Ok).try_for_each_concurrent(MAX_CHUNKS_IN_FLIGHT, store_chunk).await?;
+    wait_for_replication(partition).await?;
     partition.propose_move_step(MoveStep::Commit(tenant_move)).await?;
 
     // Without this request, the target asks for the decision by itself.

@@ -1,6 +1,6 @@
 //! The target's part of a move: it stores the copy, and activates or discards it as the source has decided.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use pagefork_catalog::{IncomingCopy, MoveStep};
 use pagefork_membership::NodeContext;
@@ -13,13 +13,9 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp};
-use tokio::time;
 
-use super::query_peer;
+use super::replica_checks::wait_for_replication;
 use crate::{node::LogNode, partition::Partition};
-
-/// How long a complete copy waits for the replicas outside the quorum.
-const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetPartitionTime| {
@@ -51,9 +47,7 @@ async fn store_chunk(node: Arc<LogNode>, chunk: StoreTenantChunk) -> Result<()> 
         partition.accounts.remove_tenant(tenant_move.tenant_id);
     }
     let decoding = node.context.environment.run_blocking(move || copy.decode_tenant().map(drop));
-    // A forced recovery from a replica without the copy would lose the whole tenant.
-    let replication = time::timeout(FOLLOWER_TIMEOUT, partition.group.wait_for_all_replicas());
-    tokio::join!(biased; decoding, replication).0
+    tokio::try_join!(biased; decoding, wait_for_replication(&partition)).map(drop)
 }
 
 /// Does nothing while the source has not decided.
@@ -63,7 +57,8 @@ pub(super) async fn resolve_move(
     tenant_move: TenantMove,
 ) -> Result<()> {
     let request = GetMoveDecision(tenant_move);
-    match query_peer(&context.cluster, tenant_move.source_id, &request).await? {
+    // A route through a relay can take longer to find than `REQUEST_TIMEOUT`.
+    match context.cluster.query_partition(tenant_move.source_id, &request).await? {
         (MoveDecision::Pending, _) => Ok(()),
         (MoveDecision::Cancelled, _) => {
             partition.propose_move_step(MoveStep::Discard(tenant_move)).await

@@ -105,6 +105,12 @@ impl FaultRecord {
             }
     }
 
+    /// Returns whether `interval` overlaps the failure of one node per role, which follows the outage.
+    pub fn has_lasting_faults(&self, interval: Interval) -> bool {
+        let outage = self.get_outage_interval();
+        outage.start < outage.end && outage.end < interval.end
+    }
+
     /// Returns a time by which the partition has applied a deadline at `deadline`. That takes a log
     /// entry, so an outage delays it, but only until the next acknowledged record.
     pub fn get_max_apply_time(&self, tenant_id: TenantId, deadline: Timestamp) -> Timestamp {

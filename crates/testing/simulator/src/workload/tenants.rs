@@ -115,7 +115,9 @@ impl Worker {
                     tenant.model.lock().accesses.push((interval, false));
                 } else {
                     assert!(
-                        faults.is_caused_by_faults(&error, interval),
+                        faults.is_caused_by_faults(&error, interval)
+                            || (faults.has_lasting_faults(interval)
+                                && error.message.contains("a move needs every replica")),
                         "{request:?} in {interval:?} failed without a fault: {error:?}"
                     );
                     self.workload.count_event("cancelled_tenant_moves");

@@ -206,7 +206,10 @@ fn readmit_nodes_and_skip_partition_ids_after_a_forced_recovery() {
         let [old_ids, new_ids] =
             [&old_map, &new_map].map(|map| Vec::from_iter(map.nodes.iter().map(|node| node.id)));
         assert_eq!(new_ids, old_ids);
-        assert!(new_map.partitions[3].id > old_map.partitions[3].id);
+        assert_eq!(new_map.partitions[3].id, old_map.partitions[3].id);
+        TestNode::new(&simulation, NodeRole::Log, 4).start_process();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert!(cluster.cluster.get_map().partitions[4].id.0 > old_map.partitions[3].id.0 + 1);
         join_all(tenants.iter().map(TestTenant::verify_pages)).await;
         assert_eq!(list_problems(&cluster).await, [""; 0]);
     });

@@ -58,6 +58,7 @@ fn interrupt_each_step(victims: Victims, fault: Fault) {
     run_simulation(0, async |simulation| {
         let (fixture, mut tenant) = Fixture::start(&simulation).await;
         let (mut version, mut cancellation_count) = (0, 0);
+        let (mut last_epoch, mut restart_count) = (1, 0);
         for step_index in 0.. {
             let [source_id, target_id] = fixture.get_partition_ids();
             let nodes = match victims {
@@ -103,6 +104,8 @@ fn interrupt_each_step(victims: Victims, fault: Fault) {
                 (location.partition_id, moves.pending_target_ids),
                 (expected_id, Vec::new())
             );
+            restart_count += u32::from(location.epoch > last_epoch + 1);
+            last_epoch = location.epoch;
             let mut maps = fixture.nodes.cluster.subscribe_to_map();
             let publication = maps.wait_for(|map| map.locate_tenant(info.id) == location);
             time::timeout(FAULT_DURATION, publication).await.unwrap().unwrap();
@@ -115,11 +118,12 @@ fn interrupt_each_step(victims: Victims, fault: Fault) {
                 break;
             }
         }
-        if matches!(
-            victims,
-            Victims::SourceLeader | Victims::SourceReplicas | Victims::TargetReplicas
-        ) {
-            assert!(cancellation_count > 0);
+        match victims {
+            Victims::SourceLeader | Victims::SourceReplicas | Victims::TargetReplicas => assert!(
+                restart_count > 0 && cancellation_count == 0,
+                "restart_count={restart_count}, cancellation_count={cancellation_count}"
+            ),
+            Victims::TargetLeader | Victims::Controllers => {}
         }
     });
 }

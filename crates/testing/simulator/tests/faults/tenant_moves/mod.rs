@@ -3,5 +3,8 @@
 mod balancing;
 mod fixture;
 mod interruptions;
+mod lost_moves;
 mod recoveries;
+mod replica_checks;
+mod segment_counts;
 mod sessions;

@@ -13,10 +13,10 @@ use super::fixture::{Fixture, NETWORK_DELAY};
 use crate::cluster::TestNode;
 
 /// A recovered group serves, and has contacted every storage node, within this time.
-const SETTLING_DURATION: Duration = Duration::from_secs(8);
+pub const SETTLING_DURATION: Duration = Duration::from_secs(8);
 
 /// Continues the group of `nodes` from the first one's `disk_copy`.
-fn force_recovery(nodes: &[TestNode], disk_copy: &DiskCopy) {
+pub fn force_recovery(nodes: &[TestNode], disk_copy: &DiskCopy) {
     for disk in nodes.iter().map(|node| node.host.get_disk()) {
         disk.lose_power();
         // A log node without its cached map could not start while the controllers are down.
@@ -36,7 +36,7 @@ fn force_recovery(nodes: &[TestNode], disk_copy: &DiskCopy) {
 
 /// Moves the tenant, and returns the disks of `nodes` as they were after `step_index` round trips, and whether the
 /// move had ended by then.
-async fn copy_disks_during_move<const COUNT: usize>(
+pub async fn copy_disks_during_move<const COUNT: usize>(
     fixture: &Fixture,
     nodes: [&TestNode; COUNT],
     step_index: u32,
