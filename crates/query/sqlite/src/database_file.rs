@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
-use pagefork_sqlite_format::header::{CACHE_CHECK_READ, HEADER_BYTES};
+use pagefork_sqlite_format::header::{CACHE_CHECK_READ, HEADER_BYTES, SqliteHeader};
 use pagefork_store_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
 use pagefork_types::{
     Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error, split_by_page,
@@ -162,6 +162,19 @@ impl Transaction {
 
     pub fn get_size_bytes(&self) -> u64 {
         self.size_bytes
+    }
+
+    /// Returns `None` if the file has no valid header.
+    pub fn read_header(&mut self) -> SqlResult<Option<SqliteHeader>> {
+        let mut header = [0; HEADER_BYTES];
+        self.read_at(&mut header, 0)?;
+        Ok(SqliteHeader::parse(&header).ok())
+    }
+
+    /// Returns the file's size in bytes, without those that follow the page count of its header.
+    pub fn read_database_size(&mut self) -> SqlResult<u64> {
+        let header_size_bytes = self.read_header()?.and_then(|header| header.get_size_bytes());
+        Ok(header_size_bytes.unwrap_or(u64::MAX).min(self.size_bytes))
     }
 
     pub fn get_page_size(&self) -> usize {

@@ -7,10 +7,7 @@
 
 use std::cell::Cell;
 
-use pagefork_sqlite_format::{
-    free_space::FreeSpace,
-    header::{HEADER_BYTES, SqliteHeader},
-};
+use pagefork_sqlite_format::free_space::FreeSpace;
 use pagefork_types::PageNumber;
 use roaring::RoaringBitmap;
 
@@ -31,6 +28,13 @@ pub(crate) fn erase_free_space(
         return Ok(());
     }
     let stored_page_size = transaction.get_page_size() as u64;
+    // The rest of the last stored page can hold pages of an undone statement. Their cells are not live, and
+    // their overflow pages may belong to other rows.
+    let size_bytes = transaction.read_database_size()?;
+    if !size_bytes.is_multiple_of(stored_page_size) && is_written(transaction, size_bytes) {
+        let tail = vec![0; (size_bytes.next_multiple_of(stored_page_size) - size_bytes) as usize];
+        transaction.write_at(&tail, size_bytes)?;
+    }
     // SQLite adds pages only to the first trunk, and takes them from it, so a new or written leaf
     // follows no unwritten trunk.
     let Some(mut free_space) = read_free_space(transaction, is_written)? else { return Ok(()) };
@@ -46,6 +50,7 @@ pub(crate) fn erase_free_space(
     for offset in transaction.dirty_pages.list_page_numbers().map(get_offset) {
         written_indexes.insert_range(get_index(offset)..=get_index(offset + stored_page_size - 1));
     }
+    written_indexes.remove_range(get_index(size_bytes)..);
     let mut free_indexes = RoaringBitmap::from_iter(free_space.list_free_offsets().map(get_index));
     // The exception is auto-vacuum, which takes a specific page from any trunk.
     if has_changed_free_page(transaction, &free_space, &written_indexes - &free_indexes)? {
@@ -70,7 +75,7 @@ pub(crate) fn erase_free_space(
     } else {
         other_indexes |= &written_indexes - retained_indexes;
     }
-    let (mut page, page_count) = (Vec::new(), transaction.get_size_bytes() / page_size);
+    let (mut page, page_count) = (Vec::new(), size_bytes / page_size);
     for index in other_indexes.into_iter().map(u64::from).filter(|&index| index < page_count) {
         coroutine::yield_if_due()?;
         page.resize(page_size as usize, 0);
@@ -116,9 +121,9 @@ fn find_written_tails(
     free_space: &FreeSpace,
     written_indexes: &RoaringBitmap,
 ) -> SqlResult<Option<Vec<(u64, usize)>>> {
-    let Some(header) = read_header(transaction)? else { return Ok(None) };
+    let Some(header) = transaction.read_header()? else { return Ok(None) };
     let page_size = header.get_page_size();
-    let mut scan = OverflowScan::new(&header, transaction.get_size_bytes());
+    let mut scan = OverflowScan::new(&header, transaction.read_database_size()?);
     let free_indexes = free_space.list_free_offsets().map(|offset| (offset / page_size) as u32);
     let live_indexes = written_indexes - RoaringBitmap::from_iter(free_indexes);
     let mut read_page = |index: u32| -> SqlResult<_> {
@@ -141,12 +146,6 @@ fn find_written_tails(
         }
     }
     Ok((!has_shared_page).then_some(tails))
-}
-
-fn read_header(transaction: &mut Transaction) -> SqlResult<Option<SqliteHeader>> {
-    let mut header = [0; HEADER_BYTES];
-    transaction.read_at(&mut header, 0)?;
-    Ok(SqliteHeader::parse(&header).ok())
 }
 
 fn is_written(transaction: &Transaction, offset: u64) -> bool {
@@ -231,8 +230,8 @@ pub(crate) fn read_free_space(
     transaction: &mut Transaction,
     should_read_trunk: impl FnMut(&Transaction, u64) -> bool,
 ) -> SqlResult<Option<FreeSpace>> {
-    let Some(header) = read_header(transaction)? else { return Ok(None) };
-    let mut free_space = FreeSpace::new(&header, transaction.get_size_bytes());
+    let Some(header) = transaction.read_header()? else { return Ok(None) };
+    let mut free_space = FreeSpace::new(&header, transaction.read_database_size()?);
     read_trunks(transaction, &mut free_space, should_read_trunk)?;
     Ok(Some(free_space))
 }

@@ -8,6 +8,7 @@ mod memory_limits;
 mod pooling;
 mod sandbox;
 mod scheduling;
+mod small_pages;
 mod stalled_locks;
 mod store;
 mod transactions;

@@ -11,7 +11,7 @@ use pagefork_protocol::{
     retention::TimelineLink, routing::Routed, storage::ReadPages, tenant::*,
 };
 use pagefork_rpc::{Router, RpcClient};
-use pagefork_sqlite::{EngineConfig, Session, SqliteEngine};
+use pagefork_sqlite::{EngineConfig, Interrupt, Session, SqliteEngine};
 use pagefork_store_client::{BranchAddress, Client};
 use pagefork_types::*;
 use parking_lot::{Mutex, MutexGuard};
@@ -51,6 +51,8 @@ pub struct StoreState {
     pub commit_count: usize,
     pub read_request_count: usize,
     pub next_commit_error: Option<ErrorCode>,
+    /// Is requested during the next page read or commit.
+    pub next_interrupt: Option<Interrupt>,
     /// Reads of this page and later ones fail.
     pub first_unreadable_page: Option<PageNumber>,
 }
@@ -96,6 +98,7 @@ impl StoreState {
     }
 
     fn apply_commit(&mut self, commit: Commit) -> Result<Lsn> {
+        self.next_interrupt.take().inspect(Interrupt::request_stop);
         if let Some(code) = self.next_commit_error.take() {
             return Err(Error::new(code, "injected commit error"));
         }
@@ -145,7 +148,13 @@ async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<Snap
 
 async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<SnapshotInfo> {
     state.lock().lookup_count += 1;
-    let is_writable = request.principal == Principal::Admin;
+    let is_writable = match request.principal {
+        Principal::Token { scope, .. } => {
+            let timeline_id = state.lock().get_branch(&request.branch)?.timeline.id;
+            scope == TokenScope::Write(Some(BranchId(timeline_id.0)))
+        }
+        _ => true,
+    };
     if let Some(LockRequest { owner, timeout }) = request.lock {
         ensure!(is_writable, PermissionDenied, "the token cannot write");
         let lock = state.lock().get_branch(&request.branch)?.lock;
@@ -232,6 +241,7 @@ async fn read_pages(state: SharedState, request: ReadPages) -> Result<PageBatch>
     drop(read_lock.lock().await);
     let mut state = state.lock();
     state.read_request_count += 1;
+    state.next_interrupt.take().inspect(Interrupt::request_stop);
     let (pages, first_unreadable_page) =
         (state.versions[&request.lsn].pages.clone(), state.first_unreadable_page);
     drop(state);
@@ -324,8 +334,12 @@ impl TestStore {
     }
 
     pub fn get_header_page(&self, branch: &str) -> Bytes {
+        self.get_page(branch, 0)
+    }
+
+    pub fn get_page(&self, branch: &str, page_number: PageNumber) -> Bytes {
         let state = self.get_state();
-        state.versions[&state.branches[branch].head_lsn].pages[&0].clone()
+        state.versions[&state.branches[branch].head_lsn].pages[&page_number].clone()
     }
 
     pub fn open_session(&self, branch: &str) -> Session {
