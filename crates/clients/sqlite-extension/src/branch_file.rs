@@ -72,6 +72,10 @@ struct SchemaCookie {
     offset: u32,
     last_seen_value: u32,
     needs_new_value: bool,
+    /// Whether SQLite has itself created the header of the new file, which was empty. It may still have the former
+    /// file's schema, because a statement such as `BEGIN IMMEDIATE` checks no cookie. The new value must then wait
+    /// for the next snapshot, at which the pager can discard that header.
+    is_new_value_deferred: bool,
 }
 
 impl SchemaCookie {
@@ -94,10 +98,13 @@ impl SchemaCookie {
         if let Some(field) = Self::get_field(bytes, offset) {
             // SQLite has read no cookie from the new file, so that file is empty.
             if std::mem::take(&mut self.needs_new_value) {
-                self.offset = 0;
+                (self.offset, self.is_new_value_deferred) = (0, true);
             }
-            self.last_seen_value = u32::from_be_bytes(*field);
-            *field = self.last_seen_value.wrapping_sub(self.offset).to_be_bytes();
+            let value = u32::from_be_bytes(*field);
+            if !self.is_new_value_deferred || value > self.last_seen_value {
+                self.last_seen_value = value;
+            }
+            *field = value.wrapping_sub(self.offset).to_be_bytes();
         }
     }
 }
@@ -163,7 +170,8 @@ impl BranchFile {
             self.cache.remove_range(range);
         }
         let is_new_file =
-            self.file_id.replace(snapshot.file_id).is_some_and(|id| id != snapshot.file_id);
+            self.file_id.replace(snapshot.file_id).is_some_and(|id| id != snapshot.file_id)
+                | std::mem::take(&mut self.cookie.is_new_value_deferred);
         self.cookie.needs_new_value |= is_new_file;
         self.is_pager_stale |= is_new_file || self.lsn != snapshot.lsn;
         self.has_page_count &= self.size_bytes > 0;
@@ -270,7 +278,7 @@ impl BranchFile {
         // If the header has another page size, `lockBtree` unlocks and retries before it stores the page count.
         self.has_page_count |= offset == 0
             && length >= MIN_PAGE_BYTES
-            && length == u32::from_le_bytes([0, buffer[16], buffer[17], 0]) as usize;
+            && buffer.len() == u32::from_le_bytes([0, buffer[16], buffer[17], 0]) as usize;
         self.cookie.convert_from_stored(&mut buffer[..length], offset);
         Ok(length)
     }

@@ -27,6 +27,8 @@ pub(crate) struct DirtyPages {
     memory_permit: Permit,
     file: Option<SpillFile>,
     spilled_pages: RoaringBitmap,
+    /// While it is `Some`, receives the number of each page that is written or modified.
+    pub change_log: Option<RoaringBitmap>,
 }
 
 impl DirtyPages {
@@ -39,6 +41,7 @@ impl DirtyPages {
             memory: BTreeMap::new(),
             file: None,
             spilled_pages: RoaringBitmap::new(),
+            change_log: None,
         }
     }
 
@@ -61,6 +64,13 @@ impl DirtyPages {
         &mut self,
         modify: impl Fn(PageNumber, &mut [u8]) -> bool,
     ) -> SqlResult<()> {
+        let mut modify = |page_number, page: &mut [u8]| {
+            let is_changed = modify(page_number, page);
+            if is_changed && let Some(change_log) = &mut self.change_log {
+                change_log.insert(page_number);
+            }
+            is_changed
+        };
         for (&page_number, page) in &mut self.memory {
             let mut bytes = BytesMut::from(std::mem::take(page));
             modify(page_number, &mut bytes);
@@ -99,6 +109,9 @@ impl DirtyPages {
     pub fn write_page(&mut self, page_number: PageNumber, page: Bytes) -> SqlResult<()> {
         charge_buffer(&mut self.memory_permit, self.memory.len() * self.page_size)?;
         self.memory.insert(page_number, page);
+        if let Some(change_log) = &mut self.change_log {
+            change_log.insert(page_number);
+        }
         if self.memory.len() * self.page_size > MAX_MEMORY_BYTES {
             self.spill_pages()?;
         }

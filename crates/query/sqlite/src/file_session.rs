@@ -18,6 +18,7 @@ use pagefork_sqlite_format::{
 };
 use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_types::{ErrorCode, Result, ensure, error, mix_bits};
+use roaring::RoaringBitmap;
 use rusqlite::ffi;
 use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
@@ -64,6 +65,8 @@ pub struct FileSession {
     lock_request: Option<LockRequest>,
     /// The position whose bytes the client may have cached.
     client_position: Option<SnapshotInfo>,
+    /// The pages that commits have erased since the last snapshot. The client has cached the bytes that it sent.
+    erased_pages: RoaringBitmap,
     /// Of a write, which has left the transaction incomplete.
     write_error: Option<SqlError>,
     /// The first trunk of the freelist when the lock was taken.
@@ -93,6 +96,7 @@ impl SqliteEngine {
             transaction: None,
             lock_request: None,
             client_position: None,
+            erased_pages: RoaringBitmap::new(),
             write_error: None,
             base_free_space: None,
             schema_key: None,
@@ -186,9 +190,12 @@ impl FileSession {
         check_engine(&snapshot)?;
         let info = *snapshot.get_info();
         let page_size = u64::from(info.layout.page_size);
+        let erased_ranges =
+            std::mem::take(&mut self.erased_pages).into_iter().map(|number| number..number + 1);
         let changed_ranges = (self.client_position.replace(info))
             .filter(|previous| previous.timeline.id == info.timeline.id)
             .and_then(|previous| snapshot.list_changed_pages(previous.lsn))
+            .map(|ranges| Vec::from_iter(ranges.into_iter().chain(erased_ranges)))
             .filter(|ranges| ranges.len() <= MAX_CHANGED_RANGES)
             .map(|ranges| {
                 let get_offset = |page_number| u64::from(page_number) * page_size;
@@ -198,13 +205,17 @@ impl FileSession {
         if let Some(LockRequest::Granted(_, lock)) = &self.lock_request {
             lock.set_stall_check(transaction.create_stall_check(Interrupt::default()));
         }
+        self.transaction = Some(transaction);
+        // With a size above the header's, SQLite would extend the file again after the commit has truncated it.
+        let size_bytes = (self.run_call(Transaction::read_database_size).await)
+            .inspect_err(|_| (self.transaction, self.client_position) = (None, None))?;
         let snapshot = FileSnapshot {
             file_id: (
                 self.branch.tenant_id.0,
                 mix_bits(info.timeline.id.0) ^ (info.attributes.engine_tag & IMPORT_COUNTER),
             ),
             lsn: info.lsn.0,
-            size_bytes: self.transaction.insert(transaction).get_size_bytes(),
+            size_bytes,
             is_writable: info.is_writable && self.position == Position::Head,
             changed_ranges,
         };
@@ -392,16 +403,19 @@ impl FileSession {
             let SnapshotInfo { attributes, layout, .. } = *transaction.get_info();
             let base_bytes = u64::from(attributes.page_count) * u64::from(layout.page_size);
             transaction.may_add_data = transaction.get_size_bytes() > base_bytes;
+            transaction.dirty_pages.change_log = Some(RoaringBitmap::new());
             if let Some(base) = read_base_free_space(transaction, base_free_space)? {
                 erase_free_space(transaction, Some(&base))?;
             }
+            let erased_pages = transaction.dirty_pages.change_log.take().unwrap_or_default();
             transaction.commit(true)?;
             transaction.write_access = None;
-            Ok(*transaction.get_info())
+            Ok((*transaction.get_info(), erased_pages))
         });
         // A failed commit has consumed some of the writes.
-        let info = commit.await.inspect_err(|_| self.transaction = None)?;
+        let (info, erased_pages) = commit.await.inspect_err(|_| self.transaction = None)?;
         self.client_position = Some(info);
+        self.erased_pages |= erased_pages;
         (self.schema_key, self.dependent_indexes) = (schema_key, indexes);
         Ok(FileResponse::Committed { lsn: info.lsn.0 })
     }

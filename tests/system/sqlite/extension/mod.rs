@@ -1,5 +1,6 @@
 //! The loadable SQLite extension, in Debian's `sqlite3` shell and `python3`, in Ruby and in Node.js.
 
+mod cached_pages;
 mod drivers;
 mod fixture;
 mod indexes;

@@ -1,0 +1,130 @@
+"""Scenarios in which the extension's caches must follow the stored pages.
+
+tests/system/sqlite/extension/cached_pages.rs provides the cluster and the environment variables.
+"""
+
+import random
+import sqlite3
+import sys
+from itertools import product
+
+from extension_client import (
+    BRANCHES_PATH,
+    call_api,
+    connect,
+    fork_branch,
+    query_hrana,
+    run_statement,
+)
+from extension_loader import load_extension
+
+TABLES = ["t0", "t1", "t2"]
+TRANSACTION_COUNT = 60
+
+
+def generate_write(generator: random.Random, page_size: int) -> str:
+    def generate_value() -> str:
+        length = generator.randrange(1, generator.choice([1, 3, 12]) * page_size)
+        text = f"printf('%.*c', {length}, '{generator.choice('abcdefgh')}')"
+        return generator.choice([text, f"zeroblob({length})"])
+
+    table, key = generator.choice(TABLES), generator.randrange(6)
+    return generator.choice(
+        [
+            f"REPLACE INTO {table} VALUES ({key}, 0, {generate_value()})",
+            f"INSERT INTO {table} VALUES (NULL, 0, {generate_value()})",
+            f"INSERT INTO {table} VALUES (NULL, 0, {generate_value()}), (NULL, 0, NULL)",
+            f"UPDATE {table} SET version = version + 1",
+            f"DELETE FROM {table} WHERE id >= {key}",
+        ]
+    )
+
+
+def generate_transaction(generator: random.Random, page_size: int) -> list[str]:
+    statements = ["BEGIN"]
+    for _ in range(generator.randrange(1, 4)):
+        writes = [generate_write(generator, page_size) for _ in range(generator.randrange(1, 3))]
+        statements += generator.choice([writes, ["SAVEPOINT s", *writes, "ROLLBACK TO s"]])
+    return [*statements, generator.choice(["COMMIT"] * 9 + ["ROLLBACK"])]
+
+
+def match_local_file_with_reused_pages() -> None:
+    """Three connections and a Hrana client undo long rows, reuse their pages and store zeros."""
+    query = " UNION ALL ".join(f"SELECT '{table}', * FROM {table}" for table in TABLES)
+    for seed, (page_size, auto_vacuum) in enumerate(product([4096, 512, 1024, 8192], [0, 0, 1, 2])):
+        generator, branch = random.Random(seed), f"seed-{seed}"
+        fork_branch(branch)
+        local = sqlite3.connect("", isolation_level=None)
+        connections = [connect(branch) for _ in range(3)]
+        for database in [local, connections[0]]:
+            database.execute(f"PRAGMA page_size = {page_size}")
+            database.executescript(f"PRAGMA auto_vacuum = {auto_vacuum}; PRAGMA cache_size = 5")
+            for table in TABLES:
+                columns = "id INTEGER PRIMARY KEY, version, body NOT NULL"
+                database.execute(f"CREATE TABLE {table}({columns})")
+        for step in range(TRANSACTION_COUNT):
+            statements = generate_transaction(generator, page_size)
+            expected_outcomes = [run_statement(local, sql) for sql in statements]
+            if writer := generator.choice([*connections, None]):
+                outcomes = [run_statement(writer, sql) for sql in statements]
+                assert outcomes == expected_outcomes, (seed, step, statements, outcomes)
+            else:
+                requests = [{"type": "execute", "stmt": {"sql": sql}} for sql in statements]
+                call_api("POST", f"/db/acme/{branch}/v3/pipeline", {"requests": requests})
+            expected_rows = local.execute(query).fetchall()
+            for reader in generator.sample(connections, 2):
+                assert reader.execute(query).fetchall() == expected_rows, (seed, step, statements)
+        assert connect(branch).execute(query).fetchall() == local.execute(query).fetchall(), seed
+        assert query_hrana("PRAGMA integrity_check", branch) == [["ok"]]
+
+
+def read_zeros_in_page_of_undone_row() -> None:
+    """The node erases that page, so the zeros of the next row are no change of it."""
+    connection = connect()
+    connection.executescript(
+        """CREATE TABLE t AS SELECT randomblob(40000) AS body; DELETE FROM t;
+        BEGIN; INSERT INTO t VALUES (1);
+        SAVEPOINT s; INSERT INTO t VALUES (randomblob(24000)); ROLLBACK TO s; COMMIT"""
+    )
+    connect().execute("INSERT INTO t VALUES (zeroblob(8000))")
+    assert connection.execute("SELECT body FROM t").fetchall() == [(1,), (bytes(8000),)]
+
+
+def reload_schema_after_reset_to_empty_branch() -> None:
+    """None of the scripts makes SQLite check its schema cookie."""
+    scripts = ["PRAGMA user_version = 0;", "BEGIN IMMEDIATE; COMMIT;", "PRAGMA application_id = 1;"]
+    for index, (script, run_count, reset_count) in enumerate(product(scripts, [1, 2], [1, 2])):
+        branch = f"branch-{index}"
+        fork_branch(branch)
+        connection = connect(branch)
+        connection.executescript("CREATE TABLE sessions(name); CREATE TABLE orders(name)")
+        for _ in range(reset_count):
+            call_api("POST", f"{BRANCHES_PATH}/{branch}/reset", {"source": "main"})
+            connection.executescript(script * run_count)
+        assert query_hrana("PRAGMA schema_version", branch) == [["0"]]
+        query_hrana("CREATE TABLE orders AS SELECT 'order 1' AS name", branch)
+        query_hrana("CREATE TABLE sessions(name)", branch)
+        assert connection.execute("SELECT * FROM sessions").fetchall() == [], index
+        connection.executescript("DELETE FROM sessions; CREATE TABLE visits(name)")
+        assert query_hrana("SELECT * FROM orders", branch) == [["order 1"]]
+        assert query_hrana("PRAGMA schema_version", branch) == [["3"]]
+
+
+def commit_once_after_undone_spill() -> None:
+    """A second commit could fail, and so fail a COMMIT whose transaction is stored."""
+    connection = connect()
+    connection.executescript(
+        "PRAGMA page_size = 1024; PRAGMA cache_size = 5; CREATE TABLE t(a); CREATE TABLE u(a)"
+    )
+    [[base_lsn]] = connection.execute("PRAGMA pagefork_lsn")
+    connection.executescript(
+        """BEGIN; INSERT INTO t VALUES (1);
+        SAVEPOINT s; INSERT INTO u VALUES (randomblob(100000)); ROLLBACK TO s; COMMIT"""
+    )
+    [[lsn]] = connection.execute("PRAGMA pagefork_lsn")
+    assert int(lsn) == int(base_lsn) + 1, (base_lsn, lsn)
+
+
+if __name__ == "__main__":
+    load_extension()
+    globals()[sys.argv[1]]()

@@ -1,0 +1,38 @@
+//! Runs the scenarios of tests/clients/extension_pages.py.
+
+use pagefork_test_support::capture_output;
+
+use crate::extension::{
+    drivers::{PYTHON_PATH, create_command},
+    fixture::*,
+};
+
+async fn run_scenario(name: &str) {
+    let fixture = Fixture::start().await;
+    let mut command = create_command(&fixture, PYTHON_PATH, &["extension_pages.py", name]).await;
+    capture_output(&mut command).await.unwrap_or_else(|output| panic!("{output}"));
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn match_a_local_file_with_reused_pages() {
+    run_scenario("match_local_file_with_reused_pages").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn reload_the_schema_after_a_reset_to_an_empty_branch() {
+    run_scenario("reload_schema_after_reset_to_empty_branch").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn commit_once_after_an_undone_spill() {
+    run_scenario("commit_once_after_undone_spill").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn read_zeros_in_the_page_of_an_undone_row() {
+    run_scenario("read_zeros_in_page_of_undone_row").await;
+}
