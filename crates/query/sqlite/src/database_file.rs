@@ -94,6 +94,8 @@ pub(crate) struct Transaction {
     /// Whether another writer's commit made this transaction fail.
     pub has_conflict: bool,
     pub is_committed: bool,
+    /// A query continues after one of its functions has committed, so it stays interruptible.
+    pub is_running_query: bool,
     /// A transaction that only removes data commits even at the tenant's storage quota.
     pub may_add_data: bool,
 }
@@ -118,6 +120,7 @@ impl Transaction {
             is_writer: false,
             has_conflict: false,
             is_committed: false,
+            is_running_query: false,
             may_add_data: false,
         });
         transaction.discard_writes();
@@ -315,6 +318,7 @@ impl Transaction {
             builder.allow_storage_reserve();
         }
         self.dirty_pages.drain_into(&mut builder)?;
+        coroutine::block_until_interrupted(builder.prepare_commit())??;
         self.snapshot = match coroutine::block_on(builder.commit(attributes, lock))? {
             Ok(snapshot) => snapshot,
             Err(error) if error.code == ErrorCode::HeadMoved => return Err(self.record_conflict()),

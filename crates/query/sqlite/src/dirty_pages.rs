@@ -184,7 +184,7 @@ fn write_pages(
     pages: impl IntoIterator<Item = (PageNumber, Bytes), IntoIter: Send>,
 ) -> SqlResult<()> {
     let pages = pages.into_iter();
-    coroutine::block_on(async {
+    coroutine::block_until_interrupted(async {
         for (page_number, page) in pages {
             builder.write_page(page_number, page).await?;
         }

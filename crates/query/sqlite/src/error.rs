@@ -26,6 +26,11 @@ impl SqlError {
         Self::new(name.unwrap_or("SQLITE_ERROR"), message)
     }
 
+    /// Returns SQLite's own error for a statement that the progress handler has stopped.
+    pub(crate) fn create_interrupt() -> Self {
+        Self::from_result_code(ffi::SQLITE_INTERRUPT, "interrupted")
+    }
+
     pub(crate) fn create_cancellation() -> Self {
         Self::from_result_code(ffi::SQLITE_INTERRUPT, "a statement of this session was cancelled")
     }

@@ -6,7 +6,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::{SqlError, SqlResult};
 
 /// Once it is requested, a statement fails at its next progress callback or commit, or while it waits
-/// for a lookup, the lock or its visitor. The default is never requested.
+/// for a lookup, the lock, the write quota or its visitor. A write whose commit has been sent completes.
+/// The default is never requested.
 #[derive(Clone, Default)]
 pub struct Interrupt(Option<CancellationToken>);
 

@@ -65,18 +65,22 @@ pub(crate) unsafe fn configure_option(
     result != 0
 }
 
+/// Records each interrupt, because SQLite ignores or converts the error of some nested statements.
 extern "C" fn handle_progress(_data: *mut c_void) -> c_int {
-    let is_speculation_expired = get_active_context().is_some_and(|(context, _)| {
-        context
-            .file
-            .borrow()
-            .transaction
-            .as_deref()
-            .is_some_and(Transaction::is_speculation_expired)
-    });
-    (is_speculation_expired
-        || coroutine::yield_if_due().and_then(|()| coroutine::check_interrupt()).is_err())
-    .into()
+    let (Ok(()), Some((context, _))) = (coroutine::yield_if_due(), get_active_context()) else {
+        return 1;
+    };
+    let file = context.file.borrow();
+    let transaction = file.transaction.as_deref();
+    // SQLite can call this handler between a statement's commit and its return.
+    let is_complete = transaction.is_some_and(|it| it.is_committed && !it.is_running_query);
+    let is_interrupted = !is_complete
+        && (transaction.is_some_and(Transaction::is_speculation_expired)
+            || coroutine::check_interrupt().is_err());
+    if is_interrupted {
+        context.record_error(SqlError::create_interrupt());
+    }
+    is_interrupted.into()
 }
 
 unsafe extern "C" fn authorize_action(

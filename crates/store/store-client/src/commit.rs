@@ -49,6 +49,8 @@ pub struct CommitBuilder {
     may_use_storage_reserve: bool,
     /// Whether the write quota may only slow this commit from now on, and no longer refuse it.
     is_admitted: bool,
+    /// Whether [`Self::prepare_commit`] has succeeded.
+    is_prepared: bool,
     is_urgent: Option<watch::Receiver<bool>>,
     idempotency_key: Option<IdempotencyKey>,
 }
@@ -60,6 +62,7 @@ impl CommitBuilder {
         Self {
             may_use_storage_reserve: !policy.tolerates_io_errors,
             is_admitted: !policy.tolerates_io_errors,
+            is_prepared: false,
             is_urgent: None,
             base,
             principal,
@@ -129,6 +132,18 @@ impl CommitBuilder {
         self.base = base;
     }
 
+    /// Performs the waits of [`Self::commit`] that precede its record, so cancelling it applies nothing.
+    /// No page may follow.
+    pub async fn prepare_commit(&mut self) -> Result<()> {
+        if self.chunk_pages.get_size_bytes() > 0 {
+            self.send_chunk().await?;
+        }
+        self.charge_write_quota(self.inline_pages.get_size_bytes()).await?;
+        self.wait_for_chunks(0).await?;
+        (self.is_prepared, self.min_page_number) = (true, PageNumber::MAX);
+        Ok(())
+    }
+
     /// Commits, releases `lock`, and returns a snapshot at the commit's LSN.
     ///
     /// Fails with `HeadMoved` or `TimelineReplaced` if the base is no longer the branch's head.
@@ -137,11 +152,9 @@ impl CommitBuilder {
         attributes: TimelineAttributes,
         mut lock: Option<BranchLock>,
     ) -> Result<Snapshot> {
-        if self.chunk_pages.get_size_bytes() > 0 {
-            self.send_chunk().await?;
+        if !self.is_prepared {
+            self.prepare_commit().await?;
         }
-        self.charge_write_quota(self.inline_pages.get_size_bytes()).await?;
-        self.wait_for_chunks(0).await?;
 
         let base = self.base.clone();
         let SnapshotState { client, tenant_id, view, info } = &*base.0;

@@ -144,7 +144,11 @@ impl Connection {
             // SQLite keeps the transaction open although earlier changes can be lost: FTS5's pending terms
             // after a failed allocation, and all of them after the failed commit of a `RELEASE`.
             let error = self.get_context().error.borrow();
-            was_writing && (error.as_ref().is_some_and(is_fault) || !self.has_write_transaction())
+            let has_fault = (error.as_ref()).is_some_and(|error| {
+                is_fault(error)
+                    && !(statement.is_read_only() && *error == SqlError::create_interrupt())
+            });
+            was_writing && (has_fault || !self.has_write_transaction())
         };
         let result = self.check_result(if is_done { ffi::SQLITE_OK } else { code });
         if must_roll_back && result.is_err() && !self.is_autocommit() {

@@ -198,6 +198,7 @@ impl Session {
         }
         if let Some(mut transaction) = connection.get_transaction() {
             transaction.may_add_data |= may_add_data(sql, kind);
+            transaction.is_running_query = kind == StatementKind::Query;
         }
         // Neither the keywords nor the authorizer reveal every temporary object.
         let temporary_schema_version = match may_create_name(sql, kind) {
@@ -223,12 +224,14 @@ impl Session {
             self.unused_state.has_new_temporary_object = temporary_schema_version
                 != Box::pin(connection.read_temporary_schema_version(runner)).await?;
         }
-        result.map_err(|cause| match is_committed && kind == StatementKind::Query {
-            true => {
-                error!(OutcomeUnknown, "the statement failed after a function committed: {cause}")
+        result.map_err(|cause| match cause {
+            // `OR FAIL` commits the rows that precede the violation.
+            SqlError::Sql { code, .. } if code.starts_with("SQLITE_CONSTRAINT") => cause,
+            _ if is_committed => {
+                error!(OutcomeUnknown, "the statement failed after it had committed: {cause}")
                     .into()
             }
-            false => cause,
+            _ => cause,
         })
     }
 

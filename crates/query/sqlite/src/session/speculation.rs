@@ -119,10 +119,7 @@ impl Session {
             && self.connection.is_none()
             && self.transaction == TransactionState::Autocommit
             && matches!(self.speculation, SpeculationState::Inactive);
-        // SQLite would ignore the interrupt at the speculation's deadline, and use the part of the schema
-        // that it has parsed.
-        let ignores_schema_errors = self.state.settings.0.contains_key("writable_schema");
-        (is_plain && !ignores_schema_errors && !self.is_cancelled).then(|| {
+        (is_plain && !self.is_cancelled).then(|| {
             self.speculation = SpeculationState::Requested;
             Speculation {
                 state: self.state.clone(),

@@ -4,6 +4,7 @@
 mod bulk_runtime;
 mod execution;
 mod functions;
+mod interrupts;
 mod memory_limits;
 mod pooling;
 mod sandbox;
