@@ -13,6 +13,7 @@ mod small_pages;
 mod stalled_locks;
 mod store;
 mod transactions;
+mod write_queue;
 
 use pagefork_sqlite::{Arguments, Session, SqlError, SqlResult, Value};
 

@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pagefork_protocol::lookup::SnapshotInfo;
-use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId, error};
+use pagefork_types::{BranchId, Error, ErrorCode, Lsn, Result, TenantId, error};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
@@ -35,6 +35,7 @@ const MAX_GROUP_PAGE_BYTES: usize = 256 << 10;
 const MAX_PENDING_BYTES: usize = 16 << 20;
 
 pub(super) struct Chain {
+    pub branch_id: BranchId,
     state: Mutex<ChainState>,
     /// Signals a change of `phase` or `durable_count`.
     progress: Notify,
@@ -93,7 +94,7 @@ impl Chain {
             pending_bytes: 0,
             unsent_commits: VecDeque::new(),
         };
-        Arc::new(Self { state: state.into(), progress: Notify::new() })
+        Arc::new(Self { branch_id: head.branch_id, state: state.into(), progress: Notify::new() })
     }
 
     pub fn get_recent_lsn(&self) -> Option<Lsn> {

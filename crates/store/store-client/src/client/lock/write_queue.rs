@@ -12,10 +12,10 @@ use pagefork_protocol::{
     lookup::SnapshotInfo,
     tenant::{Position, Principal},
 };
-use pagefork_types::{ErrorCode, Lsn, Result, TenantId, ensure};
+use pagefork_types::{BranchId, ErrorCode, Lsn, Result, TenantId, ensure};
 use parking_lot::Mutex;
 use quick_cache::{UnitWeighter, sync::Cache};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::{
     sync::oneshot,
     time::{self, Instant},
@@ -48,8 +48,9 @@ struct WriteQueue {
 #[derive(Default)]
 struct QueueState {
     chain: Option<Arc<Chain>>,
-    /// The principals that a lookup allowed to write. No other principal gets a speculative snapshot.
-    principals: FxHashSet<Principal>,
+    /// The branch to which a lookup allowed each principal to write. The principal gets a speculative snapshot
+    /// of no other branch, such as a later one with the same name.
+    principals: FxHashMap<Principal, BranchId>,
     /// When a writer outside this queue was last detected. For `MAX_HEAD_AGE` after that, each group takes
     /// the branch lock before its transactions run.
     contention_time: Option<Instant>,
@@ -79,7 +80,7 @@ impl WriteQueues {
     pub fn record_head(&self, branch: &BranchAddress, head: SnapshotInfo, commit_time: Instant) {
         let queue = self.get_queue(branch);
         let mut state = queue.state.lock();
-        state.add_principal(branch.principal);
+        state.add_principal(branch.principal, head.branch_id);
         if state.chain.as_ref().and_then(|chain| chain.get_recent_lsn()) < Some(head.lsn) {
             state.chain = Some(Chain::create_after_commit(head, commit_time));
         }
@@ -87,11 +88,18 @@ impl WriteQueues {
 }
 
 impl QueueState {
-    fn add_principal(&mut self, principal: Principal) {
+    fn add_principal(&mut self, principal: Principal, branch_id: BranchId) {
         if self.principals.len() == MAX_PRINCIPAL_COUNT {
             self.principals.clear();
         }
-        self.principals.insert(principal);
+        self.principals.insert(principal, branch_id);
+    }
+
+    /// Returns whether a lookup has allowed `principal` to write to the chain's branch, if there is a chain.
+    fn is_authorized(&self, principal: Principal) -> bool {
+        self.principals.get(&principal).is_some_and(|&branch_id| {
+            self.chain.as_ref().is_none_or(|chain| chain.branch_id == branch_id)
+        })
     }
 }
 
@@ -99,12 +107,12 @@ impl WriteQueue {
     fn speculate_on_chain(
         &self,
         client: &Client,
-        tenant_id: TenantId,
+        branch: &BranchAddress,
     ) -> Option<(Snapshot, Arc<Chain>)> {
         let state = self.state.lock();
         let is_contended = state.contention_time.is_some_and(|time| time.elapsed() < MAX_HEAD_AGE);
-        let chain = state.chain.clone()?;
-        Some((chain.open_speculative_snapshot(client, tenant_id, is_contended)?, chain))
+        let chain = state.chain.clone().filter(|_| state.is_authorized(branch.principal))?;
+        Some((chain.open_speculative_snapshot(client, branch.tenant_id, is_contended)?, chain))
     }
 
     /// `head` is the result of a lookup by `principal` that took the branch lock.
@@ -114,7 +122,7 @@ impl WriteQueue {
         if previous_lsn.is_some_and(|lsn| lsn != head.lsn) {
             state.contention_time = Some(Instant::now());
         }
-        state.add_principal(principal);
+        state.add_principal(principal, head.branch_id);
         chain
     }
 }
@@ -128,9 +136,8 @@ impl Client {
         timeout: Duration,
     ) -> Result<(Snapshot, BranchLock)> {
         let (queue, deadline) = (self.0.write_queues.get_queue(branch), Instant::now() + timeout);
-        let is_authorized = || queue.state.lock().principals.contains(&branch.principal);
         // The cache holds one reference. In an idle queue, the lookup that takes the lock checks the principal.
-        if Arc::strong_count(&queue) > 2 && !is_authorized() {
+        if Arc::strong_count(&queue) > 2 && !queue.state.lock().is_authorized(branch.principal) {
             let head = Box::pin(self.open_snapshot(branch, Position::Head)).await?;
             let name = &branch.name;
             ensure!(
@@ -138,7 +145,7 @@ impl Client {
                 PermissionDenied,
                 "the token may not write to {name:?}"
             );
-            queue.state.lock().add_principal(branch.principal);
+            queue.state.lock().add_principal(branch.principal, head.get_info().branch_id);
         }
 
         let _waiter_token = queue.waiter_token.clone();
@@ -148,8 +155,7 @@ impl Client {
                 let _ = time::timeout(TURN_TIMEOUT, receiver).await;
                 *turn_end = None;
             }
-            let speculate =
-                || is_authorized().then(|| queue.speculate_on_chain(self, branch.tenant_id))?;
+            let speculate = || queue.speculate_on_chain(self, branch);
             if let Some(speculation) = speculate() {
                 return (turn_end, Some(speculation));
             }
