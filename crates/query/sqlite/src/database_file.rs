@@ -89,7 +89,9 @@ pub(crate) struct Transaction {
     size_bytes: u64,
     /// Truncation has removed the snapshot's pages from this number on.
     visible_page_count: PageNumber,
-    /// Whether SQLite has begun to write.
+    /// Whether the writes only build a file. SQLite then writes without a lock, and its commits publish nothing.
+    pub is_scratch: bool,
+    /// Whether SQLite has begun to write. Never set if `is_scratch` is.
     pub is_writer: bool,
     /// Whether another writer's commit made this transaction fail.
     pub has_conflict: bool,
@@ -117,6 +119,7 @@ impl Transaction {
             dirty_pages: DirtyPages::new(scratch_space, tenant_id, page_size),
             size_bytes: 0,
             visible_page_count: 0,
+            is_scratch: false,
             is_writer: false,
             has_conflict: false,
             is_committed: false,
@@ -267,6 +270,9 @@ impl Transaction {
 
     /// Takes the branch lock unless the lookup already has. Fails if the snapshot is not the head.
     pub fn begin_write(&mut self) -> SqlResult<()> {
+        if self.is_scratch {
+            return Ok(());
+        }
         let info = *self.get_info();
         let Some(access) = self.write_access.as_mut().filter(|_| info.is_writable) else {
             let message = "attempt to write a readonly database";

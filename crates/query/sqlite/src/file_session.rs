@@ -24,16 +24,15 @@ use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine,
-    authorizer_state::SqlSource,
-    connection::Connection,
+    Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine,
     context::ContextPointer,
     coroutine,
     database_file::{Transaction, WriteAccess},
     engine_tag::IMPORT_COUNTER,
     erasure::{erase_free_space, read_base_free_space, read_free_space},
+    file_connection::FileConnection,
     full_text_writes::WrittenRanges,
-    pragma::PragmaSettings,
+    index_repair::rebuild_stale_indexes,
     version_dependent_indexes::{IndexScan, VersionDependentIndexes, create_version_error},
 };
 
@@ -112,7 +111,8 @@ impl SqliteEngine {
         snapshot: Snapshot,
     ) -> FileSession {
         let mut session = self.open_file_session(branch, Position::Head);
-        session.transaction = Some(Transaction::new(snapshot, None, self.0.scratch_space.clone()));
+        let transaction = Transaction::new(snapshot, None, self.0.scratch_space.clone());
+        session.transaction.insert(transaction).is_scratch = true;
         session
     }
 }
@@ -269,21 +269,23 @@ impl FileSession {
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<()> {
         let engine = self.engine.clone();
-        let runner = &mut engine.0.stacks.create_runner().await?;
-        // This setting skips the objects that this version of SQLite cannot parse.
-        let mut settings = PragmaSettings::default();
-        settings.0.insert("writable_schema".into(), "on".into());
         let transaction = self.transaction.take().expect("the caller has read the file");
+        // This setting skips the objects that this version of SQLite cannot parse.
+        let mut connection = FileConnection::open(&engine, transaction, "writable_schema").await?;
+        let result = connection.run_statement(sql, visitor).await;
+        self.transaction = connection.into_transaction();
+        result
+    }
+
+    /// Applies [`rebuild_stale_indexes`] to a scratch file.
+    pub(crate) async fn repair_indexes(&mut self) -> SqlResult<bool> {
+        let engine = self.engine.clone();
+        let transaction = self.transaction.take().expect("the caller has written the file");
+        // The checks would report violations, which are no reason to keep a stale index.
         let mut connection =
-            Connection::open(&engine.0.scratch_space, runner, transaction, &settings).await?;
-        let query = async {
-            let mut statement =
-                connection.prepare_statement(runner, sql, SqlSource::Engine).await?;
-            connection.run_statement(runner, &mut statement, Arguments::default(), visitor).await
-        };
-        let result = query.await;
-        self.transaction = connection.get_context().file.take().transaction;
-        self.get_transaction()?.read_ahead.finish_statement();
+            FileConnection::open(&engine, transaction, "ignore_check_constraints").await?;
+        let result = rebuild_stale_indexes(&mut connection).await;
+        self.transaction = connection.into_transaction();
         result
     }
 

@@ -22,6 +22,7 @@ mod engine;
 mod engine_tag;
 mod erasure;
 mod error;
+mod file_connection;
 mod file_session;
 mod full_text_indexes;
 mod full_text_writes;

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - An import's data is one commit, which is sent only after the whole file has arrived, and has zeros in
-//!   its free space. Another follows if the file has a stale index.
+//!   its free space. An upload's stale indexes are rebuilt before it.
 //! - An export reads one snapshot, which holds a lease until the stream is dropped.
 
 use std::{sync::Arc, time::Duration};
@@ -27,8 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Arguments, OverflowScan, Permit, SqlError, SqliteEngine, engine_tag::generate_import_tag,
-    file_session::check_engine, import_writer::ImportWriter, index_repair::rebuild_stale_indexes,
-    upload_spool::UploadSpool,
+    file_session::check_engine, import_writer::ImportWriter, upload_spool::UploadSpool,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -174,9 +173,19 @@ impl DatabaseImport {
         header.check_is_self_contained()?;
         let size_bytes = header.normalize(file_bytes)?;
         buffer[..HEADER_BYTES].copy_from_slice(header.as_bytes());
-        let page_count = PageNumber::try_from(size_bytes.div_ceil(page_size as u64))
-            .map_err(|_| error!(TooLarge, "a file of {size_bytes} bytes exceeds the size limit"))?;
+        let count_pages = |size_bytes: u64| {
+            PageNumber::try_from(size_bytes.div_ceil(page_size as u64)).map_err(|_| {
+                error!(TooLarge, "a file of {size_bytes} bytes exceeds the size limit")
+            })
+        };
+        let mut page_count = count_pages(size_bytes)?;
         let mut memory_permit = self.engine.reserve_buffers(&self.base, size_bytes)?;
+        let mut charge_scan = |scan: &OverflowScan| {
+            let memory_bytes = size_bytes.min(MAX_BUFFER_BYTES) as usize + scan.get_memory_bytes();
+            memory_permit.grow_to(memory_bytes).map_err(|cause| {
+                error!(TooLarge, "the file has too many long rows; use pagefork import: {cause}")
+            })
+        };
 
         let mut chunks = stream::iter([Ok(Bytes::from(buffer))]).chain(chunks);
         let free_space = FreeSpace::new(&header, size_bytes);
@@ -206,15 +215,14 @@ impl DatabaseImport {
                     unit.clear();
                 }
             }
-            let scan_bytes = spool.as_ref().map_or(0, |spool| spool.scan.get_memory_bytes());
-            let memory_bytes = size_bytes.min(MAX_BUFFER_BYTES) as usize + scan_bytes;
-            memory_permit.grow_to(memory_bytes).map_err(|cause| {
-                error!(TooLarge, "the file has too many long rows; use pagefork import: {cause}")
-            })?;
+            spool.iter().try_for_each(|spool| charge_scan(&spool.scan))?;
             yield_after_slice().await;
         }
         check_completeness(offset, size_bytes)?;
-        if let Some(spool) = spool {
+        if let Some(mut spool) = spool {
+            page_count = count_pages(
+                spool.repair_file(&mut writer.free_space, size_bytes, charge_scan).await?,
+            )?;
             spool.write_erased_file(&mut writer).await?;
         }
         let attributes = TimelineAttributes {
@@ -222,28 +230,7 @@ impl DatabaseImport {
             engine_tag: generate_import_tag(self.base.get_info().attributes.engine_tag),
         };
         writer.builder.set_idempotency_key(create_key());
-        let Self { engine, branch, lock, .. } = self;
-        let tenant_id = branch.tenant_id;
-        let session = engine.open_session(branch, Position::Head);
-        let commit = async move {
-            let lsn = writer.builder.commit(attributes, Some(lock)).await?.get_info().lsn;
-            drop(memory_permit);
-            if is_inspected {
-                return Ok(lsn);
-            }
-            let result = rebuild_stale_indexes(session).await;
-            result.map(|repair_lsn| repair_lsn.unwrap_or(lsn)).map_err(|cause| {
-                let message = "its indexes may be stale; run REINDEX, and the 'rebuild' command of full-text tables";
-                error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
-            })
-        };
-        // A detached task, so that a disconnect does not cancel the repair of indexes.
-        let task = tokio::spawn(async move {
-            let quota = engine.get_tenant_quota(tenant_id);
-            engine.run_task(tenant_id, &quota, commit).await
-        });
-        let lsn =
-            task.await.map_err(|cause| error!(OutcomeUnknown, "the commit failed: {cause}"))??;
-        Ok((lsn, size_bytes))
+        let snapshot = writer.builder.commit(attributes, Some(self.lock)).await?;
+        Ok((snapshot.get_info().lsn, size_bytes))
     }
 }

@@ -1,8 +1,11 @@
-//! Holds an upload in a transaction that never commits, so that its free space is erased before any page
-//! is stored. A stream cannot be erased, because a page can precede its freelist entry or its row.
+//! Holds an upload in a transaction that never commits, so that its stale indexes are rebuilt and its free space is
+//! erased before any page is stored. A stream cannot be erased, because a page can precede its freelist entry or its row.
 
 use pagefork_executor::yield_after_slice;
-use pagefork_sqlite_format::{free_space::PageReferenceCheck, header::MAX_ROW_BYTES};
+use pagefork_sqlite_format::{
+    free_space::{FreeSpace, PageReferenceCheck},
+    header::MAX_ROW_BYTES,
+};
 use pagefork_types::{Error, Result, error};
 
 use crate::{
@@ -40,11 +43,19 @@ impl UploadSpool {
         result.map_err(convert_error)
     }
 
-    /// Passes the whole upload to `writer`, with zeros in its free space.
-    pub async fn write_erased_file(mut self, writer: &mut ImportWriter) -> Result<()> {
+    /// Follows the last unit of a file of `size_bytes`. Rebuilds its stale indexes, makes `free_space` describe the
+    /// result, and returns the new size. `charge_scan` reserves the memory of a scan.
+    pub async fn repair_file(
+        &mut self,
+        free_space: &mut FreeSpace,
+        size_bytes: u64,
+        mut charge_scan: impl FnMut(&OverflowScan) -> Result<()> + Send,
+    ) -> Result<u64> {
         self.flush_buffer().await?;
-        let free_space = &mut writer.free_space;
-        let read_freelist = self.file.run_call(|it| read_trunks(it, free_space, |_, _| true));
+        let read_freelist = self.file.run_call(|transaction| {
+            transaction.truncate(size_bytes)?;
+            read_trunks(transaction, free_space, |_, _| true)
+        });
         read_freelist.await.map_err(convert_error)?;
         if let Some(LongRow { size_bytes, .. }) = self.scan.find_oversized_row(free_space) {
             return Err(error!(
@@ -53,6 +64,33 @@ impl UploadSpool {
                  {MAX_ROW_BYTES}; split the value, and run VACUUM"
             ));
         }
+        if !self.file.repair_indexes().await.map_err(convert_error)? {
+            return Ok(size_bytes);
+        }
+        let Self { file, scan, buffer, spooled_bytes } = self;
+        let scan_file = file.run_call(|transaction| {
+            let header = (transaction.read_header()?)
+                .ok_or_else(|| error!(Internal, "the repaired file has no header"))?;
+            let size_bytes = transaction.read_database_size()?;
+            *spooled_bytes = size_bytes.next_multiple_of(transaction.get_page_size() as u64);
+            *scan = OverflowScan::new(&header, size_bytes);
+            *free_space = FreeSpace::new(&header, size_bytes);
+            buffer.resize(CHUNK_BYTES, 0);
+            for offset in (0..size_bytes).step_by(CHUNK_BYTES) {
+                coroutine::yield_if_due()?;
+                transaction.read_at(buffer, offset)?;
+                scan.add_pages(offset, buffer);
+                charge_scan(scan)?;
+            }
+            read_trunks(transaction, free_space, |_, _| true)?;
+            Ok(size_bytes)
+        });
+        scan_file.await.map_err(convert_error)
+    }
+
+    /// Follows [`Self::repair_file`]. Passes the whole upload to `writer`, with zeros in its free space.
+    pub async fn write_erased_file(mut self, writer: &mut ImportWriter) -> Result<()> {
+        let free_space = &writer.free_space;
         let tails = self.scan.find_stale_tails(free_space);
         let mut pending_check = Some(free_space.create_reference_check());
         for offset in (0..self.spooled_bytes).step_by(CHUNK_BYTES) {
@@ -79,6 +117,9 @@ impl UploadSpool {
 fn convert_error(error: SqlError) -> Error {
     match error {
         SqlError::Store(error) => error,
-        cause => error!(InvalidArgument, "cannot erase the file's free space: {cause}"),
+        cause => error!(
+            InvalidArgument,
+            "cannot rebuild the file's indexes or erase its free space: {cause}"
+        ),
     }
 }

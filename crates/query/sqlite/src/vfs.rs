@@ -330,6 +330,9 @@ unsafe extern "C" fn control_file(
         // The statement will report this error, so it must have no effect.
         context.error.borrow().clone().map_or(Ok(()), Err::<(), SqlError>)?;
         let mut database = context.file.borrow_mut();
+        if database.get_transaction()?.is_scratch {
+            return Ok(ffi::SQLITE_OK);
+        }
         erase_free_space(database.get_transaction()?, None)?;
         coroutine::check_interrupt()?;
         database.get_transaction()?.commit(context.authorizer.may_change_schema.get())?;

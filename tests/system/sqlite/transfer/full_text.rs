@@ -243,3 +243,27 @@ async fn rebuild_stale_real_tokens_of_an_upload_with_stored_content() {
         assert_eq!(fixture.query_text(&tenant, "main", "PRAGMA integrity_check").await, "ok");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_no_stale_index_at_any_position_of_an_upload() {
+    let fixture = Fixture::start().await;
+    let sql = r#"REPLACE INTO search_content VALUES (2, 'desk', -13 / 3.0);
+        CREATE INDEX rounded ON "it's" (round(rating, 1)); PRAGMA writable_schema = on;
+        UPDATE sqlite_schema SET sql = replace(sql, '1', '2') WHERE name = 'rounded';"#;
+    create_sources(&fixture, "app", "fts5(name, rating)", OLD_TEXT, sql);
+    upload_file(&fixture, "app").await.unwrap();
+    let client = &fixture.cluster.client;
+    let head_lsn = client.get_branch("app-upload", "main").await.unwrap().head_lsn;
+    for lsn in 1..=head_lsn {
+        let name = &lsn.to_string();
+        let arguments = ["export", "app-upload", "main", name, "--raw", "--lsn", name];
+        fixture.run_pagefork(&arguments).await.unwrap();
+        let is_empty = fs::read(fixture.get_path(name)).unwrap().is_empty();
+        assert_eq!(is_empty, lsn < head_lsn, "lsn={lsn}");
+    }
+    fixture.summarize_branch("app-upload", "main").await;
+
+    create_sources(&fixture, "refused", r#"fts5(name, rating, content="it's")"#, OLD_TEXT, "");
+    upload_file(&fixture, "refused").await.unwrap_err();
+    assert_eq!(client.get_branch("refused-upload", "main").await.unwrap().logical_bytes, 0);
+}

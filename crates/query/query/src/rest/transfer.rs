@@ -59,7 +59,7 @@ async fn run_import(
     let is_inspected = query.inspected;
     let key =
         create_record_key(&context.headers, &("import", &name, &query.checksum, is_inspected))?
-            .map(|key| ImportKey { key, is_inspected });
+            .map(|key| ImportKey { key });
     let begin_import =
         |access| begin_import(&state, access, &name, key).map_ok(move |start| (access, start));
     let (access, start) =
@@ -74,7 +74,7 @@ async fn run_import(
     let import = match start {
         ImportStart::New(import) => import,
         ImportStart::Repeated(key, outcome) => {
-            return Ok(Json(key.replay_import(&state, access, outcome, chunks, file_bytes).await?));
+            return Ok(Json(key.replay_import(outcome, chunks, file_bytes).await?));
         }
     };
     let checksum = Arc::new(Mutex::new(DatabaseChecksum::default()));
@@ -84,12 +84,9 @@ async fn run_import(
     });
     let create_key = move || key.map(|key| key.create_commit_key(&checksum.lock()));
     let commit = import.import_file(chunks.boxed(), file_bytes, is_inspected, create_key);
-    // A task, so that the response is also stored after a disconnect. One during the upload ends `chunks`.
+    // A task, so that a complete upload also commits after a disconnect. One during the upload ends `chunks`.
     let task = tokio::spawn(RequestScope::new(async move {
         let (lsn, size_bytes) = commit.await?;
-        if let Some(key) = key {
-            key.store_completion(&state, access, lsn).await;
-        }
         Ok(Json(ImportedDatabase { lsn: lsn.0, size_bytes }))
     }));
     task.await.map_err(|cause| error!(OutcomeUnknown, "the import failed: {cause}"))?
