@@ -5,14 +5,13 @@
 use std::{fs::File, io::Write, path::Path};
 
 use anyhow::{Context, Result, bail};
-use pagefork_sqlite::{parse_module_name, parse_option, quote_identifier};
+use pagefork_sqlite::quote_identifier;
 use rusqlite::{Connection, config::DbConfig, functions::FunctionFlags, types::ValueRef};
 
 use crate::{
-    error_kinds::is_sql_error,
-    full_text::{list_virtual_tables, read_table_sql},
-    integrity::find_reference_conflict,
-    source::DatabaseFile,
+    error_kinds::is_sql_error, fts4_segments::merge_fts4_segments,
+    fts5_segments::merge_fts5_segments, full_text::list_virtual_tables,
+    integrity::find_reference_conflict, source::DatabaseFile,
 };
 
 /// The source is a private copy, so it needs no journal.
@@ -28,8 +27,12 @@ pub(crate) fn copy_without_deleted_values(
 ) -> Result<()> {
     connection.execute_batch(SETTINGS)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-    for table in list_virtual_tables(connection, &["fts3", "fts4", "fts5"])? {
-        merge_segments(connection, &table)
+    for table in list_virtual_tables(connection, &["fts3", "fts4"])? {
+        merge_fts4_segments(connection, &table)
+            .with_context(|| format!("in full-text table {table:?}"))?;
+    }
+    for table in list_virtual_tables(connection, &["fts5"])? {
+        merge_fts5_segments(connection, &table)
             .with_context(|| format!("in full-text table {table:?}"))?;
     }
     for table in list_virtual_tables(connection, &["rtree", "rtree_i32"])? {
@@ -60,45 +63,6 @@ fn copy_erased_pages(connection: &Connection, input_path: &Path, output_path: &P
     }
     let mut output = File::create(output_path)?;
     input.read_chunks().try_for_each(|chunk| Ok(output.write_all(&chunk?)?))
-}
-
-/// Runs `optimize`, which reads only the index. FTS3 and FTS4 would still load the table's tokenizer and external
-/// content, which can need the application, so the table has a definition without them meanwhile.
-fn merge_segments(connection: &Connection, table: &str) -> Result<()> {
-    let (name, table_sql) = (quote_identifier(table), read_table_sql(connection, table)?);
-    let optimize_sql = format!("INSERT INTO {name} ({name}) VALUES ('optimize')");
-    // Only `order` affects the format of a segment. Without `prefix`, each prefix index is merged as a language.
-    let order = match parse_module_name(&table_sql).as_deref() {
-        Some("fts5") => return Ok(connection.execute_batch(&optimize_sql)?),
-        Some("fts4") => parse_option(&table_sql, "order"),
-        _ => None,
-    };
-    let column = quote_identifier(&format!("{table}_text"));
-    let module = match order {
-        Some(order) => format!("fts4({column}, order={})", quote_identifier(&order)),
-        None => format!("fts3({column})"),
-    };
-    duplicate_single_segments(connection, table)?;
-    write_table_sql(connection, table, &format!("CREATE VIRTUAL TABLE {name} USING {module}"))?;
-    connection.execute_batch(&optimize_sql)?;
-    write_table_sql(connection, table, &table_sql)
-}
-
-fn write_table_sql(connection: &Connection, table: &str, table_sql: &str) -> Result<()> {
-    connection.execute_batch("PRAGMA writable_schema = on")?;
-    let sql = "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?";
-    connection.execute(sql, [table_sql, table])?;
-    Ok(connection.execute_batch("PRAGMA writable_schema = reset")?)
-}
-
-/// `optimize` skips an index with one segment, in which an incremental merge can have left deleted terms.
-/// A second reference to that segment makes it merge. Each prefix length and language has 1,024 levels.
-fn duplicate_single_segments(connection: &Connection, table: &str) -> Result<()> {
-    let segments = quote_identifier(&format!("{table}_segdir"));
-    Ok(connection.execute_batch(&format!(
-        "INSERT INTO {segments} SELECT level, idx + 1, start_block, leaves_end_block, end_block, root
-        FROM {segments} GROUP BY level / 1024 HAVING count(*) = 1"
-    ))?)
 }
 
 /// A node of an R-tree has a fixed size, and keeps deleted cells after its last live one. Its bytes 2

@@ -9,6 +9,8 @@ mod deleted_values;
 mod dump;
 mod error_kinds;
 mod export;
+mod fts4_segments;
+mod fts5_segments;
 mod full_text;
 mod import;
 mod integrity;

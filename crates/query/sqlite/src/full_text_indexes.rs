@@ -13,6 +13,19 @@ pub(crate) const FTS4_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema
 /// FTS3 and FTS4 read a term's whole document list to match one row.
 const MAX_FTS4_LOOKUP_COUNT: i32 = 1000;
 const MAX_REAL_TEXT_LENGTH: usize = "-1.2345678901234567e-100".len();
+/// FTS5 takes a name for the first of these options that begins with it.
+const FTS5_OPTIONS: [&str; 10] = [
+    "prefix",
+    "tokenize",
+    "content",
+    "contentless_delete",
+    "contentless_unindexed",
+    "content_rowid",
+    "columnsize",
+    "locale",
+    "detail",
+    "tokendata",
+];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FullTextModule {
@@ -94,12 +107,18 @@ pub fn parse_module_name(sql: &str) -> Option<String> {
     Some(unquote_name(token.to_ascii_lowercase()))
 }
 
-/// Returns the value of `option` in `sql`, which creates a full-text table.
+/// Returns the last value of `option` in `sql`, which creates a full-text table.
 pub fn parse_option(sql: &str, option: &str) -> Option<String> {
-    let mut tokens = Tokens(sql);
-    while !(is_any(tokens.next()?, &[option]) && tokens.accept(&["="])) {}
-    // `Tokens` splits a quoted name at each doubled quote.
-    Some(unquote_name(tokens.take_while(|token| !is_any(token, &[",", ")"])).collect()))
+    let is_fts5 = parse_module_name(sql).as_deref() == Some("fts5");
+    let (mut tokens, mut value) = (Tokens(sql), None);
+    while let Some(name) = tokens.next().map(str::to_ascii_lowercase) {
+        let full_name = FTS5_OPTIONS.into_iter().find(|it| is_fts5 && it.starts_with(&name));
+        if full_name.unwrap_or(&name) == option && tokens.accept(&["="]) {
+            // `Tokens` splits a quoted name at each doubled quote.
+            value = Some(tokens.by_ref().take_while(|token| !is_any(token, &[",", ")"])).collect());
+        }
+    }
+    value.map(unquote_name)
 }
 
 pub(crate) fn unquote_name(value: String) -> String {

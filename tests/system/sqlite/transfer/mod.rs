@@ -2,6 +2,7 @@
 
 mod corruption;
 mod deleted_rows;
+mod deleted_terms;
 mod directory;
 mod export;
 mod fixture;
