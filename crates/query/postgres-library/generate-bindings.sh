@@ -18,12 +18,15 @@ headers=(
   commands/extension
   access/genam access/sysattr catalog/pg_authid executor/spi libpq/crypt storage/lmgr utils/acl
   utils/builtins catalog/pg_namespace catalog/pg_statistic utils/selfuncs utils/syscache
+  access/brin_xlog access/heapam_xlog access/xlogreader access/xlogutils catalog/storage_xlog
+  storage/reinit utils/snapmgr
 )
 # The library only passes pointers to these, and their fields would add most of the server's types.
 opaque_types=(
   _DestReceiver Alias Bitmapset CachedPlan FunctionCallInfoBaseData FromExpr JumbleState
   MemoryContextData OnConflictExpr ParamListInfoData ParseState Plan QueryDesc RelationData
   SnapshotData SysScanDescData TableFunc TableSampleClause TupleDescData PlannerInfo VariableStatData
+  SMgrRelationData
 )
 
 opaque_pattern=$(tr " " "|" <<<"${opaque_types[*]}")

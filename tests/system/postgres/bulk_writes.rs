@@ -1,14 +1,8 @@
 //! Commands that write pages outside shared buffers.
 
-use std::process::Stdio;
-
 use rustix::process::{Signal, kill_process};
-use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    process::Command,
-};
 
-use crate::{fixture::*, sessions::find_processes};
+use crate::{fixture::*, sessions::find_processes, tracer::Tracer};
 
 /// The server repeats a write that has failed with `EINTR`.
 const PAUSE_AT_FIRST_WRITE: [&str; 2] =
@@ -29,14 +23,9 @@ pub async fn keep_pages_that_are_written_after_a_checkpoint(major_version: u8) -
         }
 
         let [_, backend] = find_processes(&fixture, &session).await;
-        let mut tracer = Command::new("strace");
-        tracer.args(PAUSE_AT_FIRST_WRITE).arg(format!("--attach={backend}"));
-        let mut tracer = (tracer.stderr(Stdio::piped()).kill_on_drop(true).spawn())
-            .map_err(|cause| MissingRequirement(format!("cannot run strace: {cause}")))?;
-        let mut lines = BufReader::new(tracer.stderr.take().unwrap()).lines();
-        while !lines.next_line().await.unwrap().unwrap().contains("attached") {}
+        let mut tracer = Tracer::attach(backend, PAUSE_AT_FIRST_WRITE).await?;
         let take_checkpoint = async {
-            while !lines.next_line().await.unwrap().unwrap().contains("stopped by SIGSTOP") {}
+            tracer.wait_until_paused().await;
             run_query(&observer, "CHECKPOINT; SELECT pagefork_lsn()").await;
             kill_process(backend, Signal::CONT).unwrap();
         };

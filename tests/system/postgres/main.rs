@@ -17,12 +17,15 @@ mod dumps;
 mod extensions;
 mod failover;
 mod fixture;
+mod former_recovery;
 mod full_disks;
 mod import_properties;
 mod imports;
 mod local_server;
 mod logs;
 mod page_index;
+mod random_recovery;
+mod recovery;
 mod regression;
 mod roles;
 mod sandbox;
@@ -33,6 +36,7 @@ mod storage;
 mod storage_quota;
 mod templates;
 mod throwaways;
+mod tracer;
 mod unlogged;
 mod workflow;
 mod write_batches;
@@ -170,6 +174,17 @@ fn main() -> ExitCode {
         logs::show_errors_slow_statements_and_stops: [18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
+        former_recovery::start_unrecoverable_positions: [15, 18],
+        random_recovery::fork_every_position_of_a_random_load: [15, 18],
+        recovery::recover_a_persist_during_an_unlogged_index_build: [15, 18],
+        recovery::recover_a_truncation_during_a_checkpoint: [15, 18],
+        recovery::recover_a_reused_heap_page: [15, 18],
+        recovery::recover_a_dropped_brin_index: [15, 18],
+        recovery::keep_the_brin_range_map_of_a_copied_database: [15, 18],
+        recovery::keep_the_init_fork_of_a_bloom_index: [15, 18],
+        recovery::repeat_no_committed_transaction_id: [15, 18],
+        recovery::repeat_no_committed_identity_value: [15, 18],
+        recovery::write_no_wal_for_a_scan_in_a_new_fork: [15, 18],
         roles::log_in_with_a_password: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],

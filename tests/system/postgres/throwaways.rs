@@ -22,17 +22,22 @@ pub async fn stop_early_and_restart_without_copying(major_version: u8) -> TestRe
     // A throwaway stops after 2 s.
     let arguments = ["--postgres-idle-timeout-seconds=24"];
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
-    let main = fixture.connect(0, "main").await;
-    run_query(&main, CREATE_LARGE_TABLE).await;
-    // A fork at the head waits for a checkpoint, so the throwaway replays only the update.
-    fixture.fork_branch("main", "checkpointed", None).await;
+    // A clean stop persists `main`, so the throwaway replays only the update, and no later write of `main`
+    // counts in `written_bytes`.
+    let run_and_stop_main = async |sql: &str| {
+        let result = run_query(&fixture.connect(0, "main").await, sql).await;
+        fixture.cluster.stop_node(fixture.get_node_id(0)).await.unwrap();
+        fixture.cluster.start_node(fixture.get_node_id(0)).await.unwrap();
+        fixture.cluster.wait_until_serving().await.unwrap();
+        result
+    };
+    run_and_stop_main(CREATE_LARGE_TABLE).await;
     let update = "UPDATE items SET version = 1 WHERE id % 10 = 0; COMMIT; SELECT pagefork_lsn()";
-    create_throwaway(&fixture, run_query(&main, update).await.parse().unwrap()).await;
-    fixture.fork_branch("main", "checkpointed-again", None).await;
+    create_throwaway(&fixture, run_and_stop_main(update).await.parse().unwrap()).await;
 
     let get_written_bytes = async || fixture.admin.get_usage(TENANT).await.unwrap().written_bytes;
     let bytes_before = get_written_bytes().await;
-    let mut volume_number = 1;
+    let mut volume_number = 0;
     let mut run_and_wait_for_stop = async |sql: &str| {
         let result = run_query(&fixture.connect(0, "job").await, sql).await;
         volume_number += 1;

@@ -20,6 +20,7 @@ mod global;
 mod hooks;
 mod libc;
 mod node_calls;
+mod recovery;
 mod relation_files;
 mod server;
 mod zygote;
@@ -50,4 +51,5 @@ unsafe extern "C" fn Pg_magic_func() -> *const Pg_magic_struct {
 unsafe extern "C" fn _PG_init() {
     collation_probe::print_library_versions();
     hooks::install_hooks();
+    recovery::install_callbacks();
 }

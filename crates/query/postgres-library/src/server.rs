@@ -5,7 +5,7 @@ use std::{
     fmt,
     io::Write,
     panic::Location,
-    ptr,
+    ptr, slice,
 };
 
 use crate::{bindings::*, libc};
@@ -121,6 +121,34 @@ pub unsafe fn is_definition<T>(statement: *mut T) -> bool {
 
 pub unsafe fn is_temporary_relation(relation_id: Oid) -> bool {
     isAnyTempNamespace(get_rel_namespace(relation_id))
+}
+
+/// Passes the files that the current subtransaction has created, newest first, without temporary ones.
+pub unsafe fn inspect_created_files<T>(inspect: impl Fn(&[RelFileLocator]) -> T + Copy) -> T {
+    let mut files = ptr::null_mut();
+    let file_count = smgrGetPendingDeletes(false, &mut files) as usize;
+    if file_count == 0 {
+        return inspect(&[]);
+    }
+    let result = inspect(slice::from_raw_parts(files, file_count));
+    pfree(files.cast());
+    result
+}
+
+/// Changes the page of a pinned shared buffer without WAL, and releases the buffer.
+pub unsafe fn edit_buffer(buffer: Buffer, edit: impl Fn(*mut c_char) + Copy) {
+    LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE as c_int);
+    edit(BufferBlocks.add((buffer - 1) as usize * BLCKSZ as usize));
+    MarkBufferDirty(buffer);
+    UnlockReleaseBuffer(buffer);
+}
+
+/// Returns 0 if no relation of the current database has the file.
+pub unsafe fn find_relation_id(file: &RelFileLocator) -> Oid {
+    cfg_select! {
+        feature = "postgres15" => RelidByRelfilenode(file.spcNode, file.relNode),
+        _ => RelidByRelfilenumber(file.spcOid, file.relNumber),
+    }
 }
 
 pub fn is_built_in_function(function_id: Oid) -> bool {

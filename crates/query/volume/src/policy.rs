@@ -11,7 +11,10 @@ use pagefork_pagefs::{ControlState, Domain, FileSystem};
 
 /// A new fork stops deferring once it has written this much WAL.
 const MAX_DEFERRED_WAL_BYTES: u64 = 16 << 20;
-/// It also stops once it has extended relations by this much. Unlogged tables write no WAL, and the
+/// A restarted throwaway stops once a recovery would replay this much, or else many short runs would lengthen
+/// it without a limit. That WAL includes the parent's, with an image of each page that the parent has changed.
+const MAX_DEFERRED_REDO_BYTES: u64 = 64 << 20;
+/// Either also stops once it has extended relations by this much. Unlogged tables write no WAL, and the
 /// storage quota counts only what is committed.
 const MAX_DEFERRED_ADDED_BYTES: u64 = 32 << 20;
 /// Dirty pages of this size are persisted without waiting for a checkpoint.
@@ -80,15 +83,6 @@ impl PersistPolicy {
         }
     }
 
-    /// Returns the WAL that counts toward the end of the deferral. After a restart it includes the replayed
-    /// WAL, or else many short runs would lengthen recovery without a limit.
-    fn get_deferred_wal_bytes(&self, file_system: &FileSystem) -> u64 {
-        match self.history {
-            BranchHistory::RestartedThrowaway => self.get_redo_bytes(file_system),
-            _ => get_written_wal_bytes(file_system),
-        }
-    }
-
     /// Call this after each write.
     pub fn assess_urgency(&mut self, file_system: &FileSystem) -> Urgency {
         let control = file_system.get_control_state();
@@ -101,7 +95,9 @@ impl PersistPolicy {
             return Urgency::Blocking;
         }
         if self.phase == Phase::Deferring
-            && (self.get_deferred_wal_bytes(file_system) >= MAX_DEFERRED_WAL_BYTES
+            && (get_written_wal_bytes(file_system) >= MAX_DEFERRED_WAL_BYTES
+                || (self.history == BranchHistory::RestartedThrowaway
+                    && self.get_redo_bytes(file_system) >= MAX_DEFERRED_REDO_BYTES)
                 || file_system.get_added_bytes() >= MAX_DEFERRED_ADDED_BYTES)
         {
             self.phase = Phase::Persisting;

@@ -12,3 +12,5 @@ cfg_select! {
 
 #[cfg(feature = "postgres15")]
 pub type RTEPermissionInfo = RangeTblEntry;
+#[cfg(feature = "postgres15")]
+pub type RelFileLocator = RelFileNode;

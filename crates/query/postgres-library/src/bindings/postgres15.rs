@@ -538,7 +538,13 @@ pub const AccessShareLock: u32 = 1;
 pub const RowExclusiveLock: u32 = 3;
 pub const ExclusiveLock: u32 = 7;
 pub const CATALOG_VERSION_NO: u32 = 202209061;
+pub const XLR_RMGR_INFO_MASK: u32 = 240;
 pub const XLR_SPECIAL_REL_UPDATE: u32 = 1;
+pub const XLOG_XACT_COMMIT: u32 = 0;
+pub const XLOG_XACT_ABORT: u32 = 32;
+pub const XLOG_XACT_COMMIT_PREPARED: u32 = 48;
+pub const XLOG_XACT_ABORT_PREPARED: u32 = 64;
+pub const XLOG_XACT_OPMASK: u32 = 112;
 pub const CHECKPOINT_IS_SHUTDOWN: u32 = 1;
 pub const CHECKPOINT_END_OF_RECOVERY: u32 = 2;
 pub const CHECKPOINT_IMMEDIATE: u32 = 4;
@@ -549,16 +555,22 @@ pub const CHECKPOINT_REQUESTED: u32 = 64;
 pub const CHECKPOINT_CAUSE_XLOG: u32 = 128;
 pub const CHECKPOINT_CAUSE_TIME: u32 = 256;
 pub const RelationRelationId: u32 = 1259;
+pub const RELKIND_RELATION: u8 = 114u8;
+pub const RELKIND_INDEX: u8 = 105u8;
 pub const RELKIND_SEQUENCE: u8 = 83u8;
+pub const RELKIND_MATVIEW: u8 = 109u8;
+pub const RELPERSISTENCE_UNLOGGED: u8 = 117u8;
 pub const ACL_INSERT: u32 = 1;
 pub const ACL_UPDATE: u32 = 4;
 pub const ACL_DELETE: u32 = 8;
 pub const ACL_SET: u32 = 4096;
 pub const DatabaseRelationId: u32 = 1262;
+pub const DATCONNLIMIT_INVALID_DB: i32 = -2;
 pub const ProcedureRelationId: u32 = 1255;
 pub const Anum_pg_proc_proacl: u32 = 30;
 pub const PROVOLATILE_VOLATILE: u8 = 118u8;
 pub const DEFAULTTABLESPACE_OID: u32 = 1663;
+pub const XLOG_DBASE_CREATE_FILE_COPY: u32 = 0;
 pub const XLOG_DBASE_DROP: u32 = 32;
 pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const GUC_NO_SHOW_ALL: u32 = 4;
@@ -573,6 +585,13 @@ pub const Anum_pg_authid_rolpassword: u32 = 11;
 pub const BOOTSTRAP_SUPERUSERID: u32 = 10;
 pub const PG_TOAST_NAMESPACE: u32 = 99;
 pub const StatisticRelationId: u32 = 2619;
+pub const XLOG_BRIN_CREATE_INDEX: u32 = 0;
+pub const XLOG_BRIN_OPMASK: u32 = 112;
+pub const XLOG_HEAP_INPLACE: u32 = 112;
+pub const XLOG_HEAP_OPMASK: u32 = 112;
+pub const XLOG_SMGR_TRUNCATE: u32 = 32;
+pub const SMGR_TRUNCATE_HEAP: u32 = 1;
+pub const UNLOGGED_RELATION_CLEANUP: u32 = 1;
 pub type Oid = ::core::ffi::c_uint;
 pub type __dev_t = ::core::ffi::c_ulong;
 pub type __ino_t = ::core::ffi::c_ulong;
@@ -580,6 +599,7 @@ pub type __pid_t = ::core::ffi::c_int;
 pub type ino_t = __ino_t;
 pub type dev_t = __dev_t;
 pub type pid_t = __pid_t;
+pub type int8 = ::core::ffi::c_schar;
 pub type int16 = ::core::ffi::c_short;
 pub type int32 = ::core::ffi::c_int;
 pub type uint8 = ::core::ffi::c_uchar;
@@ -805,7 +825,9 @@ pub struct HeapTupleData {
 }
 pub type HeapTuple = *mut HeapTupleData;
 pub type XLogRecPtr = uint64;
+pub type XLogSegNo = uint64;
 pub type TimeLineID = uint32;
+pub type RepOriginId = uint16;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct FullTransactionId {
@@ -1413,6 +1435,12 @@ pub const RM_LOGICALMSG_ID: RmgrIds = 21;
 pub const RM_NEXT_ID: RmgrIds = 22;
 pub type RmgrIds = ::core::ffi::c_uint;
 pub type pg_crc32c = uint32;
+pub const InvalidForkNumber: ForkNumber = -1;
+pub const MAIN_FORKNUM: ForkNumber = 0;
+pub const FSM_FORKNUM: ForkNumber = 1;
+pub const VISIBILITYMAP_FORKNUM: ForkNumber = 2;
+pub const INIT_FORKNUM: ForkNumber = 3;
+pub type ForkNumber = ::core::ffi::c_int;
 pub type BackendId = ::core::ffi::c_int;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -1421,14 +1449,193 @@ pub struct RelFileNode {
     pub dbNode: Oid,
     pub relNode: Oid,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct XLogRecord {
+    pub xl_tot_len: uint32,
+    pub xl_xid: TransactionId,
+    pub xl_prev: XLogRecPtr,
+    pub xl_info: uint8,
+    pub xl_rmid: RmgrId,
+    pub xl_crc: pg_crc32c,
+}
 pub type Buffer = ::core::ffi::c_int;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WALOpenSegment {
+    pub ws_file: ::core::ffi::c_int,
+    pub ws_segno: XLogSegNo,
+    pub ws_tli: TimeLineID,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WALSegmentContext {
+    pub ws_dir: [::core::ffi::c_char; 1024usize],
+    pub ws_segsize: ::core::ffi::c_int,
+}
+pub type XLogPageReadCB = ::core::option::Option<
+    unsafe extern "C" fn(
+        xlogreader: *mut XLogReaderState,
+        targetPagePtr: XLogRecPtr,
+        reqLen: ::core::ffi::c_int,
+        targetRecPtr: XLogRecPtr,
+        readBuf: *mut ::core::ffi::c_char,
+    ) -> ::core::ffi::c_int,
+>;
+pub type WALSegmentOpenCB = ::core::option::Option<
+    unsafe extern "C" fn(
+        xlogreader: *mut XLogReaderState,
+        nextSegNo: XLogSegNo,
+        tli_p: *mut TimeLineID,
+    ),
+>;
+pub type WALSegmentCloseCB =
+    ::core::option::Option<unsafe extern "C" fn(xlogreader: *mut XLogReaderState)>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct XLogReaderRoutine {
+    pub page_read: XLogPageReadCB,
+    pub segment_open: WALSegmentOpenCB,
+    pub segment_close: WALSegmentCloseCB,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct DecodedBkpBlock {
+    pub in_use: bool,
+    pub rnode: RelFileNode,
+    pub forknum: ForkNumber,
+    pub blkno: BlockNumber,
+    pub prefetch_buffer: Buffer,
+    pub flags: uint8,
+    pub has_image: bool,
+    pub apply_image: bool,
+    pub bkp_image: *mut ::core::ffi::c_char,
+    pub hole_offset: uint16,
+    pub hole_length: uint16,
+    pub bimg_len: uint16,
+    pub bimg_info: uint8,
+    pub has_data: bool,
+    pub data: *mut ::core::ffi::c_char,
+    pub data_len: uint16,
+    pub data_bufsz: uint16,
+}
+#[repr(C)]
+pub struct DecodedXLogRecord {
+    pub size: usize,
+    pub oversized: bool,
+    pub next: *mut DecodedXLogRecord,
+    pub lsn: XLogRecPtr,
+    pub next_lsn: XLogRecPtr,
+    pub header: XLogRecord,
+    pub record_origin: RepOriginId,
+    pub toplevel_xid: TransactionId,
+    pub main_data: *mut ::core::ffi::c_char,
+    pub main_data_len: uint32,
+    pub max_block_id: ::core::ffi::c_int,
+    pub blocks: __IncompleteArrayField<DecodedBkpBlock>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct XLogReaderState {
+    pub routine: XLogReaderRoutine,
+    pub system_identifier: uint64,
+    pub private_data: *mut ::core::ffi::c_void,
+    pub ReadRecPtr: XLogRecPtr,
+    pub EndRecPtr: XLogRecPtr,
+    pub abortedRecPtr: XLogRecPtr,
+    pub missingContrecPtr: XLogRecPtr,
+    pub overwrittenRecPtr: XLogRecPtr,
+    pub DecodeRecPtr: XLogRecPtr,
+    pub NextRecPtr: XLogRecPtr,
+    pub PrevRecPtr: XLogRecPtr,
+    pub record: *mut DecodedXLogRecord,
+    pub decode_buffer: *mut ::core::ffi::c_char,
+    pub decode_buffer_size: usize,
+    pub free_decode_buffer: bool,
+    pub decode_buffer_head: *mut ::core::ffi::c_char,
+    pub decode_buffer_tail: *mut ::core::ffi::c_char,
+    pub decode_queue_head: *mut DecodedXLogRecord,
+    pub decode_queue_tail: *mut DecodedXLogRecord,
+    pub readBuf: *mut ::core::ffi::c_char,
+    pub readLen: uint32,
+    pub segcxt: WALSegmentContext,
+    pub seg: WALOpenSegment,
+    pub segoff: uint32,
+    pub latestPagePtr: XLogRecPtr,
+    pub latestPageTLI: TimeLineID,
+    pub currRecPtr: XLogRecPtr,
+    pub currTLI: TimeLineID,
+    pub currTLIValidUntil: XLogRecPtr,
+    pub nextTLI: TimeLineID,
+    pub readRecordBuf: *mut ::core::ffi::c_char,
+    pub readRecordBufSize: uint32,
+    pub errormsg_buf: *mut ::core::ffi::c_char,
+    pub errormsg_deferred: bool,
+    pub nonblocking: bool,
+}
 pub type TimestampTz = int64;
-pub const SYNCHRONOUS_COMMIT_OFF: SyncCommitLevel = 0;
-pub const SYNCHRONOUS_COMMIT_LOCAL_FLUSH: SyncCommitLevel = 1;
-pub const SYNCHRONOUS_COMMIT_REMOTE_WRITE: SyncCommitLevel = 2;
-pub const SYNCHRONOUS_COMMIT_REMOTE_FLUSH: SyncCommitLevel = 3;
-pub const SYNCHRONOUS_COMMIT_REMOTE_APPLY: SyncCommitLevel = 4;
-pub type SyncCommitLevel = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct StringInfoData {
+    pub data: *mut ::core::ffi::c_char,
+    pub len: ::core::ffi::c_int,
+    pub maxlen: ::core::ffi::c_int,
+    pub cursor: ::core::ffi::c_int,
+}
+pub type StringInfo = *mut StringInfoData;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SharedInvalCatcacheMsg {
+    pub id: int8,
+    pub dbId: Oid,
+    pub hashValue: uint32,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SharedInvalCatalogMsg {
+    pub id: int8,
+    pub dbId: Oid,
+    pub catId: Oid,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SharedInvalRelcacheMsg {
+    pub id: int8,
+    pub dbId: Oid,
+    pub relId: Oid,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SharedInvalSmgrMsg {
+    pub id: int8,
+    pub backend_hi: int8,
+    pub backend_lo: uint16,
+    pub rnode: RelFileNode,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SharedInvalRelmapMsg {
+    pub id: int8,
+    pub dbId: Oid,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct SharedInvalSnapshotMsg {
+    pub id: int8,
+    pub dbId: Oid,
+    pub relId: Oid,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub union SharedInvalidationMessage {
+    pub id: int8,
+    pub cc: SharedInvalCatcacheMsg,
+    pub cat: SharedInvalCatalogMsg,
+    pub rc: SharedInvalRelcacheMsg,
+    pub sm: SharedInvalSmgrMsg,
+    pub rm: SharedInvalRelmapMsg,
+    pub sn: SharedInvalSnapshotMsg,
+}
 pub const XACT_EVENT_COMMIT: XactEvent = 0;
 pub const XACT_EVENT_PARALLEL_COMMIT: XactEvent = 1;
 pub const XACT_EVENT_ABORT: XactEvent = 2;
@@ -1440,6 +1647,65 @@ pub const XACT_EVENT_PRE_PREPARE: XactEvent = 7;
 pub type XactEvent = ::core::ffi::c_uint;
 pub type XactCallback =
     ::core::option::Option<unsafe extern "C" fn(event: XactEvent, arg: *mut ::core::ffi::c_void)>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_xact_stats_item {
+    pub kind: ::core::ffi::c_int,
+    pub dboid: Oid,
+    pub objoid: Oid,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_xact_commit {
+    pub xact_time: TimestampTz,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_xact_abort {
+    pub xact_time: TimestampTz,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_xact_parsed_commit {
+    pub xact_time: TimestampTz,
+    pub xinfo: uint32,
+    pub dbId: Oid,
+    pub tsId: Oid,
+    pub nsubxacts: ::core::ffi::c_int,
+    pub subxacts: *mut TransactionId,
+    pub nrels: ::core::ffi::c_int,
+    pub xnodes: *mut RelFileNode,
+    pub nstats: ::core::ffi::c_int,
+    pub stats: *mut xl_xact_stats_item,
+    pub nmsgs: ::core::ffi::c_int,
+    pub msgs: *mut SharedInvalidationMessage,
+    pub twophase_xid: TransactionId,
+    pub twophase_gid: [::core::ffi::c_char; 200usize],
+    pub nabortrels: ::core::ffi::c_int,
+    pub abortnodes: *mut RelFileNode,
+    pub nabortstats: ::core::ffi::c_int,
+    pub abortstats: *mut xl_xact_stats_item,
+    pub origin_lsn: XLogRecPtr,
+    pub origin_timestamp: TimestampTz,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_xact_parsed_abort {
+    pub xact_time: TimestampTz,
+    pub xinfo: uint32,
+    pub dbId: Oid,
+    pub tsId: Oid,
+    pub nsubxacts: ::core::ffi::c_int,
+    pub subxacts: *mut TransactionId,
+    pub nrels: ::core::ffi::c_int,
+    pub xnodes: *mut RelFileNode,
+    pub nstats: ::core::ffi::c_int,
+    pub stats: *mut xl_xact_stats_item,
+    pub twophase_xid: TransactionId,
+    pub twophase_gid: [::core::ffi::c_char; 200usize],
+    pub origin_lsn: XLogRecPtr,
+    pub origin_timestamp: TimestampTz,
+}
 pub type pg_time_t = int64;
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -1457,6 +1723,34 @@ pub struct XLogLongPageHeaderData {
     pub xlp_sysid: uint64,
     pub xlp_seg_size: uint32,
     pub xlp_xlog_blcksz: uint32,
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct LogicalDecodingContext {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Debug)]
+pub struct XLogRecordBuffer {
+    _unused: [u8; 0],
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct RmgrData {
+    pub rm_name: *const ::core::ffi::c_char,
+    pub rm_redo: ::core::option::Option<unsafe extern "C" fn(record: *mut XLogReaderState)>,
+    pub rm_desc:
+        ::core::option::Option<unsafe extern "C" fn(buf: StringInfo, record: *mut XLogReaderState)>,
+    pub rm_identify:
+        ::core::option::Option<unsafe extern "C" fn(info: uint8) -> *const ::core::ffi::c_char>,
+    pub rm_startup: ::core::option::Option<unsafe extern "C" fn()>,
+    pub rm_cleanup: ::core::option::Option<unsafe extern "C" fn()>,
+    pub rm_mask: ::core::option::Option<
+        unsafe extern "C" fn(pagedata: *mut ::core::ffi::c_char, blkno: BlockNumber),
+    >,
+    pub rm_decode: ::core::option::Option<
+        unsafe extern "C" fn(ctx: *mut LogicalDecodingContext, buf: *mut XLogRecordBuffer),
+    >,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -1852,6 +2146,21 @@ pub struct ObjectAddress {
     pub objectSubId: int32,
 }
 #[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_database {
+    pub oid: Oid,
+    pub datname: NameData,
+    pub datdba: Oid,
+    pub encoding: int32,
+    pub datlocprovider: ::core::ffi::c_char,
+    pub datistemplate: bool,
+    pub datallowconn: bool,
+    pub datconnlimit: int32,
+    pub datfrozenxid: TransactionId,
+    pub datminmxid: TransactionId,
+    pub dattablespace: Oid,
+}
+#[repr(C)]
 pub struct FormData_pg_proc {
     pub oid: Oid,
     pub proname: NameData,
@@ -1873,6 +2182,27 @@ pub struct FormData_pg_proc {
     pub pronargdefaults: int16,
     pub prorettype: Oid,
     pub proargtypes: oidvector,
+}
+#[repr(C)]
+#[repr(align(8))]
+#[derive(Copy, Clone)]
+pub struct SMgrRelationData {
+    pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 112usize]>,
+}
+pub type SMgrRelation = *mut SMgrRelationData;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct xl_dbase_create_file_copy_rec {
+    pub db_id: Oid,
+    pub tablespace_id: Oid,
+    pub src_db_id: Oid,
+    pub src_tablespace_id: Oid,
+}
+#[repr(C)]
+pub struct xl_dbase_drop_rec {
+    pub db_id: Oid,
+    pub ntablespaces: ::core::ffi::c_int,
+    pub tablespace_ids: __IncompleteArrayField<Oid>,
 }
 #[repr(C)]
 #[derive(Debug)]
@@ -2320,6 +2650,12 @@ pub type post_parse_analyze_hook_type = ::core::option::Option<
     unsafe extern "C" fn(pstate: *mut ParseState, query: *mut Query, jstate: *mut JumbleState),
 >;
 pub type ResourceOwner = *mut ResourceOwnerData;
+pub const RBM_NORMAL: ReadBufferMode = 0;
+pub const RBM_ZERO_AND_LOCK: ReadBufferMode = 1;
+pub const RBM_ZERO_AND_CLEANUP_LOCK: ReadBufferMode = 2;
+pub const RBM_ZERO_ON_ERROR: ReadBufferMode = 3;
+pub const RBM_NORMAL_NO_LOG: ReadBufferMode = 4;
+pub type ReadBufferMode = ::core::ffi::c_uint;
 pub const PROCSIGNAL_BARRIER_SMGRRELEASE: ProcSignalBarrierType = 0;
 pub type ProcSignalBarrierType = ::core::ffi::c_uint;
 #[repr(C)]
@@ -2629,7 +2965,19 @@ pub const EXTENSIONOID: SysCacheIdentifier = 83;
 pub type SysCacheIdentifier = ::core::ffi::c_uint;
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct xl_smgr_truncate {
+    pub blkno: BlockNumber,
+    pub rnode: RelFileNode,
+    pub flags: ::core::ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ResourceOwnerData {
+    pub _address: u8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct GlobalVisState {
     pub _address: u8,
 }
 unsafe extern "C" {
@@ -2659,9 +3007,20 @@ unsafe extern "C" {
     pub fn relation_close(relation: Relation, lockmode: LOCKMODE);
     pub fn GetDatabasePath(dbNode: Oid, spcNode: Oid) -> *mut ::core::ffi::c_char;
     pub static mut MyBackendId: BackendId;
+    pub fn XLogReaderAllocate(
+        wal_segment_size: ::core::ffi::c_int,
+        waldir: *const ::core::ffi::c_char,
+        routine: *mut XLogReaderRoutine,
+        private_data: *mut ::core::ffi::c_void,
+    ) -> *mut XLogReaderState;
+    pub fn XLogReaderFree(state: *mut XLogReaderState);
+    pub fn XLogBeginRead(state: *mut XLogReaderState, RecPtr: XLogRecPtr);
+    pub fn XLogReadRecord(
+        state: *mut XLogReaderState,
+        errormsg: *mut *mut ::core::ffi::c_char,
+    ) -> *mut XLogRecord;
     pub static mut DefaultXactReadOnly: bool;
     pub static mut XactReadOnly: bool;
-    pub static mut synchronous_commit: ::core::ffi::c_int;
     pub fn IsTransactionState() -> bool;
     pub fn IsAbortedTransactionBlockState() -> bool;
     pub fn GetTopTransactionIdIfAny() -> TransactionId;
@@ -2671,6 +3030,16 @@ unsafe extern "C" {
     pub fn ForceSyncCommit();
     pub fn IsTransactionBlock() -> bool;
     pub fn RegisterXactCallback(callback: XactCallback, arg: *mut ::core::ffi::c_void);
+    pub fn ParseCommitRecord(
+        info: uint8,
+        xlrec: *mut xl_xact_commit,
+        parsed: *mut xl_xact_parsed_commit,
+    );
+    pub fn ParseAbortRecord(
+        info: uint8,
+        xlrec: *mut xl_xact_abort,
+        parsed: *mut xl_xact_parsed_abort,
+    );
     pub fn IsInParallelMode() -> bool;
     pub static mut wal_segment_size: ::core::ffi::c_int;
     pub fn XLogFlush(RecPtr: XLogRecPtr);
@@ -2679,9 +3048,17 @@ unsafe extern "C" {
     pub fn XLOGShmemInit();
     pub fn LocalProcessControlFile(reset: bool);
     pub fn GetRedoRecPtr() -> XLogRecPtr;
+    pub static mut RmgrTable: [RmgrData; 0usize];
     pub fn XLogBeginInsert();
     pub fn XLogInsert(rmid: RmgrId, info: uint8) -> XLogRecPtr;
     pub fn XLogRegisterData(data: *mut ::core::ffi::c_char, len: ::core::ffi::c_int);
+    pub fn log_newpage_range(
+        rel: Relation,
+        forkNum: ForkNumber,
+        startblk: BlockNumber,
+        endblk: BlockNumber,
+        page_std: bool,
+    );
     pub fn IsCatalogRelationOid(relid: Oid) -> bool;
     pub fn ShmemInitStruct(
         name: *const ::core::ffi::c_char,
@@ -2698,6 +3075,9 @@ unsafe extern "C" {
     pub static mut object_access_hook: object_access_hook_type;
     pub fn get_object_namespace(address: *const ObjectAddress) -> Oid;
     pub fn AtEOXact_Enum();
+    pub fn smgropen(rnode: RelFileNode, backend: BackendId) -> SMgrRelation;
+    pub fn smgrexists(reln: SMgrRelation, forknum: ForkNumber) -> bool;
+    pub fn smgrnblocks(reln: SMgrRelation, forknum: ForkNumber) -> BlockNumber;
     pub fn smgrGetPendingDeletes(forCommit: bool, ptr: *mut *mut RelFileNode)
     -> ::core::ffi::c_int;
     pub fn PreCommit_on_commit_actions();
@@ -2786,6 +3166,7 @@ unsafe extern "C" {
     pub static mut shmem_request_hook: shmem_request_hook_type;
     pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
     pub fn RequestCheckpoint(flags: ::core::ffi::c_int);
+    pub fn GlobalVisTestFor(rel: Relation) -> *mut GlobalVisState;
     pub static mut BufferBlocks: *mut ::core::ffi::c_char;
     pub fn ReadBuffer(reln: Relation, blockNum: BlockNumber) -> Buffer;
     pub fn UnlockReleaseBuffer(buffer: Buffer);
@@ -2820,6 +3201,7 @@ unsafe extern "C" {
     pub fn get_rel_name(relid: Oid) -> *mut ::core::ffi::c_char;
     pub fn get_rel_namespace(relid: Oid) -> Oid;
     pub fn get_rel_relkind(relid: Oid) -> ::core::ffi::c_char;
+    pub fn get_rel_persistence(relid: Oid) -> ::core::ffi::c_char;
     pub fn get_typtype(typid: Oid) -> ::core::ffi::c_char;
     pub fn type_is_enum(typid: Oid) -> bool;
     pub fn get_attavgwidth(relid: Oid, attnum: AttrNumber) -> int32;
@@ -2869,4 +3251,14 @@ unsafe extern "C" {
         key3: Datum,
     ) -> HeapTuple;
     pub fn ReleaseSysCache(tuple: HeapTuple);
+    pub fn XLogReadBufferExtended(
+        rnode: RelFileNode,
+        forknum: ForkNumber,
+        blkno: BlockNumber,
+        mode: ReadBufferMode,
+        recent_buffer: Buffer,
+    ) -> Buffer;
+    pub fn CreateFakeRelcacheEntry(rnode: RelFileNode) -> Relation;
+    pub fn FreeFakeRelcacheEntry(fakerel: Relation);
+    pub fn ResetUnloggedRelations(op: ::core::ffi::c_int);
 }

@@ -4,6 +4,7 @@
 use super::{commit_permits, read_only, schema_changes};
 use crate::{bindings::*, global::Global};
 
+/// Also set by each `INSERT` and `UPDATE`, because an identity column takes its values without a hook.
 pub static HAS_CALLED_NEXTVAL: Global<bool> = Global::new(false);
 /// A statement may have changed a permanent table's rows, a large object or a sequence.
 pub static HAS_CHANGED_DATA: Global<bool> = Global::new(false);
@@ -15,9 +16,8 @@ pub unsafe fn prepare_commit() {
         if read_only::is_read_only() {
             read_only::refuse_write(c"a write");
         }
-        if synchronous_commit == SYNCHRONOUS_COMMIT_OFF as i32 || HAS_CALLED_NEXTVAL.get() {
-            ForceSyncCommit();
-        }
+        // The server would not flush the commit of a transaction that has written no other WAL.
+        ForceSyncCommit();
         schema_changes::report_pending_change();
         // An exiting backend only drops its temporary tables.
         if !proc_exit_inprogress {

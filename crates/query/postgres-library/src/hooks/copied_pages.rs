@@ -3,18 +3,16 @@
 //! A sequence's `log_cnt` counts the values that its last WAL record covers in advance. A copy keeps
 //! that count, although its own record covers none, so `nextval()` would return them without writing WAL.
 
-use std::{
-    ffi::{CStr, c_int},
-    ptr, slice,
-};
+use std::ffi::{CStr, c_int};
 
-#[cfg(feature = "postgres15")]
-use crate::bindings::RelFileNode as RelFileLocator;
 use crate::{
     bindings::*,
     global::Global,
     node_calls::{CALL_SUCCEEDED, call_node},
-    server::{IO_ERROR, matches_any_pattern, raise_error},
+    server::{
+        IO_ERROR, edit_buffer, find_relation_id, inspect_created_files, matches_any_pattern,
+        raise_error,
+    },
 };
 
 const SEQUENCE_COPYING_COMMANDS: &[&CStr] = &[c"ALTER SEQUENCE", c"ALTER TABLE"];
@@ -26,18 +24,14 @@ static UNCOMMITTED_DATABASE_ID: Global<Option<Oid>> = Global::new(None);
 
 pub unsafe fn run_command(command: &CStr, execute: impl Fn() + Copy) {
     if command == c"CREATE DATABASE" {
-        let previous_redo_position = GetRedoRecPtr();
         execute();
-        finish_database_copy(previous_redo_position);
+        finish_database_copy();
     } else if matches_any_pattern(command, SEQUENCE_COPYING_COMMANDS) {
         let previous_file_count = inspect_created_files(<[_]>::len);
         execute();
         inspect_created_files(|files| {
             for file in &files[..files.len().saturating_sub(previous_file_count)] {
-                let relation_id = cfg_select! {
-                    feature = "postgres15" => RelidByRelfilenode(file.spcNode, file.relNode),
-                    _ => RelidByRelfilenumber(file.spcOid, file.relNumber),
-                };
+                let relation_id = find_relation_id(file);
                 if get_rel_relkind(relation_id) as u8 == RELKIND_SEQUENCE {
                     reset_log_count(relation_id);
                 }
@@ -48,42 +42,27 @@ pub unsafe fn run_command(command: &CStr, execute: impl Fn() + Copy) {
     }
 }
 
-/// Passes the files that the current subtransaction has created, newest first, without temporary ones.
-unsafe fn inspect_created_files<T>(inspect: impl Fn(&[RelFileLocator]) -> T + Copy) -> T {
-    let mut files = ptr::null_mut();
-    let file_count = smgrGetPendingDeletes(false, &mut files) as usize;
-    if file_count == 0 {
-        return inspect(&[]);
-    }
-    let result = inspect(slice::from_raw_parts(files, file_count));
-    pfree(files.cast());
-    result
-}
-
 /// This needs no WAL: a recovery ends with a checkpoint, after which `nextval()` ignores `log_cnt`.
 unsafe fn reset_log_count(sequence_id: Oid) {
     let relation = relation_open(sequence_id, AccessShareLock as c_int);
-    let buffer = ReadBuffer(relation, 0);
-    LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE as c_int);
-    let page = BufferBlocks.add((buffer - 1) as usize * BLCKSZ as usize);
-    let tuple = page.add((*page.cast::<PageHeaderData>()).pd_upper.into());
-    let row = tuple.add((*tuple.cast::<HeapTupleHeaderData>()).t_hoff.into());
-    (*row.cast::<FormData_pg_sequence_data>()).log_cnt = 0;
-    MarkBufferDirty(buffer);
-    UnlockReleaseBuffer(buffer);
+    edit_buffer(ReadBuffer(relation, 0), |page| {
+        let tuple = page.add((*page.cast::<PageHeaderData>()).pd_upper.into());
+        let row = tuple.add((*tuple.cast::<HeapTupleHeaderData>()).t_hoff.into());
+        (*row.cast::<FormData_pg_sequence_data>()).log_cnt = 0;
+    });
     relation_close(relation, AccessShareLock as c_int);
 }
 
-unsafe fn finish_database_copy(previous_redo_position: XLogRecPtr) {
+unsafe fn finish_database_copy() {
     UNCOMMITTED_DATABASE_ID.set(Some(CREATED_DATABASE_ID.get()));
     InterruptHoldoffCount += 1;
-    // STRATEGY file_copy takes checkpoints, because its replay would copy the template's later changes.
-    // They prevent that replay only once they are persisted.
-    if GetRedoRecPtr() != previous_redo_position && call_node("persist_data") != CALL_SUCCEEDED {
-        raise_error(IO_ERROR, "cannot execute CREATE DATABASE: its checkpoint was not persisted");
-    }
     // The new database's sequences cannot be opened from this one.
     RequestCheckpoint((CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE | CHECKPOINT_WAIT) as c_int);
+    // No committed copy may be replayed. The replay of STRATEGY file_copy would copy the template's later
+    // changes, and that of wal_log zeros the pages without a standard layout, such as a BRIN range map.
+    if call_node("persist_data") != CALL_SUCCEEDED {
+        raise_error(IO_ERROR, "cannot execute CREATE DATABASE: its checkpoint was not persisted");
+    }
     InterruptHoldoffCount -= 1;
 }
 

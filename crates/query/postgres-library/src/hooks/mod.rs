@@ -10,7 +10,9 @@ mod copied_pages;
 mod custom_settings;
 mod extensions;
 mod import_commands;
+mod init_forks;
 mod message_boundaries;
+mod page_pruning;
 mod passwords;
 mod read_only;
 mod relation_access;
@@ -61,6 +63,7 @@ unsafe extern "C" fn raise_recovery_memory_limit() {
 unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) {
     match event {
         XACT_EVENT_PRE_COMMIT | XACT_EVENT_PRE_PREPARE => {
+            init_forks::log_new_init_forks();
             bulk_writes::persist_after_checkpoint();
             passwords::prepare_commit();
             commits::prepare_commit();
@@ -97,7 +100,7 @@ unsafe extern "C" fn run_executor(
     #[cfg(any(feature = "postgres15", feature = "postgres16", feature = "postgres17"))]
     runs_once: bool,
 ) {
-    storage_quota::run_query(|| {
+    let execute = || {
         standard_ExecutorRun(
             query,
             direction,
@@ -105,7 +108,8 @@ unsafe extern "C" fn run_executor(
             #[cfg(any(feature = "postgres15", feature = "postgres16", feature = "postgres17"))]
             runs_once,
         )
-    });
+    };
+    storage_quota::run_query(|| page_pruning::run_query(query, execute));
 }
 
 /// Runs AFTER triggers and the rest of each data-modifying WITH query.

@@ -3,7 +3,11 @@
 
 use std::ffi::CStr;
 
-use super::{commits::HAS_CHANGED_DATA, extensions, storage_quota, verifier_access::find_refusal};
+use super::{
+    commits::{HAS_CALLED_NEXTVAL, HAS_CHANGED_DATA},
+    extensions, page_pruning, storage_quota,
+    verifier_access::find_refusal,
+};
 use crate::{
     bindings::*,
     server::{
@@ -21,10 +25,11 @@ pub unsafe extern "C" fn check_relations(
     for entry in iterate_list::<RTEPermissionInfo>(permissions) {
         extensions::check_relation(entry.relid);
         let requires_any = |privileges: u32| entry.requiredPerms & privileges as AclMode != 0;
+        // A row lock requires ACL_UPDATE too, but names no column.
+        let adds_rows = requires_any(ACL_INSERT) || !entry.updatedCols.is_null();
+        HAS_CALLED_NEXTVAL.set_if(adds_rows);
         if requires_any(ACL_INSERT | ACL_UPDATE | ACL_DELETE) && !is_temporary_relation(entry.relid)
         {
-            // A row lock requires ACL_UPDATE too, but names no column.
-            let adds_rows = requires_any(ACL_INSERT) || !entry.updatedCols.is_null();
             storage_quota::check_write(adds_rows);
             HAS_CHANGED_DATA.set_if(adds_rows || requires_any(ACL_DELETE));
         }
@@ -35,6 +40,7 @@ pub unsafe extern "C" fn check_relations(
         }
         return false;
     }
+    page_pruning::locate_horizon(range_table);
     check_catalog_access(range_table, must_raise)
 }
 

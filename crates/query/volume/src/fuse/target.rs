@@ -11,7 +11,10 @@ use pagefork_protocol::quota::StorageState;
 use pagefork_types::Lsn;
 
 use super::node_id::{Node, complete_lsn, encode_node};
-use crate::branch::{Branch, OperationResult};
+use crate::{
+    branch::{Branch, OperationResult},
+    policy::Phase,
+};
 
 /// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
 /// is the resulting LSN in decimal.
@@ -142,6 +145,10 @@ impl Target {
             b"persist_data" => {
                 self.branch.commit_domain(Domain::Data).await.map_or(Errno::EIO, |_| CALL_SUCCEEDED)
             }
+            b"check_is_deferring" => match self.branch.state.lock().policy.phase {
+                Phase::Deferring => CALL_SUCCEEDED,
+                _ => Errno::EALREADY,
+            },
             b"begin_write" | b"begin_freeing" => {
                 match self.branch.begin_backend_write(pid, method == b"begin_freeing") {
                     StorageState::WithinQuota => CALL_SUCCEEDED,

@@ -1,0 +1,51 @@
+//! Logs the init fork of each new unlogged index. An access method that uses generic WAL, such as
+//! `bloom`, leaves those pages only in shared buffers.
+//!
+//! Invariant: the commit of an unlogged index's build follows the images of its init fork.
+
+use std::ffi::c_int;
+
+use crate::{
+    bindings::*,
+    global::Global,
+    server::{find_relation_id, inspect_created_files},
+};
+
+/// Selects the files of a relation that is not temporary.
+const NO_BACKEND_NUMBER: c_int = -1;
+
+/// The unlogged indexes that this process has created, and not yet built. With `CONCURRENTLY`, a later
+/// transaction does that.
+static PENDING_FILES: Global<Vec<RelFileLocator>> = Global::new(Vec::new());
+
+/// Precedes each commit.
+pub unsafe fn log_new_init_forks() {
+    let pending_files = PENDING_FILES.as_ptr();
+    inspect_created_files(|files| (*pending_files).extend_from_slice(files));
+    let pending_files = &mut *pending_files;
+    for index in (0..pending_files.len()).rev() {
+        let file = pending_files[index];
+        if !is_unlogged_index(&file) || log_init_fork(file) {
+            pending_files.swap_remove(index);
+        }
+    }
+}
+
+unsafe fn is_unlogged_index(file: &RelFileLocator) -> bool {
+    let relation_id = find_relation_id(file);
+    get_rel_relkind(relation_id) as u8 == RELKIND_INDEX
+        && get_rel_persistence(relation_id) as u8 == RELPERSISTENCE_UNLOGGED
+}
+
+/// Returns false if the init fork does not exist yet.
+unsafe fn log_init_fork(file: RelFileLocator) -> bool {
+    let storage = smgropen(file, NO_BACKEND_NUMBER);
+    if !smgrexists(storage, INIT_FORKNUM) {
+        return false;
+    }
+    let page_count = smgrnblocks(storage, INIT_FORKNUM);
+    let relation = CreateFakeRelcacheEntry(file);
+    log_newpage_range(relation, INIT_FORKNUM, 0, page_count, false);
+    FreeFakeRelcacheEntry(relation);
+    true
+}

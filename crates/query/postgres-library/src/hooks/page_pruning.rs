@@ -1,0 +1,64 @@
+//! Keeps a `SELECT` in a new fork from pruning dead rows. The WAL record of a pruned page has its
+//! image, so a scan would copy the parent's table. Writes and `VACUUM` prune as usual.
+//!
+//! Invariant: the horizon is only ever lowered, and a query restores it, also if it fails.
+
+use std::ffi::c_int;
+
+use crate::{
+    bindings::*,
+    global::Global,
+    libc,
+    node_calls::{CALL_SUCCEEDED, call_node},
+    server::{is_temporary_relation, iterate_list, run_with_error_handler},
+};
+
+/// `GlobalVisState` of `procarray.c`: the lower and upper bound of the oldest transaction ID whose
+/// deleted rows are still needed.
+type Horizon = [u64; 2];
+
+/// `FirstNormalFullTransactionId`, so every deleted row is needed.
+const MIN_HORIZON: Horizon = [3; 2];
+const DEFERRAL_STATE_TTL_NANOS: u64 = 1_000_000_000;
+
+/// This process's horizon for all ordinary tables.
+static HORIZON: Global<Option<*mut Horizon>> = Global::new(None);
+
+/// The server returns the horizon's address only for an open table.
+pub unsafe fn locate_horizon(range_table: *mut List) {
+    let is_ordinary_table = |entry: &&RangeTblEntry| {
+        entry.rtekind == RTE_RELATION
+            && entry.relid >= FirstNormalObjectId
+            && [RELKIND_RELATION, RELKIND_MATVIEW].contains(&(entry.relkind as u8))
+            && !is_temporary_relation(entry.relid)
+    };
+    if HORIZON.get().is_none()
+        && let Some(entry) = iterate_list(range_table).find(is_ordinary_table)
+    {
+        let relation = relation_open(entry.relid, AccessShareLock as c_int);
+        HORIZON.set(Some(GlobalVisTestFor(relation).cast()));
+        relation_close(relation, AccessShareLock as c_int);
+    }
+}
+
+pub unsafe fn run_query(query: *mut QueryDesc, execute: impl Fn() + Copy) {
+    // The first field of a `QueryDesc` is its operation.
+    let is_select = *query.cast::<CmdType>() == CMD_SELECT;
+    let Some(horizon) = HORIZON.get().filter(|_| is_select && is_persist_deferred()) else {
+        return execute();
+    };
+    let outer_horizon = horizon.replace(MIN_HORIZON);
+    run_with_error_handler(execute, || horizon.write(outer_horizon));
+    horizon.write(outer_horizon);
+}
+
+/// An instance that has stopped deferring never defers again.
+unsafe fn is_persist_deferred() -> bool {
+    static IS_DEFERRED: Global<bool> = Global::new(true);
+    static EXPIRY_NANOS: Global<u64> = Global::new(0);
+    if IS_DEFERRED.get() && libc::read_monotonic_nanos() >= EXPIRY_NANOS.get() {
+        IS_DEFERRED.set(call_node("check_is_deferring") == CALL_SUCCEEDED);
+        EXPIRY_NANOS.set(libc::read_monotonic_nanos() + DEFERRAL_STATE_TTL_NANOS);
+    }
+    IS_DEFERRED.get()
+}

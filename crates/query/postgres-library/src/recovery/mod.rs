@@ -1,0 +1,26 @@
+//! The steps that the library adds to crash recovery, as callbacks of the server's resource managers.
+
+mod discarded_pages;
+mod wal_reader;
+
+use std::ffi::c_int;
+
+use crate::bindings::*;
+
+/// The resource manager `XLOG` has neither callback of its own.
+pub unsafe fn install_callbacks() {
+    let manager = get_resource_manager(RM_XLOG_ID);
+    (*manager).rm_startup = Some(discarded_pages::prepare_replay);
+    (*manager).rm_cleanup = Some(remove_unlogged_data);
+}
+
+unsafe fn get_resource_manager(manager_id: RmgrIds) -> *mut RmgrData {
+    (&raw mut RmgrTable).cast::<RmgrData>().add(manager_id as usize)
+}
+
+/// Follows the replay, and precedes the copy of each init fork, which fails if its main fork exists. The
+/// server removes only the main forks whose init fork existed before the replay, but the files can have
+/// been persisted between the creation of the two.
+unsafe extern "C" fn remove_unlogged_data() {
+    ResetUnloggedRelations(UNLOGGED_RELATION_CLEANUP as c_int);
+}

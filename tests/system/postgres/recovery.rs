@@ -1,0 +1,207 @@
+//! States of the persisted files that are hard to recover from. `random_recovery.rs` searches for more.
+
+use rustix::process::{Signal, kill_process};
+use tokio_postgres::Client;
+
+use crate::{
+    database_copies::query_database,
+    fixture::*,
+    sessions::{find_checkpointer, find_processes, wait_for_row_count},
+    storage::{STOP_AT_ONCE, wait_until_stopped},
+    tracer::Tracer,
+};
+
+/// An unprotected branch then has 8 MiB of shared buffers.
+const SMALL_INSTANCES: [&str; 1] = ["--postgres-memory-limit=256MiB"];
+/// Returns once the files are persisted. It takes no checkpoint.
+const PERSIST_FILES: &str = "CREATE UNLOGGED SEQUENCE barrier; DROP SEQUENCE barrier";
+/// A checkpoint lists a directory after it has chosen its redo position, and before it writes a buffer.
+const PAUSE_AT_FIRST_LISTING: [&str; 2] =
+    ["--trace=getdents64", "--inject=getdents64:signal=STOP:when=1"];
+/// The files of a dropped table keep their pages, as they do just after its commit.
+const SKIP_TRUNCATIONS: [&str; 2] = ["--trace=truncate", "--inject=truncate:retval=0"];
+
+/// Returns a session of `dev`, the first node's only instance. A new fork has no WAL writer, and takes no
+/// checkpoint by itself.
+pub async fn start_fork(major_version: u8) -> TestResult<(Fixture, Client)> {
+    let fixture =
+        Fixture::start_with_arguments(major_version, &[SMALL_INSTANCES, STOP_AT_ONCE].concat())
+            .await?;
+    wait_until_stopped(&fixture).await;
+    fixture.fork_branch("main", "dev", None).await;
+    let session = fixture.connect(0, "dev").await;
+    Ok((fixture, session))
+}
+
+async fn run_queries(session: &Client, statements: &[&str]) {
+    for sql in statements {
+        run_query(session, sql).await;
+    }
+}
+
+pub async fn query_lsn(session: &Client) -> u64 {
+    run_query(session, "SELECT pagefork_lsn()").await.parse().unwrap()
+}
+
+/// Runs `sql` in a fork of the current position of `dev`.
+async fn query_fork(fixture: &Fixture, session: &Client, sql: &str) -> String {
+    let name = format!("fork-{}", rand::random::<u64>());
+    fixture.fork_branch("dev", &name, Some(query_lsn(session).await)).await;
+    run_query(&fixture.connect(1, &name).await, sql).await
+}
+
+async fn assert_recovers_later_commit(fixture: &Fixture, session: &Client) {
+    run_query(session, "CREATE TABLE orders AS SELECT 7 AS id").await;
+    assert_eq!(query_fork(fixture, session, "TABLE orders").await, "7");
+    run_query(session, "DROP TABLE orders").await;
+}
+
+pub async fn recover_a_persist_during_an_unlogged_index_build(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE UNLOGGED TABLE cache AS SELECT 1 AS id;
+        CREATE FUNCTION wait_for_lock(integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN $1; END'";
+    let (fixture, session) = start_fork(major_version).await?;
+    let observer = fixture.connect(0, "dev").await;
+    run_queries(&observer, &[SCHEMA, "CHECKPOINT", "SELECT pg_advisory_lock(1)"]).await;
+    tokio::join!(run_query(&session, "CREATE UNIQUE INDEX ON cache (wait_for_lock(id))"), async {
+        wait_for_row_count(&observer, "pg_locks WHERE NOT granted", 1).await;
+        run_queries(&observer, &[PERSIST_FILES, "SELECT pg_advisory_unlock(1)"]).await;
+    });
+    let sql = "INSERT INTO cache VALUES (1); SELECT count(*) FROM cache";
+    assert_eq!(query_fork(&fixture, &session, sql).await, "1");
+    Ok(())
+}
+
+/// The checkpoint does not write the second row, so the persisted page has no predecessor for the third.
+pub async fn recover_a_truncation_during_a_checkpoint(major_version: u8) -> TestResult {
+    let (fixture, session) = start_fork(major_version).await?;
+    let observer = fixture.connect(0, "dev").await;
+    let statements =
+        ["CREATE TABLE events AS SELECT 1 AS id", "CHECKPOINT", "INSERT INTO events VALUES (2)"];
+    run_queries(&session, &statements).await;
+    let [_, backend] = find_processes(&fixture, &session).await;
+    let checkpointer = find_checkpointer(&fixture, &session).await;
+    let _backend_tracer = Tracer::attach(backend, SKIP_TRUNCATIONS).await?;
+    let mut tracer = Tracer::attach(checkpointer, PAUSE_AT_FIRST_LISTING).await?;
+    tokio::join!(run_queries(&observer, &["CHECKPOINT", PERSIST_FILES]), async {
+        tracer.wait_until_paused().await;
+        run_queries(&session, &["INSERT INTO events VALUES (3)", "TRUNCATE events"]).await;
+        kill_process(checkpointer, Signal::CONT).unwrap();
+    });
+    assert_recovers_later_commit(&fixture, &observer).await;
+    Ok(())
+}
+
+/// The failed `INSERT` leaves an empty page without WAL, where `VACUUM` has truncated the deleted rows.
+pub async fn recover_a_reused_heap_page(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE TABLE workers (id integer);
+        CREATE TABLE jobs AS SELECT generate_series(1, 2) AS id;
+        CREATE UNLOGGED TABLE pages (padding char(500)) WITH (fillfactor = 10)";
+    const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+    const EVICT_BUFFERS: &str = "INSERT INTO pages SELECT '' FROM generate_series(1, 10000)";
+    let (fixture, session) = start_fork(major_version).await?;
+    let other_session = fixture.connect(0, "dev").await;
+    run_queries(&session, &[SCHEMA, "CHECKPOINT", "DELETE FROM jobs", "VACUUM jobs"]).await;
+    run_queries(&session, &[BEGIN, "TABLE workers"]).await;
+    run_queries(&other_session, &[BEGIN, "TABLE jobs; INSERT INTO workers VALUES (1); COMMIT"])
+        .await;
+    let result = try_query(&session, "INSERT INTO jobs VALUES (3)").await;
+    assert_contains(&describe_error(result), "40001");
+    run_queries(&session, &["ROLLBACK", EVICT_BUFFERS, PERSIST_FILES]).await;
+    assert_recovers_later_commit(&fixture, &session).await;
+    Ok(())
+}
+
+/// `VACUUM` adds a summary to a page of the index, whose file is empty when it is persisted.
+pub async fn recover_a_dropped_brin_index(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "DROP TABLE IF EXISTS events; CREATE TABLE events (id integer);
+        CREATE INDEX ranges ON events USING brin (id) WITH (pages_per_range = 1);
+        INSERT INTO events SELECT generate_series(1, 1000)";
+    let (fixture, session) = start_fork(major_version).await?;
+    for sql in ["DROP INDEX ranges", "REINDEX INDEX ranges", "TRUNCATE events"] {
+        run_queries(&session, &[SCHEMA, "CHECKPOINT", "VACUUM events", sql, PERSIST_FILES]).await;
+        assert_recovers_later_commit(&fixture, &session).await;
+    }
+    Ok(())
+}
+
+pub async fn keep_the_brin_range_map_of_a_copied_database(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE TABLE events AS SELECT generate_series(1, 1000) AS id;
+        CREATE INDEX ranges ON events USING brin (id) WITH (pages_per_range = 1)";
+    let (fixture, session) = start_fork(major_version).await?;
+    run_query(&session, "CREATE DATABASE seed").await;
+    query_database(&fixture, "dev", "seed", SCHEMA).await;
+    run_query(&session, "CREATE DATABASE clone TEMPLATE seed STRATEGY wal_log").await;
+    fixture.fork_branch("dev", "fork", Some(query_lsn(&session).await)).await;
+    let sql = "SELECT brin_summarize_new_values('ranges')";
+    assert_eq!(query_database(&fixture, "fork", "clone", sql).await, "0");
+    Ok(())
+}
+
+pub async fn keep_the_init_fork_of_a_bloom_index(major_version: u8) -> TestResult {
+    let (fixture, session) = start_fork(major_version).await?;
+    run_query(&session, "CREATE EXTENSION bloom; CREATE UNLOGGED TABLE cache (id integer)").await;
+    for statement in [
+        "CREATE INDEX ON cache USING bloom (id)",
+        "CREATE INDEX CONCURRENTLY ON cache USING bloom (id)",
+        "REINDEX TABLE CONCURRENTLY cache",
+        "BEGIN; SAVEPOINT nested; TRUNCATE cache; TRUNCATE cache; COMMIT",
+        "VACUUM FULL cache",
+        "ALTER TABLE cache SET LOGGED; ALTER TABLE cache SET UNLOGGED",
+    ] {
+        run_query(&session, statement).await;
+        let sql = "INSERT INTO cache VALUES (1); SET enable_seqscan = off;
+            SELECT count(*) FROM cache WHERE id = 1";
+        assert_eq!(query_fork(&fixture, &session, sql).await, "1", "{statement}");
+    }
+    Ok(())
+}
+
+pub async fn repeat_no_committed_transaction_id(major_version: u8) -> TestResult {
+    const QUERY_ID: &str = "SELECT pg_current_xact_id()";
+    let (fixture, session) = start_fork(major_version).await?;
+    run_query(&session, "CREATE UNLOGGED TABLE cache (); CREATE TEMPORARY TABLE scratch ()").await;
+    for write in ["INSERT INTO cache DEFAULT VALUES", "INSERT INTO scratch DEFAULT VALUES", ""] {
+        let committed_id = run_query(&session, &format!("{write}; {QUERY_ID}")).await;
+        let sql = format!("{QUERY_ID} > '{committed_id}'");
+        assert_eq!(query_fork(&fixture, &session, &sql).await, "t", "write={write:?}");
+    }
+    Ok(())
+}
+
+/// A rolled-back transaction has written the WAL record that covers the values. The statement with a
+/// conflict gets no transaction ID.
+pub async fn repeat_no_committed_identity_value(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "DROP TABLE IF EXISTS events;
+        CREATE TABLE events (id integer GENERATED BY DEFAULT AS IDENTITY, kind text UNIQUE)
+            PARTITION BY LIST (kind);
+        CREATE UNLOGGED TABLE clicks PARTITION OF events DEFAULT;
+        INSERT INTO events VALUES (0, 'conflict')";
+    let (fixture, session) = start_fork(major_version).await?;
+    for kind in ["conflict", "click"] {
+        let insert = format!("INSERT INTO events (kind) VALUES ('{kind}') ON CONFLICT DO NOTHING");
+        run_queries(&session, &[SCHEMA, "BEGIN", &insert, "ROLLBACK", &insert]).await;
+        let committed_value = run_query(&session, "SELECT lastval()").await;
+        let sql = format!("SELECT nextval('events_id_seq') > {committed_value}");
+        assert_eq!(query_fork(&fixture, &session, &sql).await, "t", "kind={kind}");
+    }
+    Ok(())
+}
+
+/// The WAL record of each pruned page has its image. The `DELETE` shows that the pages can be pruned.
+pub async fn write_no_wal_for_a_scan_in_a_new_fork(major_version: u8) -> TestResult {
+    const QUERY_POSITION: &str = "SELECT pg_current_wal_insert_lsn() - '0/0'";
+    let (_fixture, session) = start_fork(major_version).await?;
+    let schema = "CREATE TABLE items WITH (autovacuum_enabled = off)
+        AS SELECT id, sha512(int4send(id)) FROM generate_series(1, 10000) AS id";
+    run_queries(&session, &[schema, "DELETE FROM items WHERE id % 10 = 0", "CHECKPOINT"]).await;
+    for (sql, is_pruning) in
+        [("SELECT count(*) FROM items", false), ("DELETE FROM items WHERE id = 0", true)]
+    {
+        let position = run_query(&session, QUERY_POSITION).await;
+        run_query(&session, sql).await;
+        let wal_bytes = run_query(&session, &format!("{QUERY_POSITION} - {position}")).await;
+        assert_eq!(wal_bytes.parse::<u64>().unwrap() > 100_000, is_pruning, "{sql}: {wal_bytes}");
+    }
+    Ok(())
+}
