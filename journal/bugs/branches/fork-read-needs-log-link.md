@@ -14,6 +14,6 @@ log leaders, so also those for retention and repair.
 **Cost.** The first such read waits over 4 s for the search. At first heartbeats were relayed too, which
 [prevented replacements](../replication/relayed-heartbeat-blocks-replacement.md).
 
-**Open.** The read still fails if no replica can connect to a log node or to one of those query nodes
-(`fork_read_needs_outbound_connection`). The query node would have to send the ancestry with a repeated read, which was not
-attempted. `cluster status` does not list links from storage nodes.
+**Without any outbound connection.** A query node whose read of a fork has been unanswered for 1.8 s now fetches the ancestry itself, and sends it to the replicas.
+Only reads that are waiting for the log use it. A field in each read lost, because it would cost every request for a rare case.
+`partitions::read_a_nested_fork_while_storage_nodes_can_open_no_connection` tests it. `cluster status` does not list links from storage nodes.

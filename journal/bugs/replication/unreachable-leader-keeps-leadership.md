@@ -13,4 +13,4 @@
 **Cost.** From reading: if B responds but cannot vote, each such handover fails and costs an election.
 
 **Not covered.** A leader that reaches no storage node, and only a follower that reaches none either, does not yield to the third voter.
-`expect_failure_leader_and_its_only_reachable_follower_lack_storage_links` in `crates/testing/simulator/tests/faults/partitions.rs` shows it.
+It [delivers through both followers](query-node-reaches-only-lagging-replica.md) instead.

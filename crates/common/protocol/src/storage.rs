@@ -271,6 +271,15 @@ pub struct ReadPages {
 }
 define_request!(303, ReadPages => PageBatch);
 
+/// Passes the response to a [`crate::retention::GetAncestry`] to the reads that wait for one, because their node
+/// may have no route to the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProvideAncestry {
+    pub tenant_id: TenantId,
+    pub links: Vec<TimelineLink>,
+}
+define_request!(309, ProvideAncestry => ());
+
 /// What a reader knows about a page as of its timeline's fork point.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ForkPointPage {

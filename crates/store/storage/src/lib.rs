@@ -21,6 +21,7 @@ mod load_report;
 mod node;
 mod pacer;
 mod policy;
+mod provided_ancestries;
 mod quarantine;
 mod read;
 mod repair;

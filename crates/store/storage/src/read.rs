@@ -176,7 +176,12 @@ impl Node {
             return segment.add_links(&Vec::from_iter(links));
         }
         let request = GetAncestry { tenant_id, timeline_id };
-        match self.cluster.query_tenant(&request).await {
+        let result = tokio::select! {
+            biased;
+            links = self.provided_ancestries.wait_for_ancestry(tenant_id, timeline_id) => Ok(links),
+            result = self.cluster.query_tenant(&request) => result,
+        };
+        match result {
             Ok(links) => segment.add_links(&links),
             Err(error) if error.code == ErrorCode::TenantNotFound => {
                 Err(Error::new(ErrorCode::PositionNotRetained, error.message))

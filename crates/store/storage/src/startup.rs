@@ -22,6 +22,7 @@ use crate::{
     flush::FlushQueue,
     node::{Counters, Node, PROGRESS_SIGNAL_COUNT},
     pacer::Pacer,
+    provided_ancestries::ProvidedAncestries,
     repair::Repairs,
     replaced::RemovalCandidates,
     retention::RetentionCache,
@@ -81,6 +82,7 @@ pub async fn start_storage_node(
         scheduler: WorkScheduler::new(&config),
         disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
         waiting_reads: WaitingReads::default(),
+        provided_ancestries: ProvidedAncestries::new(),
         flush_queue: FlushQueue::default(),
         flush_pacer: Pacer::new(config.flush_bytes_per_second),
         compaction_queue: CompactionQueue::new(config.store.isolation),
@@ -130,6 +132,10 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
         Ok(())
     });
     router.add_inline_route(node.clone(), Node::serve_read);
+    router.add_route(node.clone(), async |node: Arc<Node>, request| {
+        node.provided_ancestries.publish_ancestry(request);
+        Ok(())
+    });
     router.add_route(node.clone(), Node::scrub_segment);
     router.add_route(node.clone(), Node::compute_digests);
     router.add_route(node.clone(), Node::list_versions);

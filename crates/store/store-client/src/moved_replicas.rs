@@ -1,10 +1,15 @@
 //! Follows a segment whose replicas move while a snapshot is open. Only the opening of a snapshot
 //! updates the tenant's view, so a long transaction can outlive every replica that it knows.
+//!
+//! The same periodic check gives a fork's ancestry to replicas that may be unable to fetch it.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagefork_protocol::{retention::ListReplicas, storage::ReadPages};
+use pagefork_protocol::{
+    retention::{GetAncestry, ListReplicas},
+    storage::{ProvideAncestry, ReadPages},
+};
 use pagefork_types::{ErrorCode, NodeId, Result};
 use smallvec::SmallVec;
 use tokio::time;
@@ -13,6 +18,7 @@ use crate::{Snapshot, storage_reader::PageDecoder};
 
 /// While a read is unanswered, the log is asked for the segment's replicas this often.
 const CHECK_INTERVAL: Duration = Duration::from_millis(300);
+const CHECKS_PER_ANCESTRY: u32 = 6;
 
 type Replicas = SmallVec<[NodeId; 4]>;
 
@@ -51,6 +57,7 @@ impl Snapshot {
     async fn wait_for_new_replica(&self, read: &ReadPages, known_replicas: &[NodeId]) -> Replicas {
         let segment = read.segment;
         let (cluster, request) = (&self.0.client.0.cluster, ListReplicas { segment });
+        let mut check_count = 0;
         loop {
             time::sleep(CHECK_INTERVAL).await;
             if read.is_bulk() {
@@ -63,6 +70,20 @@ impl Snapshot {
                 segments.entry(segment.index).and_modify(|it| it.replicas.clone_from(&replicas));
                 return replicas;
             }
+            check_count += 1;
+            if check_count % CHECKS_PER_ANCESTRY == 0 && read.timeline.parent_id.is_some() {
+                self.provide_ancestry(read, known_replicas).await;
+            }
+        }
+    }
+
+    async fn provide_ancestry(&self, read: &ReadPages, replicas: &[NodeId]) {
+        let (cluster, tenant_id) = (&self.0.client.0.cluster, self.0.tenant_id);
+        let request = GetAncestry { tenant_id, timeline_id: read.timeline.id };
+        if let Ok(links) = cluster.query_tenant(&request).await {
+            let request = ProvideAncestry { tenant_id, links };
+            // The read's own response shows whether this has succeeded.
+            replicas.iter().for_each(|&node_id| drop(cluster.send_to_node(node_id, &request)));
         }
     }
 }

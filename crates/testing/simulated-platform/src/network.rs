@@ -43,6 +43,8 @@ pub(crate) struct NetworkState {
     pub delay_range: RangeInclusive<Duration>,
     /// Pairs of source and destination host names.
     pub blocked_links: BTreeSet<(Arc<str>, Arc<str>)>,
+    /// The hosts whose attempts to connect fail.
+    pub blocked_clients: BTreeSet<Arc<str>>,
     /// The names that resolve to a host of another name.
     pub dns_records: BTreeMap<String, Arc<str>>,
     listeners: BTreeMap<String, (Process, mpsc::UnboundedSender<Socket>)>,
@@ -121,6 +123,7 @@ impl NetworkState {
             time: Duration::ZERO,
             delay_range: Duration::ZERO..=Duration::from_millis(2),
             blocked_links: BTreeSet::new(),
+            blocked_clients: BTreeSet::new(),
             dns_records: BTreeMap::new(),
             listeners: BTreeMap::new(),
             endpoints: BTreeMap::new(),
@@ -214,6 +217,7 @@ impl NetworkState {
     }
 
     pub fn unblock_links(&mut self) {
+        self.blocked_clients.clear();
         let blocked_links = std::mem::take(&mut self.blocked_links);
         for endpoint in self.endpoints.values_mut() {
             let link = (endpoint.peer_host_name.clone(), endpoint.host_name.clone());
@@ -315,6 +319,9 @@ impl Network for ProcessNetwork {
         let (local_name, (dns_name, port)) = (&self.process.host_name, parse_address(address)?);
         let socket = {
             let mut state = self.network.lock();
+            if state.blocked_clients.contains(local_name) {
+                return Err(ErrorKind::HostUnreachable.into());
+            }
             let remote_name = state.dns_records.get(dns_name).cloned().unwrap_or(dns_name.into());
             let endpoint_id = state.next_endpoint_id;
             state.next_endpoint_id += 2;

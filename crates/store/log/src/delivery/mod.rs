@@ -15,6 +15,7 @@ mod pacing;
 mod repair_queue;
 mod repairs;
 mod replacement;
+mod route;
 mod sender;
 mod tasks;
 mod trimmer;
@@ -85,6 +86,7 @@ struct NodeQueue {
     delivery_requested: Notify,
     /// Whether the last request to the node failed.
     is_failing: AtomicBool,
+    is_relayed: AtomicBool,
     /// `None` until the node's first report. Its lock is taken last.
     limits: Mutex<Option<IngestLimits>>,
 }
@@ -135,7 +137,8 @@ impl Delivery {
         for (&node_id, queue) in self.queues.read().iter() {
             if let Some(node) = map.get_node(node_id).filter(|it| it.state == NodeState::Healthy) {
                 peers.addresses.push(node.descriptor.address.clone());
-                peers.has_failure |= queue.is_failing.load(Ordering::Relaxed);
+                peers.has_failure |= queue.is_failing.load(Ordering::Relaxed)
+                    || queue.is_relayed.load(Ordering::Relaxed);
             }
         }
         peers
@@ -151,6 +154,7 @@ impl Delivery {
                 unsent_bytes: AtomicUsize::new(0),
                 delivery_requested: Notify::new(),
                 is_failing: false.into(),
+                is_relayed: false.into(),
                 limits: Mutex::default(),
             });
             let queue = self.queues.write().entry(node_id).or_insert(queue).clone();

@@ -18,6 +18,7 @@ use tokio::time::{self, Instant};
 
 use super::{
     Delivery, FULL_CHECK_INTERVAL, NodeQueue, cursors::Report, is_diverged, pacing::DeliveryPacing,
+    route::NodeRoute,
 };
 use crate::partition::PartitionMachine;
 
@@ -44,6 +45,7 @@ pub(super) struct Sender {
     incarnation: Option<Incarnation>,
     next_status_time: Instant,
     pacing: DeliveryPacing,
+    route: NodeRoute,
     /// When the node last had a cursor, as each of its segments has at every full check.
     last_use_time: Instant,
     /// Set once `Delivery::may_start_delivery` has returned true.
@@ -71,6 +73,7 @@ impl Sender {
             incarnation: None,
             next_status_time: Instant::now(),
             pacing: DeliveryPacing::new(Instant::now()),
+            route: NodeRoute::new(partition_id, node_id),
             last_use_time: Instant::now(),
             is_delivering: false,
         }
@@ -95,11 +98,22 @@ impl Sender {
             }
             is_failing = result.is_err();
             self.queue.is_failing.store(is_failing, Ordering::Relaxed);
+            self.route.update_route(&self.cluster, is_failing);
+            self.queue.is_relayed.store(self.route.relayed_address.is_some(), Ordering::Relaxed);
+        }
+    }
+
+    fn send_request<R: Request>(&self, request: &R) -> impl Future<Output = Result<R::Response>> {
+        match &self.route.relayed_address {
+            None => self.cluster.send_to_node(self.node_id, request).left_future(),
+            Some(address) => {
+                self.cluster.get_rpc_client().send_request(address, request).right_future()
+            }
         }
     }
 
     async fn call_node<R: Request>(&self, request: &R) -> Result<R::Response> {
-        time::timeout(REQUEST_TIMEOUT, self.cluster.send_to_node(self.node_id, request))
+        time::timeout(REQUEST_TIMEOUT, self.send_request(request))
             .await
             .map_err(|_| error!(Unavailable, "no response within {REQUEST_TIMEOUT:?}"))?
     }
@@ -236,7 +250,7 @@ impl Sender {
             let leader_partition = self.get_leader_partition();
             let request = RepairSegments { repairs, leader_partition };
             // The next reports show whether the repairs succeeded.
-            drop(self.cluster.send_to_node(self.node_id, &request));
+            drop(self.send_request(&request));
         }
     }
 }

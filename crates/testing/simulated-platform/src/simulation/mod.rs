@@ -218,6 +218,11 @@ impl Simulation {
         self.network.lock().unblock_links();
     }
 
+    /// Like a firewall, affects neither open connections nor those to `host`. Lasts until [`Self::heal_network`].
+    pub fn block_outbound_connections(&self, host: &Host) {
+        self.network.lock().blocked_clients.insert(host.get_name().into());
+    }
+
     pub fn reset_connections(&self, host: &Host) {
         self.network.lock().reset_connections(&host.name);
     }

@@ -14,11 +14,11 @@ use crate::{
 };
 
 /// As in docs/operations/security.md.
-const ERASURE_DEADLINE: Duration = Duration::from_secs(60);
-const PURGED_VERSION: u32 = 1_000_000;
+pub const ERASURE_DEADLINE: Duration = Duration::from_secs(60);
+pub const PURGED_VERSION: u32 = 1_000_000;
 
 /// Returns the files that contain page 0 of [`PURGED_VERSION`].
-fn find_purged_page(nodes: &[TestNode]) -> Vec<PathBuf> {
+pub fn find_purged_page(nodes: &[TestNode]) -> Vec<PathBuf> {
     let page = generate_page(0, PURGED_VERSION);
     let mut paths = Vec::new();
     for disk in nodes.iter().map(|node| node.host.get_disk()) {
@@ -35,7 +35,7 @@ fn has_purged_page_in(nodes: &[TestNode], name_part: &str) -> bool {
     find_purged_page(nodes).iter().any(|path| path.to_string_lossy().contains(name_part))
 }
 
-async fn purge_first_tenant(cluster: &TestCluster) {
+pub async fn purge_first_tenant(cluster: &TestCluster) {
     let request = DeleteTenant { request_key: 100, name: "tenant-1".to_owned(), purge: true };
     cluster.submit_request(&request).await.unwrap();
 }

@@ -220,13 +220,32 @@ fn read_a_nested_fork_while_storage_nodes_cannot_reach_the_log() {
         let [storage_hosts, log_hosts] = [&cluster.storage_nodes, &cluster.log_nodes]
             .map(|nodes| Vec::from_iter(nodes.iter().map(|node| node.host.clone())));
         simulation.partition_network(&storage_hosts, &log_hosts);
-        tenant.fork_branch("child").await.unwrap();
-        tenant.fork_from_parent("grandchild", "child").await.unwrap();
-        let address = BranchAddress { name: "grandchild".to_owned(), ..tenant.get_main_address() };
-        let snapshot = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
-        let page = snapshot.read_page_uncached(0).await.unwrap();
-        assert!(page == crate::tenant::generate_page(0, 1));
+        assert_nested_fork_is_readable(&tenant).await;
     });
+}
+
+#[test]
+fn read_a_nested_fork_while_storage_nodes_can_open_no_connection() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        for node in &cluster.storage_nodes {
+            simulation.block_outbound_connections(&node.host);
+            simulation.reset_connections(&node.host);
+        }
+        time::sleep(Duration::from_secs(1)).await;
+        assert_nested_fork_is_readable(&tenant).await;
+    });
+}
+
+async fn assert_nested_fork_is_readable(tenant: &TestTenant) {
+    tenant.fork_branch("child").await.unwrap();
+    tenant.fork_from_parent("grandchild", "child").await.unwrap();
+    let address = BranchAddress { name: "grandchild".to_owned(), ..tenant.get_main_address() };
+    let snapshot = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
+    let page = snapshot.read_page_uncached(0).await.unwrap();
+    assert!(page == crate::tenant::generate_page(0, 1));
 }
 
 #[test]
@@ -383,10 +402,8 @@ async fn assert_new_commit_is_readable(tenant: &mut TestTenant) {
     assert!(result.expect("the new commit is unreadable") == crate::tenant::generate_page(0, 2));
 }
 
-/// A known issue: a leader transfers leadership only to a voter that it reaches.
 #[test]
-#[should_panic(expected = "the new commit is unreadable")]
-fn expect_failure_leader_and_its_only_reachable_follower_lack_storage_links() {
+fn deliver_records_through_two_relays() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut tenant = TestTenant::create(&cluster, 1).await;
@@ -401,10 +418,8 @@ fn expect_failure_leader_and_its_only_reachable_follower_lack_storage_links() {
     });
 }
 
-/// A known issue: neither deliveries nor page reads are relayed.
 #[test]
-#[should_panic(expected = "the new commit is unreadable")]
-fn expect_failure_log_and_query_nodes_reach_different_storage_replicas() {
+fn deliver_records_to_the_only_replica_that_a_query_node_reaches() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut tenant = TestTenant::create(&cluster, 1).await;
