@@ -45,10 +45,11 @@ pub struct TenantMove {
     pub nonce: u64,
 }
 
-/// Returns the partition's current time.
+/// Returns the partition's current time, once it has shown that it can ask `source_id` for a [`MoveDecision`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetPartitionTime {
     pub partition_id: PartitionId,
+    pub source_id: PartitionId,
 }
 define_request!(291, GetPartitionTime => Timestamp);
 

@@ -10,7 +10,10 @@
 //! Invariant: an erasure drops an entry only as `compaction` always does, after a durable snapshot covers it.
 //! Its progress is not stored, because a state machine repeats its request when it is restored.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use tokio::time;
@@ -52,7 +55,9 @@ fn take_erasure_request(replica: &Replica) -> bool {
         replica.log.first_relocated_index.lock().take_if(|index| *index < applied_count).is_some()
     });
     let request = replica.application.with_application(|it| Ok(it.take_erasure_request()));
-    has_applied_copy || request.unwrap_or_default()
+    // The state machine never sees a truncated entry, so it cannot request the erasure of its data.
+    let has_truncated_entries = replica.log.has_truncated_entries.swap(false, Ordering::Relaxed);
+    has_applied_copy || has_truncated_entries || request.unwrap_or_default()
 }
 
 /// Returns whether an operator may still need the quarantined files.

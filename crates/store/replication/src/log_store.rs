@@ -46,6 +46,8 @@ pub(crate) struct LogStore {
     pub has_read_error: AtomicBool,
     /// The lowest index that [`Self::relocate_entries_before`] has copied. `erasure` resets it.
     pub first_relocated_index: Mutex<Option<u64>>,
+    /// Set when unapplied entries leave the log. `erasure` resets it.
+    pub has_truncated_entries: AtomicBool,
     /// Notified when the vote changes, and when the first entry of a term is applied.
     pub term_changed: Notify,
     /// Until this time, the election of the latest vote may be waiting for disks.
@@ -65,6 +67,7 @@ impl LogStore {
             corruption,
             has_read_error,
             first_relocated_index: Mutex::default(),
+            has_truncated_entries: false.into(),
             term_changed,
             election_sync_deadline: Mutex::new(Instant::now()),
             last_vote_sync_duration: Mutex::default(),
@@ -361,6 +364,7 @@ impl RaftLogStorage<RaftTypes> for Arc<LogStore> {
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
         let index = last_log_id.next_index();
         self.node.wal.truncate_log(self.replica_id, &mut self.content.lock(), index);
+        self.has_truncated_entries.store(true, Ordering::Relaxed);
         Ok(())
     }
 

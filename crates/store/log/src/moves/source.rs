@@ -161,15 +161,15 @@ async fn reduce_backlog(
     }
 }
 
-/// This also keeps the tenant from being frozen for a target without a leader.
+/// This also keeps the tenant from being frozen for a target without a leader, or without a route to the source.
 async fn compare_times(
     partition: &Partition,
     cluster: &Cluster,
     target_id: PartitionId,
 ) -> Result<()> {
+    let request = GetPartitionTime { partition_id: target_id, source_id: partition.id };
     let start_time = read_partition_time(partition).await?;
-    let target_time =
-        query_peer(cluster, target_id, &GetPartitionTime { partition_id: target_id }).await?;
+    let target_time = query_peer(cluster, target_id, &request).await?;
     let end_time = read_partition_time(partition).await?;
     let difference =
         start_time.get_duration_since(target_time).max(target_time.get_duration_since(end_time));

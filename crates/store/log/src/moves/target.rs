@@ -6,6 +6,7 @@ use pagefork_catalog::{IncomingCopy, MoveStep};
 use pagefork_membership::NodeContext;
 use pagefork_protocol::{
     ownership::NodeCondition,
+    record::GetSessionGeneration,
     tenant_moves::{
         GetMoveDecision, GetPartitionTime, MoveDecision, ResolveMove, StoreTenantChunk, TenantMove,
         VolatileTenantState,
@@ -14,13 +15,15 @@ use pagefork_protocol::{
 use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp};
 
-use super::replica_checks::wait_for_replication;
+use super::{query_peer, replica_checks::wait_for_replication};
 use crate::{node::LogNode, partition::Partition};
 
 pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetPartitionTime| {
         let partition = node.confirm_partition(request.partition_id).await?;
         partition.machine.check_divergence()?;
+        let probe = GetSessionGeneration { partition_id: request.source_id };
+        query_peer(&node.context.cluster, request.source_id, &probe).await?;
         read_partition_time(&partition).await
     });
     router.add_route(node.clone(), store_chunk);

@@ -1,6 +1,7 @@
 //! Moves of tenants between log partitions.
 
 mod balancing;
+mod cut_links;
 mod fixture;
 mod interruptions;
 mod lost_moves;
