@@ -113,3 +113,19 @@ pub async fn divide_the_timelines_of_a_tenant_among_requests() {
         assert_eq!(read_rows(client, "copy", name).await, read_rows(client, "acme", name).await);
     }
 }
+
+pub async fn free_the_later_pages_of_a_purged_parent() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "acme", 100).await;
+    location.run_command(&cluster, "create").await;
+    fork_branch(client, "acme", "parent", "main").await;
+    fork_branch(client, "acme", "child", "parent").await;
+    update_rows(client, "acme", "parent", "true").await;
+    location.run_command(&cluster, "create").await;
+    client.delete_branch("acme", "parent", true).await.unwrap();
+    location.run_command(&cluster, "create").await;
+    let deletion = location.run_command(&cluster, "delete --keep 1 --yes").await;
+    assert!(deletion["freed_bytes"].as_u64() > Some(100 * ROW_BYTES), "{deletion}");
+    location.run_command(&cluster, "verify").await;
+}

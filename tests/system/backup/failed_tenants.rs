@@ -5,7 +5,7 @@ use std::{fs::File, mem::MaybeUninit, time::SystemTime};
 use pagefork_protocol::backup::{ReadBlocks, SubmitRecord};
 use pagefork_sdk::Method;
 use pagefork_test_support::{TestCluster, assert_contains};
-use pagefork_types::Lsn;
+use pagefork_types::{Lsn, TenantId};
 use rustix::fs::inotify;
 use tokio::sync::OnceCell;
 
@@ -55,6 +55,11 @@ pub async fn restore_a_failed_tenant_from_its_last_backup() {
     let new_cluster = start_cluster("1MiB").await;
     location.run_command(&new_cluster, "restore").await;
     assert_eq!(read_rows(&new_cluster.client, "broken", "main").await, broken_rows);
+    let failed_id = get_id(&location.run_command(&cluster, "list").await[0]);
+    location
+        .run_command(&new_cluster, &format!("restore {failed_id} --tenant broken --as copy"))
+        .await;
+    assert_eq!(read_rows(&new_cluster.client, "copy", "main").await, broken_rows);
     let acme_rows = read_rows(&cluster.client, "acme", "main").await;
     assert_eq!(read_rows(&new_cluster.client, "acme", "main").await, acme_rows);
 
@@ -211,12 +216,37 @@ pub async fn keep_the_source_of_an_unrecorded_restore_for_a_day() {
     location.run_command(&cluster, "delete --keep 1 --yes").await;
     location.run_command(&cluster, &format!("restore --tenant {arguments}")).await;
     assert_eq!(read_rows(&cluster.client, "copy", "main").await, source_rows);
-    assert!(location.list_files("restore-").is_empty());
 
-    begin_restore(&cluster, &location, &format!("broken {source_id} --as abandoned")).await;
+    // Only the killed restore has left its marker.
     let [marker_path] = &location.list_files("restore-")[..] else { panic!("expected one marker") };
     File::open(marker_path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
     let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
     assert_eq!(report["deleted_ids"][0], source_id);
     assert!(!marker_path.exists());
+}
+
+pub async fn keep_the_source_of_a_failed_restore_beside_a_successful_one() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    let source_id = get_id(&location.run_command(&cluster, "create").await);
+    let arguments = format!("restore {source_id} --tenant acme --as copy");
+    let invalidate_records = async |request: &ProxiedRequest| {
+        request.modify_body(|it: &mut SubmitRecord| it.tenant_id = TenantId(it.tenant_id.0 + 1000));
+    };
+    location.run_through_proxy(&cluster, &arguments, invalidate_records).await.unwrap_err();
+    location.run_command(&start_cluster("1MiB").await, &arguments).await;
+    location.run_command(&cluster, "create").await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    location.run_command(&cluster, &arguments).await;
+}
+
+pub async fn take_a_restored_tenant_from_its_source_until_it_is_copied() {
+    let (cluster, location) = (start_cluster_with_tenants().await, Location::create_directory());
+    let source_rows = read_rows(&cluster.client, "broken", "main").await;
+    let source_id = back_up_twice_and_purge(&cluster, &location, "create").await;
+    location.run_command(&cluster, &format!("restore {source_id} --tenant broken")).await;
+    create_partial_backup(&cluster, &location).await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    let new_cluster = start_cluster("1MiB").await;
+    location.run_command(&new_cluster, "restore").await;
+    assert_eq!(read_rows(&new_cluster.client, "broken", "main").await, source_rows);
 }

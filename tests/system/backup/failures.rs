@@ -76,6 +76,8 @@ pub async fn report_damaged_objects() {
     fs::write(&location.list_files("manifest")[0], "").unwrap();
     let error = location.capture_error(&cluster, &format!("delete {id} --yes")).await;
     assert_contains(&error, "nothing was deleted");
+    // The failed restores retain their source for a day.
+    location.backdate_roots(25);
     location.run_command(&cluster, "create --full").await;
     location.run_command(&cluster, "delete --keep 1 --yes").await;
     location.run_command(&cluster, "verify").await;

@@ -80,8 +80,10 @@ impl Location {
         paths
     }
 
+    /// The markers of restores become older too.
     pub fn backdate_roots(&self, hours: u64) {
-        for path in list_files(&self.directory.path().join("backups")) {
+        let root_paths = list_files(&self.directory.path().join("backups"));
+        for path in root_paths.into_iter().chain(self.list_files("restore-")) {
             let file = fs::File::open(path).unwrap();
             let time = file.metadata().unwrap().modified().unwrap();
             file.set_modified(time - Duration::from_secs(hours * 3600)).unwrap();

@@ -12,6 +12,7 @@ mod pins;
 mod proxy;
 mod recovery;
 mod s3;
+mod s3_faults;
 
 use std::process::ExitCode;
 
@@ -30,6 +31,7 @@ macro_rules! create_trial {
 fn main() -> ExitCode {
     let trials = vec![
         create_trial!(costs::read_no_shared_pack_until_its_verification_is_due),
+        create_trial!(costs::free_the_later_pages_of_a_purged_parent),
         create_trial!(costs::store_small_changes_of_branches_as_deltas),
         create_trial!(costs::divide_the_timelines_of_a_tenant_among_requests),
         create_trial!(digests::detect_a_page_that_the_backup_omitted),
@@ -46,6 +48,8 @@ fn main() -> ExitCode {
         create_trial!(failed_tenants::keep_a_restore_source_until_the_tenant_is_copied),
         create_trial!(failed_tenants::delete_the_oldest_root_first),
         create_trial!(failed_tenants::keep_the_source_of_an_unrecorded_restore_for_a_day),
+        create_trial!(failed_tenants::keep_the_source_of_a_failed_restore_beside_a_successful_one),
+        create_trial!(failed_tenants::take_a_restored_tenant_from_its_source_until_it_is_copied),
         create_trial!(failures::refuse_bad_input),
         create_trial!(failures::report_damaged_objects),
         create_trial!(failures::replace_damaged_objects),
@@ -94,6 +98,8 @@ fn main() -> ExitCode {
         create_trial!(recovery::restore_small_changes_as_deltas),
         create_trial!(recovery::separate_tenants_with_one_name),
         create_trial!(recovery::share_pages_between_forks),
+        create_trial!(s3_faults::refuse_a_server_that_ignores_ranges),
+        create_trial!(s3_faults::keep_the_lock_after_an_unconfirmed_root),
         create_trial!(s3::recover_from_bucket, needs "SeaweedFS"),
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()

@@ -169,15 +169,26 @@ pub async fn keep_the_source_of_an_incomplete_restore() {
 
     let cluster = start_cluster("1MiB").await;
     location.run_command(&cluster, "restore --tenant first").await;
-    location.run_command(&cluster, "create").await;
+    assert_contains(&location.capture_error(&cluster, "create").await, "without tenant \"second\"");
     let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
     assert_eq!(report["deleted_ids"], serde_json::json!([older_id]));
 
     begin_restore(&cluster, &location, "second").await;
     assert_contains(&location.capture_error(&cluster, "create").await, "restore is incomplete");
     location.run_command(&cluster, "create --tenant first").await;
-    location.run_command(&cluster, &format!("restore {source_id}")).await;
+    assert_eq!(location.run_command(&cluster, "restore").await["id"], source_id);
     assert_eq!(read_rows(&cluster.client, "second", "main").await, expected_rows);
+    location.run_command(&cluster, "create").await;
+    location.backdate_roots(25);
+    location.run_command(&cluster, "create").await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    location.run_command(&cluster, &format!("verify {source_id}")).await;
+
+    // A cluster that has deleted all of its former tenants is no replacement.
+    for name in ["first", "second"] {
+        cluster.client.delete_tenant(name, true).await.unwrap();
+    }
+    load_tenant(&cluster.client, "third", 2).await;
     location.run_command(&cluster, "create").await;
 }
 

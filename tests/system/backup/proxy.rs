@@ -36,7 +36,7 @@ impl ProxiedRequest {
 }
 
 /// Returns `None` at the end of the connection.
-async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<ProxiedRequest> {
+pub async fn read_head_and_body(stream: &mut BufReader<TcpStream>) -> Option<(String, Vec<u8>)> {
     let mut head = String::new();
     while !head.ends_with("\r\n\r\n") {
         stream.read_line(&mut head).await.ok().filter(|&length| length > 0)?;
@@ -44,6 +44,11 @@ async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<ProxiedReques
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap_or("0");
     let mut body = vec![0; length.parse().unwrap()];
     stream.read_exact(&mut body).await.ok()?;
+    Some((head, body))
+}
+
+async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<ProxiedRequest> {
+    let (head, body) = read_head_and_body(stream).await?;
     Some(ProxiedRequest { path: head.split(' ').nth(1).unwrap().to_owned(), body: body.into() })
 }
 

@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use pagefork_protocol::backup::{CompleteBackup, TenantStatus, TenantSummary};
-use pagefork_sdk::ApiClient;
+use pagefork_protocol::backup::{CompleteBackup, GetMapVersion, TenantStatus, TenantSummary};
+use pagefork_sdk::{ApiClient, ApiError};
 use pagefork_types::TenantId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     Counter, MessageList, Repository,
-    cluster::{concerns_all_tenants, has_error_code, send_first_request},
+    cluster::{concerns_all_tenants, has_error_code, send_first_request, send_read},
     format::{FailedTenant, Root, TenantEntry, TenantKey},
     job::BackupJob,
     lock::LockKind,
@@ -120,6 +120,7 @@ pub async fn create_backup(
     let first_pass = job.begin_pass(&selection, true).await?;
 
     let backup = repository.run_with_lock(LockKind::Create, async |lock| {
+        repository.check_range_requests().await?;
         let mut progress = Progress::default();
         if !is_full {
             progress.entries =
@@ -162,7 +163,7 @@ pub async fn create_backup(
             failed_tenants,
         };
         Ok(CreateReport {
-            id: repository.write_root(pass.backup_number, &root).await?,
+            id: lock.run_write(repository.write_root(pass.backup_number, &root)).await?,
             tenant_count: root.tenants.len(),
             changed_tenant_count: progress.changed_keys.len() as u64,
             read_pages: job.read_pages.get_value(),
@@ -206,15 +207,20 @@ impl BackupJob {
                 .partition(|summary| is_undeleted(summary));
             let is_incomplete = progress.results.len() < selection.len().max(1);
             if pass_number == MAX_PASS_COUNT {
-                let (restoring_tenants, new_tenants): (Vec<_>, Vec<_>) = (new_tenants.into_iter())
-                    .partition(|summary| matches!(summary.status, TenantStatus::Restoring(_)));
-                for summary in restoring_tenants {
-                    progress.add_late_failure(&pass, summary, INCOMPLETE_RESTORE_ERROR.to_owned());
-                }
-                let required_tenants = new_tenants.into_iter().filter(|_| is_incomplete);
-                for summary in undeleted_tenants.into_iter().chain(required_tenants) {
-                    let error =
-                        format!("it was deleted during the last of {MAX_PASS_COUNT} passes");
+                let sources = (new_tenants.iter())
+                    .map(|summary| (summary.name.clone(), get_restore_source(summary)))
+                    .filter(|(_, source)| source.is_some());
+                let restored_names = self.find_backed_up_names(sources.collect()).await?;
+                for summary in undeleted_tenants.into_iter().chain(new_tenants) {
+                    let error = if matches!(summary.status, TenantStatus::Restoring(_)) {
+                        INCOMPLETE_RESTORE_ERROR.to_owned()
+                    } else if restored_names.contains(&summary.name) {
+                        format!("it was restored during the last of {MAX_PASS_COUNT} passes")
+                    } else if is_incomplete || is_undeleted(summary) {
+                        format!("it was deleted during the last of {MAX_PASS_COUNT} passes")
+                    } else {
+                        continue;
+                    };
                     progress.add_late_failure(&pass, summary, error);
                 }
                 break;
@@ -284,6 +290,11 @@ impl BackupJob {
                     return Err(error.context(format!("cannot back up tenant {:?}", summary.name)));
                 }
                 Err(error) => {
+                    if error.downcast_ref::<ApiError>().is_some_and(|it| it.get_code().is_none()) {
+                        // Otherwise each remaining tenant would wait for its own timeout.
+                        (send_read(&self.client, &GetMapVersion).await)
+                            .context("the query node has stopped responding")?;
+                    }
                     let message = format!("{error:#}");
                     if has_error_code(&error, "unavailable") {
                         if error.is::<PinCreationError>() {

@@ -4,11 +4,11 @@
 //! Ages come from the store's clock. A holder stops long before others ignore its lock.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use object_store::{ObjectStoreExt, path::Path};
 
 use crate::Repository;
@@ -29,6 +29,7 @@ pub struct Lock {
     start_time: SystemTime,
     /// The time from `start_time` to the start of the last successful write.
     renewal_seconds: AtomicU64,
+    has_unconfirmed_write: AtomicBool,
 }
 
 impl Lock {
@@ -45,6 +46,12 @@ impl Lock {
             self.path
         );
         Ok(())
+    }
+
+    /// A server can complete `write` after it has failed here. The lock then stays until it expires.
+    pub async fn run_write<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
+        self.has_unconfirmed_write.store(true, Ordering::Relaxed);
+        write.await.inspect(|_| self.has_unconfirmed_write.store(false, Ordering::Relaxed))
     }
 
     async fn renew_lock(&self, repository: &Repository) -> Result<()> {
@@ -67,7 +74,7 @@ impl Lock {
             }
             ensure!(
                 (now - lock.last_modified).num_seconds() > EXPIRY_SECONDS,
-                "`backup {other_command}` is running on this location. If it was killed, its lock \
+                "`backup {other_command}` is running on this location. If it was killed or has failed, its lock \
                  {} expires {EXPIRY_SECONDS} s later",
                 lock.location
             );
@@ -75,6 +82,10 @@ impl Lock {
         }
         Ok(())
     }
+}
+
+fn generate_lock_path(command: &str) -> Path {
+    format!("{LOCK_DIRECTORY}/{command}-{:032x}", rand::random::<u128>()).into()
 }
 
 impl Repository {
@@ -87,8 +98,13 @@ impl Repository {
             LockKind::Create => ("create", "delete"),
             LockKind::Delete => ("delete", "create"),
         };
-        let path = format!("{LOCK_DIRECTORY}/{command}-{:032x}", rand::random::<u128>()).into();
-        let lock = Lock { path, start_time: SystemTime::now(), renewal_seconds: 0.into() };
+        let path = generate_lock_path(command);
+        let lock = Lock {
+            path,
+            start_time: SystemTime::now(),
+            renewal_seconds: 0.into(),
+            has_unconfirmed_write: false.into(),
+        };
         lock.renew_lock(self).await?;
         let renewals = async {
             loop {
@@ -104,8 +120,30 @@ impl Repository {
             result = locked_operation => result,
             result = renewals => result,
         };
-        self.remove_lock(&lock.path).await;
+        if self.directory.is_some() || !lock.has_unconfirmed_write.load(Ordering::Relaxed) {
+            self.remove_lock(&lock.path).await;
+        }
         result
+    }
+
+    /// Fails if a restore could not read from the server. The probe is named as a lock, so a leftover expires.
+    pub(crate) async fn check_range_requests(&self) -> Result<()> {
+        if self.directory.is_some() {
+            return Ok(());
+        }
+        let path = generate_lock_path("create");
+        let write = self.store.put(&path, "abc".into()).await;
+        write.map_err(|error| anyhow!("cannot write backup object {path}: {error}"))?;
+        let result = self.store.get_range(&path, 1..2).await;
+        self.remove_lock(&path).await;
+        let cause = match result {
+            Ok(bytes) if bytes == "b" => return Ok(()),
+            Ok(bytes) => format!("it returned {bytes:?}, expected \"b\""),
+            Err(error) => error.to_string(),
+        };
+        bail!(
+            "no backup was created, because a restore needs a server that answers a range request with status 206: {cause}"
+        )
     }
 
     /// A lock that remains expires, so a failure does not fail the command.

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Result, ensure};
-use futures_util::{StreamExt, stream};
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_protocol::backup::{
     GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantStatus, TenantSummary,
 };
@@ -13,8 +13,8 @@ use tokio::time::{self, Instant};
 
 use crate::{
     cluster::{has_error_code, send_first_request, send_read},
-    expiry::is_directory_continued,
-    format::{FailedTenant, TenantEntry, TenantKey},
+    expiry::{is_directory_continued, list_marked_ids},
+    format::{FailedTenant, Root, TenantEntry, TenantKey},
     job::BackupJob,
     repository::ignore_damage,
 };
@@ -41,6 +41,7 @@ pub(crate) fn get_current_time() -> Result<Timestamp> {
 pub(crate) fn get_restore_source(summary: &TenantSummary) -> Option<RestoreSource> {
     match summary.status {
         TenantStatus::Restoring(source) => source,
+        TenantStatus::Live(version) => version.restore_source,
         _ => None,
     }
 }
@@ -210,24 +211,57 @@ impl BackupJob {
         }
     }
 
-    /// Fails during a restore into a replacement cluster, which has no tenant of the newest backup of a whole
-    /// cluster. A rerun of that restore would select the new backup, and omit the tenants that it has not begun.
+    /// Fails until a replacement cluster, which has no tenant of the newest backup of a whole cluster, has restored
+    /// all of them. The next restore would select the new backup, and omit the others.
     async fn check_cluster_restore(&self, summaries: &[TenantSummary]) -> Result<()> {
-        let is_restoring = |it: &&TenantSummary| matches!(it.status, TenantStatus::Restoring(_));
-        let Some(TenantSummary { name, .. }) = summaries.iter().find(is_restoring) else {
-            return Ok(());
-        };
+        let Some((id, root)) = self.find_cluster_backup().await? else { return Ok(()) };
         let keys: FxHashSet<_> = summaries.iter().map(TenantKey::from).collect();
+        if keys.is_empty() || root.tenants.iter().any(|tenant| keys.contains(&tenant.key)) {
+            return Ok(());
+        }
+        let is_restoring = |it: &&TenantSummary| matches!(it.status, TenantStatus::Restoring(_));
+        let mut missing_name = summaries.iter().find(is_restoring).map(|it| it.name.clone());
+        if missing_name.is_none() && !root.failed_tenants.iter().any(|it| keys.contains(&it.key)) {
+            let failed_names = root.failed_tenants.iter().map(|it| &it.name);
+            let mut names: FxHashMap<_, _> = (root.tenants.iter().map(|it| &it.name))
+                .chain(failed_names)
+                .map(|name| (name.clone(), None))
+                .collect();
+            summaries.iter().for_each(|summary| _ = names.remove(&summary.name));
+            if !names.is_empty() && !self.has_deleted_all_tenants(&id, &root).await? {
+                missing_name = self.find_backed_up_names(names).await?.into_iter().min();
+            }
+        }
+        let Some(name) = missing_name else { return Ok(()) };
+        bail!(
+            "no backup was created, because it would replace backup {id} of another cluster without tenant \
+             {name:?}, whose restore is incomplete; finish the restore, name the others with --tenant, or use \
+             another location"
+        )
+    }
+
+    /// Returns the newest readable backup of a whole cluster.
+    async fn find_cluster_backup(&self) -> Result<Option<(String, Root)>> {
         for id in self.repository.list_backup_ids().await? {
             let root = ignore_damage(self.repository.read_root(&id).await)?;
-            let Some(root) = root.filter(|root| root.selection.is_empty()) else { continue };
-            ensure!(
-                root.tenants.iter().any(|tenant| keys.contains(&tenant.key)),
-                "no backup was created, because it would replace backup {id} of another cluster without tenant \
-                 {name:?}, whose restore is incomplete; finish the restore, or name the others with --tenant"
-            );
-            break;
+            if let Some(root) = root.filter(|root| root.selection.is_empty()) {
+                return Ok(Some((id, root)));
+            }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// A replacement cluster reuses tenant IDs, so its deletions are no evidence after an unfinished restore.
+    async fn has_deleted_all_tenants(&self, backup_id: &str, root: &Root) -> Result<bool> {
+        if list_marked_ids(&self.repository).await?.contains(backup_id) {
+            return Ok(false);
+        }
+        stream::iter(&root.tenants)
+            .map(async |it| {
+                send_read(&self.client, &IsTenantDeleted { tenant_id: it.key.id }).await
+            })
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+            .try_all(std::future::ready)
+            .await
     }
 }

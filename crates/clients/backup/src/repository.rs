@@ -311,11 +311,16 @@ impl Repository {
                 }
             } else {
                 root.tenants.retain(|tenant| names.contains(&tenant.name));
-                for tenant in root.failed_tenants.drain(..).filter(|it| names.contains(&it.name)) {
+                root.failed_tenants.retain(|tenant| names.contains(&tenant.name));
+                for tenant in root.failed_tenants.extract_if(.., |_| backup_id.is_none()) {
                     (self.warnings)
                         .add_message(format!("backup {id} failed for tenant {:?}", tenant.name));
                 }
-                if names.iter().all(|name| root.tenants.iter().any(|it| it.name == *name)) {
+                let has_name = |name: &String| {
+                    root.tenants.iter().any(|it| it.name == *name)
+                        || root.failed_tenants.iter().any(|it| it.name == *name)
+                };
+                if names.iter().all(has_name) {
                     return Ok((id, root));
                 }
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use pagefork_sdk::ApiClient;
 use serde::Serialize;
@@ -44,6 +44,14 @@ pub struct RestoreReport {
     pub downloaded_bytes: u64,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub(crate) struct RestoreFailure {
+    message: String,
+    /// Whether each tenant failed because the cluster has another one with its name.
+    pub has_only_conflicts: bool,
+}
+
 /// A tenant that fails does not stop the others, unless the cause concerns all of them.
 pub async fn restore_backup(
     client: &ApiClient,
@@ -55,9 +63,8 @@ pub async fn restore_backup(
     let start_bytes = repository.downloaded_bytes.get_value();
     let RestoreSource { id, root, source_ids } =
         repository.select_restore_source(backup_id.as_deref(), &tenants).await?;
-    let restored_names = new_name.clone().map_or(tenants, |name| vec![name]);
     let restore = restore_tenants(client, repository, id, root, new_name, start_bytes);
-    repository.run_with_restore_markers(&source_ids, &restored_names, restore).await
+    repository.run_with_restore_markers(&source_ids, restore).await
 }
 
 async fn restore_tenants(
@@ -85,13 +92,13 @@ async fn restore_tenants(
     let mut failures: Vec<_> = (root.failed_tenants.iter())
         .map(|tenant| {
             format!(
-                "tenant {:?}: its backup failed, and no other backup can supply it",
+                "tenant {:?}: its backup failed, and no other backup can supply it; --tenant finds any earlier tenant with that name",
                 tenant.name
             )
         })
         .collect();
     let (mut restored_tenant_count, mut skipped_tenant_count) = (0, 0);
-    let mut unavailable_count = 0;
+    let (mut unavailable_count, mut conflict_count) = (0, 0);
     while let Some((name, result)) = results.next().await {
         let is_unavailable =
             result.as_ref().is_err_and(|error| has_error_code(error, "unavailable"));
@@ -104,18 +111,26 @@ async fn restore_tenants(
             {
                 return Err(error.context(format!("cannot restore tenant {name:?}")));
             }
-            Err(error) => failures.push(format!("tenant {name:?}: {error:#}")),
+            Err(error) => {
+                conflict_count += usize::from(has_error_code(&error, "already_exists"));
+                failures.push(format!("tenant {name:?}: {error:#}"));
+            }
         }
     }
     if !failures.is_empty() {
         let failure_count = failures.len();
         failures.sort();
         failures.truncate(MAX_REPORTED_FAILURES);
-        bail!(
+        let message = format!(
             "of backup {id}, {} tenants are restored and {failure_count} are not:\n{}",
             restored_tenant_count + skipped_tenant_count,
             failures.join("\n")
         );
+        return Err(RestoreFailure {
+            message,
+            has_only_conflicts: conflict_count == failure_count,
+        }
+        .into());
     }
     Ok(RestoreReport {
         id,

@@ -1,15 +1,15 @@
 //! Tells `delete --keep` which backups a running or interrupted restore reads.
 //!
-//! Format: an empty object `locks/restore-BACKUP_ID.HASH`, with a hash of the tenants' names. A restore rewrites its
-//! markers while it runs, and removes them when it ends. The marker of a killed restore is removed by its repetition,
-//! or with its backup.
+//! Format: an empty object `locks/restore-BACKUP_ID.RANDOM`. A restore rewrites its markers while it runs, and removes
+//! them unless a repetition could restore more. A remaining marker expires, and is removed with its backup. No other
+//! restore removes it, because that one may write to another cluster.
 
 use std::{convert::Infallible, time::Duration};
 
 use anyhow::Result;
 use object_store::{ObjectMeta, path::Path};
 
-use crate::{Repository, format::compute_checksum, lock::LOCK_DIRECTORY};
+use crate::{Repository, lock::LOCK_DIRECTORY, restore::RestoreFailure};
 
 const NAME_PREFIX: &str = "restore-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
@@ -19,10 +19,9 @@ impl Repository {
     pub(crate) async fn run_with_restore_markers<T>(
         &self,
         backup_ids: &[String],
-        tenant_names: &[String],
         restore: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let suffix = compute_checksum(&LOCK_DIRECTORY.into(), tenant_names.join("/").as_bytes());
+        let suffix = rand::random::<u64>();
         let format_path = |id| format!("{LOCK_DIRECTORY}/{NAME_PREFIX}{id}.{suffix:x}").into();
         let paths: Vec<Path> = backup_ids.iter().map(format_path).collect();
         if let Err(error) = self.write_markers(&paths).await {
@@ -35,8 +34,13 @@ impl Repository {
             result = restore => result,
             never = self.renew_markers(&paths) => match never {},
         };
-        for path in &paths {
-            self.remove_lock(path).await;
+        let is_final = |error: &anyhow::Error| {
+            error.downcast_ref().is_some_and(|failure: &RestoreFailure| failure.has_only_conflicts)
+        };
+        if result.as_ref().err().is_none_or(is_final) {
+            for path in &paths {
+                self.remove_lock(path).await;
+            }
         }
         result
     }

@@ -14,7 +14,7 @@ use crate::{
     pin::run_with_pin,
     repository::is_damage,
     spawn_task,
-    tree::{Tree, find_timeline},
+    tree::Tree,
 };
 
 const MAX_CONCURRENT_SEGMENTS: usize = 4;
@@ -113,7 +113,7 @@ impl BackupJob {
 }
 
 impl PinnedTenant {
-    /// Returns the previous backup's index if it is still right, and holds no page of a removed timeline.
+    /// Returns the previous backup's index if it is still right, and holds no page after a timeline's last position.
     pub fn find_unchanged_segment(
         &self,
         index: SegmentIndex,
@@ -122,7 +122,10 @@ impl PinnedTenant {
         let previous = (self.previous.as_ref())
             .filter(|previous| previous.is_covering && last_write_lsn <= previous.manifest.lsn)?;
         previous.manifest.segments.get(&index).filter(|reference| {
-            reference.timeline_ids.iter().all(|&id| find_timeline(&self.pin.tenant, id).is_some())
+            reference.timeline_ids.iter().all(|&id| {
+                let last_lsn = self.tree.find_last_lsn(id);
+                last_lsn.is_some() && last_lsn >= previous.tree.find_last_lsn(id)
+            })
         })
     }
 }

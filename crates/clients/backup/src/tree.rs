@@ -145,6 +145,10 @@ impl Tree {
         index.ok().filter(|&index| self.positions[index].is_readable())
     }
 
+    pub fn find_last_lsn(&self, timeline_id: TimelineId) -> Option<Lsn> {
+        Some(self.positions[self.find_positions(timeline_id)].last()?.lsn)
+    }
+
     /// Returns the indexes of a timeline's positions.
     pub fn find_positions(&self, timeline_id: TimelineId) -> Range<usize> {
         self.positions.partition_point(|position| position.link.id < timeline_id)

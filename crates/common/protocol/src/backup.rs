@@ -144,6 +144,8 @@ pub struct TenantVersion {
     pub fingerprint: u64,
     /// Whether the tenant has ever been deleted and undeleted.
     pub is_undeleted: bool,
+    /// The copy from which the tenant was restored.
+    pub restore_source: Option<RestoreSource>,
 }
 
 /// The number of timelines that one [`ListPinnedTimelines`] examines.

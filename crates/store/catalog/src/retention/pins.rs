@@ -185,6 +185,7 @@ impl Tenant {
         let live_timelines = (pin.timelines.values().filter(|timeline| timeline.has_live_branch()))
             .map(|timeline| timeline.create_description());
         let version = TenantVersion {
+            restore_source: self.last_restore.map(|(source, _)| source),
             fingerprint: tenant.compute_fingerprint(live_timelines),
             is_undeleted: self.directory_version > 0,
         };
