@@ -14,3 +14,5 @@ version listing, which backups use, could replace that fallback.
 PostgreSQL is compared in full. Hint bits, pruning and recovery rewrite pages without changing rows, and a commit changes rows without rewriting their pages.
 
 Both engines stream rows into one map in which equal rows cancel. A merge join would need an order that both the client and the tenant's collations agree on.
+
+**Withdrawn.** The chosen option was wrong: a leaf can move to another table without being written. SQLite is now compared in full too; see [the bug](../bugs/sqlite/diff-misses-moved-rows.md).

@@ -12,6 +12,7 @@ mod commands;
 mod copies;
 mod cut_link;
 mod database_copies;
+mod diffs;
 mod directories;
 mod dumps;
 mod extensions;
@@ -249,6 +250,8 @@ fn main() -> ExitCode {
         unlogged::leave_the_disk_reserve_free: [15],
         unlogged::persist_init_fork_of_a_sequence: [15, 18],
         unlogged::empty_fork_after_failed_start: [15, 18],
+        diffs::read_one_state_beside_a_migration: [15, 18],
+        diffs::report_exactly_the_changed_objects: [15, 18],
         workflow::copy_without_original_values: [15, 18],
         workflow::diff_branches_and_run_the_example_pipeline: [15, 18],
         workflow::run_migration_tools: [18],

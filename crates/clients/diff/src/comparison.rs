@@ -13,7 +13,7 @@ use crate::MemoryLimit;
 const UNMATCHED_ROW_BYTES: usize = 128;
 
 /// Each engine's `list_objects.sql` returns one as JSON in each row.
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 pub(crate) struct SchemaObject {
     pub object_type: String,
     pub name: String,
@@ -22,20 +22,21 @@ pub(crate) struct SchemaObject {
     pub table: Option<Table>,
 }
 
-#[derive(Deserialize)]
+#[derive(PartialEq, Deserialize)]
 pub(crate) struct Table {
     pub quoted_name: String,
     pub columns: Vec<Column>,
-    /// SQLite's page number of the B-tree of a table that has rowids.
-    pub root_page: Option<u32>,
+    /// Only on SQLite.
+    #[serde(default)]
+    pub has_rowids: bool,
+    /// Identifies the encoding of SQLite's stored text.
+    pub encoding: Option<String>,
 }
 
 #[derive(PartialEq, Deserialize)]
 pub(crate) struct Column {
     pub quoted_name: String,
     pub is_key: bool,
-    /// SQLite's type and default, which affect the value that it reads from a stored row.
-    pub attributes: Option<String>,
 }
 
 pub(crate) type TablePair<'a> = [Option<&'a Table>; 2];

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 
-/// Applies separately to each side's schema and pages, and to the rows that differ.
+/// Applies separately to each side's schema, and to the rows that differ.
 #[derive(Clone, Copy)]
 pub struct MemoryLimit {
     pub max_bytes: usize,

@@ -12,10 +12,35 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use crate::operations::fixture::*;
 
 /// Each table with the expression that identifies its rows.
-const TABLES: [(&str, &str); 4] =
-    [("clustered", "id"), ("keyless", "rowid"), ("named", "id"), ("numbered", "id")];
+const TABLES: [(&str, &str); 8] = [
+    ("clustered", "id"),
+    ("clustered_2", "id"),
+    ("keyless", "rowid"),
+    ("keyless_2", "rowid"),
+    ("named", "id"),
+    ("named_2", "id"),
+    ("numbered", "id"),
+    ("numbered_2", "id"),
+];
+/// The tables at even indexes of `TABLES`. The next one has the same columns.
 const SCHEMA: &str = "CREATE TABLE clustered (id PRIMARY KEY, body) WITHOUT ROWID; CREATE TABLE keyless (id, body);
     CREATE TABLE named (id TEXT PRIMARY KEY, body); CREATE TABLE numbered (id INTEGER PRIMARY KEY, body);";
+
+/// A rename quotes the name, so a second exchange leaves the schema's text unchanged.
+fn format_exchange(table: &str, other_table: &str) -> String {
+    format!(
+        "ALTER TABLE {table} RENAME TO exchanged; ALTER TABLE {other_table} RENAME TO {table};
+        ALTER TABLE exchanged RENAME TO {other_table};"
+    )
+}
+
+/// The target reuses the pages that the deletion has freed.
+fn format_move(table: &str, target_table: &str, filter: &str) -> String {
+    format!(
+        "BEGIN; CREATE TEMP TABLE moved AS SELECT * FROM {table} {filter}; DELETE FROM {table} {filter};
+        REPLACE INTO {target_table} SELECT * FROM moved; DROP TABLE moved; COMMIT;"
+    )
+}
 
 fn format_insert(table: &str, first_id: i64, row_count: i64, body_bytes: u32) -> String {
     format!(
@@ -25,10 +50,11 @@ fn format_insert(table: &str, first_id: i64, row_count: i64, body_bytes: u32) ->
 }
 
 fn generate_change(random: &mut StdRng) -> String {
-    let (table, _) = TABLES[random.random_range(0..TABLES.len())];
+    let table_index = random.random_range(0..TABLES.len());
+    let [(table, _), (other_table, _)] = [TABLES[table_index], TABLES[table_index ^ 1]];
     let (id, row_count) = (random.random_range(-600..600), random.random_range(1..80));
     let filter = format!("WHERE id + 0 BETWEEN {id} AND {}", id + row_count);
-    match random.random_range(0..30) {
+    match random.random_range(0..42) {
         0 => format!("DELETE FROM {table};"),
         1 => "VACUUM;".into(),
         // The length stays the same, so SQLite overwrites only the page with the last character.
@@ -38,6 +64,9 @@ fn generate_change(random: &mut StdRng) -> String {
         9..14 => format!("UPDATE {table} SET body = body || id {filter};"),
         14..22 => format!("DELETE FROM {table} {filter};"),
         22..25 => format_insert(table, id, 3, 9000),
+        30..34 => format_exchange(table, other_table),
+        34..38 => format_move(table, other_table, ""),
+        38..42 => format_move(table, other_table, &filter),
         _ => format_insert(table, id, row_count, 100),
     }
 }
@@ -70,12 +99,14 @@ async fn compare_in_full(fixture: &Fixture, base: &str, branch: &str) -> Vec<Tab
 async fn match_a_full_comparison_on_random_changes() {
     let (fixture, mut random) = (Fixture::start().await, StdRng::seed_from_u64(1));
     let admin = &fixture.admin;
-    let inserts = TABLES.map(|(table, _)| {
-        format_insert(table, -500, 1000, 100) + &format_insert(table, 0, 20, 5000)
-    });
-    admin.execute_script("acme", "main", &(SCHEMA.to_owned() + &inserts.concat())).await.unwrap();
+    let mut script = SCHEMA.to_owned() + &SCHEMA.replace(" (id", "_2 (id");
+    for [(table, _), (other_table, _)] in TABLES.as_chunks().0 {
+        script += &format_exchange(table, other_table);
+        script += &(format_insert(table, -500, 1000, 100) + &format_insert(table, 0, 20, 5000));
+    }
+    admin.execute_script("acme", "main", &script).await.unwrap();
     let mut names = vec!["main".to_owned()];
-    for index in 0..10 {
+    for index in 0..24 {
         let [parent, base] = [(); 2].map(|()| names[random.random_range(0..names.len())].clone());
         let name = format!("fork-{index}");
         admin.create_branch("acme", &CreateBranchRequest::new(&name, &parent)).await.unwrap();
@@ -96,6 +127,56 @@ async fn match_a_full_comparison_on_random_changes() {
         }
         names.push(name);
     }
+}
+
+#[tokio::test]
+async fn count_the_rows_of_changes_that_leave_pages_or_json_equal() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admin;
+    let tables = "CREATE TABLE a (id INTEGER PRIMARY KEY, body); CREATE TABLE b (id INTEGER PRIMARY KEY, body);";
+    let clustered_tables = tables.replace(';', " WITHOUT ROWID;") + &format_exchange("a", "b");
+    let (insert, moved_counts) = (format_insert("a", 1, 50, 1000), vec![[0, 0, 50], [50, 0, 0]]);
+    let mut cases = vec![
+        (tables.to_owned() + &insert, format_move("a", "b", ""), moved_counts.clone()),
+        (clustered_tables + &insert, format_exchange("a", "b"), moved_counts),
+    ];
+    for (value, new_value) in [
+        ("9e999", "-9e999"),
+        ("CAST(x'fe' AS TEXT)", "CAST(x'ff' AS TEXT)"),
+        ("'61'", "x'61'"),
+        ("''", "x''"),
+        ("1", "zeroblob(2 << 20)"),
+        ("zeroblob(3e6) || 'a'", "zeroblob(3e6) || 'b'"),
+    ] {
+        let setup = format!(
+            "{tables} INSERT INTO a VALUES (1, {value}), (2, zeroblob(3 << 20)), (3, NULL)"
+        );
+        cases.push((
+            setup,
+            format!("UPDATE a SET body = {new_value} WHERE id = 1"),
+            vec![[0, 1, 0]],
+        ));
+    }
+    let mut failures = Vec::new();
+    for (index, (setup, change, expected_counts)) in cases.into_iter().enumerate() {
+        let (base, branch) = (format!("base-{index}"), format!("branch-{index}"));
+        for (name, parent, script) in [(&base, "main", &setup), (&branch, &base, &change)] {
+            admin.create_branch("acme", &CreateBranchRequest::new(name, parent)).await.unwrap();
+            admin.execute_script("acme", name, script).await.unwrap();
+        }
+        let output =
+            fixture.run_script(&format!("pagefork branch diff acme {branch} --json")).await;
+        let counts = output.map(|text| {
+            let tables = serde_json::from_str::<BranchDiff>(&text).unwrap().tables;
+            Vec::from_iter(
+                tables.iter().map(|it| [it.inserted_rows, it.updated_rows, it.deleted_rows]),
+            )
+        });
+        if counts.as_ref() != Ok(&expected_counts) {
+            failures.push((change, counts));
+        }
+    }
+    assert_eq!(failures, []);
 }
 
 #[tokio::test]

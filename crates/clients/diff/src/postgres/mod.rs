@@ -1,11 +1,11 @@
 //! Compares two PostgreSQL databases. Each server scans its tables, and returns two hashes for each row.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pagefork_postgres_transfer::convert_error;
 use pagefork_sdk::{ApiClient, BranchDiff};
 use tokio::try_join;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, error::SqlState};
 
 use crate::{
     MemoryLimit,
@@ -19,6 +19,16 @@ const BEGIN_COMPARISON: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
     SET timezone = 'UTC'; SET datestyle = 'ISO'; SET intervalstyle = postgres; SET extra_float_digits = 3;
     SET bytea_output = hex; SET lc_monetary = 'C'; SET row_security = off; SET statement_timeout = 0;
     SET idle_in_transaction_session_timeout = 0; SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0";
+const MAX_SNAPSHOT_COUNT: usize = 20;
+/// The errors that an object causes if it is dropped, renamed or locked after the snapshot.
+const CONCURRENT_DDL_CODES: [SqlState; 6] = [
+    SqlState::UNDEFINED_TABLE,
+    SqlState::UNDEFINED_COLUMN,
+    SqlState::UNDEFINED_OBJECT,
+    SqlState::UNDEFINED_SCHEMA,
+    SqlState::INTERNAL_ERROR,
+    SqlState::T_R_DEADLOCK_DETECTED,
+];
 
 pub async fn diff_postgres_databases(
     client: &ApiClient,
@@ -27,8 +37,10 @@ pub async fn diff_postgres_databases(
     is_schema_only: bool,
     limit: MemoryLimit,
 ) -> Result<BranchDiff> {
-    let ((base, base_schema), (head, head_schema)) =
-        try_join!(read_schema(client, base_url, limit), read_schema(client, url, limit))?;
+    let ((base, base_schema), (head, head_schema)) = try_join!(
+        read_schema(client, base_url, is_schema_only, limit),
+        read_schema(client, url, is_schema_only, limit)
+    )?;
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
     let mut diff = BranchDiff { schema, tables: Vec::new() };
     for (name, pair) in tables.into_iter().filter(|_| !is_schema_only) {
@@ -50,24 +62,69 @@ pub async fn diff_postgres_databases(
 }
 
 /// Also returns the session, whose transaction stays open.
+///
+/// Definitions, names and the files of tables follow the newest catalog instead of the snapshot. A transaction is
+/// therefore used only if it lists the same schema as the preceding one, and has locked its tables unchanged.
 async fn read_schema(
     client: &ApiClient,
     url: &str,
+    is_schema_only: bool,
     limit: MemoryLimit,
 ) -> Result<(Client, Vec<SchemaObject>)> {
     let session = client.connect_postgres(url).await.map_err(convert_error)?;
-    session.batch_execute(BEGIN_COMPARISON).await.map_err(convert_error)?;
+    let (mut previous_objects, mut cause) = (None, anyhow!("its schema or tables kept changing"));
+    for _ in 0..MAX_SNAPSHOT_COUNT {
+        session.batch_execute(BEGIN_COMPARISON).await.map_err(convert_error)?;
+        let attempt = async {
+            let objects = list_objects(&session, limit).await?;
+            let is_stable = previous_objects.as_ref() == Some(&objects)
+                && (is_schema_only || lock_tables(&session, &objects).await?);
+            anyhow::Ok((objects, is_stable))
+        };
+        match attempt.await {
+            Ok((objects, true)) => return Ok((session, objects)),
+            Ok((objects, false)) => previous_objects = Some(objects),
+            Err(error) => {
+                let error = error.downcast::<tokio_postgres::Error>()?;
+                let is_transient =
+                    error.code().is_some_and(|code| CONCURRENT_DDL_CODES.contains(code));
+                cause = convert_error(error);
+                if !is_transient {
+                    return Err(cause);
+                }
+            }
+        }
+        session.batch_execute("ROLLBACK").await.map_err(convert_error)?;
+    }
+    Err(cause
+        .context(format!("cannot read one state of a branch in {MAX_SNAPSHOT_COUNT} attempts")))
+}
+
+/// Returns whether each table still has the name, columns and file that the snapshot shows.
+async fn lock_tables(session: &Client, objects: &[SchemaObject]) -> Result<bool> {
+    let names =
+        Vec::from_iter(objects.iter().filter_map(|it| Some(&it.table.as_ref()?.quoted_name)));
+    // `LOCK TABLE` refuses a materialized view.
+    let queries = names.iter().map(|name| format!("SELECT FROM ONLY {name} LIMIT 0;"));
+    session.batch_execute(&String::from_iter(queries)).await?;
+    let row = session.query_one(include_str!("count_unchanged_tables.sql"), &[&names]).await?;
+    Ok(row.try_get::<_, i64>(0)? == names.len() as i64)
+}
+
+async fn list_objects(session: &Client, limit: MemoryLimit) -> Result<Vec<SchemaObject>> {
     let max_length = i32::try_from(limit.max_bytes).unwrap_or(i32::MAX);
     let rows = session.query_raw(include_str!("list_objects.sql"), [max_length]).await;
-    let (mut rows, mut objects, mut size_bytes) =
-        (Box::pin(rows.map_err(convert_error)?), Vec::new(), 0);
-    while let Some(row) = rows.try_next().await.map_err(convert_error)? {
+    let (mut rows, mut objects, mut size_bytes) = (Box::pin(rows?), Vec::<SchemaObject>::new(), 0);
+    while let Some(row) = rows.try_next().await? {
         let text: &str = row.try_get(0)?;
         size_bytes += text.len();
         limit.check_size(size_bytes)?;
         objects.push(serde_json::from_str(text)?);
     }
-    Ok((session, objects))
+    objects.sort_by(|left, right| {
+        (&left.name, &left.object_type).cmp(&(&right.name, &right.object_type))
+    });
+    Ok(objects)
 }
 
 /// Without `table`, the stream is empty.

@@ -1,12 +1,12 @@
 SELECT json_object('object_type', object.type, 'name', object.name, 'definition', sql,
     'table', CASE WHEN object.type = 'table' AND rootpage > 0 THEN json_object(
         'quoted_name', format('"%w"', object.name),
-        'root_page', CASE WHEN object.name NOT IN (SELECT name FROM pragma_table_list WHERE wr) THEN rootpage END,
+        'has_rowids', json(iif(object.name IN (SELECT name FROM pragma_table_list WHERE wr), 'false', 'true')),
+        'encoding', hex(CAST('a' AS BLOB)),
         'columns', json((
             SELECT json_group_array(json_object(
                 'quoted_name', format('"%w"', field.name),
-                'is_key', json(iif(pk, 'true', 'false')),
-                'attributes', format('%s %s', field.type, dflt_value)))
+                'is_key', json(iif(pk, 'true', 'false'))))
             FROM pragma_table_info(object.name) AS field))) END)
 FROM sqlite_schema AS object
 WHERE sql NOTNULL AND substr(object.name, 1, 7) <> 'sqlite_'

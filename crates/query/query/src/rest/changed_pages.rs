@@ -93,11 +93,30 @@ fn merge_page_lists(left: &[Ancestor], right: &[Ancestor]) -> Option<Vec<PageNum
     let (left_index, right_index) = left.iter().enumerate().find_map(|(index, ancestor)| {
         Some((index, right.iter().position(|other| other.timeline_id == ancestor.timeline_id)?))
     })?;
-    let common =
-        Some(&left[left_index]).filter(|it| it.visible_lsn != right[right_index].visible_lsn);
+    // Each side's list was fetched after only its own snapshot, and can lack the commits that the other sees.
+    let common = [&left[left_index], &right[right_index]];
+    let common = common.into_iter().filter(|_| common[0].visible_lsn != common[1].visible_lsn);
     let mut page_numbers = BTreeSet::<PageNumber>::new();
     for ancestor in left[..left_index].iter().chain(&right[..right_index]).chain(common) {
         page_numbers.extend(ancestor.page_numbers.as_ref()?);
     }
     Some(page_numbers.into_iter().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn include_a_commit_between_the_two_sides_lists() {
+        let create_ancestry = |lsn, page_numbers| {
+            [Ancestor { timeline_id: TimelineId(1), visible_lsn: Lsn(lsn), page_numbers }]
+        };
+        let left = create_ancestry(2, Some(vec![0]));
+        assert_eq!(
+            merge_page_lists(&left, &create_ancestry(3, Some(vec![0, 5]))),
+            Some(vec![0, 5])
+        );
+        assert_eq!(merge_page_lists(&left, &create_ancestry(3, None)), None);
+    }
 }

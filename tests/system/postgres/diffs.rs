@@ -1,0 +1,98 @@
+//! `branch diff` on PostgreSQL.
+
+use pagefork_sdk::BranchDiff;
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+
+use crate::fixture::*;
+
+const SCHEMA: &str = "CREATE ROLE app; CREATE ROLE analyst; GRANT app TO postgres; GRANT CREATE ON SCHEMA public TO app;
+    CREATE TABLE users (id integer PRIMARY KEY, name text); CREATE TABLE orders (user_id integer REFERENCES users);
+    GRANT SELECT ON orders TO app, analyst; CREATE SEQUENCE numbers; CREATE DOMAIN label AS text; CREATE TYPE mood AS ENUM ();
+    CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+    CREATE TRIGGER audit AFTER UPDATE ON users FOR EACH ROW EXECUTE FUNCTION audit()";
+
+/// Each statement, with the type of the only object that it changes.
+const CHANGES: [(&str, &str); 24] = [
+    ("GRANT SELECT (name) ON users TO PUBLIC", "table"),
+    ("ALTER TABLE users REPLICA IDENTITY FULL", "table"),
+    ("ALTER TABLE users ALTER name SET STORAGE PLAIN", "table"),
+    ("ALTER TABLE users CLUSTER ON users_pkey", "index"),
+    ("ALTER TABLE users ENABLE REPLICA TRIGGER audit", "trigger"),
+    ("CREATE AGGREGATE total(integer) (sfunc = int4pl, stype = integer)", "function"),
+    ("CREATE OR REPLACE AGGREGATE total(integer) (sfunc = int4mi, stype = integer)", "function"),
+    ("REVOKE ALL ON FUNCTION audit FROM PUBLIC", "function"),
+    ("ALTER FUNCTION audit OWNER TO app", "function"),
+    ("ALTER SEQUENCE numbers SET UNLOGGED", "sequence"),
+    ("ALTER SEQUENCE numbers CACHE 100", "sequence"),
+    ("ALTER SEQUENCE numbers OWNED BY users.id", "sequence"),
+    ("GRANT USAGE ON SEQUENCE numbers TO app", "sequence"),
+    ("DROP DOMAIN label; CREATE DOMAIN label AS text COLLATE \"C\"", "type"),
+    ("REVOKE USAGE ON TYPE mood FROM PUBLIC", "type"),
+    ("GRANT CREATE ON SCHEMA public TO analyst", "schema"),
+    ("CREATE RULE keep AS ON DELETE TO users DO INSTEAD NOTHING", "rule"),
+    ("CREATE CAST (text AS mood) WITH INOUT", "cast"),
+    ("CREATE OPERATOR === (function = int4eq, leftarg = integer, rightarg = integer)", "operator"),
+    ("CREATE COLLATION bytes FROM \"C\"", "collation"),
+    ("CREATE STATISTICS pairs ON id, name FROM users", "statistics"),
+    ("CREATE TEXT SEARCH CONFIGURATION words (COPY = english)", "text search configuration"),
+    ("CREATE PUBLICATION changes FOR TABLE users", "publication"),
+    ("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO app", "default privileges"),
+];
+
+async fn compare_with_main(fixture: &Fixture) -> BranchDiff {
+    let arguments = ["branch", "diff", TENANT, "feature", "--base", "main", "--json"];
+    serde_json::from_str(&run_command(&mut fixture.create_pagefork_command(&arguments)).await)
+        .unwrap()
+}
+
+pub async fn report_exactly_the_changed_objects(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, SCHEMA).await;
+    fixture.fork_branch("main", "feature", None).await;
+    let feature = fixture.connect(0, "feature").await;
+    let reverted_changes = "GRANT SELECT ON users TO app; REVOKE SELECT ON users FROM app;
+        REVOKE ALL ON orders FROM app; GRANT SELECT ON orders TO app;
+        REVOKE ALL ON FUNCTION audit FROM PUBLIC; GRANT ALL ON FUNCTION audit TO PUBLIC;
+        CREATE TABLE dropped (); DROP TABLE dropped";
+    let mut failures = Vec::new();
+    for (sql, object_type) in [(reverted_changes, "")].into_iter().chain(CHANGES) {
+        run_query(&feature, sql).await;
+        let changes = compare_with_main(&fixture).await.schema;
+        if String::from_iter(changes.iter().map(|it| &*it.object_type)) != object_type {
+            failures.push((sql, changes));
+        }
+        // The next comparison sees the same object with another OID.
+        if !object_type.is_empty() {
+            run_query(&main, sql).await;
+        }
+    }
+    assert_eq!(failures, []);
+    Ok(())
+}
+
+pub async fn read_one_state_beside_a_migration(major_version: u8) -> TestResult {
+    const INSERT: &str = "INSERT INTO orders SELECT id, 1, 2 FROM generate_series(1, 100) AS id";
+    let fixture = Fixture::start(major_version).await?;
+    let setup = format!("CREATE TABLE orders (id integer, total integer, tax integer); {INSERT}");
+    run_query(&fixture.connect(0, "main").await, &setup).await;
+    fixture.fork_branch("main", "feature", None).await;
+    let feature = fixture.connect(0, "feature").await;
+    for migration in [
+        "ALTER TABLE orders ALTER total TYPE bigint",
+        &format!("TRUNCATE orders; {INSERT}"),
+        &format!("DROP TABLE orders; {setup}"),
+        "ALTER TABLE orders RENAME total TO swapped; ALTER TABLE orders RENAME tax TO total;
+            ALTER TABLE orders RENAME swapped TO tax; UPDATE orders SET total = tax, tax = total",
+    ] {
+        run_query(&feature, &format!("BEGIN; {migration}")).await;
+        let commit_migration = async {
+            let sql = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+            wait_until(async || run_query(&feature, sql).await != "0", TEST_TIMEOUT).await;
+            run_query(&feature, "COMMIT").await;
+        };
+        let (diff, ()) = tokio::join!(compare_with_main(&fixture), commit_migration);
+        assert_eq!(diff.tables, [], "{migration}");
+    }
+    Ok(())
+}
