@@ -49,8 +49,12 @@ impl Partition {
     fn may_have_lost_move(&self, map: &ClusterMap) -> bool {
         self.needs_location_check() || {
             let catalog = self.machine.0.read().catalog.clone();
-            map.list_tenant_locations()
-                .any(|(id, location)| is_lost_move(&catalog, self.id, id, location))
+            map.list_tenant_locations().any(|(id, location)| {
+                // A move to the tenant's current partition raises only the map's epoch.
+                is_lost_move(&catalog, self.id, id, location)
+                    && (location.partition_id != self.id
+                        || !catalog.get_residence(self.id, id).is_resident)
+            })
         }
     }
 

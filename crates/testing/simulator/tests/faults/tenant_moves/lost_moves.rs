@@ -225,3 +225,15 @@ fn purge_a_tenant_without_any_copy_only_on_request() {
         }
     });
 }
+
+#[test]
+fn keep_serving_without_other_partitions_after_a_move_to_the_current_one() {
+    run_simulation(0, async |simulation| {
+        let (fixture, mut tenant) = Fixture::start(&simulation).await;
+        let [own_id, other_id] = fixture.get_partition_ids();
+        fixture.list_replicas(other_id).iter().for_each(|node| node.host.crash_process());
+        move_to_partition(&fixture, 2, own_id).await;
+        time::sleep(SETTLING_DURATION).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+    });
+}
