@@ -353,10 +353,9 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
         Ok((RecordOutcome::GroupCommitted { lsns, rejection }, Some(update))) => {
             (lsns, rejection, update)
         }
-        Ok(_) => {
-            let error =
-                error!(OutcomeUnknown, "the response to a commit has no LSN or no tenant update");
-            return (Vec::new(), Some(error));
+        Ok((_, None)) => return (Vec::new(), Some(create_purged_tenant_error())),
+        Ok((outcome, _)) => {
+            return (Vec::new(), Some(error!(OutcomeUnknown, "a commit returned {outcome:?}")));
         }
         Err(error) => return (Vec::new(), Some(error)),
     };
@@ -373,6 +372,11 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
     }
     client.0.views.apply_commit_update(view, update);
     (lsns, rejection.map(|error| *error))
+}
+
+/// Only a purged tenant has no update for the response to its commit.
+pub(crate) fn create_purged_tenant_error() -> Error {
+    error!(OutcomeUnknown, "the tenant was purged during the commit")
 }
 
 async fn append_stage_record(

@@ -19,7 +19,7 @@ use crate::{
     Client, Snapshot,
     chain_position::{ChainPosition, LsnSender},
     client::snapshot::SnapshotState,
-    commit::{EncodedCommit, append_commits},
+    commit::{EncodedCommit, append_commits, create_purged_tenant_error},
 };
 
 /// No transaction builds on an older head without a lookup. This duration plus the delay before a snapshot's
@@ -65,6 +65,8 @@ struct ChainState {
     durable_count: u64,
     /// No transaction can build on the tip until this many commits are durable.
     min_durable_count: u64,
+    /// Each commit has a record of its own until this many are durable.
+    ungrouped_count: u64,
     pending_bytes: usize,
     unsent_commits: VecDeque<(EncodedCommit, Completion)>,
 }
@@ -91,6 +93,7 @@ impl Chain {
             tip: ChainPosition::from_durable_head(&head),
             durable_count: 0,
             min_durable_count: 0,
+            ungrouped_count: 0,
             pending_bytes: 0,
             unsent_commits: VecDeque::new(),
         };
@@ -234,11 +237,12 @@ impl ChainState {
 
     fn take_group(&mut self) -> (Vec<EncodedCommit>, Vec<Completion>) {
         let mut page_bytes = 0;
-        let commits =
-            self.unsent_commits.iter().take(MAX_GROUP_LENGTH).take_while(|(commit, _)| {
-                page_bytes += commit.record.pages.as_bytes().len();
-                page_bytes <= MAX_GROUP_PAGE_BYTES
-            });
+        let max_length =
+            if self.durable_count < self.ungrouped_count { 1 } else { MAX_GROUP_LENGTH };
+        let commits = self.unsent_commits.iter().take(max_length).take_while(|(commit, _)| {
+            page_bytes += commit.record.pages.as_bytes().len();
+            page_bytes <= MAX_GROUP_PAGE_BYTES
+        });
         let length = commits.count().max(1);
         let (mut commits, completions): (Vec<_>, _) = self.unsent_commits.drain(..length).unzip();
         commits[0].record.base_lsn = self.head.lsn;
@@ -292,6 +296,15 @@ impl Appender {
         let (lsns, error) = Box::pin(append_commits(&commits)).await;
 
         let mut state = chain.state.lock();
+        let is_disk_full = error.as_ref().is_some_and(|error| error.code == ErrorCode::StorageFull);
+        if is_disk_full && lsns.is_empty() && commits.len() > 1 {
+            // A full disk refuses a whole record, and may still admit its commits one at a time.
+            state.ungrouped_count = state.durable_count + commits.len() as u64;
+            for entry in commits.into_iter().zip(completions).rev() {
+                state.unsent_commits.push_front(entry);
+            }
+            return;
+        }
         for ((commit, completion), &lsn) in commits.iter().zip(&completions).zip(&lsns) {
             completion.lsn_sender.send_replace(Some(lsn));
             state.advance_head(commit, lsn, send_time);
@@ -303,9 +316,7 @@ impl Appender {
         for (index, completion) in completions.into_iter().chain(unsent_completions).enumerate() {
             let _ = completion.sender.send(lsns.get(index).copied().ok_or_else(|| {
                 let error = error.as_ref().expect("a commit without an LSN has an error");
-                // A full disk refuses a whole record, and may still admit its first commit alone.
-                let is_group_refusal = error.code == ErrorCode::StorageFull && commits.len() > 1;
-                match index == lsns.len() && !is_group_refusal {
+                match index == lsns.len() {
                     true => error.clone(),
                     false => derive_successor_error(error, index < commits.len()),
                 }
@@ -327,6 +338,9 @@ impl Drop for Appender {
 /// Returns the error of a commit that follows one which failed with `error`.
 fn derive_successor_error(error: &Error, is_in_same_record: bool) -> Error {
     match error.code {
+        _ if !is_in_same_record && *error == create_purged_tenant_error() => {
+            Error::new(ErrorCode::TenantNotFound, error.message.clone())
+        }
         ErrorCode::OutcomeUnknown | ErrorCode::QuotaExceeded if !is_in_same_record => error!(
             Unavailable,
             "the commit was not applied, because the commit before it was not acknowledged: {}",
