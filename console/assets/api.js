@@ -40,6 +40,7 @@
  * @property {Precondition} [precondition]
  * @property {AbortSignal} [signal]
  * @property {boolean} [hasTimeout] The default is true.
+ * @property {(response: Response) => Promise<unknown>} [readBody] Replaces the parsing of a successful response.
  */
 
 const TOKEN_KEY = "pagefork-token";
@@ -72,8 +73,15 @@ export function storeToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
+/** Also removes the choices that were stored beside it. */
 export function removeToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
+  const keys = Object.keys(sessionStorage).filter((key) => key.startsWith("pagefork-"));
+  for (const key of keys) sessionStorage.removeItem(key);
+}
+
+/** @param {string} message */
+export function reportRejectedToken(message) {
+  tokenEvents.dispatchEvent(new CustomEvent("rejected", { detail: message }));
 }
 
 /** @param {...string} segments */
@@ -113,7 +121,8 @@ export async function sendRequest(path, options = {}) {
       cache: "no-store",
       signal: AbortSignal.any(signals),
     });
-    content = response.status === 204 ? null : await response.json();
+    if (response.ok && options.readBody) content = await options.readBody(response);
+    else content = response.status === 204 ? null : await response.json();
   } catch {
     signal?.throwIfAborted();
     const cause = response
@@ -124,9 +133,7 @@ export async function sendRequest(path, options = {}) {
   }
   signal?.throwIfAborted();
   if (response.ok) return content;
-  if (response.status === 401) {
-    tokenEvents.dispatchEvent(new CustomEvent("rejected", { detail: content.message }));
-  }
+  if (response.status === 401) reportRejectedToken(content.message);
   throw new ApiError(content.code, content.message ?? `HTTP status ${response.status}`);
 }
 

@@ -14,9 +14,6 @@ export const DATA_TABS = [
   { id: "sql", title: "SQL", createView: createSqlView },
 ];
 
-/** @type {Map<string, string>} The PostgreSQL database that was last chosen in each tenant. */
-const selectedDatabases = new Map();
-
 /** @param {string} tenant @param {string} branchName @param {string} [currentId] */
 export function createDataNavigation(tenant, branchName, currentId) {
   const tabs = currentId ? [{ id: "branches", title: "Details" }, ...DATA_TABS] : DATA_TABS;
@@ -45,16 +42,19 @@ export function createDataView(tenant, branchName, tab, pageSignal) {
   const createContent = async (signal) => {
     const branch = await findBranch(tenant, branchName, signal);
     if (!branch) return [createMissingBranchState()];
-    const database = (isPostgresBranch(branch) && selectedDatabases.get(tenant)) || "";
+    const storageKey = `pagefork-database-${tenant}`;
+    const database = (isPostgresBranch(branch) && sessionStorage.getItem(storageKey)) || "";
     const input = createElement("input", { value: database, placeholder: "Default" });
+    /** @type {import("./sql-results.js").SqlTarget} */
+    const target = { tenant, branch, database };
     input.onchange = () => {
-      selectedDatabases.set(tenant, input.value);
-      // Removing the focused input inside its own event would repeat the event.
-      window.setTimeout(() => page.loadContent(createContent));
+      sessionStorage.setItem(storageKey, input.value);
+      target.database = input.value;
+      target.handleDatabaseChange?.();
     };
     return [
       isPostgresBranch(branch) && createElement("div", "controls", createField("Database", input)),
-      tab.createView({ tenant, branch, database }, signal),
+      tab.createView(target, signal),
     ];
   };
   page.loadContent(createContent);

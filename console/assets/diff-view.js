@@ -1,17 +1,20 @@
 // How a branch's schema and rows differ from its fork point, or from another branch.
 
-import { formatBranchPath, sendRequest } from "./api.js";
+import { ApiError, formatBranchPath, sendRequest } from "./api.js";
 import {
   createBadge,
   createElement,
   createEmptyState,
+  createErrorMessage,
   createName,
   createTable,
 } from "./components.js";
 import { createField } from "./dialog.js";
 import { formatCount } from "./format.js";
-import { createOutput } from "./sql-results.js";
+import { createOutput, isPostgresBranch } from "./sql-results.js";
 
+const MAX_ATTEMPT_COUNT = 40;
+const RETRY_DELAY_MILLIS = 250;
 /** @type {Record<string, import("./components.js").Severity>} */
 const SEVERITIES = { added: "good", changed: "warning", removed: "danger" };
 const SCHEMA_COLUMNS = ["Object", "Change", "Base", "This branch"].map((title) => ({ title }));
@@ -34,17 +37,51 @@ function createCountRow({ name, inserted_rows, updated_rows, deleted_rows }) {
   return [createName(name), ...[inserted_rows, updated_rows, deleted_rows].map(formatCount)];
 }
 
+/**
+ * A node runs one comparison for each tenant, and a cancelled one takes a moment to end.
+ * @param {string} path @param {AbortSignal} signal
+ */
+async function requestDiff(path, signal) {
+  for (let attemptCount = 1; ; attemptCount += 1) {
+    try {
+      return await sendRequest(path, { signal, hasTimeout: false });
+    } catch (error) {
+      const isOverloaded = error instanceof ApiError && error.code === "overloaded";
+      if (!isOverloaded || attemptCount === MAX_ATTEMPT_COUNT) throw error;
+    }
+    await new Promise((resolve) => window.setTimeout(resolve, RETRY_DELAY_MILLIS));
+  }
+}
+
+/** @param {import("./sql-results.js").SqlTarget} target @param {string} baseName */
+function describeComparison({ branch, database }, baseName) {
+  const subject = isPostgresBranch(branch)
+    ? `the database "${database || "postgres"}"`
+    : "this branch";
+  const base = baseName
+    ? `the head of "${baseName}"`
+    : "its state at the branch's creation or last reset";
+  return `Compared ${subject} with ${base}.`;
+}
+
 /** @param {import("./sql-results.js").SqlTarget} target @param {AbortSignal} viewSignal */
-export function createDiffView({ tenant, branch, database }, viewSignal) {
+export function createDiffView(target, viewSignal) {
   const output = createOutput(viewSignal);
   const base = createElement("input", { placeholder: "The fork point", spellcheck: false });
   /** @param {AbortSignal} signal */
   const fetchDiff = async (signal) => {
+    const { tenant, branch, database } = target;
+    const description = describeComparison(target, base.value);
     const parameters = Object.entries({ base: base.value, database }).filter(([, value]) => value);
     const path = `${formatBranchPath(tenant, branch.name, "diff")}?${new URLSearchParams(parameters)}`;
-    const { schema, tables } = await sendRequest(path, { signal, hasTimeout: false });
+    const { schema, tables, rowError } = await requestDiff(path, signal).catch(async (error) => {
+      if (error.code !== "diff_failed") throw error;
+      return { ...(await requestDiff(`${path}&schema_only=true`, signal)), rowError: error };
+    });
     return [
-      schema.length + tables.length === 0 && createEmptyState("No differences"),
+      createElement("p", "", description),
+      rowError && createErrorMessage(`The rows were not compared: ${rowError.message}`),
+      !rowError && schema.length + tables.length === 0 && createEmptyState("No differences"),
       schema.length > 0 && createTable("Schema", SCHEMA_COLUMNS, schema.map(createSchemaRow)),
       tables.length > 0 && createTable("Changed rows", ROW_COLUMNS, tables.map(createCountRow)),
     ];
@@ -55,6 +92,7 @@ export function createDiffView({ tenant, branch, database }, viewSignal) {
     event.preventDefault();
     output.loadContent(fetchDiff);
   };
+  target.handleDatabaseChange = () => output.loadContent(fetchDiff);
   output.loadContent(fetchDiff);
   return createElement("div", "sections", form, output.element);
 }

@@ -84,7 +84,6 @@ function createNavigation(label, items, currentId, ...prefix) {
 function createTopBar({ access }, currentId) {
   const signOut = () => {
     history.replaceState(null, "", location.pathname);
-    drafts.clear();
     showSignIn();
   };
   return createElement(
@@ -151,6 +150,7 @@ function showRoute() {
 function showSignIn(error) {
   replaceViewSignal();
   removeToken();
+  drafts.clear();
   currentIdentity = undefined;
   document.title = "Sign in · Pagefork";
   const submitToken = (/** @type {string} */ token) => {
@@ -186,7 +186,12 @@ tokenEvents.addEventListener("rejected", (event) =>
 );
 document.addEventListener("keydown", (event) => {
   const search = root.querySelector("input");
-  if (event.key !== "/" || !search || document.activeElement?.closest("input, dialog")) return;
+  if (
+    event.key !== "/" ||
+    !search ||
+    document.activeElement?.closest("input, textarea, select, dialog")
+  )
+    return;
   event.preventDefault();
   search.focus();
   search.select();

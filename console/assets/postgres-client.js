@@ -1,11 +1,12 @@
 // Runs SQL on a PostgreSQL branch with the simple query protocol, through the node's WebSocket tunnel:
 // https://www.postgresql.org/docs/current/protocol-message-formats.html
 
-import { ApiError, getToken } from "./api.js";
+import { ApiError, getToken, reportRejectedToken } from "./api.js";
 
 const PROTOCOL_VERSION = Uint8Array.of(0, 3, 0, 0);
 const CANCEL_REQUEST_CODE = Uint8Array.of(4, 210, 22, 46);
 const CLEARTEXT_PASSWORD_CODE = 3;
+const INVALID_PASSWORD_SQLSTATE = "28P01";
 const HEADER_BYTES = 5;
 /** What follows a column's name in a RowDescription. */
 const COLUMN_ATTRIBUTE_BYTES = 18;
@@ -68,11 +69,11 @@ function parseRow(body) {
   return values;
 }
 
-/** @param {Uint8Array} body */
-function parseError(body) {
+/** @param {Uint8Array} body An ErrorResponse or a NoticeResponse. */
+function parseDiagnostic(body) {
   const texts = decoder.decode(body).split("\0");
-  const { C, M, D, H } = Object.fromEntries(texts.map((text) => [text[0], text.slice(1)]));
-  return new ApiError(C, [M, D, H].filter(Boolean).join("\n"));
+  const { S, C, M, D, H } = Object.fromEntries(texts.map((text) => [text[0], text.slice(1)]));
+  return { severity: S, code: C, message: [M, D, H].filter(Boolean).join("\n") };
 }
 
 /** @returns {import("./sql-results.js").SqlResult} */
@@ -95,6 +96,8 @@ export function runPostgresScript({ branch, database }, sql, maxRowCount, signal
   const socket = openTunnel(PROTOCOL_VERSION, encoder.encode(parameterText));
   /** @type {import("./sql-results.js").SqlResult[]} */
   const results = [];
+  /** @type {string[]} */
+  const notices = [];
   /** @type {Uint8Array | undefined} */
   let cancellationKey;
   /** @type {ApiError | undefined} */
@@ -125,15 +128,22 @@ export function runPostgresScript({ branch, database }, sql, maxRowCount, signal
       } else if (type === "G") {
         sendMessage(socket, "f", encoder.encode("the console has no standard input\0"));
       } else if (type === "E") {
-        error = parseError(body);
+        const { code, message } = parseDiagnostic(body);
+        error = new ApiError(code, message);
+        if (!isQuerySent && code === INVALID_PASSWORD_SQLSTATE) reportRejectedToken(message);
+      } else if (type === "N" && notices.length < maxRowCount) {
+        const { severity, message } = parseDiagnostic(body);
+        notices.push(`${severity}: ${message}`);
       } else if (type === "Z" && !isQuerySent) {
         isQuerySent = true;
         sendMessage(socket, "Q", encoder.encode(`${sql}\0`));
       } else if (type === "Z") {
         signal.removeEventListener("abort", cancelQuery);
         sendMessage(socket, "X");
-        if (error) reject(error);
-        else resolve({ results, hasOpenTransaction: decoder.decode(body) !== "I" });
+        // An error also rolls back the implicit transaction of the statements since the last COMMIT.
+        const isRolledBack = Boolean(error) && (results.at(-1)?.summary ?? "COMMIT") !== "COMMIT";
+        const hasOpenTransaction = isRolledBack || decoder.decode(body) !== "I";
+        resolve({ results, hasOpenTransaction, notices, error });
       }
     };
     socket.onmessage = (event) => {
@@ -147,7 +157,8 @@ export function runPostgresScript({ branch, database }, sql, maxRowCount, signal
     socket.onclose = () => {
       signal.removeEventListener("abort", cancelQuery);
       const consequence = isQuerySent ? "The SQL may have been applied." : "No SQL was sent.";
-      reject(error ?? new ApiError("unavailable", `The connection has closed. ${consequence}`));
+      const cause = error?.message ?? "The connection has closed.";
+      reject(new ApiError(error?.code ?? "unavailable", `${cause}\n${consequence}`));
     };
   });
 }

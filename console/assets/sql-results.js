@@ -16,10 +16,18 @@ import { runSqliteScript } from "./sqlite-client.js";
  * @property {string} tenant
  * @property {import("./api.js").Branch} branch
  * @property {string} database Empty for the default, and on SQLite.
+ * @property {() => unknown} [handleDatabaseChange] A view sets it to reload its content.
  *
  * @typedef {{columns: string[], rows: (string | null)[][], rowCount: number, summary: string}} SqlResult
+ *
+ * @typedef {object} ScriptOutcome
+ * @property {SqlResult[]} results One for each statement that has succeeded.
+ * @property {boolean} hasOpenTransaction
+ * @property {string[]} [notices]
+ * @property {Error} [error] The failure that ended the script.
+ *
  * @typedef {(target: SqlTarget, sql: string, maxRowCount: number, signal: AbortSignal) =>
- *   Promise<{results: SqlResult[], hasOpenTransaction: boolean}>} SqlRunner
+ *   Promise<ScriptOutcome>} SqlRunner
  */
 
 const MAX_VALUE_LENGTH = 1000;
@@ -33,6 +41,13 @@ export function isPostgresBranch(branch) {
 export function runSql(target, ...parameters) {
   const runScript = isPostgresBranch(target.branch) ? runPostgresScript : runSqliteScript;
   return runScript(target, ...parameters);
+}
+
+/** Returns the last statement's result, or throws the script's error. @param {Parameters<SqlRunner>} parameters */
+export async function runQuery(...parameters) {
+  const { results, error } = await runSql(...parameters);
+  if (error) throw error;
+  return results[results.length - 1];
 }
 
 /** @param {string | null} value */

@@ -4,12 +4,12 @@ import { findBranch } from "./api.js";
 import { createButton, createElement, createErrorMessage } from "./components.js";
 import { createField } from "./dialog.js";
 import { formatCount } from "./format.js";
-import { createOutput, createResultTable, runSql } from "./sql-results.js";
+import { createOutput, createResultTable, isPostgresBranch, runSql } from "./sql-results.js";
 
 const MAX_SHOWN_ROW_COUNT = 1000;
 const HINT = "Ctrl+Enter runs it. Each run has its own session.";
 
-/** @type {Map<string, string>} The text of each tenant's editor, until the user signs out. */
+/** @type {Map<string, string>} The text of each branch's editor, until the session ends. */
 export const drafts = new Map();
 
 /** @param {import("./sql-results.js").SqlResult} result */
@@ -21,15 +21,31 @@ function describeResult(result) {
   return [text, createResultTable("Result", result)];
 }
 
+/** @param {import("./sql-results.js").SqlTarget} target @param {import("./sql-results.js").SqlResult[]} results */
+function describePartialRun(target, results) {
+  const prefix = `Statements that ran before the error: ${formatCount(results.length)}.`;
+  if (!isPostgresBranch(target.branch)) {
+    return `${prefix} Their changes are stored, except those in a transaction without a COMMIT.`;
+  }
+  const committedCount = results.findLastIndex(({ summary }) => summary === "COMMIT") + 1;
+  if (committedCount === 0) return `${prefix} None of them was a COMMIT.`;
+  return `${prefix} The changes that were committed up to statement ${formatCount(committedCount)} are stored.`;
+}
+
 /** @param {import("./sql-results.js").SqlTarget} target @param {string} sql @param {AbortSignal} signal */
 async function fetchResults(target, sql, signal) {
   const branch = await findBranch(target.tenant, target.branch.name, signal);
   if (branch?.id !== target.branch.id || branch.tenant_id !== target.branch.tenant_id) {
     throw new Error("The branch was deleted or created again. No SQL was sent.");
   }
-  const { results, hasOpenTransaction } = await runSql(target, sql, MAX_SHOWN_ROW_COUNT, signal);
+  const outcome = await runSql(target, sql, MAX_SHOWN_ROW_COUNT, signal);
+  const { results, hasOpenTransaction, notices = [], error } = outcome;
   return [
-    hasOpenTransaction && createErrorMessage("The transaction had no COMMIT, and was rolled back."),
+    error && createErrorMessage(error),
+    error && results.length > 0 && createErrorMessage(describePartialRun(target, results)),
+    hasOpenTransaction &&
+      createErrorMessage("The transaction reached no COMMIT, and was rolled back."),
+    ...notices.map((text) => createElement("p", "value", text)),
     ...results.flatMap(describeResult),
   ];
 }
@@ -38,8 +54,9 @@ async function fetchResults(target, sql, signal) {
 export function createSqlView(target, viewSignal) {
   const output = createOutput(viewSignal);
   const editor = createElement("textarea", { rows: 8, spellcheck: false, autocapitalize: "off" });
-  editor.value = drafts.get(target.tenant) ?? "";
-  editor.oninput = () => drafts.set(target.tenant, editor.value);
+  const draftKey = `${target.tenant}/${target.branch.name}`;
+  editor.value = drafts.get(draftKey) ?? "";
+  editor.oninput = () => drafts.set(draftKey, editor.value);
   let controller = new AbortController();
   const runScript = async () => {
     if (!cancelButton.disabled || !editor.value.trim()) return;

@@ -1,9 +1,9 @@
 // A branch's tables and views, and their rows.
 
-import { createButton, createElement, createEmptyState } from "./components.js";
+import { createElement, createEmptyState } from "./components.js";
 import { createField } from "./dialog.js";
 import { formatCount } from "./format.js";
-import { createOutput, createResultTable, isPostgresBranch, runSql } from "./sql-results.js";
+import { createOutput, createResultTable, isPostgresBranch, runQuery } from "./sql-results.js";
 
 /** @typedef {import("./sql-results.js").SqlTarget} SqlTarget */
 
@@ -25,33 +25,50 @@ function createRowBrowser(target, tables, viewSignal) {
   const options = tables.map(([name, sql]) => new Option(String(name), String(sql)));
   const selection = createElement("select", { onchange: () => showPage(0) }, ...options);
   const output = createOutput(viewSignal);
+  const status = createElement("span", "");
+  // The buttons outlast a page, so that they keep the focus.
+  const [previousButton, nextButton] = ["Previous", "Next"].map((label) =>
+    createElement("button", { type: "button" }, label),
+  );
+  /** @param {HTMLButtonElement} button @param {number | false} offset */
+  const setPageLink = (button, offset) => {
+    button.ariaDisabled = String(offset === false);
+    button.onclick = offset === false ? null : () => showPage(offset);
+  };
   /** @param {number} offset @returns {Promise<void>} */
   const showPage = (offset) =>
     output.loadContent(async (signal) => {
+      setPageLink(previousButton, offset > 0 && offset - PAGE_ROW_COUNT);
+      setPageLink(nextButton, offset + PAGE_ROW_COUNT);
+      status.textContent = "";
       const sql = `${selection.value} LIMIT ${PAGE_ROW_COUNT + 1} OFFSET ${offset}`;
-      const [result] = (await runSql(target, sql, PAGE_ROW_COUNT, signal)).results.slice(-1);
+      const result = await runQuery(target, sql, PAGE_ROW_COUNT, signal);
+      signal.throwIfAborted();
       const end = offset + result.rows.length;
-      const footer = createElement(
-        "div",
-        "controls",
-        end > offset ? `Rows ${formatCount(offset + 1)} to ${formatCount(end)}` : "No rows",
-        offset > 0 && createButton("Previous", () => showPage(offset - PAGE_ROW_COUNT)),
-        result.rowCount > PAGE_ROW_COUNT && createButton("Next", () => showPage(end)),
-      );
-      return [footer, createResultTable("Rows", result)];
+      status.textContent =
+        end > offset ? `Rows ${formatCount(offset + 1)} to ${formatCount(end)}` : "No rows";
+      setPageLink(nextButton, result.rowCount > PAGE_ROW_COUNT && end);
+      return [createResultTable("Rows", result)];
     });
   showPage(0);
-  return [createElement("div", "controls", createField("Table", selection)), output.element];
+  return [
+    createElement("div", "controls", createField("Table", selection)),
+    createElement("div", "controls", previousButton, nextButton, status),
+    output.element,
+  ];
 }
 
 /** @param {SqlTarget} target @param {AbortSignal} viewSignal */
 export function createTablesView(target, viewSignal) {
   const output = createOutput(viewSignal);
-  output.loadContent(async (signal) => {
+  /** @param {AbortSignal} signal */
+  const fetchTables = async (signal) => {
     const sql = isPostgresBranch(target.branch) ? LIST_POSTGRES_TABLES : LIST_SQLITE_TABLES;
-    const [{ rows }] = (await runSql(target, sql, Infinity, signal)).results;
+    const { rows } = await runQuery(target, sql, Infinity, signal);
     if (rows.length > 0) return createRowBrowser(target, rows, signal);
     return [createEmptyState("No tables", "Create one under SQL.")];
-  });
+  };
+  target.handleDatabaseChange = () => output.loadContent(fetchTables);
+  output.loadContent(fetchTables);
   return output.element;
 }

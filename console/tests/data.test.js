@@ -1,8 +1,9 @@
 // A branch's tables, diff and SQL editor, on both engines.
 
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { declareBrowserTest } from "./fixture.js";
-import { callApi, createBranch, signIn } from "./support.js";
+import { callApi, createBranch, executeSql, signIn, submitToken } from "./support.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -66,3 +67,136 @@ for (const engine of ["sqlite", "postgres"]) {
     assert.match(await page.getByRole("alert").innerText(), /cancel|No SQL was sent/);
   });
 }
+
+/** Signs in to the editor of a new tenant's `main`. @param {Page} page @param {string} engine */
+async function openEditor(page, engine) {
+  const tenant = `editor-${randomUUID()}`;
+  const { token } = await callApi("POST", "/v1/tenants", { name: tenant, engine });
+  await signIn(page, token, `#/tenants/${tenant}/sql/main`);
+  return tenant;
+}
+
+for (const [engine, separator] of [
+  ["sqlite", ";"],
+  ["postgres", "; COMMIT;"],
+]) {
+  declareBrowserTest(`report what a failed script has stored on ${engine}`, async (page) => {
+    await openEditor(page, engine);
+    await runScript(page, "CREATE TABLE orders AS SELECT 1 AS total");
+    const text = await runScript(
+      page,
+      `UPDATE orders SET total = 2${separator} SELECT absent; DELETE FROM orders`,
+    );
+    assert.match(text, /absent.*are stored.*(UPDATE|Rows changed:) 1/s);
+    const script = "BEGIN; UPDATE orders SET total = 3; SELECT absent; COMMIT";
+    assert.match(await runScript(page, script), /rolled back/);
+    await runScript(page, "SELECT total FROM orders");
+    assert.deepEqual(await readCells(page, "Result"), ["2"]);
+  });
+}
+
+declareBrowserTest("split a SQLite script only between its statements", async (page) => {
+  await openEditor(page, "sqlite");
+  await runScript(
+    page,
+    `;CREATE TABLE [a;] ("b;", \`c;\`); -- it's; a comment
+    CREATE /* ; */ TRIGGER t AFTER INSERT ON [a;] BEGIN
+      UPDATE [a;] SET \`c;\` = CASE WHEN 1 THEN 'end;' END; SELECT 1; /* ; */ end;;
+    INSERT INTO [a;] VALUES ('it''s; --', NULL); SELECT * FROM [a;]; /* unterminated;`,
+  );
+  assert.deepEqual(await readCells(page, "Result"), ["it's; --", "end;"]);
+});
+
+declareBrowserTest("show a SQLite real as a real", async (page) => {
+  await openEditor(page, "sqlite");
+  await runScript(page, "SELECT 1, 1.0, 0.1, 4611686018427387904.0, -1e999");
+  assert.deepEqual(await readCells(page, "Result"), [
+    "1",
+    "1.0",
+    "0.1",
+    "4.611686018427388e+18",
+    "-Infinity",
+  ]);
+});
+
+declareBrowserTest("show the first rows of a SQLite result of over 32 MiB", async (page) => {
+  await openEditor(page, "sqlite");
+  const sql = `${COUNTER} WHERE id < 1040) SELECT iif(id > 1000, hex(zeroblob(500000)), id) FROM ids`;
+  assert.match(await runScript(page, sql), /^Rows: 1,040, of which 1,000 are shown/);
+});
+
+declareBrowserTest("show a draft only on its branch, and to its author", async (page) => {
+  const tenant = await openEditor(page, "sqlite");
+  const editor = page.getByLabel("Statements");
+  await editor.fill("SELECT 'main'");
+  await createBranch(tenant, "fork");
+  await page.evaluate((hash) => location.assign(hash), `#/tenants/${tenant}/sql/fork`);
+  await page.getByRole("heading", { name: "fork" }).waitFor();
+  assert.equal(await editor.inputValue(), "");
+  await editor.fill("SELECT 'secret'");
+  const { token } = await callApi("POST", `/v1/tenants/${tenant}/tokens/rotate`);
+  await page.getByRole("button", { name: "Run" }).click();
+  await submitToken(page, token);
+  assert.equal(await editor.inputValue(), "");
+});
+
+declareBrowserTest("type a slash, and show a notice on postgres", async (page) => {
+  await openEditor(page, "postgres");
+  await page.getByLabel("Statements").pressSequentially("SELECT 10/5");
+  assert.equal(await page.getByLabel("Statements").inputValue(), "SELECT 10/5");
+  assert.match(
+    await runScript(page, "DO $$ BEGIN RAISE NOTICE 'checked'; END $$"),
+    /NOTICE: checked/,
+  );
+});
+
+declareBrowserTest("use, name and remember the chosen database", async (page) => {
+  const tenant = await openEditor(page, "postgres");
+  await runScript(page, "CREATE DATABASE shop");
+  await createBranch(tenant, "fork");
+  await page.evaluate((hash) => location.assign(hash), `#/tenants/${tenant}/sql/fork`);
+  await page.getByRole("heading", { name: "fork" }).waitFor();
+  await page.getByLabel("Statements").fill("CREATE TABLE added (); SELECT current_database()");
+  await page.getByLabel("Database").fill("shop");
+  await page.getByRole("button", { name: "Run" }).click({ delay: 100 });
+  assert.deepEqual(await readCells(page, "Result"), ["shop"]);
+  await page.reload();
+  await page.getByRole("link", { name: "Diff" }).click();
+  assert.match((await readCells(page, "Schema"))[0], /added/);
+  await page.getByText(/database "shop".*creation or last reset/).waitFor();
+});
+
+declareBrowserTest(
+  "wait for a cancelled diff, and show the schema of a large one",
+  async (page) => {
+    const tenant = await openEditor(page, "sqlite");
+    await createBranch(tenant, "fork");
+    await executeSql(tenant, "fork", "CREATE TABLE added (id)");
+    const refusals = [
+      { status: 429, json: { code: "overloaded", message: "one comparison for each tenant" } },
+      { status: 422, json: { code: "diff_failed", message: "too many rows differ" } },
+    ];
+    await page.route(/\/v1\/.*\/diff/, (route) => {
+      const refusal = !route.request().url().includes("schema_only=true") && refusals.shift();
+      return refusal ? route.fulfill(refusal) : route.continue();
+    });
+    await page.evaluate((hash) => location.assign(hash), `#/tenants/${tenant}/diff/fork`);
+    assert.match(await page.getByRole("alert").innerText(), /rows were not compared.*too many/);
+    assert.equal((await readCells(page, "Schema"))[0], "table added");
+  },
+);
+
+declareBrowserTest("keep the focus on Next, and sign out a revoked token", async (page) => {
+  const tenant = await openEditor(page, "postgres");
+  await runScript(page, "CREATE TABLE items AS SELECT generate_series(1, 400)");
+  await page.getByRole("link", { name: "Tables" }).click();
+  await page.getByText("Rows 1 to 100").waitFor();
+  await page.getByRole("button", { name: "Next" }).focus();
+  for (const text of ["Rows 101 to 200", "Rows 201 to 300"]) {
+    await page.keyboard.press("Enter");
+    await page.getByText(text).waitFor();
+  }
+  await callApi("POST", `/v1/tenants/${tenant}/tokens/rotate`);
+  await page.keyboard.press("Enter");
+  await page.getByLabel("Token").waitFor();
+});
