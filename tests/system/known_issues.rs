@@ -16,9 +16,11 @@ const PYTHON_PATH: &str = "/opt/pagefork-known-issues/venv/bin/python";
 /// Of support/harness.py.
 const EXIT_CODE_VIOLATION: i32 = 10;
 const EXIT_CODE_INCONCLUSIVE: i32 = 11;
+const MAX_ATTEMPT_COUNT: u32 = 3;
 /// The shell stays the first process of the namespaces, which end with it, and reaps orphans.
-const NAMESPACE_SCRIPT: &str =
-    r#"ip link set lo up && mount -t tmpfs tmpfs /dev/shm && timeout -k 60 1200 "$@"; exit $?"#;
+/// A query node names its cgroup after its process ID, so each namespace starts at another ID.
+const NAMESPACE_SCRIPT: &str = r#"shuf -i 1000-30000 -n 1 >/proc/sys/kernel/ns_last_pid &&
+    ip link set lo up && mount -t tmpfs tmpfs /dev/shm && timeout -k 60 1200 "$@"; exit $?"#;
 
 fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion, Failed> {
     let output = Command::new("unshare")
@@ -37,11 +39,26 @@ fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion,
         Some(EXIT_CODE_INCONCLUSIVE) => {
             Ok(Completion::ignored_with(format!("inconclusive: {last_line}")))
         }
-        Some(0) => {
-            Err("the bug is gone; remove its script and its entry in known-issues.md".into())
-        }
+        Some(0) => Err("the bug is gone; remove its script and its entry in README.md".into()),
         _ => Err(format!("setup failure, {}:\n{stdout}{stderr}", output.status).into()),
     }
+}
+
+/// One run that shows a bug proves that it is open, whereas one that misses a race proves nothing.
+fn reproduce_bug(script_path: &Path, binary_directory: &Path) -> Result<Completion, Failed> {
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        match run_script(script_path, binary_directory) {
+            Ok(completion) => return Ok(completion),
+            Err(error) => {
+                eprintln!(
+                    "repeating {}: {}",
+                    script_path.display(),
+                    error.message().unwrap_or_default()
+                );
+            }
+        }
+    }
+    run_script(script_path, binary_directory)
 }
 
 fn main() -> std::io::Result<ExitCode> {
@@ -62,7 +79,7 @@ fn main() -> std::io::Result<ExitCode> {
             trials.push(create_trial_with_requirements(
                 format!("expect_failure::{name}"),
                 &["root", "tests/known_issues/install.sh"],
-                async move || run_script(&script_path, &binary_directory),
+                async move || reproduce_bug(&script_path, &binary_directory),
             ));
         }
     }

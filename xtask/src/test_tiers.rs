@@ -13,6 +13,8 @@ use cargo_metadata::MetadataCommand;
 
 /// One test executable leaves a larger machine idle while it waits for its slowest tests.
 const CORES_PER_EXECUTABLE: usize = 16;
+/// Its scripts overload clusters on purpose, so it runs after the other executables.
+const EXCLUSIVE_TARGET: &str = "--test=known_issues";
 /// The test executables that start no cluster of processes and run no long simulation.
 const FAST_TARGETS: [&str; 9] = [
     "token_leases",
@@ -101,6 +103,7 @@ pub fn run_tier(tier: Tier) -> Result<()> {
     ensure!(build.arg("--no-run").status()?.success(), "the tests do not compile");
     targets.extend(has_all_targets.then(|| "--doc".to_owned()));
 
+    let exclusive_target = targets.extract_if(.., |target| target == EXCLUSIVE_TARGET).next();
     let (targets, report) = (Mutex::new(targets.into_iter()), Mutex::default());
     let take_target = || targets.lock().expect("no thread panics").next();
     let run_targets = || {
@@ -109,10 +112,13 @@ pub fn run_tier(tier: Tier) -> Result<()> {
         })
     };
     let worker_count = thread::available_parallelism()?.get().div_ceil(CORES_PER_EXECUTABLE);
-    let results: Vec<bool> = thread::scope(|scope| {
+    let mut results: Vec<bool> = thread::scope(|scope| {
         let workers = Vec::from_iter((0..worker_count).map(|_| scope.spawn(run_targets)));
         workers.into_iter().map(|it| it.join().expect("no thread panics")).collect::<Result<_>>()
     })?;
+    if let Some(target) = exclusive_target {
+        results.push(run_target(tier, target, &report)?);
+    }
     let report = report.into_inner().expect("no thread panics");
     report.print_summary();
     ensure!(!results.contains(&false), "a test failed");

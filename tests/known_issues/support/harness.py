@@ -89,6 +89,14 @@ def signal_node(node: Node, signal_number: int) -> None:
             os.kill(node["pid"], signal_number)
 
 
+def signal_remaining_nodes(nodes: list[Node], cluster_directory: Path, signal_number: int) -> None:
+    """Skips a process whose command does not name cluster_directory: it has reused the ID of a node that has exited."""
+    for node in nodes:
+        with suppress(OSError):
+            if os.fsencode(cluster_directory) in Path(f"/proc/{node['pid']}/cmdline").read_bytes():
+                os.kill(node["pid"], signal_number)
+
+
 def decode_value(value: dict[str, Any]) -> Any:
     return int(value["value"]) if value["type"] == "integer" else value.get("value", value.get("base64"))
 
@@ -204,11 +212,9 @@ def start_cluster(*flags: str, binary: Path = BINARY, data_directory: Path | Non
             nodes = cluster.nodes
             yield cluster
         finally:
-            for node in nodes:
-                signal_node(node, signal.SIGCONT)
+            signal_remaining_nodes(nodes, manifest_path.parent, signal.SIGCONT)
             supervisor.terminate()
             with suppress(subprocess.TimeoutExpired):
                 supervisor.wait(60)
             supervisor.kill()
-            for node in nodes:
-                signal_node(node, signal.SIGKILL)
+            signal_remaining_nodes(nodes, manifest_path.parent, signal.SIGKILL)

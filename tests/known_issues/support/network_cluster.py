@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -77,6 +78,23 @@ class NetworkCluster:
     def kill_node(self, node: Node) -> None:
         node.process.kill()
         node.process.wait()
+
+    def pause_node(self, node: Node) -> None:
+        node.process.send_signal(signal.SIGSTOP)
+
+    def resume_node(self, node: Node) -> None:
+        node.process.send_signal(signal.SIGCONT)
+
+    def find_log_leader(self, client: Cluster, tenant: str) -> Node:
+        """Returns the log node that sends the most bytes while the tenant commits 2 MB."""
+
+        def count_sent_bytes(node: Node) -> int:
+            output = subprocess.run(["ip", "-j", "-s", "-n", node.name, "link", "show", "eth0"], check=True, capture_output=True).stdout
+            return json.loads(output)[0]["stats64"]["tx"]["bytes"]
+
+        initial_counts = {node: count_sent_bytes(node) for node in self.list_nodes("log")}
+        client.execute_sql(tenant, "main", "CREATE TABLE leader_probe AS SELECT randomblob(2000000)", "DROP TABLE leader_probe")
+        return max(initial_counts, key=lambda node: count_sent_bytes(node) - initial_counts[node])
 
     def cut_links(self, links: list[tuple[Node, Node]], mode: str = "packets") -> None:
         """Blocks each (source, destination). `packets` drops every packet in that direction; `connections` drops only the

@@ -122,14 +122,28 @@ class NodeCluster(Cluster):
         self.kill_node(node)
         shutil.rmtree(node["data_dir"], ignore_errors=True)
 
-    def cut_link(self, first: Node, second: Node, is_symmetric: bool = True) -> None:
-        """Drops the packets on the connections that first opens to second, and if is_symmetric the reverse."""
+    def cut_link(self, first: Node, second: Node, is_symmetric: bool = True, min_packet_bytes: int = 0) -> None:
+        """Drops the packets of at least min_packet_bytes on the connections that first opens to second, and if is_symmetric the reverse."""
         for source, target in [(first, second), (second, first)][: 1 + is_symmetric]:
             run_program(
                 "nft",
-                f"add rule inet faults output meta skgid {source['port']} tcp dport {target['port']} meta mark set 1",
+                f"add rule inet faults output meta skgid {source['port']} tcp dport {target['port']} meta length >= {min_packet_bytes} meta mark set 1",
             )
         run_program("nft", "flush chain inet faults input; add rule inet faults input meta mark 1 drop")
+
+    def drop_open_connections(self, node: Node) -> None:
+        """Keeps the kernel from retransmitting on the node's outgoing connections after its process has ended."""
+        sockets = subprocess.check_output(["ss", "--tcp", "--numeric", "--processes", "--no-header"], text=True).splitlines()
+        ports = {line.split()[3].rpartition(":")[2] for line in sockets if f"pid={node['pid']}," in line} - {str(node["port"])}
+        run_program(
+            "nft",
+            "add chain inet faults closed { type filter hook input priority 0; }; "
+            f"add rule inet faults closed tcp sport {{ {', '.join(ports)} }} drop",
+        )
+
+    def restore_link(self, first: Node, second: Node) -> None:
+        for source, target in [(first, second), (second, first)]:
+            run_program("nft", f"add rule inet faults output meta skgid {source['port']} tcp dport {target['port']} meta mark set 0")
 
     def restore_links(self) -> None:
         run_program("nft", "flush chain inet faults output")

@@ -1,5 +1,6 @@
 """Helpers for the scripts of PostgreSQL tenants."""
 
+import time
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -30,3 +31,15 @@ def run_sql(cluster: Cluster, tenant: str, branch: str, *statements: str, **opti
         for statement in statements:
             cursor = session.execute(statement)
         return cursor.fetchall() if cursor.description else []
+
+
+def retry_sql(cluster: Cluster, tenant: str, branch: str, *statements: str, timeout_seconds: float = 60, **options: Any) -> list[tuple]:
+    """Like run_sql, but reconnects after a connection error until timeout_seconds have passed."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            return run_sql(cluster, tenant, branch, *statements, **options)
+        except psycopg.OperationalError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.05)

@@ -1,0 +1,131 @@
+"""Shared code of the load scripts: limits on CPU and bandwidth, and access to the nodes' state."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from harness import Cluster, Node, SqlError, wait_until
+
+THROTTLE_INTERVAL_SECONDS = 0.002
+THROTTLE_BURST_SECONDS = 0.1
+FIRST_GROUP_ID = 51_000
+
+
+def restrict_cores(core_count: int) -> None:
+    """Restricts this process and its later children to the last core_count of its permitted cores."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-core_count:])
+
+
+def get_cpu_seconds(pid: int) -> float:
+    """Reads the CPU-time clock of the process, whose ID is what clock_getcpuclockid returns on Linux."""
+    return time.clock_gettime((~pid << 3) | 2)
+
+
+def count_descriptors(pid: int) -> int:
+    return len(os.listdir(f"/proc/{pid}/fd"))
+
+
+@contextmanager
+def limit_cpu(pids: list[int], core_fraction: float) -> Iterator[None]:
+    """Limits each process to core_fraction of one core with SIGSTOP and SIGCONT, like a CPU quota with a period of 100 ms."""
+    stop_event = threading.Event()
+
+    def enforce_limit() -> None:
+        allowed_seconds = {pid: get_cpu_seconds(pid) for pid in pids}
+        stopped_pids, previous_time = set(), time.monotonic()
+        while not stop_event.wait(THROTTLE_INTERVAL_SECONDS):
+            elapsed_seconds = time.monotonic() - previous_time
+            previous_time += elapsed_seconds
+            for pid in pids:
+                with suppress(OSError):
+                    used_seconds = get_cpu_seconds(pid)
+                    allowed_seconds[pid] = min(
+                        allowed_seconds[pid] + elapsed_seconds * core_fraction, used_seconds + THROTTLE_BURST_SECONDS * core_fraction
+                    )
+                    if (used_seconds > allowed_seconds[pid]) != (pid in stopped_pids):
+                        os.kill(pid, signal.SIGCONT if pid in stopped_pids else signal.SIGSTOP)
+                        stopped_pids ^= {pid}
+        for pid in stopped_pids:
+            with suppress(OSError):
+                os.kill(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=enforce_limit, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+def create_insert_statement(megabytes: float, value: str = "randomblob(3900)") -> str:
+    """Returns a statement that inserts rows of one page each into the table t."""
+    return f"WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s WHERE x < {int(megabytes * 250)}) INSERT INTO t(b) SELECT {value} FROM s"
+
+
+def create_tenants(cluster: Cluster, tenant_count: int) -> list[str]:
+    """Creates SQLite tenants that each have the empty table t, and returns their names."""
+    tenants = [f"tenant-{index}" for index in range(tenant_count)]
+    for tenant in tenants:
+        cluster.call_api("POST", "/v1/tenants", {"name": tenant})
+        cluster.execute_sql(tenant, "main", "CREATE TABLE t(id INTEGER PRIMARY KEY, b BLOB)")
+    return tenants
+
+
+def try_statement(cluster: Cluster, tenant: str, sql: str, node_index: int = 0) -> str | None:
+    """Runs sql on the branch main, and returns its error message or None."""
+    try:
+        cluster.execute_sql(tenant, "main", sql, url=cluster.query_urls[node_index % len(cluster.query_urls)], timeout=300)
+    except SqlError as error:
+        return str(error)
+    return None
+
+
+def run_branch_jobs(cluster: Cluster, urls: list[str], *flags: str) -> tuple[dict[str, Any], list[str]]:
+    """Runs `pagefork bench branch-jobs` against urls. Returns its report and its lines about single jobs."""
+    result = cluster.run_command(
+        "bench", "branch-jobs", *(f"--url={url}" for url in urls), "--tables=5", "--depth=2", "--data-megabytes=20", *flags, check=False
+    )
+    if not result.stdout.strip():
+        raise RuntimeError(f"bench branch-jobs exited with {result.returncode}: {result.stderr[-500:]}")
+    return json.loads(result.stdout), [line for line in result.stderr.splitlines() if " job-" in line]
+
+
+def count_written_megabytes(pids: list[int]) -> int:
+    """Returns what the processes have passed to write and writev, for sockets and files."""
+    return sum(int(Path(f"/proc/{pid}/io").read_text().split("wchar:")[1].split()[0]) for pid in pids) // 10**6
+
+
+def enter_network_namespace() -> None:
+    """Executes the script again in a new network namespace. Needs root."""
+    if not os.environ.get("PAGEFORK_TEST_NAMESPACE"):
+        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"PAGEFORK_TEST_NAMESPACE": "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def limit_bandwidth(cluster: Cluster, nodes: list[Node], megabits_per_second: int) -> None:
+    """Limits what each of nodes sends, as its network interface would. Each is restarted with its own group ID, which selects an HTB class."""
+    commands = [
+        "tc qdisc add dev lo root handle 1: htb",
+        "nft add table inet links",
+        "nft add chain inet links output { type filter hook output priority 0 ; }",
+    ]
+    for index, node in enumerate(nodes, 1):
+        commands.append(
+            f"tc class add dev lo parent 1: classid 1:{index} htb rate {megabits_per_second}mbit burst 256k cburst 256k quantum 65536"
+        )
+        commands.append(f"nft add rule inet links output meta skgid {FIRST_GROUP_ID + index} meta priority set 1:{index}")
+        cluster.kill_node(node)
+        with open(node["log_file"], "a") as log_file:
+            node["pid"] = subprocess.Popen(node["command"], stdout=log_file, stderr=log_file, group=FIRST_GROUP_ID + index).pid
+    for command in commands:
+        subprocess.run(command.split(), check=True)
+    wait_until(lambda: cluster.run_command("cluster", "status", "--wait", check=False).returncode == 0, 60, "the restart of the nodes")
