@@ -4,7 +4,7 @@
 
 **Symptom.** An update from `9e999` to `-9e999` was no difference.
 
-**Cause.** Rows were hashed as JSON, in which both are `null`. Texts with different invalid UTF-8 were equal too, because the server replaces those bytes.
+**Cause.** Rows were hashed as JSON, in which both are `null`.
 
 **Fix.** The diff hashes a float's bits, and reads text as bytes.
 

@@ -61,12 +61,16 @@ pub struct MergedLayers {
     /// `None` if everything was garbage.
     output: Option<FileLayer>,
     pub(crate) collected_ranges: Option<CollectedRanges>,
+    /// Clear it if no forced recovery can have followed the merge's snapshot. A busy tenant's retention version
+    /// can otherwise pass for one.
+    pub may_span_recovery: bool,
 }
 
 impl MergedLayers {
     /// Returns `None` if `stack` no longer has the input, or was collected after a later forced recovery.
     pub(crate) fn replace_input(&self, stack: &LayerStack) -> Option<LayerStack> {
         if let (Some(set), Some(ranges)) = (&stack.collected_set, &self.collected_ranges)
+            && self.may_span_recovery
             && set.version.saturating_sub(ranges.rules.get_version()) >= MIN_RECOVERY_VERSION_STEP
         {
             return None;
@@ -133,6 +137,7 @@ impl DetachedMerge {
                 input: ReservedLayers { segment, locations },
                 output: None,
                 collected_ranges: None,
+                may_span_recovery: true,
             },
             is_complete: false,
         })

@@ -135,14 +135,14 @@ async fn count_the_rows_of_changes_that_leave_pages_or_json_equal() {
     let admin = &fixture.admin;
     let tables = "CREATE TABLE a (id INTEGER PRIMARY KEY, body); CREATE TABLE b (id INTEGER PRIMARY KEY, body);";
     let clustered_tables = tables.replace(';', " WITHOUT ROWID;") + &format_exchange("a", "b");
-    let (insert, moved_counts) = (format_insert("a", 1, 50, 1000), vec![[0, 0, 50], [50, 0, 0]]);
+    let (insert, moved_counts) = (format_insert("a", 1, 50, 200), vec![[0, 0, 50], [50, 0, 0]]);
     let mut cases = vec![
-        (tables.to_owned() + &insert, format_move("a", "b", ""), moved_counts.clone()),
+        (tables.to_owned() + &insert, format_move("a", "b", "WHERE id > 0"), moved_counts.clone()),
         (clustered_tables + &insert, format_exchange("a", "b"), moved_counts),
     ];
     for (value, new_value) in [
         ("9e999", "-9e999"),
-        ("CAST(x'fe' AS TEXT)", "CAST(x'ff' AS TEXT)"),
+        ("CAST(x'fe' AS TEXT)", "x'fe'"),
         ("'61'", "x'61'"),
         ("''", "x''"),
         ("1", "zeroblob(2 << 20)"),

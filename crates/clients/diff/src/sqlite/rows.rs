@@ -53,7 +53,7 @@ impl RowQuery {
         let sizes = format_values(&|value| format!("ifnull(octet_length({value}), 0)"));
         let size =
             Vec::from_iter(sizes.chunks(MAX_TERMS_PER_SUM).map(|it| it.join(" + "))).join(") + (");
-        // The server replaces invalid UTF-8 in text, so text and blobs exchange their types.
+        // JSON cannot hold text with invalid UTF-8, so text and blobs exchange their types.
         let format_value = |value: &String, text: &str, blob: &str| {
             format!(
                 "CASE typeof({value}) WHEN 'text' THEN {text} WHEN 'blob' THEN hex({blob}) ELSE {value} END"

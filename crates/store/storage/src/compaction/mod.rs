@@ -135,6 +135,7 @@ impl Node {
         while !reservation.can_start_merge() {
             time::sleep(LOCK_POLL_INTERVAL).await;
         }
+        let initial_nonce = self.retention.get_term_nonce(tenant_id);
         let (rules, is_collecting) = self.choose_rules(kind, &plan);
         let is_free = index >= segment.get_merge_floor();
         let image_budget_bytes = self.compute_image_budget(kind, &segment, 1);
@@ -150,7 +151,7 @@ impl Node {
             SpaceLimitedJob { job: merge, get_output_bytes, reservation: reservation.clone() };
         let merge = self.run_job(&self.compaction_pacer, Some(tenant_id), merge).await;
         drop(slot);
-        let merged_layers = match merge.map(|limited_job| limited_job.job.into_result()) {
+        let mut merged_layers = match merge.map(|limited_job| limited_job.job.into_result()) {
             Ok(Some(merged_layers)) => merged_layers,
             result => {
                 self.release_resources().await;
@@ -163,6 +164,10 @@ impl Node {
         let size_bytes = guard.get_summary().memory_bytes;
         let plan = RewritePlan { key, merge_from: None, size_bytes };
         let mut request = self.create_rewrite_request(RewriteKind::Flush, guard, &plan, 1);
+        // A forced recovery begins a new term.
+        let nonces = initial_nonce.zip(self.retention.get_term_nonce(tenant_id));
+        merged_layers.may_span_recovery =
+            nonces.is_none_or(|(initial, last)| !Arc::ptr_eq(&initial, &last));
         request.merged_layers = Some(merged_layers);
         let tenant_id = Some(tenant_id).filter(|_| self.is_large_rewrite(&plan));
         self.run_rewrite(kind, tenant_id, vec![request], Arc::default()).await

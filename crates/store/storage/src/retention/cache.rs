@@ -25,6 +25,8 @@ pub(super) struct TenantRetention {
     pub(super) builder: SnapshotBuilder,
     /// The last complete snapshot. It is older than `builder` during a transfer of several messages.
     pub(super) rules: Option<Arc<RetentionRules>>,
+    /// The nonce of the log leader's term that sent `rules`. Each change of term has a new allocation.
+    term_nonce: Arc<u64>,
     /// `None` during such a transfer.
     reuse_until: Option<Instant>,
     _builder_charge: MemoryCharge,
@@ -40,7 +42,14 @@ impl TenantRetention {
         let snapshot = builder.apply_update(update)?;
         let rules = snapshot.map(|snapshot| store.create_retention_rules(snapshot)).transpose()?;
         let _builder_charge = store.charge_metadata(builder.get_size_bytes());
-        Ok(Self { builder, rules: rules.map(Arc::new), reuse_until: None, _builder_charge })
+        let term_nonce = Arc::new(builder.get_cursor().term_nonce);
+        Ok(Self {
+            builder,
+            term_nonce,
+            rules: rules.map(Arc::new),
+            reuse_until: None,
+            _builder_charge,
+        })
     }
 }
 
@@ -48,6 +57,14 @@ impl RetentionCache {
     pub fn get_rules(&self, tenant_id: TenantId) -> Option<Arc<RetentionRules>> {
         match self.0.lock().get(&tenant_id)? {
             CachedRetention::Live(tenant) => tenant.rules.clone(),
+            CachedRetention::Purged => None,
+        }
+    }
+
+    /// Two results are the same allocation only if one leader's term has sent all rules in between.
+    pub fn get_term_nonce(&self, tenant_id: TenantId) -> Option<Arc<u64>> {
+        match self.0.lock().get(&tenant_id)? {
+            CachedRetention::Live(tenant) => Some(tenant.term_nonce.clone()),
             CachedRetention::Purged => None,
         }
     }
@@ -95,6 +112,9 @@ impl RetentionCache {
                     && get_version(&tenant) <= get_version(cached)
                 {
                     return;
+                }
+                if tenant.rules.is_none() || tenant.term_nonce == cached.term_nonce {
+                    tenant.term_nonce = cached.term_nonce.clone();
                 }
                 tenant.rules = tenant.rules.or_else(|| cached.rules.clone());
             }

@@ -53,6 +53,8 @@ pub struct LogState {
     pub tenants: BTreeMap<TenantId, TenantModel>,
     pub purged_tenants: BTreeSet<TenantId>,
     pub replaced_segments: BTreeSet<SegmentKey>,
+    /// Retention versions are shifted left by this many bits.
+    pub version_shift: u32,
     /// Delays the response to `GetRetention`.
     pub retention_delay: Duration,
     /// Delays the response to `ListReplacedSegments`.
@@ -154,7 +156,11 @@ fn create_log_router(log: &SharedLog) -> Router {
         let log = log.lock();
         let get_retention = |(id, cursor)| match log.purged_tenants.contains(&id) {
             true => Retention::TenantPurged,
-            false => describe_retention(log.tenants[&id].create_snapshot(), cursor),
+            false => {
+                let mut snapshot = log.tenants[&id].create_snapshot();
+                snapshot.version <<= log.version_shift;
+                describe_retention(snapshot, cursor)
+            }
         };
         Ok((tenants.into_iter().map(get_retention).collect(), None))
     });

@@ -180,3 +180,27 @@ fn collect_layer_by_layer_if_the_live_data_exceeds_the_free_space() {
         cluster.check_retained_positions(0, 0).await;
     });
 }
+
+#[test]
+fn install_a_collection_that_lasts_for_millions_of_retention_versions() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |config| {
+            (config.min_merge_layers, config.compaction_bytes_per_second) = (usize::MAX, 128 << 10);
+        })
+        .await;
+        cluster.log.lock().version_shift = 20;
+        write_layer(&cluster, 0, PAGES_PER_LAYER).await;
+        write_layer(&cluster, 0, PAGES_PER_LAYER).await;
+        let initial_bytes = cluster.get_statistics(0).await.store.live_bytes;
+        wait_until("the garbage is freed", async || {
+            // Each flush drops a version, and so writes the collected set.
+            let [_, (_, head_lsn)] = [(); 2].map(|()| cluster.overwrite_pages(0, 0..1));
+            cluster.get_tenant(0).set_retained_from(ROOT_TIMELINE_ID, Some(head_lsn));
+            cluster.deliver_records(0, 0).await;
+            cluster.wait_until_durable(0, 0).await;
+            cluster.get_statistics(0).await.store.live_bytes < initial_bytes
+        })
+        .await;
+        cluster.check_retained_positions(0, 0).await;
+    });
+}
