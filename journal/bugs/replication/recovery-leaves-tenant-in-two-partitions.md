@@ -8,4 +8,4 @@
 
 **Test.** `lost_moves::keep_the_target_if_the_source_and_the_controllers_lose_each_step` and `redirect_from_an_initial_partition_that_restarts_empty` in `crates/testing/simulator/tests/faults/tenant_moves` failed before the fix.
 
-**Cost.** A recovered partition waits for every other partition and for one storage node. Before, the controller sufficed.
+**Cost.** A recovered partition waits for one storage node, and [unless the controller is intact](recovery-waits-for-destroyed-partition.md) for every other partition.

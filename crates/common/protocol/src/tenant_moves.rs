@@ -155,6 +155,8 @@ pub struct TenantMoveList {
     pub locations: Vec<(TenantId, TenantLocation)>,
     /// The targets of the moves in progress.
     pub pending_target_ids: Vec<PartitionId>,
+    /// Whether the controller may have lost a move.
+    pub has_forced_recovery: bool,
 }
 
 /// Returns a partition's load since the previous such request to its leader.

@@ -114,8 +114,12 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), async |controller: Arc<Controller>, ListTenantMoves| {
         // A move that finishes between the two reads is in both lists.
         let pending_target_ids = controller.read_directory().await?.list_pending_move_targets();
-        let map = controller.state_machine.read_state().membership.get_map().clone();
-        Ok(TenantMoveList { locations: map.list_tenant_locations().collect(), pending_target_ids })
+        let membership = controller.state_machine.read_state().membership.clone();
+        Ok(TenantMoveList {
+            locations: membership.get_map().list_tenant_locations().collect(),
+            pending_target_ids,
+            has_forced_recovery: membership.has_forced_recovery(),
+        })
     });
     router.add_route(controller.clone(), Controller::watch_directory);
     router.add_route(controller.clone(), Controller::store_tenant_refusal);

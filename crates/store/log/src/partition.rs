@@ -39,8 +39,8 @@ pub(crate) struct Partition {
     pub tenant_loads: TenantLoads,
     /// The moves that a task of this process is performing.
     pub running_moves: Mutex<BTreeMap<TenantId, TenantMove>>,
-    /// Whether the node runs with the override, under which an empty log can replace one that had tenants.
-    pub is_recovery_forced: bool,
+    /// The node's override, with its list of survivors. Under it, an empty log can replace one that had tenants.
+    pub force_recovery: Option<Vec<String>>,
     /// Why the last check of the tenants' locations failed.
     pub location_wait_reason: Mutex<Option<String>>,
 }

@@ -70,7 +70,8 @@ pub async fn start_log_node(
     let mut replication_config =
         ReplicationConfig::new(context.address.clone(), context.data_directory.join("raft"));
     (config.adjust_replication)(&mut replication_config);
-    let is_recovery_forced = replication_config.force_recovery.is_some();
+    let force_recovery = replication_config.force_recovery.clone();
+    let is_recovery_forced = force_recovery.is_some();
     let mark_directory = replication_config.high_water_mark_directory.clone();
     let host =
         ReplicationHost::open(context.environment.clone(), replication_config, router).await?;
@@ -110,7 +111,7 @@ pub async fn start_log_node(
         node,
         config,
         host,
-        is_recovery_forced,
+        force_recovery,
         member_senders: FxHashMap::default(),
     };
     opener.apply_map().await?;
@@ -156,7 +157,7 @@ struct PartitionOpener {
     node: Arc<LogNode>,
     config: LogConfig,
     host: ReplicationHost<PartitionMachine>,
-    is_recovery_forced: bool,
+    force_recovery: Option<Vec<String>>,
     member_senders: FxHashMap<PartitionId, watch::Sender<Vec<String>>>,
 }
 
@@ -196,7 +197,7 @@ impl PartitionOpener {
                     accounts: Accounts::default(),
                     tenant_loads: Default::default(),
                     running_moves: Default::default(),
-                    is_recovery_forced: self.is_recovery_forced,
+                    force_recovery: self.force_recovery.clone(),
                     location_wait_reason: Default::default(),
                 });
                 tokio::spawn(run_leader_terms(

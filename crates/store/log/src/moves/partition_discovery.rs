@@ -17,11 +17,16 @@ use crate::partition::Partition;
 
 const READMISSION_INTERVAL: Duration = Duration::from_secs(5);
 
+pub(super) struct Discovery {
+    pub partition_ids: BTreeSet<PartitionId>,
+    pub locations: Vec<(TenantId, TenantLocation)>,
+    /// Whether the controller has confirmed that `locations` has each tenant's last move.
+    pub has_all_moves: bool,
+}
+
 /// Returns the founded partitions and the tenant locations that any responding controller, log node or storage node
 /// knows. One storage node must respond, because the other two roles may both have lost their latest maps.
-pub(super) async fn discover_partitions(
-    cluster: &Cluster,
-) -> Result<(BTreeSet<PartitionId>, Vec<(TenantId, TenantLocation)>)> {
+pub(super) async fn discover_partitions(cluster: &Cluster) -> Result<Discovery> {
     let own_map = cluster.get_map();
     let request = GetCachedMap { known_version: Some(own_map.version) };
     let fetch_maps = |role| {
@@ -40,8 +45,12 @@ pub(super) async fn discover_partitions(
         Unavailable,
         "no storage node responds"
     );
-    let (mut partition_ids, mut locations) = match controller_response {
-        Ok(Ok(moves)) => (BTreeSet::from_iter(moves.pending_target_ids), moves.locations),
+    let (has_all_moves, mut partition_ids, mut locations) = match controller_response {
+        Ok(Ok(moves)) => (
+            !moves.has_forced_recovery && moves.pending_target_ids.is_empty(),
+            BTreeSet::from_iter(moves.pending_target_ids),
+            moves.locations,
+        ),
         _ => Default::default(),
     };
     let maps = storage_responses.into_iter().chain(log_responses).filter_map(|it| it.ok()?.ok()?);
@@ -49,7 +58,7 @@ pub(super) async fn discover_partitions(
         partition_ids.extend(map.list_founded_partitions().map(|partition| partition.id));
         locations.extend(map.list_tenant_locations());
     }
-    Ok((partition_ids, locations))
+    Ok(Discovery { partition_ids, locations, has_all_moves })
 }
 
 /// Reports the partition to the controller while a tenant has moved to it and the map lacks it. Heartbeats do that

@@ -1,7 +1,7 @@
 //! Finds the moves that a partition's log has lost, and decides which copy of such a tenant continues.
 //!
 //! Invariants:
-//! - A partition that may have lost a move serves nothing until every other partition has stated what it holds.
+//! - A partition that may have lost a move serves nothing until every other partition that may hold its tenants has answered.
 //!   The records of a stale copy would replace the tenant's newer pages on storage nodes, and a missing copy would
 //!   count as a purge.
 //! - The copy that was activated last continues. Only that copy raises its location, so every partition chooses it.
@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use pagefork_catalog::{Catalog, MoveStep};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
@@ -19,7 +19,11 @@ use pagefork_protocol::{
 use pagefork_types::{PartitionId, Result, TenantId, TenantLocation, ensure};
 use tokio::time;
 
-use super::{RECORD_POLL_INTERVAL, partition_discovery::discover_partitions};
+use super::{
+    RECORD_POLL_INTERVAL,
+    partition_discovery::{Discovery, discover_partitions},
+    query_peer,
+};
 use crate::{node::LogNode, partition::Partition};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -29,7 +33,7 @@ impl Partition {
         ensure!(
             !self.needs_location_check(),
             Unavailable,
-            "after its forced recovery, partition {} needs all other partitions and a storage node to \
+            "after its forced recovery, partition {} needs other partitions and a storage node to \
              confirm which tenants have moved: {}",
             self.id,
             self.location_wait_reason.lock().as_deref().unwrap_or("not all have responded")
@@ -40,7 +44,7 @@ impl Partition {
     fn needs_location_check(&self) -> bool {
         let catalog = &self.machine.0.read().catalog;
         catalog.needs_location_check()
-            || (self.is_recovery_forced
+            || (self.force_recovery.is_some()
                 && catalog.get_partition_id().is_none()
                 && catalog.get_settings().map_version == 0)
     }
@@ -56,6 +60,15 @@ impl Partition {
                         || !catalog.get_residence(self.id, id).is_resident)
             })
         }
+    }
+
+    /// Returns whether the operator's list of survivors omits every replica of `partition_id`.
+    fn is_declared_destroyed(&self, map: &ClusterMap, partition_id: PartitionId) -> bool {
+        let survivors = self.force_recovery.as_deref().unwrap_or_default();
+        let replicas = map.list_replica_addresses(partition_id);
+        !survivors.is_empty()
+            && !replicas.is_empty()
+            && replicas.iter().all(|it| !survivors.contains(it))
     }
 
     async fn set_locations(
@@ -123,14 +136,25 @@ async fn check_locations(partition: &Partition, cluster: &Cluster, map: &Cluster
 
 async fn apply_lost_moves(partition: &Partition, cluster: &Cluster) -> Result<()> {
     let own_id = partition.id;
-    let (mut partition_ids, mut locations) = discover_partitions(cluster).await?;
+    let Discovery { mut partition_ids, mut locations, has_all_moves } =
+        discover_partitions(cluster).await?;
     partition_ids.remove(&own_id);
     let queries = partition_ids.iter().map(|&partition_id| async move {
-        cluster
-            .query_partition(partition_id, &ListTenantLocations { partition_id, source_id: own_id })
-            .await
+        let request = ListTenantLocations { partition_id, source_id: own_id };
+        (partition_id, query_peer(cluster, partition_id, &request).await)
     });
-    locations.extend(try_join_all(queries).await?.into_iter().flatten());
+    // The error of a partition that is needed only if this one has lost a move.
+    let mut peer_error = None;
+    for (partition_id, result) in join_all(queries).await {
+        let Err(error) = result.map(|response| locations.extend(response)) else { continue };
+        partition_ids.remove(&partition_id);
+        if !partition.is_declared_destroyed(&cluster.get_map(), partition_id) {
+            peer_error = Some(error);
+        }
+    }
+    if let Some(error) = peer_error.take_if(|_| !has_all_moves) {
+        return Err(error);
+    }
     let catalog = partition.machine.0.read().catalog.clone();
     ensure!(
         catalog.list_incoming_moves().next().is_none(),
@@ -154,6 +178,14 @@ async fn apply_lost_moves(partition: &Partition, cluster: &Cluster) -> Result<()
         let mut residences = BTreeMap::from([(own_id, catalog.get_residence(own_id, tenant_id))]);
         residences.extend(partition_ids.iter().zip(&responses).map(|(&id, it)| (id, it[index])));
         let location = latest_locations[&tenant_id];
+        let has_latest_copy =
+            residences.values().any(|it| it.is_resident && it.location == location);
+        let is_candidate = residences[&own_id].is_resident || location.partition_id == own_id;
+        if peer_error.is_some() && !has_latest_copy {
+            // The silent partition may have the latest copy, so only a tombstone for `location` is safe.
+            new_locations.extend((!is_candidate).then_some((tenant_id, location)));
+            continue;
+        }
         let Some(new_location) = choose_location(location, &residences) else { continue };
         if new_location.partition_id == own_id
             && new_location != location
@@ -171,6 +203,9 @@ async fn apply_lost_moves(partition: &Partition, cluster: &Cluster) -> Result<()
     let undecided_count = tenant_ids.len() - new_locations.len();
     if undecided_count == 0 || !new_locations.is_empty() {
         partition.set_locations(new_locations, undecided_count > 0).await?;
+    }
+    if let Some(error) = peer_error.filter(|_| undecided_count > 0) {
+        return Err(error);
     }
     ensure!(
         undecided_count == 0,

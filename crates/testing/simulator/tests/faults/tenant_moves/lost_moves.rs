@@ -1,6 +1,6 @@
 //! Forced recoveries from old disks, in which several groups lose a move, or one loses several.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
@@ -236,4 +236,35 @@ fn keep_serving_without_other_partitions_after_a_move_to_the_current_one() {
         time::sleep(SETTLING_DURATION).await;
         tenant.write_pages(0..1, 1).await.unwrap();
     });
+}
+
+#[test]
+fn serve_beside_a_destroyed_partition_only_if_the_controller_or_the_operator_rules_it_out() {
+    for (is_controller_recovered, has_survivor_list) in
+        [(false, false), (true, false), (true, true)]
+    {
+        run_simulation(0, async |simulation| {
+            let (fixture, mut tenant) = Fixture::start(&simulation).await;
+            let [nodes, other_nodes] =
+                fixture.get_partition_ids().map(|id| fixture.list_replicas(id));
+            let controllers = &fixture.nodes.controllers;
+            let disk_copies = [copy_first_disk(&nodes).await, copy_first_disk(controllers).await];
+            other_nodes.iter().for_each(|node| node.host.crash_process());
+            force_recovery(&nodes, &disk_copies[0]);
+            if is_controller_recovered {
+                force_recovery(controllers, &disk_copies[1]);
+            }
+            for mut node in nodes.iter().filter(|_| has_survivor_list).cloned() {
+                let addresses =
+                    Vec::from_iter(nodes.iter().map(|it| it.config.descriptor.address.clone()));
+                node.log_config.adjust_replication =
+                    Arc::new(move |it| it.force_recovery = Some(addresses.clone()));
+                node.start_process();
+            }
+            time::sleep(2 * SETTLING_DURATION).await;
+            let result = tenant.write_pages(0..1, 1).await.map_err(|error| error.code);
+            let must_wait = is_controller_recovered && !has_survivor_list;
+            assert_eq!(result.err(), must_wait.then_some(ErrorCode::Unavailable));
+        });
+    }
 }
