@@ -128,6 +128,8 @@ define_rules! {
     DurableMoves {
         /// The entry that installs the rules applies its overdue deadlines under them.
         precedes_overdue_deadlines,
+        /// Storage that is freed beyond the quota returns to the reserve for deletions.
+        refills_storage_reserve,
         /// Each principal has its own idempotency keys.
         separates_keys_by_principal,
         /// Only an explicit purge deletes a tenant whose arrival a forced recovery has lost.

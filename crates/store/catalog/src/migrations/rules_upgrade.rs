@@ -75,6 +75,9 @@ impl Tenant {
         let version = context.rules_version;
         let is_new =
             |has_rule: fn(RulesVersion) -> bool| has_rule(version) && !has_rule(previous_version);
+        if is_new(RulesVersion::refills_storage_reserve) {
+            self.storage.used_reserve_bytes = 0;
+        }
         if is_new(RulesVersion::packs_restorable_timelines) {
             self.pack_all_timelines(version);
         }

@@ -105,15 +105,22 @@ impl Tenant {
     fn get_page_storage_state(&self) -> StorageState {
         if self.get_storage_bytes() < self.settings.quota.max_storage_bytes {
             StorageState::WithinQuota
-        } else if self.storage.used_reserve_bytes < self.get_reserve_bytes() {
+        } else if self.get_used_reserve_bytes() < self.get_reserve_bytes() {
             StorageState::QuotaReached
         } else {
             StorageState::ReserveExhausted
         }
     }
 
+    fn get_used_reserve_bytes(&self) -> u64 {
+        match self.storage.reserve_base_bytes {
+            Some(base_bytes) => self.get_storage_bytes().saturating_sub(base_bytes),
+            None => self.storage.used_reserve_bytes,
+        }
+    }
+
     fn get_reserve_bytes(&self) -> u64 {
-        let base_bytes = self.get_storage_bytes().saturating_sub(self.storage.used_reserve_bytes);
+        let base_bytes = self.get_storage_bytes().saturating_sub(self.get_used_reserve_bytes());
         MIN_STORAGE_RESERVE_BYTES + 2 * base_bytes
     }
 
@@ -290,18 +297,24 @@ impl Tenant {
         let reserve_bytes = if is_admitted { u64::MAX } else { self.get_reserve_bytes() };
         let (stored_bytes, max_bytes) =
             (self.get_storage_bytes(), self.settings.quota.max_storage_bytes);
+        let used_reserve_bytes = self.get_used_reserve_bytes();
         let account = &mut self.storage;
         if stored_bytes.saturating_add(bytes) <= max_bytes {
-            account.used_reserve_bytes = 0;
+            (account.used_reserve_bytes, account.reserve_base_bytes) = (0, None);
         } else if bytes > 0 {
             ensure!(
-                may_use_reserve && account.used_reserve_bytes + bytes <= reserve_bytes,
+                may_use_reserve && used_reserve_bytes + bytes <= reserve_bytes,
                 StorageQuotaExceeded,
                 "the tenant stores {stored_bytes} bytes, history included, and this write would \
                  exceed its quota max_storage_bytes={max_bytes}; delete branches, or delete data and \
                  lower retention_seconds"
             );
-            account.used_reserve_bytes += bytes;
+            if rules_version.refills_storage_reserve() {
+                account.reserve_base_bytes =
+                    Some(account.reserve_base_bytes.unwrap_or(u64::MAX).min(stored_bytes));
+            } else {
+                account.used_reserve_bytes += bytes;
+            }
         }
         account.charge_bytes(bytes);
         self.usage.written_bytes += pages.as_bytes().len() as u64;

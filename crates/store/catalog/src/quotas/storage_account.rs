@@ -22,7 +22,7 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(100);
 pub(crate) struct StorageAccount {
     existing_bytes: u64,
     measured_bytes: u64,
-    /// The writes since the last one that was within the quota.
+    /// The writes since the last one that was within the quota, under the rules before `refills_storage_reserve`.
     pub used_reserve_bytes: u64,
     /// The part of `measured_bytes` that belongs to removed timelines and aborted stages.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
@@ -36,6 +36,9 @@ pub(crate) struct StorageAccount {
     /// The part of `released_bytes` that compression may have freed before its release.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
     uncertain_released_bytes: u64,
+    /// The least storage that a write has found since the last one that was within the quota.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
+    pub reserve_base_bytes: Option<u64>,
 }
 
 /// What a removed timeline or an aborted stage was charged.

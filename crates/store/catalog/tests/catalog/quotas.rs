@@ -126,6 +126,47 @@ fn limit_the_database_size_of_a_commit_that_may_use_the_reserve() {
 }
 
 #[test]
+fn return_freed_storage_to_the_reserve() {
+    for rules_version in [RulesVersion::PackedTimelines, RulesVersion::CURRENT] {
+        let mut fixture = Fixture::with_rules(rules_version);
+        fixture.tenant_id = TenantId(2);
+        let (layout, settings) =
+            (TenantLayout { page_size: 4096, pages_per_segment: 256 }, Default::default());
+        apply_record(
+            &mut fixture,
+            Record::CreateTenant { engine: Engine::Sqlite, layout, settings, creation_nonce: 1 },
+        );
+        let page = Vec::from_iter((0..4096).map(|index| pagefork_types::mix_bits(index) as u8));
+        let mut builder = PageBatchBuilder::default();
+        (0..256)
+            .for_each(|page_number| builder.add_page(fixture.tenant_id, page_number, &page, None));
+        let pages = builder.take_batch();
+        let mut settings = fixture.catalog.get_settings().clone();
+        settings.max_backlog_bytes = 1 << 30;
+        fixture.catalog.apply_command(Command::Configure(settings), &mut fixture.effects).unwrap();
+        let commit_deletion = |fixture: &mut Fixture| {
+            let commit = fixture.create_commit("main", 256);
+            fixture.apply_commit(Commit {
+                pages: pages.clone(),
+                may_use_storage_reserve: true,
+                ..commit
+            })
+        };
+        let count_deletions = |fixture: &mut Fixture| {
+            (0..100).take_while(|_| commit_deletion(fixture).is_ok()).count()
+        };
+        set_quota(&mut fixture, "max_storage_bytes", 1);
+        assert_eq!(count_deletions(&mut fixture), 63);
+        apply_measurement(&mut fixture, 2);
+        if rules_version != RulesVersion::CURRENT {
+            assert_eq!(count_deletions(&mut fixture), 0);
+            fixture.set_rules(RulesVersion::CURRENT);
+        }
+        assert_eq!(count_deletions(&mut fixture), 63);
+    }
+}
+
+#[test]
 fn admit_a_database_of_one_tebibyte_by_default() {
     const TEBIBYTE_PAGE_COUNT: u32 = 1 << 28;
     let mut fixture = Fixture::new();
