@@ -41,6 +41,9 @@ for (const [text, parameters] of [
   assert.ok(summarizeResult(result) === expected, text);
 }
 
+const userSql = neon(connectionString, { authToken: "jwt" });
+await assert.rejects(userSql`SELECT 1`.then(), /authToken is not supported/);
+
 const insertNote = (id) => sql`INSERT INTO notes VALUES (${id})`;
 await assert.rejects(insertNote(1).then(), { code: "23505", constraint: "notes_pkey" });
 await assert.rejects(sql.transaction([insertNote(4), insertNote(1)]), { code: "23505" });

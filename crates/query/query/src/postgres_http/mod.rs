@@ -13,6 +13,7 @@ use axum::{
     routing::post,
 };
 use futures_util::TryStreamExt;
+use pagefork_auth::parse_bearer_token;
 use pagefork_hrana::MAX_REQUEST_BYTES;
 use pagefork_sqlite::Permit;
 use pagefork_types::{TenantId, error};
@@ -80,6 +81,11 @@ async fn run_request(
         if get_header(headers, name) != "true" {
             return Err(error!(InvalidArgument, "the header {name} must be true").into());
         }
+    }
+    if parse_bearer_token(get_header(headers, "Authorization").as_bytes()).is_some() {
+        let message = "authToken is not supported, so no row security policy would apply to its user; \
+                       remove it, and log in as a role of the application";
+        return Err(error!(InvalidArgument, "{message}").into());
     }
     let begin_statement = format_begin_statement(headers)?;
     let mut session = open_session(stream, get_header(headers, "Neon-Connection-String")).await?;
