@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use pagefork_types::{Result, Timestamp, ensure, error};
+use pagefork_types::{Result, Timestamp, TokenId, ensure, error, mix_bits};
 use serde::{Deserialize, Serialize};
 
 use crate::define_request;
@@ -23,11 +23,18 @@ pub enum KeyKind {
     Signing,
     /// Signs one named admin token. It retires with the `Admin` key whose token created it.
     NamedAdmin { name: AdminName, role: AdminRole, creator_key_id: u64 },
+    /// What remains of a revoked `NamedAdmin` key with `AdminRole::Full`. It signs nothing, and ends the
+    /// tenants' tokens that have its [`TokenKey::get_creator_id`].
+    RevokedAdmin,
 }
 
 impl KeyKind {
     pub fn is_admin(self) -> bool {
-        self != Self::Signing
+        matches!(self, Self::Admin | Self::NamedAdmin { .. })
+    }
+
+    pub fn is_rotatable(self) -> bool {
+        matches!(self, Self::Admin | Self::Signing)
     }
 
     pub fn get_name(self) -> Option<AdminName> {
@@ -84,6 +91,17 @@ pub struct TokenKey {
     pub retires_at: Option<Timestamp>,
 }
 
+impl TokenKey {
+    /// Returns the ID that stands for a `full` admin token among the creators of a tenant's token.
+    pub fn get_creator_id(&self) -> Option<TokenId> {
+        matches!(
+            self.kind,
+            KeyKind::NamedAdmin { role: AdminRole::Full, .. } | KeyKind::RevokedAdmin
+        )
+        .then(|| TokenId(mix_bits(self.id) | 1))
+    }
+}
+
 /// Invariant: there is an `Admin` and a `Signing` key, and the last of each has no `retires_at`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenKeys {
@@ -112,6 +130,11 @@ impl TokenKeys {
     /// Returns the key that signs new tokens.
     pub fn get_current_key(&self, kind: KeyKind) -> &TokenKey {
         self.keys.iter().rfind(|key| key.kind == kind).expect("there is a key of each kind")
+    }
+
+    pub fn is_revoked_admin(&self, creator_id: TokenId) -> bool {
+        let mut revoked_keys = self.keys.iter().filter(|key| key.kind == KeyKind::RevokedAdmin);
+        revoked_keys.any(|key| key.get_creator_id() == Some(creator_id))
     }
 
     /// Returns the keys after `change`.
@@ -151,9 +174,24 @@ impl TokenKeys {
                     retires_at,
                 });
             }
-            ChangeTokenKeys::Retire { key_id } | ChangeTokenKeys::RetireOnce { key_id, .. } => {
+            ChangeTokenKeys::Retire { key_id }
+            | ChangeTokenKeys::RetireOnce { key_id, .. }
+            | ChangeTokenKeys::RevokeOnce { key_id, .. } => {
+                let is_revocation = matches!(change, ChangeTokenKeys::RevokeOnce { .. });
                 let index = keys.iter().position(|key| key.id == key_id);
                 match index.map(|index| keys.remove(index)) {
+                    Some(key) if is_revocation && key.get_creator_id().is_some() => {
+                        let kind = KeyKind::RevokedAdmin;
+                        keys.push(TokenKey {
+                            kind,
+                            salt: 0,
+                            request_key: 0,
+                            created_at: None,
+                            retires_at: None,
+                            ..key
+                        });
+                        keys.sort_by_key(|key| key.id);
+                    }
                     Some(TokenKey { kind: KeyKind::NamedAdmin { .. }, .. }) => {}
                     Some(key) if key.id == self.get_current_key(key.kind).id => {
                         return Err(error!(
@@ -180,7 +218,7 @@ impl TokenKeys {
             "the cluster already has {MAX_NAMED_KEY_COUNT} named admin tokens; revoke one first"
         );
         ensure!(
-            keys.len() - named_count <= MAX_KEY_COUNT,
+            keys.iter().filter(|key| key.kind.is_rotatable()).count() <= MAX_KEY_COUNT,
             InvalidArgument,
             "the cluster already has {MAX_KEY_COUNT} keys; retire an old one first"
         );
@@ -214,6 +252,11 @@ pub enum ChangeTokenKeys {
     },
     /// A `Retire` that has one result for each `request_key` within ten minutes.
     RetireOnce {
+        request_key: u64,
+        key_id: u64,
+    },
+    /// A `RetireOnce` that leaves a `KeyKind::RevokedAdmin` in place of a `full` admin token's key.
+    RevokeOnce {
         request_key: u64,
         key_id: u64,
     },

@@ -142,7 +142,9 @@ impl KeyMirror {
     fn compute_admin_lease_delay(&self, change: &ChangeTokenKeys) -> Option<Duration> {
         let (kind, overlap) = match *change {
             ChangeTokenKeys::Rotate { kind, overlap, .. } => (kind, overlap?),
-            ChangeTokenKeys::Retire { key_id } | ChangeTokenKeys::RetireOnce { key_id, .. } => {
+            ChangeTokenKeys::Retire { key_id }
+            | ChangeTokenKeys::RetireOnce { key_id, .. }
+            | ChangeTokenKeys::RevokeOnce { key_id, .. } => {
                 let signer = self.get_signer();
                 (signer.get_keys().keys.iter().find(|key| key.id == key_id)?.kind, Duration::ZERO)
             }

@@ -174,6 +174,7 @@ impl TokenSigner {
         let key_id =
             parse_key_id(token).filter(|&id| id <= self.keys.version).ok_or_else(create_error)?;
         let key = (self.keys.keys.iter().find(|key| key.id == key_id))
+            .filter(|key| key.kind != KeyKind::RevokedAdmin)
             .ok_or_else(|| error!(Unauthenticated, "{RETIRED_KEY_MESSAGE}"))?;
         let mut validation = Validation::new(Algorithm::HS256);
         validation.required_spec_claims.clear();
@@ -183,6 +184,15 @@ impl TokenSigner {
             .map(|decoded| decoded.claims)
             .filter(|claims| (claims.grant == Grant::Admin) == key.kind.is_admin())
             .ok_or_else(create_error)?;
+        if let Grant::Tenant(grant) = &claims.grant
+            && let Some(creator_id) = grant.creators.list_ids().next()
+        {
+            ensure!(
+                !self.keys.is_revoked_admin(creator_id),
+                Unauthenticated,
+                "the token has been revoked, together with the admin token that it was created from"
+            );
+        }
         Ok(VerifiedToken {
             claims,
             key: key.clone(),

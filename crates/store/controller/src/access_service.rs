@@ -31,7 +31,8 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
                     (Command::RotateTokenKey(request), Some(request_key))
                 }
                 ChangeTokenKeys::Retire { .. } => (command, None),
-                ChangeTokenKeys::RetireOnce { request_key, .. } => {
+                ChangeTokenKeys::RetireOnce { request_key, .. }
+                | ChangeTokenKeys::RevokeOnce { request_key, .. } => {
                     (Command::ApplyWithKey { request_key, command: command.into() }, None)
                 }
             };

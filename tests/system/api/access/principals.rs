@@ -141,3 +141,37 @@ async fn refuse_the_baton_of_another_admin_token() {
     stream.set_client(&grace);
     assert_contains(&stream.execute("COMMIT").await.unwrap_err().to_string(), "baton");
 }
+
+#[tokio::test]
+async fn revoke_the_tokens_that_a_full_admin_token_has_obtained() {
+    let cluster = start_cluster().await;
+    let admin = &cluster.client;
+    create_tenant(admin, "acme", "marker").await;
+    let ada = create_operator(&cluster, "ada", AdminRole::Full).await;
+    let grace = create_operator(&cluster, "grace", AdminRole::Full).await;
+    let rotated_token = ada.rotate_tokens("acme").await.unwrap().token;
+    let revoked_tokens = [
+        create_token(&cluster.create_client(0, &rotated_token), TokenAccess::Read, None)
+            .await
+            .token,
+        create_token(&ada, TokenAccess::Write, None).await.token,
+        ada.create_tenant(&CreateTenantRequest::new("beta")).await.unwrap().token,
+        rotated_token,
+    ];
+    let kept_token = create_token(&grace, TokenAccess::Read, None).await;
+    let key_id = admin.list_admin_tokens().await.unwrap()[0].id;
+    for _ in 0..2 {
+        admin.revoke_admin_token(key_id).await.unwrap();
+    }
+    let mut tokens = admin.list_tokens("acme", &Default::default()).await.unwrap().tokens;
+    tokens.retain(|it| it.created_at.is_some());
+    assert_eq!(Vec::from_iter(tokens.iter().map(|it| &it.id)), [&kept_token.id]);
+    assert_eq!(admin.list_keys().await.unwrap().len(), 2);
+    let request = RotateKeyRequest { kind: KeyKind::Admin, overlap_seconds: None };
+    admin.rotate_key(&request).await.unwrap();
+    for token in revoked_tokens {
+        let client = cluster.create_client(0, &token);
+        assert_eq!(client.send_raw(Method::GET, "/v1/token", &[], "").await.unwrap().status, 401);
+    }
+    read_marker(&cluster.create_client(0, &kept_token.token), "acme", "main").await.unwrap();
+}

@@ -66,7 +66,7 @@ pub(super) async fn revoke_admin_token(
 async fn parse_token_id(context: &RequestContext, text: &str) -> Result<u64> {
     let keys = read_accepted_keys(context).await?.keys;
     (text.parse().ok())
-        .filter(|&id| keys.iter().all(|key| key.id != id || describe_token(key).is_some()))
+        .filter(|&id| keys.iter().all(|key| key.id != id || !key.kind.is_rotatable()))
         .ok_or_else(|| error!(InvalidArgument, "id must be that of a named admin token"))
 }
 

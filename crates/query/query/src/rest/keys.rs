@@ -22,7 +22,7 @@ pub(super) async fn list_keys(
 ) -> RestResult<Json<KeyList>> {
     context.require_admin(None)?;
     let keys = read_accepted_keys(&context).await?;
-    let unnamed_keys = keys.keys.iter().filter(|key| key.kind.get_name().is_none());
+    let unnamed_keys = keys.keys.iter().filter(|key| key.kind.is_rotatable());
     Ok(Json(KeyList { keys: unnamed_keys.map(|key| describe_key(key, &keys)).collect() }))
 }
 
@@ -79,7 +79,7 @@ pub(super) async fn confirm_retirement(
     key_id: u64,
 ) -> RestResult<StatusCode> {
     let request_key = create_request_key(context, &("retire", key_id)).await? as u64;
-    let change = ChangeTokenKeys::RetireOnce { request_key, key_id };
+    let change = ChangeTokenKeys::RevokeOnce { request_key, key_id };
     let (_, is_confirmed) = context.state.authenticator.change_keys(&change).await?;
     if !is_confirmed {
         return Err(error!(
@@ -96,7 +96,9 @@ fn describe_key(key: &TokenKey, keys: &TokenKeys) -> Key {
     Key {
         id: key.id,
         kind: match key.kind {
-            keys::KeyKind::Admin | keys::KeyKind::NamedAdmin { .. } => KeyKind::Admin,
+            keys::KeyKind::Admin
+            | keys::KeyKind::NamedAdmin { .. }
+            | keys::KeyKind::RevokedAdmin => KeyKind::Admin,
             keys::KeyKind::Signing => KeyKind::Signing,
         },
         current: keys.get_current_key(key.kind).id == key.id,

@@ -24,7 +24,7 @@ use super::{
     request::{NoFields, RequestContext, RestRequest},
     request_key::{create_request_key, find_legacy_key},
     time::convert_to_api_time,
-    tokens::create_initial_token,
+    tokens::{create_initial_token, list_admin_creators},
 };
 
 /// Create a tenant with a protected, empty branch `main` (admin)
@@ -59,6 +59,7 @@ pub(super) async fn create_tenant(
     let settings =
         TenantSettings { retention_seconds, default_ttl_seconds, quota, is_restoring: false };
     let request_key = create_request_key(&context, &("create", &name, engine, &settings)).await?;
+    let creators = list_admin_creators(&context)?;
     let request = CreateTenant { request_key, name, engine, settings };
     let entry = context.state.cluster.submit_to_controller(&request).await?;
     if engine != tenant::Engine::Sqlite {
@@ -66,7 +67,7 @@ pub(super) async fn create_tenant(
             error!(OutcomeUnknown, "the tenant was created, but its database cannot start: {cause}")
         })?;
     }
-    let (token_id, token) = create_initial_token(&context, entry.id, &entry.name, 0);
+    let (token_id, token) = create_initial_token(&context, entry.id, &entry.name, 0, creators);
     let tenant = describe_changed_tenant(&context, entry).await?;
     Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, token, token_id })))
 }

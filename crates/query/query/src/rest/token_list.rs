@@ -33,14 +33,30 @@ pub(super) async fn list_tokens(
     let (context, state) = (&context, &context.state);
     let fetch_page = |access @ Access { tenant_id, principal, .. }| async move {
         let permit = state.client.get_tenant_quota(tenant_id).acquire_list_permit(limit).await?;
-        let request = ListTokens {
+        let mut request = ListTokens {
             tenant_id,
             principal,
             now: state.environment.clock.get_time(),
             after,
             limit,
         };
-        let tokens = state.cluster.query_tenant(&request).await?;
+        // The catalog does not know which admin tokens are revoked.
+        let (mut tokens, signer) = (Vec::new(), state.authenticator.get_signer());
+        let is_valid = |token: &TokenInfo| {
+            token
+                .creators
+                .list_ids()
+                .next()
+                .is_none_or(|id| !signer.get_keys().is_revoked_admin(id))
+        };
+        loop {
+            let batch = state.cluster.query_tenant(&request).await?;
+            request.after = batch.get(limit as usize - 1).map(|token| token.id);
+            tokens.extend(batch.into_iter().filter(is_valid));
+            if request.after.is_none() || tokens.len() >= limit as usize {
+                break;
+            }
+        }
         let mut entries = Vec::from_iter(
             tokens.into_iter().map(|token| (token.id, summarize_token(tenant_id, token))),
         );

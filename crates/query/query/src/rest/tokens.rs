@@ -85,7 +85,7 @@ pub(super) async fn create_token(
     };
     // The outcome may be that of a token that differs from the caller's only by a later expiry.
     let expires_at = expires_at.into_iter().chain(access.expires_at).min();
-    let creators = list_creators(access.principal)?;
+    let creators = list_creators(&context, access.principal)?;
     let id = format_token_id(tenant_id, token_id);
     let creator_count = creators.list_ids().count();
     context.set_audit_detail(&json!({ "id": id, "request": body, "creator_count": creator_count }));
@@ -118,7 +118,8 @@ async fn resolve_outcome_once(
         let now = context.state.environment.clock.get_time();
         let expires_at = request.ttl_seconds.map(|seconds| now + Duration::from_secs(seconds));
         let expires_at = expires_at.into_iter().chain(access.expires_at).min();
-        let (branch_name, creators) = (request.branch.clone(), list_creators(access.principal)?);
+        let (branch_name, creators) =
+            (request.branch.clone(), list_creators(context, access.principal)?);
         Ok(TokenInfo { id, scope, branch_name, creators, created_at: now, expires_at })
     };
     let mut result: Result<_> = match resolve_token.await {
@@ -231,9 +232,10 @@ fn get_delegating_id(principal: Principal) -> Option<TokenId> {
 }
 
 /// Returns the creators of a token that `principal` creates.
-fn list_creators(principal: Principal) -> Result<TokenCreators> {
+fn list_creators(context: &RequestContext, principal: Principal) -> Result<TokenCreators> {
     Ok(match principal.get_token() {
-        None | Some((_, TokenScope::Fork(_) | TokenScope::Run(_))) => principal.get_creators(),
+        None => list_admin_creators(context)?,
+        Some((_, TokenScope::Fork(_) | TokenScope::Run(_))) => principal.get_creators(),
         Some((id, _)) => principal.get_creators().append_id(id).ok_or_else(|| {
             error!(
                 PermissionDenied,
@@ -245,6 +247,12 @@ fn list_creators(principal: Principal) -> Result<TokenCreators> {
     })
 }
 
+/// Returns the creators of a token that the request's admin token creates.
+pub(super) fn list_admin_creators(context: &RequestContext) -> Result<TokenCreators> {
+    let creator_id = context.get_token_key()?.get_creator_id();
+    Ok(creator_id.and_then(|id| TokenCreators::default().append_id(id)).unwrap_or_default())
+}
+
 /// Revoke every token of a tenant, and create a new tenant token (admin)
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens/rotate", params(("tenant" = String, Path)),
     responses((status = 201, description = "The new tenant token", body = Token)))]
@@ -252,11 +260,13 @@ pub(super) async fn rotate_tokens(
     RestRequest { context, path: tenant, .. }: RestRequest<String>,
 ) -> RestResult<(StatusCode, Json<Token>)> {
     context.require_admin(Some(&tenant))?;
+    let creators = list_admin_creators(&context)?;
     let info = match context.append_record(&tenant, Record::RevokeAllTokens).await? {
         RecordOutcome::Tenant(info) => info,
         outcome => return Err(create_outcome_error(&outcome).into()),
     };
-    let (id, token) = create_initial_token(&context, info.id, &tenant, info.token_generation);
+    let (id, token) =
+        create_initial_token(&context, info.id, &tenant, info.token_generation, creators);
     let token = Token { id, token, access: TokenAccess::Tenant, branch: None, expires_at: None };
     Ok((StatusCode::CREATED, Json(token)))
 }
@@ -268,10 +278,11 @@ pub(super) fn create_initial_token(
     tenant_id: TenantId,
     tenant_name: &str,
     generation: u16,
+    creators: TokenCreators,
 ) -> (String, String) {
     let token_id = compute_initial_token_id(tenant_id, generation);
     let tenant_name = tenant_name.to_owned();
-    let (scope, creators) = (TokenScope::Tenant, TokenCreators::default());
+    let scope = TokenScope::Tenant;
     let grant =
         TenantGrant { tenant_id, tenant_name, token_id, scope, creators, default_parent: None };
     let (token, _) = context.state.authenticator.get_signer().create_tenant_token(grant, None);
