@@ -1,11 +1,12 @@
 //! The tokens that can be revoked by their own ID.
 //!
-//! Invariant: `dependents` has exactly the pairs that `list_dependencies` gives for the entries of `tokens`.
+//! Invariant: `dependents` has exactly the pairs that `list_dependencies` gives for the entries of `tokens`,
+//! except the purged branch of a `run` token that still has `forks`.
 
 use std::ops::Bound;
 
 use imbl::{OrdMap, OrdSet};
-use pagefork_protocol::token_list::TokenInfo;
+use pagefork_protocol::{tenant::TokenScope, token_list::TokenInfo};
 use pagefork_types::{BranchId, Result, Timestamp, TokenId, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,9 @@ pub(crate) struct TokenList {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     tokens: OrdMap<TokenId, TokenInfo>,
     dependents: OrdSet<(Dependency, TokenId)>,
+    /// The branches that were created with the ID of a `run` token. It can use them after its own is purged.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
+    forks: OrdSet<(TokenId, BranchId)>,
 }
 
 impl TokenList {
@@ -58,11 +62,29 @@ impl TokenList {
 
     pub fn remove_token_with_descendants(&mut self, token_id: TokenId) {
         self.remove_token(token_id);
-        self.remove_dependents(Dependency::Creator(token_id));
+        while let Some(descendant_id) = self.take_dependent(Dependency::Creator(token_id)) {
+            self.remove_token(descendant_id);
+        }
     }
 
-    pub fn remove_tokens_of_branch(&mut self, branch_id: BranchId) {
-        self.remove_dependents(Dependency::Branch(branch_id));
+    pub fn add_fork(&mut self, creator_id: TokenId, branch_id: BranchId) {
+        if self.get_run_branch_id(creator_id).is_some() {
+            self.forks.insert((creator_id, branch_id));
+        }
+    }
+
+    /// Removes the tokens that have no branch left after the purge of `branch_id`.
+    pub fn remove_tokens_of_branch(&mut self, branch_id: BranchId, creator_id: Option<TokenId>) {
+        while let Some(token_id) = self.take_dependent(Dependency::Branch(branch_id)) {
+            self.remove_token_without_forks(token_id);
+        }
+        if let Some(token_id) = creator_id
+            && self.forks.remove(&(token_id, branch_id)).is_some()
+            && let Some(run_id) = self.get_run_branch_id(token_id)
+            && !self.dependents.contains(&(Dependency::Branch(run_id), token_id))
+        {
+            self.remove_token_without_forks(token_id);
+        }
     }
 
     pub fn list_tokens(
@@ -75,11 +97,18 @@ impl TokenList {
             .filter(move |token| token.expires_at.is_none_or(|time| now < time))
     }
 
-    fn remove_dependents(&mut self, dependency: Dependency) {
-        while let Some(&(next_dependency, token_id)) =
-            self.dependents.get_next(&(dependency, TokenId(0)))
-            && next_dependency == dependency
-        {
+    fn get_run_branch_id(&self, token_id: TokenId) -> Option<BranchId> {
+        if let TokenScope::Run(id) = self.tokens.get(&token_id)?.scope { Some(id) } else { None }
+    }
+
+    fn take_dependent(&mut self, dependency: Dependency) -> Option<TokenId> {
+        let &entry =
+            self.dependents.get_next(&(dependency, TokenId(0))).filter(|it| it.0 == dependency)?;
+        self.dependents.remove(&entry).map(|(_, token_id)| token_id)
+    }
+
+    fn remove_token_without_forks(&mut self, token_id: TokenId) {
+        if self.forks.get_next(&(token_id, BranchId(0))).is_none_or(|&(id, _)| id != token_id) {
             self.remove_token(token_id);
         }
     }

@@ -230,7 +230,13 @@ async fn reset_to_the_parent_and_list_tokens() {
     let tokens: Vec<TokenSummary> =
         serde_json::from_str(&fixture.run_script(script).await.unwrap()).unwrap();
     assert_eq!(fixture.count_users("worker").await, 3);
-    let scopes = Vec::from_iter(tokens.iter().map(|token| (token.access, token.branch.as_deref())));
+    // The run has ended, but its token can still use `worker`.
+    assert_eq!(tokens.iter().filter(|token| token.access == TokenAccess::Run).count(), 1);
+    fixture.admin.delete_branch("acme", "worker", true).await.unwrap();
+    let tokens = fixture.admin.list_tokens("acme", &Default::default()).await.unwrap().tokens;
+    let mut scopes =
+        Vec::from_iter(tokens.iter().map(|token| (token.access, token.branch.as_deref())));
+    scopes.sort_by_key(|&(_, branch)| branch);
     assert_eq!(scopes, [(TokenAccess::Tenant, None), (TokenAccess::Fork, Some("main"))]);
 
     let list_page = async |cursor| {

@@ -21,7 +21,7 @@ use super::{
 
 /// List the tokens that can be revoked by ID
 ///
-/// It omits revoked and expired tokens, those of a purged branch, and those that share the ID of the
+/// It omits revoked and expired tokens, those whose branches are purged, and those that share the ID of the
 /// `fork` or `run` token that created them.
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/tokens", params(("tenant" = String, Path), PageOptions),
     responses((status = 200, description = "One page", body = TokenList)))]

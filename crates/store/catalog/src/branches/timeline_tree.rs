@@ -11,7 +11,7 @@ use pagefork_protocol::{
     retention::TimelineLink,
     tenant::{BranchInfo, Principal, TimelineAttributes},
 };
-use pagefork_types::{BranchId, Lsn, Result, TimelineId, ensure, error};
+use pagefork_types::{BranchId, Lsn, Result, TimelineId, TokenId, ensure, error};
 
 use crate::{
     Tenant,
@@ -196,7 +196,8 @@ impl Tenant {
         let branch = self.detach_branch(timeline_id);
         if !branch.state.is_replaced() {
             self.run_forks.remove(&branch.id);
-            self.token_list.remove_tokens_of_branch(branch.id);
+            self.token_list
+                .remove_tokens_of_branch(branch.id, branch.creator.get_value().map(TokenId));
         }
         self.retention.remove_history(timeline_id);
         self.remove_unread_timelines(timeline_id, context);
