@@ -9,7 +9,7 @@ use crate::define_request;
 pub struct AuditEvent {
     /// By the query node's clock, when the request ended.
     pub time: Timestamp,
-    /// The tenant of the caller's token. `None` for the admin token.
+    /// The tenant of the caller's token. For an admin token, an ID that no tenant has, or `None` in earlier releases.
     pub actor_tenant_id: Option<TenantId>,
     pub actor: String,
     /// The tenant that the request concerned.

@@ -1,13 +1,14 @@
 //! No token shares its outcomes, batons or permissions with another, even if both have one ID or are admin tokens.
 
+use futures_util::{StreamExt, stream};
 use pagefork_protocol::{
     Request,
     backup::{HTTP_PATH_PREFIX, SubmitRecord},
     record::{Commit, Record},
 };
 use pagefork_sdk::{
-    AdminRole, ApiClient, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, KeyKind,
-    Method, RotateKeyRequest, TokenAccess,
+    AdminRole, ApiClient, AuditOptions, CreateBranchRequest, CreateTenantRequest,
+    CreateTokenRequest, KeyKind, Method, RotateKeyRequest, TokenAccess,
 };
 use pagefork_test_support::assert_contains;
 use pagefork_types::{Lsn, TenantId, TimelineId, codec};
@@ -174,4 +175,22 @@ async fn revoke_the_tokens_that_a_full_admin_token_has_obtained() {
         assert_eq!(client.send_raw(Method::GET, "/v1/token", &[], "").await.unwrap().status, 401);
     }
     read_marker(&cluster.create_client(0, &kept_token.token), "acme", "main").await.unwrap();
+}
+
+#[tokio::test]
+async fn evict_only_the_audit_events_of_the_admin_token_that_has_the_most() {
+    const MAX_EVENT_COUNT: usize = 50_000;
+    let cluster = start_cluster().await;
+    cluster.client.create_tenant(&CreateTenantRequest::new("acme")).await.unwrap();
+    let prometheus = &create_operator(&cluster, "prometheus", AdminRole::Metrics).await;
+    let send_refused_request = async |_| {
+        assert_eq!(
+            prometheus.delete_tenant("other", true).await.unwrap_err().get_status(),
+            Some(403)
+        )
+    };
+    stream::iter(0..MAX_EVENT_COUNT).for_each_concurrent(256, send_refused_request).await;
+    let options = AuditOptions { tenant: Some("acme".into()), ..Default::default() };
+    let events = cluster.client.list_audit_events(&options).await.unwrap().events;
+    assert_eq!(Vec::from_iter(events.iter().map(|it| &it.action)), ["POST /v1/tenants"]);
 }

@@ -31,8 +31,6 @@ use super::{
     token_id::format_token_id,
 };
 
-/// No tenant has this ID. It gives reads their own share of the log, so that they evict no administrative action.
-const READER_ACTOR_ID: TenantId = TenantId(u64::MAX);
 const MAX_FIELD_BYTES: usize = 512;
 const MAX_METHOD_BYTES: usize = 16;
 /// Covers the longest tenant name and the longest branch name with every byte encoded.
@@ -116,10 +114,17 @@ impl Drop for PendingEvent {
     }
 }
 
-fn describe_actor(actor: Actor) -> (Option<TenantId>, String) {
+/// Returns the ID of the actor's share of the log, and its name. An admin token has one share for its reads and
+/// one for its actions, with IDs that no tenant has.
+fn describe_actor(actor: Actor, is_read: bool) -> (Option<TenantId>, String) {
     match actor {
-        Actor::Admin { name: Some(name), .. } => (None, format!("admin:{name}")),
-        Actor::Admin { key_id, name: None } => (None, format!("admin:{key_id}")),
+        Actor::Admin { key_id, name } => {
+            let share_id = TenantId(u64::MAX - 2 * key_id - u64::from(is_read));
+            (
+                Some(share_id),
+                format!("admin:{}", name.map_or(key_id.to_string(), |it| it.to_string())),
+            )
+        }
         Actor::Token { tenant_id, token_id } => {
             (Some(tenant_id), format!("token:{}", format_token_id(tenant_id, token_id)))
         }
@@ -127,10 +132,11 @@ fn describe_actor(actor: Actor) -> (Option<TenantId>, String) {
 }
 
 pub(super) async fn record_read(state: Arc<RestState>, read: DataRead) {
+    let (actor_tenant_id, actor) = describe_actor(read.actor, true);
     let event = AuditEvent {
         time: state.environment.clock.get_time(),
-        actor_tenant_id: Some(READER_ACTOR_ID),
-        actor: describe_actor(read.actor).1,
+        actor_tenant_id,
+        actor,
         tenant: Some(read.tenant_name),
         action: read.action.to_owned(),
         detail: None,
@@ -143,7 +149,7 @@ pub(super) async fn record_read(state: Arc<RestState>, read: DataRead) {
 
 /// Returns the event of a request that has not ended.
 fn create_event(state: &RestState, actor: Actor, method: &Method, uri: &Uri) -> AuditEvent {
-    let (actor_tenant_id, actor) = describe_actor(actor);
+    let (actor_tenant_id, actor) = describe_actor(actor, false);
     // The path and the query are normalized, so that no spelling of a request hides a part of it.
     let encode_text =
         |text: &str| utf8_percent_encode(&redact_tokens(text), ENCODED_CHARACTERS).to_string();

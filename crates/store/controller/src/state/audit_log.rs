@@ -13,7 +13,7 @@ const MAX_EVENT_COUNT: usize = 50_000;
 /// A query node retries one batch at a time, so this covers a retry in a cluster of any real size.
 const MAX_BATCH_ID_COUNT: usize = 4096;
 
-/// `None` is the administrator.
+/// Each admin token has IDs that no tenant has. `None` is every admin token of an earlier release.
 type Actor = Option<TenantId>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
