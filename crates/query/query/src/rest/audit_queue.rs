@@ -7,6 +7,7 @@
 //!
 //! Format: each line of a file is a version of its event, in JSON. The last complete one counts.
 
+mod event_buffer;
 mod slot_file;
 
 use std::{
@@ -19,15 +20,18 @@ use std::{
 use pagefork_membership::Cluster;
 use pagefork_platform::{Environment, FileSystem};
 use pagefork_protocol::audit::{AppendAuditEvents, AuditEvent};
+use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{oneshot, watch},
     time,
 };
 
-use self::slot_file::{SlotFile, open_or_create_file};
+use self::{
+    event_buffer::EventBuffer,
+    slot_file::{SlotFile, open_or_create_file},
+};
 
-const MAX_QUEUED_EVENTS: usize = 16_384;
 const MAX_BATCH_EVENTS: usize = 512;
 /// Bounds the controller's writes for one query node.
 const BATCH_INTERVAL: Duration = Duration::from_millis(5);
@@ -41,7 +45,9 @@ pub(crate) struct AuditQueue {
     directory: PathBuf,
     slots: SlotFile,
     /// Each event has a channel that closes once the controller has stored it.
-    sender: mpsc::Sender<(AuditEvent, oneshot::Sender<()>)>,
+    buffer: Arc<Mutex<EventBuffer<oneshot::Sender<()>>>>,
+    /// Wakes the task that delivers the events of `buffer`.
+    sender: watch::Sender<()>,
     dropped_events: Counter,
 }
 
@@ -56,13 +62,20 @@ impl AuditQueue {
         data_directory: &Path,
         registry: &mut Registry,
     ) -> Arc<Self> {
-        let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let random = environment.random.clone();
+        let (sender, mut receiver) = watch::channel(());
+        let buffer = Arc::new(Mutex::new(EventBuffer::new()));
+        let (random, task_buffer) = (environment.random.clone(), buffer.clone());
         tokio::spawn(async move {
-            let mut entries = Vec::new();
-            while receiver.recv_many(&mut entries, MAX_BATCH_EVENTS).await > 0 {
+            while receiver.changed().await.is_ok() {
                 let next_batch_time = time::Instant::now() + BATCH_INTERVAL;
-                let (events, acknowledgements): (_, Vec<_>) = entries.drain(..).unzip();
+                let entries = std::iter::from_fn(|| task_buffer.lock().pop_oldest_entry());
+                let (events, acknowledgements): (Vec<_>, Vec<_>) =
+                    entries.take(MAX_BATCH_EVENTS).unzip();
+                if events.is_empty() {
+                    continue;
+                }
+                // The buffer may have more events.
+                receiver.mark_changed();
                 let batch = AppendAuditEvents { batch_id: random.generate_u64(), events };
                 while let Err(error) = cluster.submit_to_controller(&batch).await {
                     tracing::warn!(%error, "cannot store audit events yet");
@@ -78,7 +91,8 @@ impl AuditQueue {
         let directory = data_directory.join("audit");
         let (slots, interrupted_events) =
             SlotFile::open(environment.clone(), data_directory.join("audit-slots")).await;
-        let queue = Arc::new(Self { environment, directory, slots, sender, dropped_events });
+        let queue =
+            Arc::new(Self { environment, directory, slots, buffer, sender, dropped_events });
         for (file_name, event) in queue.access_directory(read_events).await.unwrap_or_default() {
             let (queue, delivery) = (queue.clone(), event.map(|event| queue.enqueue_event(event)));
             tokio::spawn(async move { queue.remove_delivered_file(file_name, delivery).await });
@@ -119,9 +133,10 @@ impl AuditQueue {
     /// The returned channel closes once the controller has stored `event`, or the queue has dropped it.
     fn enqueue_event(&self, event: AuditEvent) -> oneshot::Receiver<()> {
         let (acknowledgement, delivery) = oneshot::channel();
-        if self.sender.try_send((event, acknowledgement)).is_err() {
+        if self.buffer.lock().push_entry(event, acknowledgement).is_some() {
             self.dropped_events.inc();
         }
+        self.sender.send_replace(());
         delivery
     }
 
