@@ -271,6 +271,8 @@ pub enum BranchCondition {
     IsRestorable,
     HasTtl,
     HasId(BranchId),
+    /// It has a TTL, which was last set to at most this many seconds.
+    HasMaxTtl(u64),
 }
 
 pub fn check_branch_id(name: &str, branch_id: BranchId, expected_id: BranchId) -> Result<()> {

@@ -1,7 +1,7 @@
 //! The commands behind a proxy that repeats a request or loses a response.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, AtomicU32, Ordering},
 };
 
@@ -28,6 +28,8 @@ pub enum ProxyFault {
     ReplaceBranch(&'static str),
     /// Answers this many forks as an overloaded query node does. A delayed copy of each is applied nevertheless.
     RefuseForks(u32),
+    /// Sends the first `PATCH` again after each one, without its `Idempotency-Key`.
+    RepeatFirstUpdate,
 }
 
 /// Returns the URL and the task of a proxy that has `fault`.
@@ -38,8 +40,11 @@ pub fn start_proxy(
 ) -> (String, AbortOnDropHandle<std::io::Result<()>>) {
     let is_fault_pending = Arc::new(AtomicBool::new(true));
     let fork_count = Arc::new(AtomicU32::new(0));
+    let first_update = Arc::new(OnceLock::new());
     let client = fixture.admin.clone();
     let forward_request = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        let repeated_update = (fault == ProxyFault::RepeatFirstUpdate && method == Method::PATCH)
+            .then(|| first_update.get_or_init(|| (headers["pagefork-if"].clone(), body.clone())));
         let headers = headers.iter().map(|(name, value)| (name.as_str(), value.to_str().unwrap()));
         let (headers, path) = (Vec::from_iter(headers), uri.to_string());
         if let ProxyFault::RefuseForks(count) = fault
@@ -62,6 +67,10 @@ pub fn start_proxy(
         }
         let has_commit = String::from_utf8_lossy(&body).contains("COMMIT");
         let response = client.send_raw(method, &path, &headers, body).await.unwrap();
+        if let Some((precondition, body)) = repeated_update {
+            let headers = [("pagefork-if", precondition.to_str().unwrap())];
+            client.send_raw(Method::PATCH, &path, &headers, body.clone()).await.unwrap();
+        }
         if let ProxyFault::ReplaceResponse(suffix, status) = fault
             && take_fault(suffix)
         {
@@ -154,4 +163,18 @@ async fn repeat_a_fork_that_an_overloaded_node_refuses() {
     let arguments = ["branch", "create", "acme", "pr-1"];
     run_behind_proxy(&fixture, ProxyFault::RefuseForks(2), &arguments).await.unwrap();
     assert_eq!(fixture.list_branch_names(false).await, ["main", "pr-1"]);
+}
+
+#[tokio::test]
+async fn keep_a_fork_despite_a_delayed_renewal() {
+    let fixture = Fixture::start().await;
+    let fail_after_renewal = r#"show_fork() { "$0" branch show acme "$PAGEFORK_BRANCH" --json; }
+        first_state=$(show_fork); while [ "$(show_fork)" = "$first_state" ]; do sleep 0.2; done; exit 1"#;
+    let mut arguments =
+        Vec::from_iter("branch run acme --ttl 21 --keep-on-failure 2h -- sh -c".split(' '));
+    arguments.extend([fail_after_renewal, BINARY_PATH]);
+    let result = run_behind_proxy(&fixture, ProxyFault::RepeatFirstUpdate, &arguments).await;
+    assert_contains(&result.unwrap_err(), "is kept for 7200 s");
+    let fork = &fixture.admin.list_all_branches("acme", false).await.unwrap()[0];
+    assert!(fork.expires_at.unwrap().duration_since(fork.created_at).as_secs() >= 7200, "{fork:?}");
 }

@@ -118,6 +118,7 @@ fn add_precondition(record: Record, precondition: Precondition) -> Record {
         tenant_id: _,
         branch_id,
         has_ttl,
+        max_ttl_seconds,
         timeline_id,
         source_timeline_id,
         restorable,
@@ -128,6 +129,7 @@ fn add_precondition(record: Record, precondition: Precondition) -> Record {
         condition: if restorable { BranchCondition::IsRestorable } else { BranchCondition::None },
     };
     let conditions = [
+        max_ttl_seconds.map(BranchCondition::HasMaxTtl),
         has_ttl.then_some(BranchCondition::HasTtl),
         branch_id.map(|id| BranchCondition::HasId(BranchId(id))),
     ];
@@ -282,6 +284,7 @@ impl RequestContext {
             tenant_id: _,
             branch_id,
             has_ttl,
+            max_ttl_seconds,
             timeline_id,
             source_timeline_id,
             restorable,
@@ -289,6 +292,7 @@ impl RequestContext {
         for (field, is_present) in [
             ("branch_id", branch_id.is_some()),
             ("has_ttl", has_ttl),
+            ("max_ttl_seconds", max_ttl_seconds.is_some()),
             ("timeline_id", timeline_id.is_some()),
             ("source_timeline_id", source_timeline_id.is_some()),
             ("restorable", restorable),
@@ -433,7 +437,12 @@ impl RequestContext {
     /// Appends `record` to the tenant's log, under the request's `Idempotency-Key` and precondition.
     pub async fn append_record(&self, tenant: &str, record: Record) -> Result<RecordOutcome> {
         if matches!(record, Record::UpdateBranch { .. }) {
-            self.restrict_precondition(&["branch_id", "has_ttl", "timeline_id"])?;
+            self.restrict_precondition(&[
+                "branch_id",
+                "has_ttl",
+                "max_ttl_seconds",
+                "timeline_id",
+            ])?;
         }
         let record = add_precondition(record, self.get_precondition()?);
         let key = idempotency::create_record_key(&self.headers, &record)?;

@@ -6,7 +6,7 @@ use pagefork_protocol::{
 };
 use pagefork_types::{Result, ensure, error};
 
-use crate::{RulesVersion, Tenant, access::Permission};
+use crate::{RulesVersion, Tenant, access::Permission, branches::timeline::BranchState};
 
 impl Tenant {
     pub(crate) fn check_precondition(
@@ -67,6 +67,15 @@ impl Tenant {
             BranchCondition::HasTtl => {
                 let (_, branch) = find_branch(changed_name, "has_ttl")?;
                 check_has_ttl(&branch.name, branch.state.get_purge_time())?;
+            }
+            BranchCondition::HasMaxTtl(max_seconds) => {
+                let (_, branch) = find_branch(changed_name, "max_ttl_seconds")?;
+                ensure!(
+                    matches!(branch.state, BranchState::Expiring { ttl_seconds, .. } if u64::from(ttl_seconds) <= max_seconds),
+                    PreconditionFailed,
+                    "branch {:?} has no TTL of at most {max_seconds} s; nothing was changed",
+                    branch.name
+                );
             }
             BranchCondition::IsRestorable => {
                 let (_, branch) = find_branch(changed_name, "restorable")?;

@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use pagefork_postgres_transfer::select_database;
 use pagefork_sdk::{
-    ApiClient, ApiError, Branch, CreateBranchRequest, CreateTokenRequest, TokenAccess,
-    UpdateBranchRequest, is_postgres_url,
+    ApiClient, ApiError, Branch, CreateBranchRequest, CreateTokenRequest, Precondition,
+    TokenAccess, UpdateBranchRequest, is_postgres_url,
 };
 use tokio::{
     process::Command,
@@ -22,7 +22,9 @@ use tokio::{
 };
 
 use super::{
-    confirmation::restrict_to_temporary_fork, duration::parse_seconds, position::PositionOptions,
+    confirmation::{create_temporary_fork_precondition, restrict_to_temporary_fork},
+    duration::parse_seconds,
+    position::PositionOptions,
     signal_forwarder::SignalForwarder,
 };
 
@@ -75,7 +77,7 @@ impl RunCommand {
         let client = &restrict_to_temporary_fork(client, &fork);
         let result = tokio::select! {
             result = self.run_child(client, &fork) => result,
-            never = self.renew_fork(client, &fork.name, fork_time) => match never {},
+            never = self.renew_fork(client, &fork, fork_time) => match never {},
         };
         match (self.keep_on_failure, &result) {
             (Some(seconds @ 1..), Ok(code)) if *code != ExitCode::SUCCESS => {
@@ -163,9 +165,15 @@ impl RunCommand {
     async fn renew_fork(
         &self,
         client: &ApiClient,
-        name: &str,
+        fork @ Branch { name, .. }: &Branch,
         fork_time: Instant,
     ) -> std::convert::Infallible {
+        // A delayed renewal must not shorten the TTL that `keep_fork` has set.
+        let max_ttl_seconds = Some(self.ttl);
+        let client = client.with_precondition(&Precondition {
+            max_ttl_seconds,
+            ..create_temporary_fork_precondition(fork)
+        });
         let interval = Duration::from_secs(self.ttl) / RENEWALS_PER_TTL;
         let request = UpdateBranchRequest { ttl_seconds: Some(Some(self.ttl)), protected: None };
         let client = &client.with_timeout(interval.max(MIN_RENEWAL_TIMEOUT));

@@ -32,12 +32,16 @@ pub fn restrict_to_tenant(client: &ApiClient, tenant_id: u64) -> ApiClient {
 
 /// Returns a client that acts only on `fork`, and only while that has a TTL.
 pub fn restrict_to_temporary_fork(client: &ApiClient, fork: &Branch) -> ApiClient {
-    client.with_precondition(&Precondition {
+    client.with_precondition(&create_temporary_fork_precondition(fork))
+}
+
+pub fn create_temporary_fork_precondition(fork: &Branch) -> Precondition {
+    Precondition {
         tenant_id: Some(fork.tenant_id),
         branch_id: Some(fork.id),
         has_ttl: true,
         ..Precondition::default()
-    })
+    }
 }
 
 /// Returns the precondition for removing the data of `branch`.
