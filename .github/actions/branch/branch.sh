@@ -63,6 +63,8 @@ require_ttl() {
     exit_with_error "branch $PAGEFORK_BRANCH has no TTL, so this action did not create it"
   [[ $(read_field ttl_origin) != update ]] ||
     exit_with_error "branch $PAGEFORK_BRANCH was permanent before it got its TTL, so this action does not use it"
+  [[ $(read_field ttl_origin) == creation ]] ||
+    exit_with_error "branch $PAGEFORK_BRANCH precedes a restore or an upgrade, and may have been permanent; if this action created it, delete it with pagefork branch delete"
   precondition="tenant_id=$(read_field tenant_id)&branch_id=$(read_field id)&has_ttl=true"
 }
 

@@ -153,6 +153,24 @@ async fn refuse_a_permanent_branch_that_got_a_ttl() {
 
 #[tokio::test]
 #[ignore = "needs curl, jq"]
+async fn refuse_a_restored_branch_that_was_permanent() {
+    let fixture = &Fixture::start().await;
+    let admin_token = fixture.cluster.get_description().admin_token;
+    let script = format!(
+        "set -e; export PAGEFORK_TOKEN={admin_token}
+        pagefork branch create acme staging; pagefork branch update acme staging --ttl 1d --yes
+        pagefork backup create backups; pagefork tenant delete acme --purge --yes
+        pagefork backup restore backups"
+    );
+    fixture.run_script(&script).await.unwrap();
+    for operation in ["create", "recreate", "reset", "delete"] {
+        let result = run_action(fixture, &admin_token, operation, "staging").await;
+        assert_contains(&result.unwrap_err(), "may have been permanent");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs curl, jq"]
 async fn refuse_names_that_are_not_utf8() {
     let fixture = &Fixture::start().await;
     // jq would turn the Latin-1 name into this one.
