@@ -2,6 +2,7 @@
 
 use pagefork_sdk::TokenAccess;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::fixture::*;
@@ -103,5 +104,125 @@ pub async fn export_during_a_migration(major_version: u8) -> TestResult {
         };
         assert_contains(&script, "COPY public.orders (total) FROM stdin;\n123456\n");
     }
+    Ok(())
+}
+
+pub async fn copy_the_properties_that_a_dump_omits(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, "CREATE DATABASE seeds IS_TEMPLATE true ALLOW_CONNECTIONS false").await;
+    let setup =
+        "DROP SCHEMA public; CREATE SCHEMA app; CREATE EXTENSION hstore SCHEMA app VERSION '1.4';
+        CREATE TABLE app.posts AS SELECT ARRAY[NULL, 'a'] AS tags;
+        ALTER DATABASE postgres SET array_nulls = off; ALTER ROLE postgres SET array_nulls = off;
+        CREATE ROLE app; COMMENT ON ROLE app IS 'role'; COMMENT ON DATABASE seeds IS 'database'";
+    run_query(&main, setup).await;
+    run_pagefork(&fixture, &directory, "branch create acme copy --detach").await.unwrap();
+    let query = "SELECT concat_ws(' ', tags[1], to_regnamespace('public'), extversion, datistemplate, datallowconn,
+            shobj_description('app'::regrole, 'pg_authid'), shobj_description(pg_database.oid, 'pg_database'))
+        FROM app.posts, pg_extension, pg_database WHERE extname = 'hstore' AND datname = 'seeds'";
+    assert_eq!(run_query(&fixture.connect(0, "copy").await, query).await, "1.4 t f role database");
+    Ok(())
+}
+
+pub async fn copy_a_grant_on_the_statistics_functions(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, "CREATE ROLE app; CREATE EXTENSION pg_stat_statements").await;
+    for (name, sql) in [
+        ("granted", "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO app"),
+        ("extended", "CREATE EXTENSION hstore"),
+    ] {
+        run_query(&main, sql).await;
+        run_pagefork(&fixture, &directory, &format!("branch create acme {name} --detach"))
+            .await
+            .unwrap();
+        let query =
+            "SELECT has_function_privilege('app', 'pg_stat_statements_reset'::regproc, 'EXECUTE')";
+        assert_eq!(run_query(&fixture.connect(0, name).await, query).await, "t", "branch={name}");
+    }
+    Ok(())
+}
+
+pub async fn combine_the_grants_of_one_membership(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    fixture.fork_branch("main", "imported", None).await;
+    let setup = "CREATE ROLE migrator CREATEROLE ROLE postgres; SET LOCAL ROLE migrator;
+        CREATE ROLE app; GRANT app TO migrator; CREATE ROLE deputy; GRANT app TO deputy WITH ADMIN OPTION;
+        GRANT deputy TO migrator; CREATE ROLE staff; GRANT app TO staff;
+        GRANT app TO staff WITH INHERIT FALSE, SET FALSE GRANTED BY deputy; REVOKE deputy FROM migrator";
+    run_query(&fixture.connect(0, "main").await, setup).await;
+    let arguments =
+        ["--roles-only", "--file=roles.sql", "--dbname", &fixture.format_url(0, "main")];
+    run_command(fixture.create_command("pg_dumpall").args(arguments).current_dir(&directory)).await;
+    for (branch, arguments) in [
+        ("imported", "import acme imported roles.sql"),
+        ("copy", "branch create acme copy --detach"),
+    ] {
+        run_pagefork(&fixture, &directory, arguments).await.unwrap();
+        let query = "SELECT bool_and(pg_has_role(member, 'app', privilege))
+            FROM unnest('{migrator,staff}'::name[]) AS member, unnest(ARRAY['SET', 'USAGE']) AS privilege";
+        assert_eq!(
+            run_query(&fixture.connect(0, branch).await, query).await,
+            "t",
+            "branch={branch}"
+        );
+    }
+    Ok(())
+}
+
+pub async fn refuse_a_revoke_whose_warning_is_suppressed(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    for script in [
+        "DO 'BEGIN SET LOCAL client_min_messages = error; REVOKE SELECT ON pg_proc FROM PUBLIC; END';",
+        "CREATE FUNCTION revoke_access() RETURNS void LANGUAGE sql SET client_min_messages = error
+            AS 'REVOKE SELECT ON pg_proc FROM PUBLIC'; SELECT revoke_access();",
+    ] {
+        std::fs::write(directory.path().join("script.sql"), format!("{script}\n")).unwrap();
+        let result = run_pagefork(&fixture, &directory, "import acme main script.sql").await;
+        assert_contains(&result.unwrap_err(), "lacks the grant option");
+    }
+    Ok(())
+}
+
+pub async fn restore_the_locale_after_an_interrupted_statement(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let script = "CREATE DATABASE shop WITH TEMPLATE = template0 ENCODING = 'UTF8' LOCALE_PROVIDER = icu \
+                  LOCALE = 'C.UTF-8' ICU_LOCALE = 'en-US';\n\\connect shop\nSELECT pg_sleep(600);\n";
+    std::fs::write(directory.path().join("script.sql"), script).unwrap();
+    let mut command = fixture.create_pagefork_command(&["import", TENANT, "main", "script.sql"]);
+    let mut import = command.current_dir(&directory).spawn().unwrap();
+    let url = fixture.format_url(0, "main") + "?dbname=template1";
+    let session = connect_url(&url, &fixture.token).await.unwrap();
+    let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until(async || run_query(&session, query).await == "1", TEST_TIMEOUT).await;
+    kill_process(Pid::from_raw(import.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert!(!import.wait().await.unwrap().success());
+    assert_eq!(run_query(&fixture.connect(0, "main").await, "SELECT 'B' < 'a'").await, "t");
+    Ok(())
+}
+
+pub async fn rescue_a_partitioned_table_as_the_guide_says(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let main = fixture.connect(0, "main").await;
+    let setup = "CREATE TABLE users (id integer) PARTITION BY RANGE (id);
+        CREATE TABLE early_users PARTITION OF users DEFAULT; INSERT INTO users VALUES (1)";
+    run_query(&main, setup).await;
+    let fork_url = fixture.fork_branch("main", "rescued", None).await;
+    run_query(&main, "DROP TABLE users").await;
+    let (_, section) = include_str!("../../../docs/guide/postgres.md")
+        .split_once("To copy one table back")
+        .unwrap();
+    for command in section.split('`').filter(|text| text.ends_with("_URL")).take(2) {
+        let command = command
+            .replace("FORK_URL", &fork_url)
+            .replace("MAIN_URL", &fixture.format_url(0, "main"));
+        let (program, arguments) = command.split_once(' ').unwrap();
+        run_command(
+            fixture.create_command(program).args(arguments.split(' ')).current_dir(&directory),
+        )
+        .await;
+    }
+    assert_eq!(run_query(&main, "TABLE users").await, "1");
     Ok(())
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use pagefork_sqlite_transfer::BranchCopy;
+use tokio_postgres::Client;
 
 use crate::{
     export::{ExportSource, export_dump, select_database},
@@ -20,7 +21,18 @@ use crate::{
 
 const LIST_DATABASES: &str =
     "SELECT datname FROM pg_database WHERE datname NOT IN ('template0', 'template1') ORDER BY oid";
+const LIST_OPENING_STATEMENTS: &str =
+    "SELECT format('ALTER DATABASE %I ALLOW_CONNECTIONS true', datname)
+    FROM pg_database WHERE datname NOT IN ('template0', 'template1') AND NOT datallowconn";
+const LIST_FINAL_STATEMENTS: &str = "SELECT format(
+        'ALTER DATABASE %I IS_TEMPLATE %s ALLOW_CONNECTIONS %s; COMMENT ON DATABASE %1$I IS %4$L',
+        datname, datistemplate::text, datallowconn::text, description)
+    FROM pg_database, shobj_description(oid, 'pg_database') AS description
+    WHERE datname NOT IN ('template0', 'template1')";
+const LIST_EXTENSION_VERSIONS: &str = "SELECT extname::text, extversion
+    FROM pg_extension JOIN pg_available_extensions ON name = extname WHERE extversion <> default_version";
 
+/// `copy.source` must be a temporary fork, because this allows connections to all its databases.
 pub async fn copy_postgres_branch(
     copy: &BranchCopy<'_>,
     report_progress: impl Fn(&str),
@@ -34,15 +46,25 @@ pub async fn copy_postgres_branch(
     statements
         .extend(new_databases.map(|name| format!("CREATE DATABASE {}", quote_identifier(name))));
 
-    let target = connect_for_catalog_queries(copy.client, &copy.target.url).await?;
-    for statement in statements {
-        target.batch_execute(&statement).await.map_err(convert_error).context(statement)?;
-    }
-    // An import that changes the locale needs the database without sessions.
-    drop((source, target));
+    let final_statements = list_texts(LIST_FINAL_STATEMENTS).await?;
+    let opening_statements = list_texts(LIST_OPENING_STATEMENTS).await?;
+
+    let connect_to_target = || connect_for_catalog_queries(copy.client, &copy.target.url);
+    run_statements(source, opening_statements).await?;
+    run_statements(connect_to_target().await?, statements).await?;
     for database in &databases {
         (copy_database(copy, database, &report_progress).await)
             .with_context(|| format!("cannot copy database {database:?}"))?;
+    }
+    run_statements(connect_to_target().await?, final_statements).await
+}
+
+/// Closes `client`, because an import that changes the locale needs the database without sessions.
+async fn run_statements(client: Client, statements: Vec<String>) -> Result<()> {
+    let settings = "SET default_transaction_read_only = off; SET ROLE NONE";
+    client.batch_execute(settings).await.map_err(convert_error)?;
+    for statement in statements {
+        client.batch_execute(&statement).await.map_err(convert_error).context(statement)?;
     }
     Ok(())
 }
@@ -53,6 +75,17 @@ async fn copy_database(
     report_progress: &impl Fn(&str),
 ) -> Result<()> {
     let BranchCopy { client, source, target, is_schema_only, .. } = *copy;
+    let (extension_versions, has_public_schema) = {
+        let url = select_database(&source.url, Some(database));
+        let connection = connect_for_catalog_queries(client, &url).await?;
+        let rows = connection.query(LIST_EXTENSION_VERSIONS, &[]).await.map_err(convert_error)?;
+        let schema =
+            connection.query_opt("SELECT FROM pg_namespace WHERE nspname = 'public'", &[]).await;
+        (
+            rows.iter().map(|row| (row.get(0), row.get(1))).collect(),
+            schema.map_err(convert_error)?.is_some(),
+        )
+    };
     let directory = tempfile::tempdir()?;
     // A script, because an archive would spend most of the time on compression.
     let path = directory.path().join("dump.sql");
@@ -62,7 +95,12 @@ async fn copy_database(
     export_dump(client, source, Some(database), Some(&path), false, report_warning).await?;
     report_progress(&format!("Importing database {database}"));
     let url = select_database(&target.url, Some(database));
-    import_dump(client, &url, Some(&path), &PostgresImportOptions::default()).await?;
+    let options = PostgresImportOptions::with_extension_versions(extension_versions);
+    import_dump(client, &url, Some(&path), &options).await?;
+    if !has_public_schema {
+        let connection = connect_for_catalog_queries(client, &url).await?;
+        run_statements(connection, vec!["DROP SCHEMA public".into()]).await?;
+    }
     report_progress(&format!("Checking database {database}"));
     compare_databases(copy, database).await
 }

@@ -1,4 +1,4 @@
--- Returns the statements that create the tenant's own roles, their memberships and their settings. It omits passwords.
+-- Returns the statements that create the tenant's own roles, their memberships, comments and settings. It omits passwords.
 WITH tenant_roles AS (SELECT * FROM pg_roles WHERE oid >= 16384)
 SELECT statement FROM (
     SELECT 1 AS phase, format('CREATE ROLE %I %s CONNECTION LIMIT %s', rolname, concat_ws(' ',
@@ -12,12 +12,16 @@ SELECT statement FROM (
     UNION ALL
     -- Before version 16 a membership has only admin_option. Since then, a role's creator has it without a GRANT.
     SELECT 2, format('GRANT %s TO %s%s', roleid::regrole, member::regrole, ' WITH ' || nullif(concat_ws(', ',
-        CASE WHEN admin_option AND member <> 'postgres'::regrole THEN 'ADMIN OPTION' END,
-        'INHERIT ' || (to_jsonb(membership) ->> 'inherit_option'),
-        'SET ' || (to_jsonb(membership) ->> 'set_option')), ''))
+        CASE WHEN bool_or(admin_option) AND member <> 'postgres'::regrole THEN 'ADMIN OPTION' END,
+        'INHERIT ' || bool_or((to_jsonb(membership) -> 'inherit_option')::boolean),
+        'SET ' || bool_or((to_jsonb(membership) -> 'set_option')::boolean)), ''))
     FROM pg_auth_members AS membership
     WHERE (roleid IN (SELECT oid FROM tenant_roles) OR member IN (SELECT oid FROM tenant_roles))
         AND NOT (member = 'postgres'::regrole AND grantor = 10)
+    GROUP BY roleid, member
+    UNION ALL
+    SELECT 2, format('COMMENT ON ROLE %I IS %L', rolname, description)
+    FROM tenant_roles, shobj_description(oid, 'pg_authid') AS description WHERE description IS NOT NULL
     UNION ALL
     -- FROM CURRENT stores a list such as search_path without quoting it again.
     SELECT 3, format('SELECT pg_catalog.set_config(%L, %L, true); ALTER ROLE %I SET %1$I FROM CURRENT',

@@ -1,6 +1,8 @@
 //! Adapts the statements of `pg_dumpall --roles-only` to a branch, which has the roles of its tokens
 //! and permits no other superuser.
 
+use std::collections::HashSet;
+
 use crate::splitter::split_keywords;
 
 /// A new role lacks these, and naming the absence can need a superuser.
@@ -11,8 +13,9 @@ fn is_built_in_role(name: &str) -> bool {
     matches!(name.trim_matches('"'), "postgres" | "pagefork_admin" | "pagefork_reader")
 }
 
-/// Returns what replaces `sql`, which is empty if nothing must run.
-pub fn adapt_role_statement(sql: &str) -> Option<String> {
+/// Returns what replaces `sql`, which is empty if nothing must run. `memberships` has each role and member
+/// of the earlier statements.
+pub fn adapt_role_statement(sql: &str, memberships: &mut HashSet<[String; 2]>) -> Option<String> {
     let keywords = split_keywords(sql);
     match Vec::from_iter(keywords.iter().map(String::as_str))[..] {
         ["create", "role", name]
@@ -40,8 +43,21 @@ pub fn adapt_role_statement(sql: &str) -> Option<String> {
             }
             Some(format!("{command}{attributes}"))
         }
-        ["grant", _, "to", .., "granted", "by", _] => {
-            Some(sql.rsplit_once(" GRANTED BY ")?.0.into())
+        ["grant", role, "to", member, ref options @ .., "granted", "by", _] => {
+            if memberships.insert([role, member].map(str::to_owned)) {
+                return Some(sql.rsplit_once(" GRANTED BY ")?.0.into());
+            }
+            // All grants get one grantor, so a further one must only add options.
+            let has_option = |option: [&str; 2]| options.windows(2).any(|pair| pair == option);
+            let added_options = [
+                has_option(["admin", "option"]).then_some("ADMIN OPTION"),
+                has_option(["inherit", "true"]).then_some("INHERIT TRUE"),
+                (!has_option(["set", "false"])).then_some("SET TRUE"),
+            ];
+            Some(match Vec::from_iter(added_options.into_iter().flatten()).join(", ") {
+                list if list.is_empty() => list,
+                list => format!("GRANT {role} TO {member} WITH {list}"),
+            })
         }
         _ => None,
     }

@@ -1,6 +1,9 @@
 //! The session of an import. PostgreSQL reports a `GRANT` or `REVOKE` without effect only as a warning.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::SystemTime,
+};
 
 use anyhow::{Result, ensure};
 use pagefork_sdk::ApiClient;
@@ -31,6 +34,13 @@ impl ImportConnection {
         };
         let result = api_client.connect_postgres_with_notices(url, handle_notice).await;
         Ok(Self { client: result.map_err(convert_error)?, privilege_warnings })
+    }
+
+    /// Returns the backend's process ID and start time.
+    pub async fn read_backend_id(&self) -> Result<(i32, SystemTime)> {
+        const SQL: &str = "SELECT pid, backend_start FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())";
+        let row = self.client.query_typed_one(SQL, &[]).await.map_err(convert_error)?;
+        Ok((row.try_get(0)?, row.try_get(1)?))
     }
 
     /// Fails if `sql` has caused a warning, except about a redundant grant.

@@ -16,11 +16,15 @@ pub async fn find_grantor(client: &Client, tokens: &[&str]) -> Result<Option<Str
         let parameters = [(&kind as _, Type::TEXT), (&name as _, Type::TEXT)];
         let rows = client.query_typed(include_str!("list_owners.sql"), &parameters).await;
         for row in rows.map_err(convert_error)? {
-            ensure!(
-                !(row.try_get("is_superuser")? && tokens[0] == "revoke"),
-                "cannot revoke privileges on {kind} {name}: a superuser owns built-in objects and \
-                 those of extensions"
-            );
+            if row.try_get("is_superuser")? {
+                ensure!(
+                    tokens[0] != "revoke",
+                    "cannot revoke privileges on {kind} {name}: a superuser owns built-in objects and \
+                     those of extensions"
+                );
+                // Only the session user's own grant option can apply. Without one, the server warns.
+                continue;
+            }
             has_other_grantor |= row.try_get::<_, bool>("has_other_grantor")?;
             owners.push(row.try_get("owner")?);
         }

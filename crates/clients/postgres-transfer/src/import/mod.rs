@@ -20,12 +20,12 @@ mod source;
 mod target_database;
 mod transaction;
 
-use std::{path::Path, process::Stdio};
+use std::{collections::BTreeMap, path::Path, pin::pin, process::Stdio};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pagefork_sdk::ApiClient;
-use pagefork_sqlite_transfer::run_until_signal;
+use pagefork_sqlite_transfer::{SignalListener, run_until_signal};
 use tokio_postgres::Client;
 
 use self::{
@@ -55,6 +55,15 @@ pub struct PostgresImportOptions {
     /// PostgreSQL: do not apply this database setting of an archive of pg_dump. Can be repeated.
     #[arg(long = "skip-setting", value_name = "NAME", conflicts_with = "directory")]
     skipped_settings: Vec<String>,
+    /// By name. `pg_dump` names no version, so any other extension gets its default one.
+    #[arg(skip)]
+    extension_versions: BTreeMap<String, String>,
+}
+
+impl PostgresImportOptions {
+    pub(crate) fn with_extension_versions(extension_versions: BTreeMap<String, String>) -> Self {
+        Self { extension_versions, ..Self::default() }
+    }
 }
 
 /// `path` is `None` for standard input. Returns a position that contains the import.
@@ -67,10 +76,17 @@ pub async fn import_dump(
     let url = &select_database(branch_url, options.database.as_deref());
     let source = run_until_signal(DumpSource::open_path(path)).await?;
     let target = run_until_signal(TargetDatabase::read_state(api_client, url)).await?;
+    let signals = SignalListener::new()?;
     let has_new_locale = apply_locale(&source, &target, options).await?;
+    let mut backend_id = None;
     let import = async {
-        let connection = run_until_signal(ImportConnection::connect(api_client, url)).await?;
+        let connection =
+            signals.run_until_signal(ImportConnection::connect(api_client, url)).await?;
+        if has_new_locale {
+            backend_id = Some(run_until_signal(connection.read_backend_id()).await?);
+        }
         let mut transaction = run_until_signal(ImportTransaction::begin(&connection)).await?;
+        transaction.extension_versions = options.extension_versions.clone();
         run_until_signal(load_dump(&mut transaction, source, &target, options)).await?;
         let lsn = transaction.commit().await?;
         if let Err(error) = run_until_signal(analyze_tables(&connection.client)).await {
@@ -81,7 +97,7 @@ pub async fn import_dump(
     let result = import.await;
     if result.is_err()
         && has_new_locale
-        && let Err(error) = run_until_signal(target.replace_locale(&target.locale)).await
+        && let Err(error) = run_until_second_signal(target.restore_locale(backend_id)).await
     {
         eprintln!("warning: database {:?} keeps the dump's locale: {error:#}", target.name);
     }
@@ -122,7 +138,7 @@ async fn apply_locale(
     let new_locale = (source.get_locale())
         .filter(|locale| !options.skip_locale && !locale.is_equivalent(&target.locale));
     if let Some(locale) = new_locale {
-        run_until_signal(target.replace_locale(locale)).await.map_err(|cause| {
+        run_until_second_signal(target.replace_locale(locale)).await.map_err(|cause| {
             anyhow::anyhow!(
                 "the dump's locale is {locale}, and database {:?} cannot change to it from {}: \
                  {cause:#}\nhint: --skip-locale keeps the database's locale, in which text can sort and \
@@ -133,6 +149,15 @@ async fn apply_locale(
         })?;
     }
     Ok(new_locale.is_some())
+}
+
+/// Lets `task` finish after one signal, so that it leaves no temporary database.
+async fn run_until_second_signal(task: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut task = pin!(async { Ok(task.await) });
+    match run_until_signal(task.as_mut()).await {
+        Ok(result) => result,
+        Err(_) => run_until_signal(task).await?,
+    }
 }
 
 async fn load_dump(

@@ -1,6 +1,9 @@
 //! Reads a script, and runs its statements and rows in an import's transaction.
 
-use std::pin::pin;
+use std::{
+    collections::{BTreeMap, HashSet},
+    pin::pin,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -16,7 +19,7 @@ use super::{
     transaction::ImportTransaction,
 };
 use crate::{
-    properties::{EXPORT_HEADER, EXPORT_TRAILER, list_session_statements},
+    properties::{EXPORT_HEADER, EXPORT_TRAILER, list_session_statements, quote_identifier},
     session::{convert_error, read_setting, take_statement},
     splitter::{EncodedStatement, PostgresSplitter, list_tokens},
 };
@@ -27,7 +30,7 @@ const CLUSTER_DUMP_HEADER: &[u8] = b"-- PostgreSQL database cluster dump";
 const CLUSTER_DUMP_TRAILER: &[u8] = b"-- PostgreSQL database cluster dump complete";
 
 pub async fn apply_stored_settings(transaction: &mut ImportTransaction<'_>) -> Result<()> {
-    run_script(transaction, &b"SET client_encoding = 'UTF8';\n"[..]).await?;
+    run_script(transaction, &b"SET client_encoding = 'UTF8'; SET array_nulls = on;\n"[..]).await?;
     let session_statements = list_session_statements(transaction.client).await?;
     run_script(transaction, session_statements.as_bytes()).await
 }
@@ -50,7 +53,7 @@ pub async fn run_adapted_script(
     input: impl AsyncRead + Unpin,
     mut database: Option<(ScriptDatabase, &str)>,
 ) -> Result<()> {
-    let mut is_cluster_dump = false;
+    let (mut is_cluster_dump, mut memberships) = (false, HashSet::new());
     let mut input = BufReader::with_capacity(INPUT_CHUNK_BYTES, input);
     let (mut splitter, mut line) = (PostgresSplitter::default(), Vec::new());
     let (mut is_complete, mut data_line_count) = (true, 0);
@@ -98,7 +101,8 @@ pub async fn run_adapted_script(
                 }
                 let replacement = match &database {
                     Some((database, target_name)) => database.adapt_statement(&sql, target_name)?,
-                    None => is_cluster_dump.then(|| adapt_role_statement(&sql)).flatten(),
+                    None if is_cluster_dump => adapt_role_statement(&sql, &mut memberships),
+                    None => add_extension_version(&sql, &transaction.extension_versions),
                 };
                 match replacement {
                     None if transaction.obstacles.is_some() && is_row_load(&sql) => {
@@ -146,6 +150,12 @@ async fn run_psql_command(
         apply_stored_settings(transaction).await?;
     }
     Ok(())
+}
+
+fn add_extension_version(sql: &str, versions: &BTreeMap<String, String>) -> Option<String> {
+    let name = list_tokens(sql.strip_prefix("CREATE EXTENSION IF NOT EXISTS ")?).next()?;
+    let version = quote_identifier(versions.get(name.trim_matches('"'))?);
+    Some(format!("{} VERSION {version}", sql.trim_end_matches(';')))
 }
 
 fn is_row_load(sql: &str) -> bool {

@@ -6,6 +6,8 @@
 //!   and if both databases have the same properties.
 //! - The former database is dropped only if it has no objects after it has lost its name.
 
+use std::time::SystemTime;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use pagefork_sdk::ApiClient;
 use tokio_postgres::{Client, error::SqlState};
@@ -45,6 +47,16 @@ impl<'a> TargetDatabase<'a> {
             locale: DatabaseLocale::read_current(&client).await?,
             has_objects: has_objects(&client).await?,
         })
+    }
+
+    /// First ends the import's backend, which continues an interrupted statement.
+    pub async fn restore_locale(&self, backend_id: Option<(i32, SystemTime)>) -> Result<()> {
+        const TERMINATE_BACKEND: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = $1 AND backend_start = $2";
+        if let Some((pid, start_time)) = &backend_id {
+            let client = self.connect_to_database(MAINTENANCE_DATABASE).await?;
+            client.execute(TERMINATE_BACKEND, &[pid, start_time]).await.map_err(convert_error)?;
+        }
+        self.replace_locale(&self.locale).await
     }
 
     /// Keeps the owner, comment, connection limit, settings and grants. Fails if the database has objects or sessions.

@@ -6,6 +6,8 @@
 //! - Only the server ends the state of a script's transaction: its local settings, deferred triggers,
 //!   cursors and `ON COMMIT` actions. See `import_commands.rs` of `pagefork-postgres-library`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join;
 use tokio_postgres::Client;
@@ -59,6 +61,8 @@ pub struct ImportTransaction<'a> {
     /// Present for `--check`, which loads no rows, commits each statement and continues after an error.
     pub obstacles: Option<Vec<String>>,
     pub name_resolution: NameResolution,
+    /// See `PostgresImportOptions::extension_versions`.
+    pub extension_versions: BTreeMap<String, String>,
 }
 
 /// Consecutive `INSERT`, `COPY` and `SET` statements outside a block. Their deferred keys are checked
@@ -89,6 +93,7 @@ impl<'a> ImportTransaction<'a> {
             series: None,
             obstacles: None,
             name_resolution: NameResolution::default(),
+            extension_versions: BTreeMap::new(),
         })
     }
 

@@ -10,6 +10,6 @@ FROM pg_catalog.pg_db_role_setting
 WHERE (datname OPERATOR(pg_catalog.=) pg_catalog.current_database()) IS NOT FALSE
     AND (rolname OPERATOR(pg_catalog.=) 'postgres') IS NOT FALSE
     AND name OPERATOR(pg_catalog.!~)
-        '^(role|session_authorization|(default_)?transaction_\w+|\w+_timeout|client_encoding|standard_conforming_strings)$'
+        '^(role|session_authorization|(default_)?transaction_\w+|\w+_timeout|array_nulls|client_encoding|standard_conforming_strings)$'
 -- A later statement has precedence.
 ORDER BY rolname IS NOT NULL, datname IS NOT NULL, name

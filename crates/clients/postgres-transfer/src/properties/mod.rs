@@ -73,7 +73,9 @@ pub async fn dump_script_header(client: &Client) -> Result<Vec<u8>> {
     let comment = DatabaseLocale::read_current(client).await?.format_comment()?;
     let statements = list_session_statements(client).await?;
     let directives = dump_directives(client).await?;
-    let text = format!("\n{comment}{directives}SET client_encoding = 'UTF8';\n{statements}");
+    let text = format!(
+        "\n{comment}{directives}SET client_encoding = 'UTF8';\nSET array_nulls = on;\n{statements}"
+    );
     Ok([EXPORT_HEADER, text.as_bytes()].concat())
 }
 

@@ -13,6 +13,7 @@ const TRACK_SETTING: &CStr = c"pg_stat_statements.track";
 const GRANT_RESET_FUNCTION: &CStr = c"DO $$ DECLARE function_id regprocedure; BEGIN
     FOR function_id IN SELECT oid FROM pg_proc
         WHERE proname = 'pg_stat_statements_reset' AND probin LIKE '%pg_stat_statements'
+            AND NOT has_function_privilege('postgres', oid, 'EXECUTE WITH GRANT OPTION')
     LOOP EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO postgres WITH GRANT OPTION', function_id);
     END LOOP; END $$";
 /// A format string, whose argument is the extension's ID.

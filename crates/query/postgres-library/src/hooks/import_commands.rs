@@ -119,6 +119,20 @@ pub unsafe fn handle_command(
     if is_top_level && handle_top_level_command(CStr::from_ptr(text).to_bytes()) {
         return true;
     }
+    // The import needs the warning about a command without effect, which a function could suppress.
+    if IS_IMPORT.get() && [c"GRANT", c"REVOKE"].contains(&command) {
+        let (name, value) = (c"client_min_messages".as_ptr(), c"warning".as_ptr());
+        set_config_option(
+            name,
+            value,
+            PGC_USERSET,
+            PGC_S_SESSION,
+            GUC_ACTION_LOCAL,
+            true,
+            0,
+            false,
+        );
+    }
     HAS_RUN_COMMAND.set(true);
     HAS_RUN_NESTED_COMMAND.set_if(!is_top_level);
     HAS_SET_CONSTRAINTS.set_if(command == c"SET CONSTRAINTS");
