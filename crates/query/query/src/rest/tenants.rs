@@ -186,7 +186,8 @@ pub(super) async fn undelete_tenant(
 
 /// Move a tenant to another log partition (admin)
 ///
-/// Its writes pause briefly, and its sessions continue. After a 503 it is still in its previous partition.
+/// Its writes pause briefly, and its sessions continue. After `unavailable` it is still in its previous partition.
+/// After `outcome_unknown`, repeat the request with the same `Idempotency-Key`.
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/move", params(("tenant" = String, Path)),
     request_body = Option<MoveTenantRequest>,
     responses((status = 200, description = "The tenant", body = Tenant)))]
