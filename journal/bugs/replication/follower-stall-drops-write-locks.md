@@ -8,11 +8,11 @@
 and the quota accounts. Waiters retry at once, and a holder only with its next renewal.
 
 **Fix.** Both are cleared when the node begins another term. An interruption only fails the waiting requests, which keep their positions, so that they can find a new leader. When the term
-resumes, every lock's lease starts again. Node leases are still cleared, because their expiry assumes that renewals could arrive.
+resumes, every lock's lease is extended by the interruption. Node leases are still cleared, because their expiry assumes that renewals could arrive.
 
 **Rejected.** A new leader could grant no lock until the holders have had time to renew. That would delay every write after an election by a second. The manual permits `SQLITE_BUSY`
 after an election, so the two system tests can still fail if a machine is loaded enough to cause one.
 
 **Test.** `keep_locks_and_their_queue_while_a_leader_has_no_quorum` in `crates/testing/simulator/tests/faults/partitions.rs` failed without the fix.
 
-**Cost.** A holder that fails during the interruption keeps its lock for 3 s after it. A former leader keeps its last term's tables in memory.
+**Cost.** A holder that fails during the interruption keeps its lock for up to 3 s after it. A former leader keeps its last term's tables in memory.

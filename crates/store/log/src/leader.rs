@@ -32,11 +32,11 @@ pub(crate) async fn run_leader_terms(
     config: LogConfig,
 ) {
     let mut leadership = partition.group.subscribe_to_leadership();
-    let mut previous_term = None;
+    let (mut previous_term, mut interruption_time) = (None, time::Instant::now());
     while let Ok(term) = leadership.wait_for(Option::is_some).await.map(|term| *term) {
         // A term is interrupted whenever the followers are silent. No other leader has served meanwhile.
         if std::mem::replace(&mut previous_term, term) == term {
-            partition.locks.restart_leases();
+            partition.locks.extend_leases(interruption_time.elapsed());
         } else {
             partition.locks.clear();
             partition.accounts.clear();
@@ -69,6 +69,7 @@ pub(crate) async fn run_leader_terms(
             () = resolve_interrupted_moves(&partition, &context) => {}
         }
         partition.machine.0.write().leader = None;
+        interruption_time = time::Instant::now();
         partition.locks.interrupt_waits();
         // Their expiry assumes that renewals could arrive without an interruption.
         partition.locks.node_leases.clear();

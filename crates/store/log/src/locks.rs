@@ -133,12 +133,11 @@ impl LockTable {
         }
     }
 
-    /// Gives every holder and waiter a whole lease, after a time in which none could renew its own.
-    pub fn restart_leases(&self) {
-        let expires_at = Instant::now() + LOCK_LEASE_DURATION;
+    /// Extends the lease of every holder and waiter by the `duration` in which none could renew it.
+    pub fn extend_leases(&self, duration: time::Duration) {
         for lock in self.locks.lock().by_key.values_mut() {
-            lock.expires_at = expires_at;
-            lock.waiters.iter_mut().for_each(|waiter| waiter.expires_at = expires_at);
+            lock.expires_at += duration;
+            lock.waiters.iter_mut().for_each(|waiter| waiter.expires_at += duration);
         }
     }
 

@@ -435,6 +435,15 @@ fn deliver_records_to_the_only_replica_that_a_query_node_reaches() {
     });
 }
 
+async fn pause_followers(cluster: &TestCluster, tenant: &TestTenant, duration: Duration) {
+    let leader = find_preferred_leader(cluster, tenant);
+    let hosts = cluster.log_nodes.iter().map(|node| &node.host);
+    let followers = hosts.filter(|host| host.get_name() != leader.host.get_name());
+    followers.clone().for_each(Host::pause_process);
+    time::sleep(duration).await;
+    followers.for_each(Host::resume_process);
+}
+
 #[test]
 fn keep_locks_and_their_queue_while_a_leader_has_no_quorum() {
     // The longest pause exceeds the lease of a lock.
@@ -456,17 +465,44 @@ fn keep_locks_and_their_queue_while_a_leader_has_no_quorum() {
                 commit.commit(attributes, Some(lock)).await.unwrap();
                 Instant::now()
             };
-            let pause_followers = async {
-                let hosts = cluster.log_nodes.iter().map(|node| &node.host);
-                let followers = hosts.filter(|host| host.get_name() != leader.host.get_name());
+            let interrupt_term = async {
                 time::sleep(Duration::from_millis(900)).await;
-                followers.clone().for_each(Host::pause_process);
-                time::sleep(Duration::from_millis(pause_ms)).await;
-                followers.for_each(Host::resume_process);
+                pause_followers(&cluster, &tenant, Duration::from_millis(pause_ms)).await;
             };
             let (commit_times, ()) =
-                tokio::join!(join_all((0..6).map(&run_transaction)), pause_followers);
+                tokio::join!(join_all((0..6).map(&run_transaction)), interrupt_term);
             assert!(commit_times.is_sorted(), "pause_ms={pause_ms}: {commit_times:?}");
         });
     }
+}
+
+#[test]
+fn expire_a_failed_holders_lock_between_losses_of_the_quorum() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        time::sleep(Duration::from_secs(10)).await;
+        let (node, address) =
+            (TestNode::new(&simulation, NodeRole::Query, 1), tenant.get_main_address());
+        let handle = node.start_process().await.unwrap();
+        let (host, branch) = (node.host.clone(), address.clone());
+        node.host.spawn_task(async move {
+            let client = create_client(&host, handle);
+            let _lock = client.lock_branch(&branch, Duration::ZERO).await.unwrap();
+            std::future::pending::<()>().await;
+        });
+        time::sleep(Duration::from_secs(1)).await;
+        assert!(tenant.client.lock_branch(&address, Duration::ZERO).await.is_err());
+        node.host.crash_process();
+        let repeat_pauses = async {
+            for _ in 0..5 {
+                time::sleep(Duration::from_millis(1500)).await;
+                pause_followers(&cluster, &tenant, Duration::from_millis(700)).await;
+            }
+        };
+        tokio::select! {
+            result = tenant.client.lock_branch(&address, Duration::from_secs(60)) => drop(result.unwrap()),
+            () = repeat_pauses => panic!("the lock has not expired"),
+        }
+    });
 }
