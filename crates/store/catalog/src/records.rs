@@ -272,7 +272,7 @@ impl Tenant {
         now: Timestamp,
     ) -> RecordOutcome {
         if directory_version > self.directory_version {
-            self.directory_version = directory_version;
+            (self.directory_version, self.has_only_move_versions) = (directory_version, false);
             if purge || self.settings.retention_seconds == 0 {
                 self.lifecycle = Lifecycle::Purged;
             } else if self.lifecycle == Lifecycle::Live || self.get_unconfirmed_deletion().is_some()
@@ -291,7 +291,7 @@ impl Tenant {
 
     fn restore_tenant(&mut self, directory_version: u64) -> RecordOutcome {
         if directory_version > self.directory_version {
-            self.directory_version = directory_version;
+            (self.directory_version, self.has_only_move_versions) = (directory_version, false);
             if let Lifecycle::Restorable { until } =
                 std::mem::replace(&mut self.lifecycle, Lifecycle::Live)
             {

@@ -134,6 +134,8 @@ define_rules! {
         separates_keys_by_principal,
         /// Only an explicit purge deletes a tenant whose arrival a forced recovery has lost.
         keeps_pages_of_lost_tenants,
+        /// A move does not mark its tenant as undeleted.
+        separates_moves_from_undeletes,
         /// A `run` token stays in the list until its branch and its forks are purged.
         lists_run_tokens_with_forks,
     }

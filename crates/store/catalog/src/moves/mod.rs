@@ -149,7 +149,7 @@ impl Catalog {
             Unavailable,
             "the move with epoch={epoch} was interrupted, or the tenant is deleted"
         );
-        self.modify_tenant(tenant_id, effects, |tenant, _| tenant.directory_version = epoch);
+        self.use_move_epoch(tenant_id, epoch, effects);
         if let Some(time) = self.tenants[&tenant_id].get_next_deadline() {
             self.deadlines.remove(&(time, tenant_id));
         }
@@ -161,7 +161,13 @@ impl Catalog {
         if self.moves.outgoing.get(&tenant_id).is_some_and(|it| it.destination.epoch <= epoch) {
             self.unfreeze_tenant(tenant_id);
         }
-        self.modify_tenant(tenant_id, effects, |tenant, _| {
+        self.use_move_epoch(tenant_id, epoch, effects);
+    }
+
+    fn use_move_epoch(&mut self, tenant_id: TenantId, epoch: u64, effects: &mut Effects) {
+        self.modify_tenant(tenant_id, effects, |tenant, context| {
+            tenant.has_only_move_versions |= tenant.directory_version == 0
+                && context.rules_version.separates_moves_from_undeletes();
             tenant.directory_version = tenant.directory_version.max(epoch);
         });
     }

@@ -187,7 +187,7 @@ impl Tenant {
         let version = TenantVersion {
             restore_source: self.last_restore.map(|(source, _)| source),
             fingerprint: tenant.compute_fingerprint(live_timelines),
-            is_undeleted: self.directory_version > 0,
+            is_undeleted: self.directory_version > 0 && !self.has_only_move_versions,
         };
         PinDescription { lsn: pin.lsn, version, tenant }
     }

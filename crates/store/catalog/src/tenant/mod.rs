@@ -52,6 +52,8 @@ pub struct Tenant {
     pub(crate) lifecycle: Lifecycle,
     /// Orders the controller's deletions and restores.
     pub(crate) directory_version: u64,
+    /// Whether moves have raised `directory_version`, and no deletion or undelete has.
+    pub(crate) has_only_move_versions: bool,
     /// The request hash and outcome for each recent idempotency key. Empty since `RulesVersion::PartitionOutcomes`.
     pub(crate) idempotent_outcomes: OrdMap<u64, (u64, RecordOutcome)>,
     /// The source and the attempt of the restore that built the tenant, or is building it.
@@ -151,6 +153,7 @@ impl Tenant {
             storage: StorageAccount::default(),
             lifecycle: Lifecycle::Live,
             directory_version: 0,
+            has_only_move_versions: false,
             last_surviving_lsn: Lsn::ZERO,
             timelines: Timelines::default(),
             names: BranchNames::default(),

@@ -96,6 +96,8 @@ pub(super) struct StoredTenant {
     token_list: TokenList,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map_since::<6, _, _, _, _>")]
     run_forks: OrdMap<BranchId, BranchId>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
+    has_only_move_versions: bool,
 }
 
 impl From<Tenant> for StoredTenant {
@@ -126,6 +128,7 @@ impl From<Tenant> for StoredTenant {
             tokens,
             token_list,
             run_forks,
+            has_only_move_versions,
             retention,
         } = tenant;
         let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
@@ -170,6 +173,7 @@ impl From<Tenant> for StoredTenant {
             last_surviving_lsn,
             token_list,
             run_forks,
+            has_only_move_versions,
         }
     }
 }
@@ -199,6 +203,7 @@ impl From<StoredTenant> for Tenant {
             last_surviving_lsn: stored.last_surviving_lsn,
             token_list: stored.token_list,
             run_forks: stored.run_forks,
+            has_only_move_versions: stored.has_only_move_versions,
             timelines: Timelines::from_stored((
                 stored.timelines,
                 stored.packed_timelines,

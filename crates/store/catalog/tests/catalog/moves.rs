@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use pagefork_catalog::{Catalog, Command, MoveStep, RecordCommand, RulesVersion};
 use pagefork_protocol::{
+    backup::TenantStatus,
     record::{Fork, IdempotencyKey, Record, RequestId},
     tenant::Position,
     tenant_moves::{MoveDecision, TenantMove},
@@ -180,4 +181,37 @@ fn cancel_an_outgoing_move_only_when_the_rules_version_rises() {
     assert_eq!(source.catalog.get_move_decision(tenant_move), MoveDecision::Cancelled);
     apply_step(&mut source, MoveStep::Freeze(tenant_move)).unwrap_err();
     source.write_branch("main", 1).unwrap();
+}
+
+fn is_undeleted(fixture: &Fixture) -> bool {
+    matches!(fixture.get_tenant().compute_backup_status(), TenantStatus::Live(version) if version.is_undeleted)
+}
+
+#[test]
+fn mark_a_tenant_as_undeleted_after_an_undelete_but_not_after_a_move() {
+    let (mut source, mut target) = (Fixture::new(), create_target());
+    move_tenant(&mut source, &mut target, 1);
+    apply_step(&mut target, MoveStep::Cancel { tenant_id: TENANT_ID, epoch: 2 }).unwrap();
+    assert!(!is_undeleted(&target));
+    target.append_record(Record::DeleteTenant { directory_version: 3, purge: false }).unwrap();
+    target.append_record(Record::RestoreTenant { directory_version: 4 }).unwrap();
+    move_tenant(&mut target, &mut source, 5);
+    assert!(is_undeleted(&source));
+}
+
+#[test]
+fn keep_only_the_undelete_marks_that_precede_an_upgrade() {
+    for has_undelete in [false, true] {
+        let (mut source, mut target) =
+            (Fixture::with_rules(RulesVersion::PackedTimelines), create_target());
+        if has_undelete {
+            source
+                .append_record(Record::DeleteTenant { directory_version: 1, purge: false })
+                .unwrap();
+            source.append_record(Record::RestoreTenant { directory_version: 2 }).unwrap();
+        }
+        source.set_rules(RulesVersion::CURRENT);
+        move_tenant(&mut source, &mut target, 3);
+        assert_eq!(is_undeleted(&target), has_undelete);
+    }
 }
