@@ -89,6 +89,11 @@ class DatabaseCreation(creation.DatabaseCreation):
         self.parse_uri().create_fork(self.test_branch)
         return self._get_test_db_name()
 
+    def set_as_test_mirror(self, primary_settings_dict: dict[str, Any]) -> None:
+        super().set_as_test_mirror(primary_settings_dict)
+        # A connection that is already open would stay on the configured branch.
+        self.connection.close()
+
     def get_test_db_clone_settings(self, suffix: str) -> dict[str, Any]:
         uri = self.parse_uri()
         name = uri.replace_branch(f"{uri.branch}-worker-{suffix}")

@@ -16,13 +16,15 @@ it set `TEST.NAME` to the branch. The Node.js example migrated whatever `DATABAS
 The backend always creates a fork with a random name, and tests only on that. So two processes, such as the workers of pytest-xdist, never share a fork.
 The guide sets no `TEST.NAME`, and the Node.js example requires `PAGEFORK_BRANCH`, as the Rails recipe and the pipeline already did. The pytest example always forks.
 
+A model tester of this fix found that a second alias of the branch stayed on it, if it had connected before the test setup. The backend now closes that connection.
+
 ## Rejected options
 
 Checking that the branch has a TTL would still flush a pull request's preview branch.
 
 ## Tests
 
-`keep_the_configured_branch_out_of_django_tests` in the `sqlite` tests.
+`keep_the_configured_branch_out_of_django_tests` and `move_an_open_django_alias_to_the_test_fork` in the `sqlite` tests.
 
 ## Cost
 

@@ -60,6 +60,29 @@ async fn keep_the_configured_branch_out_of_django_tests() {
 }
 
 #[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn move_an_open_django_alias_to_the_test_fork() {
+    let script = "import django, django_project.sqlite_settings as settings
+from django.db import connections
+from django.test.utils import setup_databases
+settings.DATABASES['audit'] = dict(settings.DATABASES['default'])
+django.setup()
+connections['audit'].ensure_connection()
+setup_databases(verbosity=0, interactive=False)
+connections['audit'].cursor().execute('CREATE TABLE events (id)')";
+    let fixture = Fixture::start().await;
+    let arguments =
+        ["-c", r#"PYTHONPATH=$PYTHONPATH:../../examples/django /usr/bin/python3 -c "$0""#, script];
+    let mut command = create_command(&fixture, "sh", &arguments).await;
+    command.env("DJANGO_SETTINGS_MODULE", "django_project.sqlite_settings");
+    capture_output(&mut command).await.unwrap();
+    assert_eq!(
+        fixture.query_value("SELECT count(*) FROM sqlite_schema").await,
+        pagefork_sdk::Value::Integer(0)
+    );
+}
+
+#[tokio::test]
 #[ignore = "needs Ruby, Node.js, Python, g++, make, downloads"]
 async fn run_tests_of_a_new_rails_application() {
     assert_contains(
