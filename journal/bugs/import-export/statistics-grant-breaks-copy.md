@@ -14,6 +14,7 @@ the tenant's grants as initial privileges, which `pg_dump` omits.
 ## Fix
 
 The session user stays the grantor for a superuser's objects. The library grants only while `postgres` lacks the grant option.
+After `REASSIGN OWNED` on version 18, a dump also has a `REVOKE` and a `GRANT` that would not change that function's privileges. The import skips those.
 
 ## Tests
 

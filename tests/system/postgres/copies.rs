@@ -132,6 +132,10 @@ pub async fn copy_a_grant_on_the_statistics_functions(major_version: u8) -> Test
     for (name, sql) in [
         ("granted", "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO app"),
         ("extended", "CREATE EXTENSION hstore"),
+        (
+            "reassigned",
+            "CREATE ROLE migrator ROLE postgres; REASSIGN OWNED BY postgres TO migrator",
+        ),
     ] {
         run_query(&main, sql).await;
         run_pagefork(&fixture, &directory, &format!("branch create acme {name} --detach"))

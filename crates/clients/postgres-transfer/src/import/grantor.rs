@@ -41,6 +41,34 @@ pub async fn find_grantor(client: &Client, tokens: &[&str]) -> Result<Option<Str
     Ok(owners.pop())
 }
 
+/// Returns whether the statement names one function of a superuser, whose privileges it would not change.
+/// `pg_dump` 18 emits such statements after `REASSIGN OWNED`, which changes the grantees in `pg_init_privs`.
+pub async fn is_redundant_privilege_change(client: &Client, tokens: &[&str]) -> Result<bool> {
+    // It checks all overloads. The subquery is null if the role has no privilege of its own.
+    const SQL: &str = "SELECT pg_catalog.bool_and(rolsuper AND role_id IS NOT NULL AND ARRAY[(
+            SELECT pg_catalog.bool_or(is_grantable) FROM pg_catalog.aclexplode(proacl)
+            WHERE grantee OPERATOR(pg_catalog.=) role_id)] OPERATOR(pg_catalog.=) ARRAY[$3]) IS TRUE
+        FROM pg_catalog.pg_proc JOIN pg_catalog.pg_roles ON pg_roles.oid OPERATOR(pg_catalog.=) proowner,
+            pg_catalog.parse_ident($1) AS parts, pg_catalog.to_regrole($2) AS role_id
+        WHERE proname OPERATOR(pg_catalog.=) parts[2]
+            AND pronamespace OPERATOR(pg_catalog.=) pg_catalog.to_regnamespace(pg_catalog.quote_ident(parts[1]))";
+    let (role, expected_grant_option) = match tokens {
+        ["revoke", "all", "on", "function", .., ")", "from", role] => (role, None),
+        ["grant", "all", "on", "function", .., ")", "to", role, "with", "grant", "option"] => {
+            (role, Some(true))
+        }
+        _ => return Ok(false),
+    };
+    let names = parse_objects(tokens).map(|(_, names)| names).unwrap_or_default();
+    let [name] = &names[..] else { return Ok(false) };
+    let parameters = [
+        (name as _, Type::TEXT),
+        (role as _, Type::TEXT),
+        (&expected_grant_option as _, Type::BOOL),
+    ];
+    Ok(client.query_typed_one(SQL, &parameters).await.map_err(convert_error)?.try_get(0)?)
+}
+
 /// Returns a kind of `list_owners.sql`, and the names without argument lists.
 fn parse_objects(tokens: &[&str]) -> Option<(&'static str, Vec<String>)> {
     let ["grant" | "revoke", tokens @ ..] = tokens else { return None };

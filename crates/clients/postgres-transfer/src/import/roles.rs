@@ -11,7 +11,7 @@ use tokio_postgres::{
     error::{DbError, SqlState},
 };
 
-use super::grantor::find_grantor;
+use super::grantor::{find_grantor, is_redundant_privilege_change};
 use crate::{properties::quote_identifier, session::convert_error};
 
 /// `SET ROLE` stands in for `SET SESSION AUTHORIZATION`, so `RESET ROLE` must return to that role.
@@ -92,6 +92,9 @@ async fn run_adapted_statement(client: &Client, sql: &str, tokens: &[&str]) -> R
             return check_syntax(client, sql).await;
         }
         ["alter" | "comment" | "create" | "grant" | "reassign" | "revoke" | "set", ..] => {
+            if is_redundant_privilege_change(client, tokens).await? {
+                return check_syntax(client, sql).await;
+            }
             let Some(grantor) = find_grantor(client, tokens).await? else {
                 return run_with_prerequisites(client, sql, tokens).await;
             };
