@@ -20,5 +20,5 @@ pub use authenticator::{Access, Actor, Authenticator, DataRead, parse_bearer_tok
 pub use certificate::PublicCertificate;
 pub use public_error::{get_http_status, get_public_code};
 pub use redaction::redact_tokens;
-pub use token::{TenantGrant, TokenSigner};
+pub use token::{TenantGrant, TokenSigner, round_expiry_time};
 pub use token_lease::TokenLease;

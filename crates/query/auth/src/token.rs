@@ -105,6 +105,11 @@ impl VerifiedToken {
     }
 }
 
+/// Returns the expiry time of a token that is signed with `time`.
+pub fn round_expiry_time(time: Timestamp) -> Timestamp {
+    Timestamp(time.0.next_multiple_of(MICROS_PER_SECOND))
+}
+
 /// Returns the ID of the key that `token` names, without verifying anything.
 pub(crate) fn parse_key_id(token: &str) -> Option<u64> {
     jsonwebtoken::decode_header(token).ok()?.kid?.parse().ok()
@@ -147,7 +152,7 @@ impl TokenSigner {
         grant: TenantGrant,
         expires_at: Option<Timestamp>,
     ) -> (String, Option<Timestamp>) {
-        let expiry_seconds = expires_at.map(|time| time.0.div_ceil(MICROS_PER_SECOND));
+        let expiry_seconds = expires_at.map(|time| round_expiry_time(time).0 / MICROS_PER_SECOND);
         let claims = Claims { grant: Grant::Tenant(grant), expiry_seconds };
         (
             self.sign_claims(&claims, self.keys.get_current_key(KeyKind::Signing)),

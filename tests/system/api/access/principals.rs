@@ -194,3 +194,14 @@ async fn evict_only_the_audit_events_of_the_admin_token_that_has_the_most() {
     let events = cluster.client.list_audit_events(&options).await.unwrap().events;
     assert_eq!(Vec::from_iter(events.iter().map(|it| &it.action)), ["POST /v1/tenants"]);
 }
+
+#[tokio::test]
+async fn list_a_token_with_its_signed_expiry() {
+    let cluster = start_cluster().await;
+    cluster.client.create_tenant(&CreateTenantRequest::new("acme")).await.unwrap();
+    let request =
+        CreateTokenRequest { access: TokenAccess::Read, branch: None, ttl_seconds: Some(600) };
+    let token = cluster.client.create_token("acme", &request).await.unwrap();
+    let tokens = cluster.client.list_tokens("acme", &Default::default()).await.unwrap().tokens;
+    assert_eq!(tokens.iter().find(|it| it.id == token.id).unwrap().expires_at, token.expires_at);
+}

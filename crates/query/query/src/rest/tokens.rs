@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::{Json, http::StatusCode};
 use pagefork_api::{CreateTokenRequest, Token, TokenAccess, TokenDescription};
-use pagefork_auth::{Access, TenantGrant};
+use pagefork_auth::{Access, TenantGrant, round_expiry_time};
 use pagefork_protocol::{
     record::{
         IdempotencyKey, Record, RecordOutcome, StoredOutcome, check_branch_id, check_has_ttl,
@@ -116,7 +116,9 @@ async fn resolve_outcome_once(
         let (scope, id) = resolve_grant(context, access, request).await?;
         check_precondition(context, access, request, scope).await?;
         let now = context.state.environment.clock.get_time();
-        let expires_at = request.ttl_seconds.map(|seconds| now + Duration::from_secs(seconds));
+        let expires_at = request
+            .ttl_seconds
+            .map(|seconds| round_expiry_time(now + Duration::from_secs(seconds)));
         let expires_at = expires_at.into_iter().chain(access.expires_at).min();
         let (branch_name, creators) =
             (request.branch.clone(), list_creators(context, access.principal)?);
