@@ -200,6 +200,7 @@ fn main() -> ExitCode {
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::create_no_tenant_if_initdb_fails: [15],
+        sandbox::refuse_unsuitable_installations: [15],
         sandbox::refuse_installation_below_tmp: [15],
         sandbox::refuse_logins_near_the_memory_limit: [18],
         sandbox::separate_instances: [15],

@@ -253,11 +253,39 @@ pub async fn create_no_tenant_if_initdb_fails(major_version: u8) -> TestResult {
 
 fn write_installation_without_initdb(path: &str, major_version: u8) {
     let script = format!(
-        "#!/bin/sh\nprintf '%s\\n' 'PostgreSQL {major_version}.0' {path} {path} {path} {path}"
+        "#!/bin/sh\nprintf '%s\\n' 'PostgreSQL {major_version}.99' {path} {path} {path} {path}"
     );
     for name in ["pg_config", "postgres"] {
         let program_path = format!("{path}/{name}");
         std::fs::write(&program_path, &script).unwrap();
         rustix::fs::chmod(program_path, rustix::fs::Mode::RWXU).unwrap();
     }
+}
+
+/// The node refuses both a new tenant and a login to an existing one.
+pub async fn refuse_unsuitable_installations(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (cluster, node_id) = (&fixture.cluster, fixture.get_node_id(0));
+    let directory = tempfile::TempDir::new_in("/var/tmp").unwrap();
+    let path = directory.path().to_str().unwrap();
+    cluster.add_node_option(node_id, &format!("--postgres-bin-dir={path}"));
+    for (program, [old_text, new_text], expected_text) in [
+        ("pg_config", [".99", ".10 (Debian)"], "PostgreSQL 15.10 in"),
+        ("pg_config", [".99", "beta99"], "upgrade it to 15.16"),
+        ("postgres", ["printf", "exit 1;"], "a build with LZ4"),
+    ] {
+        write_installation_without_initdb(path, major_version);
+        let program_path = directory.path().join(program);
+        let script = std::fs::read_to_string(&program_path).unwrap().replace(old_text, new_text);
+        std::fs::write(program_path, script).unwrap();
+        cluster.stop_node(node_id).await.unwrap();
+        cluster.start_node(node_id).await.unwrap();
+        cluster.wait_until_serving().await.unwrap();
+        let result =
+            fixture.admin.create_tenant(&create_tenant_request("other", major_version)).await;
+        assert_contains(&result.unwrap_err().to_string(), expected_text);
+        let result = connect_url(&fixture.format_url(0, "main"), &fixture.token).await;
+        assert_contains(&describe_error(result), expected_text);
+    }
+    Ok(())
 }

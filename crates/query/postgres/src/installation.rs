@@ -20,6 +20,12 @@ const TEXT_FILES: [(&str, &str); 5] = [
     ("create_roles.sql", include_str!("../assets/create_roles.sql")),
     ("prepare_database.sql", include_str!("../assets/prepare_database.sql")),
 ];
+/// Every fork is a recovery. Earlier minor releases can fail to replay two truncations of a table, and those
+/// before 15.11 create WAL segments with hard links, which the page file system lacks.
+const MIN_VERSIONS: [(u8, u32); 4] = [(15, 16), (16, 12), (17, 8), (18, 2)];
+/// The settings of `postgresql.conf` that a server accepts only with certain build options.
+const BUILD_DEPENDENT_SETTINGS: [&str; 2] =
+    ["--wal_compression=lz4", "--recovery_init_sync_method=syncfs"];
 /// Debian's packages, PGDG's RPMs, then other builds. `PATH` is searched last.
 const SEARCH_PATTERNS: [&str; 3] =
     ["/usr/lib/postgresql/*/bin", "/usr/pgsql-*/bin", "/opt/postgresql-*/bin"];
@@ -48,6 +54,8 @@ pub type FileVersions = [Option<(i64, i64)>; 3];
 #[derive(Clone, Debug)]
 pub struct Installation {
     pub major_version: u8,
+    /// 0 for a prerelease.
+    minor_version: u32,
     /// Contains `postgres`, and client programs such as `psql` and `pg_dump`.
     pub bin_directory: PathBuf,
     library_directory: PathBuf,
@@ -68,8 +76,10 @@ pub fn find_installations(bin_directories: &[PathBuf]) -> Result<Vec<Installatio
     }
     let mut installations: Vec<Installation> = Vec::new();
     for installation in candidates.iter().filter_map(|path| Installation::read(path)) {
-        if installations.iter().all(|other| other.major_version != installation.major_version) {
-            installations.push(installation);
+        match installations.iter_mut().find(|it| it.major_version == installation.major_version) {
+            Some(other) if other.check_minor_version().is_err() => *other = installation,
+            Some(_) => {}
+            None => installations.push(installation),
         }
     }
     ensure!(
@@ -136,6 +146,13 @@ pub fn list_sandbox_files() -> Vec<(String, Vec<u8>)> {
     libraries.chain(TEXT_FILES.map(|(name, text)| (name.into(), text.into()))).collect()
 }
 
+/// Parses the output of `pg_config --version`, such as `PostgreSQL 15.20 (Debian)` or `PostgreSQL 18beta1`.
+fn parse_version(text: &str) -> Option<(u8, u32)> {
+    let is_suffix = |it: char| !it.is_ascii_digit() && it != '.';
+    let mut numbers = text.strip_prefix("PostgreSQL ")?.split(is_suffix).next()?.split('.');
+    Some((numbers.next()?.parse().ok()?, numbers.next().unwrap_or("0").parse().ok()?))
+}
+
 impl Installation {
     fn read(directory: &Path) -> Option<Self> {
         let output = Command::new(directory.join("pg_config"))
@@ -144,16 +161,51 @@ impl Installation {
         let text = String::from_utf8(output.ok()?.stdout).ok()?;
         let [version, bin, library, module, share] =
             Vec::from_iter(text.lines()).try_into().ok()?;
-        let digits = version.strip_prefix("PostgreSQL ")?.split(|it: char| !it.is_numeric()).next();
-        let major_version = digits?.parse().ok()?;
+        let (major_version, minor_version) = parse_version(version)?;
         let is_supported = LIBRARIES.iter().any(|(version, ..)| *version == major_version);
         (is_supported && Path::new(bin).join("postgres").is_file()).then(|| Self {
             major_version,
+            minor_version,
             bin_directory: bin.into(),
             library_directory: library.into(),
             module_directory: module.into(),
             share_directory: share.into(),
         })
+    }
+
+    fn check_minor_version(&self) -> Result<()> {
+        let Self { major_version, minor_version, bin_directory, .. } = self;
+        for (_, min_version) in MIN_VERSIONS.iter().filter(|it| it.0 == *major_version) {
+            ensure!(
+                minor_version >= min_version,
+                InvalidArgument,
+                "PostgreSQL {major_version}.{minor_version} in {} cannot recover every branch; upgrade it to \
+                 {major_version}.{min_version} or later, and restart the query node",
+                bin_directory.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if the server cannot run an instance. Runs `postgres`, and so blocks.
+    pub(crate) fn check_server(&self) -> Result<()> {
+        self.check_minor_version()?;
+        // With `-C` first, the server only validates its settings, and may run as root.
+        let output = Command::new(self.bin_directory.join("postgres"))
+            .args(["-C", "wal_compression", "-D", "/", "--config_file=/dev/null"])
+            .args(BUILD_DEPENDENT_SETTINGS)
+            .output()?;
+        ensure!(
+            output.status.success(),
+            InvalidArgument,
+            "PostgreSQL {}.{} in {} cannot run a branch; install a build with LZ4 and syncfs, and restart \
+             the query node: {}",
+            self.major_version,
+            self.minor_version,
+            self.bin_directory.display(),
+            String::from_utf8_lossy(output.stderr.trim_ascii_end())
+        );
+        Ok(())
     }
 
     /// Returns the command that runs the server in a sandbox.

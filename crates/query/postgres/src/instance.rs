@@ -28,7 +28,7 @@ use crate::{
     extensions::add_preloaded_extensions,
     fork_preparation::run_checkpoints,
     get_major_version,
-    installation::{Installation, select_installation},
+    installation::Installation,
     pacing::pace_processes,
     registry::Instance,
     server::Server,
@@ -79,7 +79,7 @@ async fn try_run_instance(
     let started_at = Instant::now();
     let runtime = service.get_runtime().await?;
     let major_version = get_major_version(info.snapshot.engine)?;
-    let installation = select_installation(&runtime.installations, Some(major_version))?;
+    let installation = runtime.get_installation(Some(major_version)).await?;
     let priority = Priority::from_protection(info.snapshot.is_protected);
     let start_permit = tokio::select! {
         permit = service.start_queue.acquire_permit(tenant.id, priority) => permit?,

@@ -247,7 +247,7 @@ impl PostgresService {
     pub async fn select_engine(&self, major_version: Option<u8>) -> Result<Engine> {
         let runtime = self.0.get_runtime().await?;
         runtime.get_sandbox_pool().await?;
-        let installation = select_installation(&runtime.installations, major_version)?;
+        let installation = runtime.get_installation(major_version).await?;
         // A sandbox mounts its own `/tmp`.
         let paths = installation::list_sandbox_paths(std::slice::from_ref(installation));
         if let Some(path) = paths.iter().find(|path| path.starts_with("/tmp")) {

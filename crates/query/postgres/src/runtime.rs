@@ -1,7 +1,7 @@
 //! What a node needs from its machine to run instances. It is set up on first use, so a node without
 //! PostgreSQL tenants mounts nothing, and a failed setup is tried again.
 
-use std::{fs, io, sync::Arc};
+use std::{collections::BTreeSet, fs, io, sync::Arc};
 
 use pagefork_sandbox::{Cgroup, Sandbox, SandboxPool, SpawnerConfig};
 use pagefork_types::{Error, Result, error};
@@ -12,13 +12,15 @@ use crate::{
     Service,
     extensions::list_control_file_suffixes,
     host_restrictions::{add_apparmor_hint, check_id_maps},
-    installation::{Installation, find_installations, list_sandbox_paths},
+    installation::{Installation, find_installations, list_sandbox_paths, select_installation},
     templates::Templates,
     zygotes::Zygotes,
 };
 
 pub struct Runtime {
-    pub installations: Vec<Installation>,
+    installations: Vec<Installation>,
+    /// The major versions whose servers have passed [`Installation::check_server`].
+    checked_versions: Mutex<BTreeSet<u8>>,
     pub mount: Mount,
     templates: Templates,
     pub zygotes: Zygotes,
@@ -70,11 +72,24 @@ impl Runtime {
             templates: Templates::default(),
             zygotes: Zygotes::new(service.max_instance_count),
             installations,
+            checked_versions: Mutex::default(),
             mount,
             cgroup,
             spawner_config,
             sandboxes: Mutex::default(),
         })
+    }
+
+    /// Returns an installation that can run instances. `None` selects the default.
+    pub async fn get_installation(&self, major_version: Option<u8>) -> Result<&Installation> {
+        let installation = select_installation(&self.installations, major_version)?;
+        let mut checked_versions = self.checked_versions.lock().await;
+        if !checked_versions.contains(&installation.major_version) {
+            let copy = installation.clone();
+            task::spawn_blocking(move || copy.check_server()).await.map_err(io::Error::from)??;
+            checked_versions.insert(installation.major_version);
+        }
+        Ok(installation)
     }
 
     /// Starts the spawner unless it is running.
