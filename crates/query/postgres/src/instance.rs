@@ -119,7 +119,7 @@ async fn try_run_instance(
         };
         let collation_versions = tokio::select! {
             versions = read_start => versions,
-            () = wait_until_stalled(|| volume.get_operation_count()) => None,
+            () = wait_until_stalled(|| volume.get_operation_count(), || volume.is_committing()) => None,
         };
         let Some(collation_versions) = collation_versions else {
             return Err(log.create_error("PostgreSQL did not start"));
@@ -185,12 +185,16 @@ async fn try_run_instance(
     result.map(drop)
 }
 
-/// Returns once the count has not changed for [`START_TIMEOUT`].
-async fn wait_until_stalled(get_operation_count: impl Fn() -> u64) {
+/// Returns once the count has not changed for [`START_TIMEOUT`]. A commit waits for the log without a
+/// limit, and without changing the count.
+async fn wait_until_stalled(
+    get_operation_count: impl Fn() -> u64,
+    is_committing: impl Fn() -> bool,
+) {
     loop {
-        let previous_count = get_operation_count();
+        let (previous_count, was_committing) = (get_operation_count(), is_committing());
         time::sleep(START_TIMEOUT).await;
-        if get_operation_count() == previous_count {
+        if get_operation_count() == previous_count && !was_committing {
             return;
         }
     }
@@ -226,7 +230,7 @@ async fn stop_server(sandbox: &Sandbox, volume: &Volume, log: &mut ServerLog) ->
     let wait_for_timeout = async {
         time::sleep(STOP_TIMEOUT).await;
         if volume.has_unlogged_data().await == Ok(true) {
-            wait_until_stalled(|| volume.get_operation_count()).await;
+            wait_until_stalled(|| volume.get_operation_count(), || volume.is_committing()).await;
         }
     };
     let has_exited = tokio::select! {
@@ -304,9 +308,19 @@ mod tests {
     async fn time_out_only_a_start_without_progress() {
         const RECOVERY_DURATION: Duration = Duration::from_secs(5000);
         let start_time = Instant::now();
-        wait_until_stalled(|| start_time.elapsed().min(RECOVERY_DURATION).as_secs()).await;
+        wait_until_stalled(|| start_time.elapsed().min(RECOVERY_DURATION).as_secs(), || false)
+            .await;
         let expected_range =
             RECOVERY_DURATION + START_TIMEOUT..=RECOVERY_DURATION + 2 * START_TIMEOUT;
+        assert!(expected_range.contains(&start_time.elapsed()), "{:?}", start_time.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn outlast_a_commit_during_a_log_outage() {
+        const OUTAGE_DURATION: Duration = Duration::from_secs(5000);
+        let start_time = Instant::now();
+        wait_until_stalled(|| 0, || start_time.elapsed() < OUTAGE_DURATION).await;
+        let expected_range = OUTAGE_DURATION + START_TIMEOUT..=OUTAGE_DURATION + 2 * START_TIMEOUT;
         assert!(expected_range.contains(&start_time.elapsed()), "{:?}", start_time.elapsed());
     }
 }

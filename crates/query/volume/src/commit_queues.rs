@@ -38,6 +38,13 @@ impl Default for CommitQueue {
     }
 }
 
+impl CommitQueue {
+    pub fn has_pending_commit(&self) -> bool {
+        let requested_count = self.requested_count.load(Relaxed);
+        self.committed_count.borrow().as_ref().is_ok_and(|&count| count < requested_count)
+    }
+}
+
 /// Identifies the commit that contains all of a domain's writes up to some instant.
 #[derive(Clone, Copy)]
 pub(crate) struct CommitTicket {

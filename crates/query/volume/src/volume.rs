@@ -119,6 +119,12 @@ impl Volume {
         self.0.branch.state.lock().operation_count
     }
 
+    /// Returns whether a requested commit has neither ended nor failed.
+    pub fn is_committing(&self) -> bool {
+        let commits = &self.0.branch.commits;
+        commits.wal.has_pending_commit() || commits.data.has_pending_commit()
+    }
+
     /// Returns the WAL position of the last checkpoint, whether or not it is persisted.
     pub fn get_redo_position(&self) -> u64 {
         self.0.branch.state.lock().file_system.get_control_state().redo_position
