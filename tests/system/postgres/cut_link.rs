@@ -314,3 +314,57 @@ pub async fn copy_each_byte_once_while_routes_alternate(major_version: u8) -> Te
     }
     Ok(())
 }
+
+/// Forwards connections to `target`. While `is_faulty`, each stalls at its first large request, as with a wrong MTU.
+async fn run_small_mtu_proxy(
+    listener: TcpListener,
+    target: String,
+    is_faulty: watch::Receiver<bool>,
+) {
+    const MAX_PACKET_BYTES: usize = 3000;
+    let mut connections = JoinSet::new();
+    while let Ok((mut client, _)) = listener.accept().await {
+        let (target, mut is_faulty) = (target.clone(), is_faulty.clone());
+        connections.spawn(async move {
+            let mut server = TcpStream::connect(&target).await?;
+            client.set_nodelay(true).and(server.set_nodelay(true))?;
+            let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+                (client.split(), server.split());
+            let forward_requests = async {
+                let mut buffer = [0; MAX_PACKET_BYTES];
+                while let size_bytes @ 1.. = client_reader.read(&mut buffer).await? {
+                    drop(is_faulty.wait_for(|&it| !it || size_bytes < MAX_PACKET_BYTES).await);
+                    server_writer.write_all(&buffer[..size_bytes]).await?;
+                }
+                server_writer.shutdown().await
+            };
+            tokio::try_join!(forward_requests, io::copy(&mut server_reader, &mut client_writer))
+        });
+    }
+}
+
+/// The session through the second node makes that node watch the owner's lease.
+pub async fn keep_an_owner_whose_commit_is_stalled(major_version: u8) -> TestResult {
+    const FAULT_DURATION: Duration = Duration::from_secs(20);
+    let fixture = Fixture::start(major_version).await?;
+    let (cluster, is_faulty) = (&fixture.cluster, watch::Sender::new(false));
+    let node_id = cluster.list_node_ids(NodeRole::Log)[0];
+    cluster.kill_node(node_id).await;
+    let (listener, target) = bind_node_address(&fixture, node_id).await;
+    let _proxy = JoinSet::from_iter([run_small_mtu_proxy(listener, target, is_faulty.subscribe())]);
+    cluster.start_node(node_id).await.unwrap();
+    cluster.wait_until_serving().await.unwrap();
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, "CREATE UNLOGGED TABLE cache AS SELECT 7; CREATE TABLE items (hash bytea)")
+        .await;
+    let forwarded_session = fixture.connect(1, "main").await;
+
+    is_faulty.send_replace(true);
+    let sql = "INSERT INTO items SELECT sha512(int4send(generate_series(1, 200)))";
+    tokio::join!(run_query(&session, sql), async {
+        time::sleep(FAULT_DURATION).await;
+        is_faulty.send_replace(false);
+    });
+    assert_eq!(run_query(&forwarded_session, "TABLE cache").await, "7");
+    Ok(())
+}

@@ -23,8 +23,8 @@ const MAX_SEARCHED_NODES: usize = 16;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct StorageMonitor {
-    /// Has its own connections, so that a busy link is not taken for a cut one.
-    cluster: Cluster,
+    /// Has its own connections, so that a busy link is not taken for a cut one. Node leases use them too.
+    pub cluster: Cluster,
     state: watch::Sender<Reachability>,
 }
 

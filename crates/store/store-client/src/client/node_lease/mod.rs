@@ -254,9 +254,11 @@ impl LeaseState {
             watched_addresses,
             cursor: *self.ownership_cursor.lock(),
         };
-        let response = (client.0.cluster.query_partition(partition_id, &request).await)
-            .inspect_err(|error| tracing::debug!(%error, "cannot renew the node lease"))
-            .ok()?;
+        // A stalled commit must not delay the renewal, or a node that sends only small messages would take over.
+        let response =
+            (client.0.storage_monitor.cluster.query_partition(partition_id, &request).await)
+                .inspect_err(|error| tracing::debug!(%error, "cannot renew the node lease"))
+                .ok()?;
         *self.ownership_cursor.lock() = Some(response.cursor);
         self.ownership_watches.wake_watches(response.ended_ownerships);
         let expiry_times = self.expiry_times.lock();
