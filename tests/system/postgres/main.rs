@@ -223,6 +223,7 @@ fn main() -> ExitCode {
         sessions::confirm_tokens_after_a_pause_of_the_owner: [15],
         sessions::refuse_commit_after_a_pause_of_the_owner: [15, 18],
         sessions::serve_requests_while_a_commit_waits_for_a_lock: [15, 18],
+        sessions::cancel_held_statements_during_a_log_outage: [15, 18],
         sessions::hold_statements_during_a_log_outage: [15],
         sessions::notice_disconnect_behind_unread_requests: [15, 18],
         storage::fork_deeply_under_load: [15, 18],

@@ -477,3 +477,36 @@ pub async fn log_in_after_an_undelete_during_the_start(major_version: u8) -> Tes
     assert_eq!(run_query(&session, "SELECT to_regclass('words')").await, "words");
     Ok(())
 }
+
+/// A cancel request without a statement has no effect, as on a local server.
+pub async fn cancel_held_statements_during_a_log_outage(major_version: u8) -> TestResult {
+    const DELIVERY_DELAY: Duration = Duration::from_secs(2);
+    let fixture = Fixture::start(major_version).await?;
+    let sessions = join_all([0; 4].map(|node_index| fixture.connect(node_index, "main"))).await;
+    run_query(&sessions[0], "CREATE TABLE items AS SELECT 1 AS id").await;
+    let deletion = sessions[2].prepare("DELETE FROM items").await.unwrap();
+    let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
+    fixture.cluster.pause_node(log_node_id).unwrap();
+    time::sleep(REVOCATION_DELAY).await;
+    let cancel_statements = async {
+        time::sleep(DELIVERY_DELAY).await;
+        for session in &sessions {
+            session.cancel_token().cancel_query(NoTls).await.unwrap();
+        }
+        time::sleep(DELIVERY_DELAY).await;
+        fixture.cluster.resume_node(log_node_id).unwrap();
+    };
+    let (query_result, command_result, prepared_result, ()) = tokio::join!(
+        sessions[0].batch_execute("DELETE FROM items"),
+        sessions[1].batch_execute("TRUNCATE items"),
+        sessions[2].execute(&deletion, &[]),
+        cancel_statements
+    );
+    for result in [query_result, command_result, prepared_result.map(drop)] {
+        assert_contains(&describe_error(result), "57014");
+    }
+    for session in &sessions {
+        assert_eq!(run_query(session, "TABLE items").await, "1");
+    }
+    Ok(())
+}

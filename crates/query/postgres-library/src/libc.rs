@@ -12,6 +12,7 @@ pub const EEXIST: c_int = 17;
 pub const EMFILE: c_int = 24;
 pub const ENOSPC: c_int = 28;
 pub const EDQUOT: c_int = 122;
+pub const SIGUSR2: c_int = 12;
 pub const EOF: c_int = -1;
 pub const F_OK: c_int = 0;
 pub const STANDARD_INPUT: RawFd = 0;
@@ -95,6 +96,7 @@ unsafe extern "C" {
     fn pthread_mutex_init(mutex: &ProcessMutex, attributes: &u64) -> c_int;
     fn pthread_mutexattr_init(attributes: &mut u64) -> c_int;
     fn pthread_mutexattr_setpshared(attributes: &mut u64, value: c_int) -> c_int;
+    pub fn signal(number: c_int, handler: extern "C" fn(c_int)) -> usize;
     pub fn syscall(number: c_long, ...) -> c_long;
     pub fn setrlimit(resource: c_int, limit: &ResourceLimit) -> c_int;
 }

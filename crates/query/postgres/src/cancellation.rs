@@ -22,7 +22,7 @@ use tokio::{
     time,
 };
 
-use crate::{Service, backend::BackendProcess, wire::CancelKey};
+use crate::{Service, backend::BackendProcess, protocol_state::HeldRequestFlag, wire::CancelKey};
 
 /// A request is not authenticated. With these two, a node compares at most 128 wrong keys a second with
 /// those of all sessions, and as many from each IP address with those of that address's sessions.
@@ -45,9 +45,15 @@ struct CancelRequest {
 pub struct CancelStatements(Vec<CancelRequest>);
 define_request!(425, CancelStatements => Vec<usize>);
 
+struct CancelTarget {
+    process: BackendProcess,
+    is_request_held: HeldRequestFlag,
+    client_ip: Option<IpAddr>,
+}
+
 /// The keys of the sessions whose backends run on this node.
 pub struct CancelKeys {
-    processes: Mutex<FxHashMap<CancelKey, (BackendProcess, Option<IpAddr>)>>,
+    processes: Mutex<FxHashMap<CancelKey, CancelTarget>>,
     request_permits: Semaphore,
     /// Behind a load balancer, all tenants can have one address.
     permits_by_ip: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
@@ -87,19 +93,24 @@ impl CancelKeys {
         &self,
         key: CancelKey,
         process: BackendProcess,
+        is_request_held: HeldRequestFlag,
         client_ip: Option<IpAddr>,
     ) -> KeyRegistration<'_> {
-        self.processes.lock().insert(key, (process, client_ip));
+        self.processes.lock().insert(key, CancelTarget { process, is_request_held, client_ip });
         KeyRegistration(self, key)
     }
 
-    /// Sends the signal that the postmaster would, and returns whether this node has the session.
+    /// Sends the signal that the postmaster would, or that of the library's `early_cancellation.rs`. Returns
+    /// whether this node has the session.
     fn cancel_local_statement(&self, CancelRequest { key, client_ip }: CancelRequest) -> bool {
         self.processes
             .lock()
             .get(&key)
-            .filter(|(_, session_ip)| client_ip.is_none() || client_ip == *session_ip)
-            .inspect(|(process, _)| process.send_signal(Signal::INT))
+            .filter(|target| client_ip.is_none() || client_ip == target.client_ip)
+            .inspect(|CancelTarget { process, is_request_held, .. }| {
+                let is_request_held = is_request_held.lock();
+                process.send_signal(if *is_request_held { Signal::USR2 } else { Signal::INT });
+            })
             .is_some()
     }
 }

@@ -3,6 +3,8 @@
 //! Invariant: while a request may have been applied and the client lacks its result, the proxy's only
 //! error is `08006`, which leaves the outcome open.
 
+use std::sync::Arc;
+
 use pagefork_types::{Error, Result, error};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
@@ -16,10 +18,15 @@ const FUNCTION_CALL: u8 = b'F';
 const QUERY: u8 = b'Q';
 const SYNC: u8 = b'S';
 
+/// Whether the backend is idle while the proxy holds its next request. The request is not passed on while
+/// the lock is held.
+pub type HeldRequestFlag = Arc<Mutex<bool>>;
+
 #[derive(Default)]
 pub struct ProtocolState {
     requests: Mutex<Requests>,
     responses: Mutex<Responses>,
+    pub is_request_held: HeldRequestFlag,
 }
 
 #[derive(Default)]
@@ -41,8 +48,14 @@ struct Responses {
 }
 
 impl ProtocolState {
+    /// Must precede any wait between the arrival of a request and [`Self::record_request`].
+    pub fn hold_request(&self) {
+        *self.is_request_held.lock() = !self.has_request_in_progress();
+    }
+
     /// Must precede passing `bytes` on.
     pub fn record_request(&self, bytes: &[u8]) {
+        *self.is_request_held.lock() = false;
         let requests = &mut *self.requests.lock();
         requests.scanner.scan_bytes(bytes, |message_type| match message_type {
             EXECUTE => requests.has_execute_without_sync = true,

@@ -106,6 +106,7 @@ impl Relay<'_> {
         backend: &mut (impl AsyncWrite + Unpin),
         bytes: &[u8],
     ) -> Result<()> {
+        self.protocol.hold_request();
         self.token.confirm_token().await?;
         self.protocol.record_request(bytes);
         *self.required_time.lock() = Some(Instant::now());

@@ -98,8 +98,12 @@ async fn run_session(
         return protocol.send_response(client, &response).await;
     };
     backend.register_client(&server.volume, token.lease.clone());
-    let _registration =
-        service.cancel_keys.add_key(cancel_key, backend.process.clone(), request.client_ip);
+    let _registration = service.cancel_keys.add_key(
+        cancel_key,
+        backend.process.clone(),
+        protocol.is_request_held.clone(),
+        request.client_ip,
+    );
     let _session_count = service.metrics.count_session();
     protocol.send_response(client, &response).await?;
     let wait_for_drain_timeout = async {

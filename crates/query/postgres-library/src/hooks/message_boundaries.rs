@@ -6,7 +6,7 @@ use std::{
     ptr, slice,
 };
 
-use super::vacuum_warnings::is_notice_suppressed;
+use super::{early_cancellation, vacuum_warnings::is_notice_suppressed};
 use crate::{bindings::*, global::Global, libc::EOF};
 
 const MESSAGE_HEADER_BYTES: usize = 5;
@@ -40,6 +40,9 @@ unsafe extern "C" fn put_whole_message(
         && is_notice_suppressed(slice::from_raw_parts(body.cast(), body_bytes))
     {
         return 0;
+    }
+    if message_type as u8 == b'Z' {
+        early_cancellation::end_request();
     }
     let message_bytes = MESSAGE_HEADER_BYTES + body_bytes;
     if BUFFERED_BYTES.get() + message_bytes > SEND_BUFFER_BYTES && flush() != 0 {

@@ -8,6 +8,7 @@ mod commit_permits;
 mod commits;
 mod copied_pages;
 mod custom_settings;
+mod early_cancellation;
 mod extensions;
 mod import_commands;
 mod init_forks;
@@ -100,6 +101,7 @@ unsafe extern "C" fn run_executor(
     #[cfg(any(feature = "postgres15", feature = "postgres16", feature = "postgres17"))]
     runs_once: bool,
 ) {
+    early_cancellation::check_cancellation();
     let execute = || {
         standard_ExecutorRun(
             query,
@@ -139,6 +141,7 @@ unsafe extern "C" fn process_utility(
             completion,
         )
     };
+    early_cancellation::check_cancellation();
     let command = get_command_name(statement);
     if read_only::is_read_only() {
         return read_only::run_command(command, execute);
