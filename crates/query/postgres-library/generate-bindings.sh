@@ -19,7 +19,7 @@ headers=(
   access/genam access/sysattr catalog/pg_authid executor/spi libpq/crypt storage/lmgr utils/acl
   utils/builtins catalog/pg_namespace catalog/pg_statistic utils/selfuncs utils/syscache
   access/brin_xlog access/heapam_xlog access/xlogreader access/xlogutils catalog/storage_xlog
-  storage/reinit utils/snapmgr
+  storage/reinit utils/snapmgr catalog/pg_subscription storage/procarray tcop/tcopprot
 )
 # The library only passes pointers to these, and their fields would add most of the server's types.
 opaque_types=(

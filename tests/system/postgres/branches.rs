@@ -7,7 +7,9 @@ use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use tempfile::TempDir;
 
 use crate::{
+    database_copies::query_database,
     fixture::*,
+    sessions::wait_for_row_count,
     storage::{STOP_AT_ONCE, wait_until_stopped},
 };
 
@@ -296,6 +298,39 @@ pub async fn undo_the_last_change_after_transactions_without_changes(
         fixture.fork_branch("main", &branch, entries[0]["previous_lsn"].as_u64()).await;
         let state = run_query(&fixture.connect(0, &branch).await, READ_STATE).await;
         assert_eq!(state, expected_state, "{change}");
+    }
+    Ok(())
+}
+
+/// The statement waits for a session that commits meanwhile.
+pub async fn undo_the_drop_of_a_database(major_version: u8) -> TestResult {
+    const DATABASE_LOCKS: &str =
+        "pg_locks WHERE locktype = 'object' AND mode = 'AccessExclusiveLock'";
+    let fixture = Fixture::start(major_version).await?;
+    let main = fixture.connect(0, "main").await;
+    for (index, options) in ["", "(FORCE)"].into_iter().enumerate() {
+        run_query(&main, "CREATE DATABASE sales").await;
+        let url = fixture.format_url(0, "main").replace("/postgres", "/sales");
+        let session = connect_url(&url, &fixture.token).await.unwrap();
+        run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
+        let sql = format!("DROP DATABASE sales {options}");
+        let (_, (_session, expected_items)) = tokio::join!(run_query(&main, &sql), async {
+            if !options.is_empty() {
+                return (Some(session), "1");
+            }
+            wait_for_row_count(&session, DATABASE_LOCKS, 1).await;
+            run_query(&session, "INSERT INTO items VALUES (2)").await;
+            drop(session);
+            (None, "1,2")
+        });
+        let newest_lsn = list_history(&fixture).await[0]["previous_lsn"].as_u64().unwrap();
+        for (name, lsn) in
+            [("newest", newest_lsn), ("schema", list_previous_lsns(&fixture).await[0])]
+        {
+            let name = format!("{name}-{index}");
+            fixture.fork_branch("main", &name, Some(lsn)).await;
+            assert_eq!(query_database(&fixture, &name, "sales", LIST_ITEMS).await, expected_items);
+        }
     }
     Ok(())
 }

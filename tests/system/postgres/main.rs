@@ -107,6 +107,7 @@ fn main() -> ExitCode {
         branches::isolate_forks: [15, 18],
         branches::fork_at_timestamp: [15, 18],
         branches::list_schema_changes: [15, 18],
+        branches::undo_the_drop_of_a_database: [15, 18],
         branches::undo_concurrent_schema_changes: [15, 18],
         branches::undo_the_last_transaction_after_background_writes: [15, 18],
         branches::undo_the_last_change_after_transactions_without_changes: [15, 18],

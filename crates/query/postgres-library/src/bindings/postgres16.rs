@@ -2152,6 +2152,14 @@ pub struct AlterDatabaseSetStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct DropdbStmt {
+    pub type_: NodeTag,
+    pub dbname: *mut ::core::ffi::c_char,
+    pub missing_ok: bool,
+    pub options: *mut List,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct VacuumStmt {
     pub type_: NodeTag,
     pub options: *mut List,
@@ -3029,6 +3037,7 @@ unsafe extern "C" {
     pub fn FreeErrorData(edata: *mut ErrorData);
     pub fn pg_re_throw() -> !;
     pub static mut emit_log_hook: emit_log_hook_type;
+    pub fn unpack_sql_state(sql_state: ::core::ffi::c_int) -> *mut ::core::ffi::c_char;
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ::core::ffi::c_void);
     pub fn psprintf(fmt: *const ::core::ffi::c_char, ...) -> *mut ::core::ffi::c_char;
@@ -3143,6 +3152,7 @@ unsafe extern "C" {
     pub static mut PostmasterPid: pid_t;
     pub static mut MyProcPid: ::core::ffi::c_int;
     pub static mut pkglib_path: [::core::ffi::c_char; 0usize];
+    pub static mut MyDatabaseId: Oid;
     pub fn InitProcessLocalLatch();
     pub fn GetUserNameFromId(roleid: Oid, noerr: bool) -> *mut ::core::ffi::c_char;
     pub fn GetUserId() -> Oid;
@@ -3217,6 +3227,7 @@ unsafe extern "C" {
         elevel: ::core::ffi::c_int,
         is_reload: bool,
     ) -> ::core::ffi::c_int;
+    pub static mut debug_query_string: *const ::core::ffi::c_char;
     pub static mut ProcessUtility_hook: ProcessUtility_hook_type;
     pub fn standard_ProcessUtility(
         pstmt: *mut PlannedStmt,
@@ -3298,4 +3309,11 @@ unsafe extern "C" {
     pub fn CreateFakeRelcacheEntry(rlocator: RelFileLocator) -> Relation;
     pub fn FreeFakeRelcacheEntry(fakerel: Relation);
     pub fn ResetUnloggedRelations(op: ::core::ffi::c_int);
+    pub fn CountDBSubscriptions(dbid: Oid) -> ::core::ffi::c_int;
+    pub fn CountOtherDBBackends(
+        databaseId: Oid,
+        nbackends: *mut ::core::ffi::c_int,
+        nprepared: *mut ::core::ffi::c_int,
+    ) -> bool;
+    pub fn TerminateOtherDBBackends(databaseId: Oid);
 }

@@ -8,6 +8,7 @@ mod commit_permits;
 mod commits;
 mod copied_pages;
 mod custom_settings;
+mod database_drops;
 mod early_cancellation;
 mod extensions;
 mod import_commands;
@@ -155,6 +156,9 @@ unsafe extern "C" fn process_utility(
     if command == c"ANALYZE" {
         verifier_access::remove_verifier_statistics();
     }
+    if command == c"DROP DATABASE" {
+        database_drops::record_options((*statement).utilityStmt);
+    }
     custom_settings::grant_stored_settings((*statement).utilityStmt);
     let execute = || extensions::run_command((*statement).utilityStmt, execute);
     let execute = || vacuum_warnings::run_command((*statement).utilityStmt, execute);
@@ -188,8 +192,7 @@ unsafe extern "C" fn handle_object_access(
         (OAT_POST_CREATE | OAT_DROP | OAT_POST_ALTER, AuthIdRelationId) => {
             passwords::record_role_change(object_id)
         }
-        // The database becomes unusable before the commit.
-        (OAT_DROP, DatabaseRelationId) => schema_changes::report_change(),
+        (OAT_DROP, DatabaseRelationId) => database_drops::prepare_drop(object_id),
         (OAT_POST_CREATE, DatabaseRelationId) => copied_pages::CREATED_DATABASE_ID.set(object_id),
         (
             OAT_POST_CREATE | OAT_DROP | OAT_POST_ALTER,

@@ -45,14 +45,10 @@ pub fn reset_state() {
     SCHEMA_STATE.set(SchemaState::Unchanged);
 }
 
-pub unsafe fn report_change() {
-    call_node("report_schema_change");
-    SCHEMA_STATE.set(SchemaState::ChangeReported);
-}
-
 pub unsafe fn report_pending_change() {
     if IS_DEFINITION_UNCOMMITTED.take() || SCHEMA_STATE.get() == SchemaState::Changed {
-        report_change();
+        call_node("report_schema_change");
+        SCHEMA_STATE.set(SchemaState::ChangeReported);
     }
 }
 
