@@ -473,6 +473,8 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
         "1"
     );
     assert_eq!(run_query(&session, LIST_INVALID_INDEXES).await, "{with_duplicates}");
+    let result = try_query(&session, "INSERT INTO users VALUES ('c')").await;
+    assert_contains(&describe_error(result), "reindex_required_with_duplicates");
 
     let mut command =
         fixture.create_pagefork_command(&["export", TENANT, "main", "-", "--database=postgres"]);
@@ -485,6 +487,7 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
     );
     run_query(&session, "DELETE FROM users WHERE word = 'B'").await;
     run_query(&session, "REINDEX INDEX with_duplicates").await;
+    run_query(&session, "ALTER TABLE users DROP CONSTRAINT reindex_required_with_duplicates").await;
     let output = command.output().await.unwrap();
     assert_contains(&String::from_utf8_lossy(&output.stdout), "UNIQUE INDEX with_duplicates");
     assert_eq!(String::from_utf8_lossy(&output.stderr), "");
@@ -583,5 +586,22 @@ pub async fn accept_no_duplicate_into_an_index_that_was_not_rebuilt(
         );
         run_query(&session, &format!("INSERT INTO {table} VALUES ('b')")).await;
     }
+    Ok(())
+}
+
+/// The key's function fails without the session's `search_path`. Its redefinition stands in for another library.
+pub async fn find_rows_of_an_unverified_partition(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE SCHEMA app; SET search_path = app;
+        CREATE FUNCTION has_letter(text) RETURNS bool IMMUTABLE RETURN false;
+        CREATE FUNCTION is_name(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN has_letter($1); END';
+        CREATE TABLE users (name text) PARTITION BY LIST (is_name(name));
+        CREATE TABLE other_users PARTITION OF users FOR VALUES IN (false); INSERT INTO users VALUES ('a');
+        CREATE OR REPLACE FUNCTION has_letter(text) RETURNS bool IMMUTABLE RETURN true";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    let sql = "SET search_path = app; SELECT name FROM users WHERE is_name(name)";
+    assert_eq!(run_query(&session, sql).await, "a");
     Ok(())
 }

@@ -133,6 +133,7 @@ fn main() -> ExitCode {
         collations::accept_valid_constraints: [15, 18],
         collations::check_constraints_with_casts: [15, 18],
         collations::accept_no_duplicate_into_an_index_that_was_not_rebuilt: [15, 18],
+        collations::find_rows_of_an_unverified_partition: [15, 18],
         collations::serve_what_cannot_be_verified: [15],
         collations::find_rows_that_violate_a_constraint: [15, 18],
         collations::rebuild_indexes_for_another_char_signedness: [15],

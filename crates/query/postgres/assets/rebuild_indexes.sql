@@ -6,7 +6,6 @@ DECLARE
     first_user_oid CONSTANT oid := 16384;
     index_id oid;
     is_usable boolean;
-    key_index record;
     index_ids oid[] := ARRAY(
         SELECT indexrelid
         FROM pg_index JOIN pg_class ON oid = indexrelid
@@ -50,16 +49,7 @@ BEGIN
             UPDATE pg_catalog.pg_index SET indisvalid = false WHERE indexrelid OPERATOR(pg_catalog.=) index_id;
         END IF;
         IF NOT is_usable AND {must_check} THEN
-            -- A search in the former order can miss a conflicting key, so the table must accept no new row.
-            FOR key_index IN
-                SELECT indrelid, relname
-                FROM pg_catalog.pg_index JOIN pg_catalog.pg_class ON oid OPERATOR(pg_catalog.=) indexrelid
-                WHERE indexrelid OPERATOR(pg_catalog.=) index_id AND (indisunique OR indisexclusion)
-            LOOP
-                EXECUTE pg_catalog.format(
-                    'ALTER TABLE ONLY %s DROP CONSTRAINT IF EXISTS %2$I, ADD CONSTRAINT %2$I CHECK (false) NO INHERIT NOT VALID'::pg_catalog.text,
-                    key_index.indrelid::pg_catalog.regclass, pg_catalog.concat('reindex_required_', key_index.relname));
-            END LOOP;
+            {refuse_new_keys}
         END IF;
         -- The lock table cannot hold the locks of all indexes.
         COMMIT;

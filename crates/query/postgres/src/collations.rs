@@ -4,8 +4,9 @@
 //! Invariant: at every position of a branch, its versions file either names the libraries that ordered
 //! all its indexes, or matches no library. No session starts before it names this machine's.
 //!
-//! The planner must not rely on what cannot be verified, so such an index is marked invalid and such a `CHECK`
-//! constraint `NOT VALID`. Only rows that conflict with a key or with their partition's bound fail the start.
+//! The planner must not rely on what cannot be verified, so such an index is marked invalid, such a `CHECK`
+//! constraint `NOT VALID`, and such a partition's database prunes no partitions.
+//! Only rows that conflict with a key or with their partition's bound fail the start.
 //! A table whose key cannot be enforced in the new order accepts no new rows.
 
 use std::time::{Duration, Instant};
@@ -27,6 +28,10 @@ const LIST_DATABASES: &str =
 const FIND_OUTDATED_COLLATION: &str = "SELECT collname FROM pg_collation
     WHERE collname = 'und-x-icu' AND collversion <> pg_collation_actual_version(oid)";
 const DROP_CHECKER_ROLE: &str = include_str!("../assets/drop_checker_role.sql");
+const REFUSE_NEW_KEYS: &str = include_str!("../assets/refuse_new_keys.sql");
+/// Queries then read every partition, and so also find a row that is outside its partition's bound.
+const DISABLE_PARTITION_PRUNING: &str = "DO $$ BEGIN
+    EXECUTE format('ALTER DATABASE %I SET enable_partition_pruning = off', current_database()); END $$";
 /// `assets/list_constraint_checks.sql` has it in place of a constraint's OID for a partition bound.
 const PARTITION_BOUND_ID: &str = "0";
 /// The SQLSTATE classes of a lack of resources, a shutdown and an I/O error. The next start can succeed.
@@ -108,9 +113,11 @@ async fn rebuild_stale_indexes(server: &Server, database: &Bytes, deadline: Inst
         tracing::warn!(?database, %index_id, "rebuilding a corrupt index on text; duplicate keys will invalidate it");
         // No query uses an invalid index.
         let sql = format!(
-            "DO $$ BEGIN EXECUTE format('REINDEX INDEX %s', {index_id}::regclass);
+            "DO $$ DECLARE index_id oid := {index_id}; BEGIN
+                EXECUTE format('REINDEX INDEX %s', index_id::regclass);
             EXCEPTION WHEN unique_violation THEN
-                UPDATE pg_index SET indisvalid = false WHERE indexrelid = {index_id};
+                UPDATE pg_index SET indisvalid = false WHERE indexrelid = index_id;
+                {REFUSE_NEW_KEYS}
             END $$"
         );
         server.run_sql(Role::Admin, database, sql).await?;
@@ -164,6 +171,7 @@ async fn rebuild_and_check(server: &Server, database: &Bytes, must_check: bool) 
         set_config('standard_conforming_strings', {has_standard_strings}, false)"#
     );
     let sql = include_str!("../assets/rebuild_indexes.sql")
+        .replace("{refuse_new_keys}", REFUSE_NEW_KEYS)
         .replace("{must_check}", &must_check.to_string())
         .replace("{apply_tenant_settings}", &apply_settings);
     server.run_sql(Role::Admin, database, sql).await?;
@@ -205,7 +213,8 @@ async fn check_constraints(server: &Server, database: &Bytes, apply_settings: &s
             Err(error) => error.into(),
         };
         if is_partition_bound {
-            tracing::warn!(?database, ?cause.message, "cannot check a partition's bound");
+            tracing::warn!(?database, ?cause.message, "cannot check a partition's bound; disabling pruning");
+            server.run_sql(Role::Admin, database, DISABLE_PARTITION_PRUNING).await?;
         } else {
             tracing::warn!(?database, ?cause.message, "marking a constraint NOT VALID");
             let sql = include_str!("../assets/invalidate_constraint.sql")
