@@ -73,3 +73,31 @@ pub async fn analyze_without_warnings_about_catalogs(major_version: u8) -> TestR
     }
     Ok(())
 }
+
+/// The instance of an unprotected branch has another log hook.
+pub async fn hide_parameters_and_passwords_of_failed_statements(major_version: u8) -> TestResult {
+    const INSERT_ROW: &str = "INSERT INTO payments\nVALUES ($1, $2::text::integer)";
+    let fixture = Fixture::start(major_version).await?;
+    fixture.fork_branch("main", "dev", None).await;
+    for branch in ["main", "dev"] {
+        let session = fixture.connect(0, branch).await;
+        run_query(&session, "CREATE TABLE payments (card text UNIQUE, amount integer NOT NULL)")
+            .await;
+        session.execute(INSERT_ROW, &[&"secret", &"1"]).await.unwrap();
+        for amount in [None, Some("1"), Some("secret")] {
+            let error = session.execute(INSERT_ROW, &[&"secret", &amount]).await.unwrap_err();
+            assert_contains(&format!("{error:?}"), "secret");
+        }
+        for password in ["'secret", "\"secret\""] {
+            try_query(&session, &format!("ALTER ROLE app PASSWORD {password}")).await.unwrap_err();
+        }
+        try_query(&session, "TABLE last_entry").await.unwrap_err();
+        let read_logs =
+            async || format!("{:?}", fixture.admin.list_logs(TENANT, branch).await.unwrap());
+        wait_until(async || read_logs().await.contains("last_entry"), TEST_TIMEOUT).await;
+        let logs = read_logs().await;
+        assert_contains(&logs, "23505: duplicate key");
+        assert!(!logs.contains("secret"), "{logs}");
+    }
+    Ok(())
+}

@@ -182,6 +182,7 @@ fn main() -> ExitCode {
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
         logs::show_errors_slow_statements_and_stops: [18],
+        logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
         former_recovery::start_unrecoverable_positions: [15, 18],

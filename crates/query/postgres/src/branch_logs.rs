@@ -80,12 +80,23 @@ impl BranchLogs {
     }
 }
 
-/// Truncates `message` at the first literal after the keyword `PASSWORD`.
+/// Truncates `message` at the first literal after the keyword `PASSWORD`, and removes the text that a syntax
+/// error quotes before it.
 fn redact_password(message: &mut String) {
-    if let Some(start) = message.to_ascii_lowercase().find("password")
-        && let Some(length) = message[start..].find(['\'', '$'])
-    {
-        message.replace_range(start + length.., "[redacted]");
+    const KEYWORD: &str = "password";
+    const QUOTATION_PREFIX: &str = " at or near ";
+    let Some(start) = message.to_ascii_lowercase().find(KEYWORD) else { return };
+    let is_literal = |&(index, quote): &(usize, &str)| {
+        let prefix = message[..index].to_ascii_lowercase();
+        let follows_keyword = prefix.trim_end().ends_with(KEYWORD) && !prefix.ends_with(KEYWORD);
+        index > start && (quote != "\"" || follows_keyword)
+    };
+    if let Some((index, _)) = message.match_indices(['\'', '$', '"']).find(is_literal) {
+        message.replace_range(index.., "[redacted]");
+    }
+    let end = message.find("\nSTATEMENT:  ").unwrap_or(message.len());
+    if let Some(index) = message[..end].find(QUOTATION_PREFIX) {
+        message.replace_range(index + QUOTATION_PREFIX.len()..end, "[redacted]");
     }
 }
 

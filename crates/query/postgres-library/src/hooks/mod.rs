@@ -10,6 +10,7 @@ mod copied_pages;
 mod custom_settings;
 mod database_drops;
 mod early_cancellation;
+pub mod error_log;
 mod extensions;
 mod import_commands;
 mod init_forks;
@@ -39,6 +40,7 @@ pub unsafe fn install_hooks() {
     libc::pthread_atfork(None, None, Some(raise_recovery_memory_limit));
     RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
     post_parse_analyze_hook = Some(handle_analyzed_query);
+    emit_log_hook = Some(error_log::hide_parameters);
     needs_fmgr_hook = Some(extensions::check_function_lookup);
     ExecutorCheckPerms_hook = Some(relation_access::check_relations);
     ExecutorStart_hook = Some(start_executor);

@@ -8,7 +8,10 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use crate::{bindings::*, global::Global, libc, server::matches_any_pattern};
+use crate::{
+    bindings::*, global::Global, hooks::error_log::hide_parameters, libc,
+    server::matches_any_pattern,
+};
 
 const DEFERRAL_MICROS: i64 = 30_000_000;
 /// The postmaster first starts the checkpointer, the background writer and the startup process.
@@ -61,7 +64,7 @@ pub unsafe fn defer_fork() -> bool {
 /// the deferral ends, so that the postmaster's retry succeeds.
 unsafe extern "C" fn hide_refusal(message: *mut ErrorData) {
     if !HAS_REFUSED_FORK.take() {
-        return;
+        return hide_parameters(message);
     }
     if matches_any_pattern(CStr::from_ptr((*message).message), DEFERRED_FORK_MESSAGES) {
         (*message).output_to_server = false;
