@@ -10,7 +10,7 @@ use tokio_postgres::{Client, error::SqlState};
 use crate::{
     database_copies::query_database,
     fixture::*,
-    recovery::{query_lsn, start_fork},
+    recovery::{PERSIST_FILES, query_lsn, start_fork},
     storage::find_versions_file,
 };
 
@@ -38,12 +38,21 @@ const OTHER_STEPS: &[&[&str]] = &[
     &["ALTER TABLE items0 SET UNLOGGED", "ALTER TABLE items0 SET LOGGED"],
     &["CREATE DATABASE clone TEMPLATE seed STRATEGY wal_log", "DROP DATABASE clone"],
     &["CREATE DATABASE clone TEMPLATE seed STRATEGY file_copy", "DROP DATABASE clone"],
+];
+/// These need page images unless a random checkpoint falls into them, so each runs several times.
+const REPEATED_STEPS: &[&[&str]] = &[
+    &[
+        INSERT_ROWS,
+        "CHECKPOINT; SELECT brin_summarize_new_values('$table_brin'); REINDEX INDEX $table_brin",
+        PERSIST_FILES,
+    ],
     &[
         "INSERT INTO jobs VALUES (1), (2)",
         "CHECKPOINT; DELETE FROM jobs",
         "VACUUM jobs",
         FAIL_INSERT,
         EVICT_BUFFERS,
+        PERSIST_FILES,
     ],
 ];
 /// Runs in a transaction that has a serialization conflict.
@@ -62,8 +71,9 @@ struct State {
 
 fn generate_statements(random: &mut StdRng) -> Vec<String> {
     let tables = [("items0", ""), ("items1", "UNLOGGED")];
+    let other_steps = [OTHER_STEPS, &REPEATED_STEPS.repeat(4)].concat();
     let table_steps = TABLE_STEPS.iter().flat_map(|step| tables.map(|table| (step, table)));
-    let mut steps = Vec::from_iter(table_steps.chain(OTHER_STEPS.iter().map(|it| (it, tables[0]))));
+    let mut steps = Vec::from_iter(table_steps.chain(other_steps.iter().map(|it| (it, tables[0]))));
     steps.shuffle(random);
     let mut statements = vec!["SELECT pg_current_xact_id()".to_owned()];
     for (step, (table, persistence)) in steps {

@@ -14,7 +14,7 @@ use crate::{
 /// An unprotected branch then has 8 MiB of shared buffers.
 const SMALL_INSTANCES: [&str; 1] = ["--postgres-memory-limit=256MiB"];
 /// Returns once the files are persisted. It takes no checkpoint.
-const PERSIST_FILES: &str = "CREATE UNLOGGED SEQUENCE barrier; DROP SEQUENCE barrier";
+pub const PERSIST_FILES: &str = "CREATE UNLOGGED SEQUENCE barrier; DROP SEQUENCE barrier";
 /// A checkpoint lists a directory after it has chosen its redo position, and before it writes a buffer.
 const PAUSE_AT_FIRST_LISTING: [&str; 2] =
     ["--trace=getdents64", "--inject=getdents64:signal=STOP:when=1"];
