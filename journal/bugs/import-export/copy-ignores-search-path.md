@@ -17,6 +17,10 @@ An export has comments with the database's `search_path`, and with the `=` opera
 call functions, and adds the operators' schemas for the definitions of those objects. Before it commits, it checks each object's operators.
 A copy then compares all operators and functions of its definitions, and a hash of each table's rows, with the source's.
 
+The first version of this fix set the path for every table, index and constraint. A model tester found that an overload, such as those of `intarray`, then replaced a built-in operator or function.
+A definition now gets the session's path only if it calls a function whose body needs it, and the operators' schemas only if it has a construct that implies `=`.
+The import checks all operators and functions of each object that got a path.
+
 ## Rejected options
 
 One path for the whole dump changes the views that use the built-in `=`, as those of an imported database do.
@@ -29,4 +33,4 @@ Leaving out the schemas that other roles can write to would exclude `public` in 
 ## Cost
 
 A copy scans each table once more on both sides. That was not timed. It is refused if a stored generated column no longer has the value of its expression,
-or if one object joins with both the built-in `=` and another one of the same types. `psql` and `pg_restore` still restore an export as they do any dump.
+or if one object joins with both the built-in `=` and another one of the same types. A copy and an import are also refused if one statement needs a path, and uses a built-in name that has an overload on it. `psql` and `pg_restore` still restore an export as they do any dump.

@@ -34,13 +34,17 @@ pub async fn resolve_names_like_the_source(major_version: u8) -> TestResult {
             EXECUTE FUNCTION suppress_redundant_updates_trigger();
         CREATE TABLE secrets AS SELECT 1 AS id; ALTER TABLE secrets ENABLE ROW LEVEL SECURITY;
         CREATE POLICY unless_banned ON secrets USING (NOT EXISTS (SELECT FROM users JOIN bans USING (name)));
+        CREATE TABLE posts (tags integer[] CHECK (tags <@ ARRAY[1]), author citext CHECK (author = 'ada'),
+            tag_count integer GENERATED ALWAYS AS (array_length(tags, 1)) STORED);
+        CREATE INDEX ON posts (author) WHERE tags @> ARRAY[1]; INSERT INTO posts VALUES ('{}');
+        CREATE EXTENSION intarray; CREATE FUNCTION array_length(integer[], integer) RETURNS integer IMMUTABLE RETURN 0;
         SET LOCAL search_path = '';
         CREATE VIEW public.exact_matches AS SELECT name FROM public.users JOIN public.bans USING (name);
         CREATE ROLE app ROLE postgres; GRANT SELECT ON ALL TABLES IN SCHEMA public TO app"#;
     run_query(&main, setup).await;
     if major_version < 17 {
         let sql = "CREATE FUNCTION fold_text(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)';
-            CREATE INDEX ON users (fold_text(name))";
+            CREATE INDEX ON users (fold_text(name)); CREATE INDEX ON users (name)";
         run_query(&main, sql).await;
     }
     for arguments in [
@@ -53,7 +57,8 @@ pub async fn resolve_names_like_the_source(major_version: u8) -> TestResult {
         run_pagefork(&fixture, &directory, arguments).await.unwrap();
     }
     let query = r#"SET ROLE app; SELECT concat_ws(' ', is_admin, (TABLE "Banned ""é"".users"), (TABLE cached_users),
-        count_bans(), (SELECT count(*) FROM secrets), (SELECT count(*) FROM exact_matches)) FROM users"#;
+        count_bans(), (SELECT count(*) FROM secrets), (SELECT count(*) FROM exact_matches),
+        (SELECT tag_count FROM posts)) FROM users"#;
     for branch in ["main", "detached", "script", "archive"] {
         let session = fixture.connect(0, branch).await;
         assert_eq!(run_query(&session, query).await, "t Ada Ada 1 0 0", "branch={branch}");

@@ -140,8 +140,8 @@ impl<'a> ImportTransaction<'a> {
     /// Follows the last statement of `pg_dump`.
     pub async fn finish_dump(&mut self) -> Result<()> {
         let name_resolution = std::mem::take(&mut self.name_resolution);
-        if name_resolution.has_operators() {
-            name_resolution.check_operators(self.client).await?;
+        if name_resolution.has_objects() {
+            name_resolution.check_references(self.client).await?;
             self.finish_statement("").await?;
         }
         Ok(())

@@ -5,7 +5,8 @@
 //! `USING`, `IS DISTINCT FROM`, `NULLIF` and `CASE` imply. An export therefore has [`Directive`]s, which other
 //! programs read as comments.
 //!
-//! Invariant: after an import, each object uses the `=` operators that it used in the exported database.
+//! Invariant: after an import, each object uses the `=` operators that it used in the exported database. One that was
+//! defined under another path than the dump's also uses the same other operators and functions.
 
 use std::collections::BTreeMap;
 
@@ -22,15 +23,41 @@ const READ_SEARCH_PATHS: &str = "SELECT nullif(reset_val, ''), (
         FROM pg_operator WHERE oid >= 16384 AND oprname = '=')
     FROM pg_settings WHERE name = 'search_path'
         AND EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT FROM pg_operator WHERE oid >= 16384)";
+/// Returns how a dump spells each call, by a table or a domain, of a function whose body depends on `search_path`.
+const LIST_DEPENDENT_CALLS: &str = "SELECT DISTINCT convert_to(call, getdatabaseencoding()) FROM (
+        SELECT tableoid, oid, oid, format('%s.%I(', pronamespace::regnamespace, proname) FROM pg_proc
+        UNION ALL
+        SELECT tableoid, oid, oprcode, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_operator
+    ) AS calls (class_id, object_id, function_id, call)
+        JOIN pg_depend ON refclassid = class_id AND refobjid = object_id
+        JOIN pg_proc ON pg_proc.oid = function_id JOIN pg_language ON pg_language.oid = prolang
+    WHERE classid = ANY ('{pg_class,pg_attrdef,pg_constraint}'::regclass[]) AND object_id >= 16384
+        AND lanname NOT IN ('c', 'internal') ORDER BY 1";
+/// The constructs that can imply an operator `=`.
+const EQUALITY_KEYWORDS: [&str; 5] = ["CASE", "DISTINCT", "IN", "JOIN", "NULLIF"];
 const SET_SEARCH_PATH: &str = "SELECT pg_catalog.set_config('search_path', $1, true)";
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Directive {
     /// The `search_path` of a session, and the schemas that have an operator `=`.
-    SearchPaths { session: Option<String>, operators: Option<String> },
-    /// The `=` operators of an object, other than built-in ones.
-    Object { name: String, operators: String },
+    SearchPaths {
+        session: Option<String>,
+        operators: Option<String>,
+    },
+    /// See [`LIST_DEPENDENT_CALLS`].
+    DependentCall(String),
+    Object(String, ObjectReferences),
+}
+
+/// See `list_references.sql`.
+#[derive(Serialize, Deserialize)]
+struct ObjectReferences {
+    equality_operators: String,
+    all_references: String,
+    /// Whether the import has run one of the object's definitions under another path than the dump's.
+    #[serde(skip)]
+    has_changed_path: bool,
 }
 
 /// The directives of the dump that an import is reading.
@@ -38,7 +65,8 @@ enum Directive {
 pub struct NameResolution {
     session_path: Option<String>,
     operator_path: Option<String>,
-    operators_by_object: BTreeMap<String, String>,
+    dependent_calls: Vec<String>,
+    objects: BTreeMap<String, ObjectReferences>,
 }
 
 /// `client` must come from [`crate::properties::connect_for_catalog_queries`].
@@ -47,10 +75,23 @@ pub async fn dump_directives(client: &Client) -> Result<String> {
         return Ok(String::new());
     };
     let paths = Directive::SearchPaths { session: row.try_get(0)?, operators: row.try_get(1)? };
-    let objects = list_references(client, true).await?.into_iter();
-    let objects = objects.map(|(name, operators)| Directive::Object { name, operators });
+    let calls = client
+        .query_scalar::<Vec<u8>, _>(LIST_DEPENDENT_CALLS, &[])
+        .await
+        .map_err(convert_error)?;
+    let calls =
+        calls.iter().map(|call| Directive::DependentCall(String::from_utf8_lossy(call).into()));
+    let mut operators_by_object = list_references(client, true).await?;
+    let objects =
+        list_references(client, false).await?.into_iter().map(|(name, all_references)| {
+            let equality_operators = operators_by_object.remove(&name).unwrap_or_default();
+            Directive::Object(
+                name,
+                ObjectReferences { equality_operators, all_references, has_changed_path: false },
+            )
+        });
     let format_line = |it| Ok(format!("{DIRECTIVE_PREFIX}{}\n", serde_json::to_string(&it)?));
-    [paths].into_iter().chain(objects).map(format_line).collect()
+    [paths].into_iter().chain(calls).chain(objects).map(format_line).collect()
 }
 
 /// See `list_references.sql`. The session's `search_path` must be `pg_catalog`.
@@ -81,53 +122,73 @@ impl NameResolution {
             Directive::SearchPaths { session, operators } => {
                 (self.session_path, self.operator_path) = (session, operators)
             }
-            Directive::Object { name, operators } => {
-                self.operators_by_object.insert(name, operators);
-            }
+            Directive::DependentCall(call) => self.dependent_calls.push(call),
+            Directive::Object(name, references) => drop(self.objects.insert(name, references)),
         }
         Ok(())
     }
 
     /// Returns the `search_path` for a statement of `pg_dump`, or `None` if the dump's own is right.
-    pub fn select_search_path(&self, sql: &str) -> Option<String> {
-        let keywords = Vec::from_iter(list_tokens(sql).take(2));
-        let (is_definition, calls_functions) = match keywords[..] {
-            ["COPY" | "REFRESH", _] => (false, true),
-            ["ALTER", "TABLE" | "DOMAIN"]
-            | ["CREATE", "TABLE" | "UNLOGGED" | "INDEX" | "UNIQUE"] => (true, true),
-            ["ALTER" | "CREATE", _] => (true, false),
+    /// A definition gets another only if it needs it, because a visible overload can replace a built-in name.
+    pub fn select_search_path(&mut self, sql: &str) -> Option<String> {
+        let has_keyword =
+            |keywords: &[&str]| list_tokens(sql).any(|token| keywords.contains(&token));
+        let format_session_path = || Some(format!("pg_catalog, {}", self.session_path.as_ref()?));
+        let evaluates_expressions = match Vec::from_iter(list_tokens(sql).take(2))[..] {
+            // These define no expression, but evaluate or plan those of their tables. `UNIQUE KEYS` is part of one.
+            ["COPY" | "REFRESH", _] => return format_session_path(),
+            ["ALTER", "TABLE" | "INDEX"]
+                if has_keyword(&["ATTACH", "KEY", "UNIQUE"]) && !has_keyword(&["KEYS"]) =>
+            {
+                return format_session_path();
+            }
+            ["ALTER", "TABLE" | "DOMAIN"] | ["CREATE", "INDEX" | "UNIQUE"] => true,
+            ["CREATE", "TABLE" | "UNLOGGED"] => {
+                sql.contains("GENERATED ALWAYS AS (") || has_keyword(&["PARTITION"])
+            }
+            ["ALTER" | "CREATE", _] => false,
             _ => return None,
         };
-        // A join that uses the built-in `=` would select another visible one.
-        let has_operators = is_definition
-            && find_object_name(sql).is_some_and(|it| self.operators_by_object.contains_key(it));
+        let object = self.objects.get_mut(find_object_name(sql)?)?;
+        let needs_session_path =
+            evaluates_expressions && self.dependent_calls.iter().any(|call| sql.contains(call));
+        let needs_operator_path =
+            !object.equality_operators.is_empty() && has_keyword(&EQUALITY_KEYWORDS);
         let paths = [
-            self.session_path.as_deref().filter(|_| calls_functions),
-            self.operator_path.as_deref().filter(|_| has_operators),
+            self.session_path.as_deref().filter(|_| needs_session_path),
+            self.operator_path.as_deref().filter(|_| needs_operator_path),
         ];
         let paths = Vec::from_iter(paths.into_iter().flatten());
+        object.has_changed_path |= !paths.is_empty();
         (!paths.is_empty()).then(|| format!("pg_catalog, {}", paths.join(", ")))
     }
 
     /// Follows the dump's last statement. It changes `search_path` until the script's transaction ends.
-    pub async fn check_operators(&self, client: &Client) -> Result<()> {
+    pub async fn check_references(&self, client: &Client) -> Result<()> {
         set_local_search_path(client, "pg_catalog").await?;
-        let operators_by_object = list_references(client, true).await?;
-        for (name, expected_operators) in &self.operators_by_object {
-            let operators = operators_by_object.get(name).map_or("", String::as_str);
-            ensure!(
-                operators == expected_operators,
-                "cannot reproduce the comparisons of {name}: it would use the operators [{operators}], \
-                 expected [{expected_operators}]\n\
-                 hint: if you have edited that object in the export, remove the comment that names it \
-                 from the export's first lines"
-            );
+        for is_equality_only in [true, false] {
+            let references_by_object = list_references(client, is_equality_only).await?;
+            for (name, object) in &self.objects {
+                let expected_references = match is_equality_only {
+                    true => &object.equality_operators,
+                    false if object.has_changed_path => &object.all_references,
+                    false => continue,
+                };
+                let references = references_by_object.get(name).map_or("", String::as_str);
+                ensure!(
+                    references == expected_references,
+                    "cannot reproduce the function calls or comparisons of {name}: it would use [{references}], \
+                     expected [{expected_references}]\n\
+                     hint: to import that object as psql does, as after an edit, remove the comment that names \
+                     it from the first lines of an export's script"
+                );
+            }
         }
         Ok(())
     }
 
-    pub fn has_operators(&self) -> bool {
-        !self.operators_by_object.is_empty()
+    pub fn has_objects(&self) -> bool {
+        !self.objects.is_empty()
     }
 }
 
