@@ -14,7 +14,7 @@ The setting is on, with `wal_compression = lz4`. Delaying checkpoints during a d
 | Consequence | Response |
 |---|---|
 | More WAL. A model tester ran pgbench at scale 20 on a local 18.6, with a checkpoint every 5,000 transactions: 569 bytes per transaction without images, 11,828 with them, and 3,018 with LZ4 | Accepted |
-| A scan that prunes a page logs its image, so a read would copy the parent's table into a fork | While a fork defers its persist, a `SELECT` runs with the process's pruning horizon at its minimum. `GlobalVisState` is private to `procarray.c`, but a lower horizon is always safe |
+| A scan that prunes a page logs its image, so a read would copy the parent's table into a fork | While a fork defers its persist, queries and `COPY` run with the process's pruning horizon at its minimum. At first only a `SELECT` did, and a model tester saw other scans write 10 MB of a 14 MB table. That cost remains for `ALTER TABLE`, index builds and `VACUUM`, which compute a new horizon, and for writes after a session's first 100 commits, so that repeated updates stay fast. `GlobalVisState` is private to `procarray.c`, but a lower horizon is always safe |
 | A restarted throwaway persisted once it replayed 16 MiB, which the parent's images now reach much sooner. `stop_early_and_restart_without_copying` wrote 68 MB instead of under 1 MB | That limit is 64 MiB. The limit for one run's own WAL remains 16 MiB |
 
 ## Positions of earlier releases

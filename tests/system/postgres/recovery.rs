@@ -188,18 +188,34 @@ pub async fn repeat_no_committed_identity_value(major_version: u8) -> TestResult
     Ok(())
 }
 
-/// The WAL record of each pruned page has its image. The `DELETE` shows that the pages can be pruned.
+/// The WAL record of each pruned page has its image. A session with many commits prunes when it writes.
 pub async fn write_no_wal_for_a_scan_in_a_new_fork(major_version: u8) -> TestResult {
     const QUERY_POSITION: &str = "SELECT pg_current_wal_insert_lsn() - '0/0'";
-    let (_fixture, session) = start_fork(major_version).await?;
+    const DELETE_NO_ROW: &str = "DELETE FROM items WHERE id = 0";
+    const COMMIT_REPEATEDLY: &str = "DO $$ BEGIN FOR index IN 1..100 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
+    let (fixture, session) = start_fork(major_version).await?;
     let schema = "CREATE TABLE items WITH (autovacuum_enabled = off)
         AS SELECT id, sha512(int4send(id)) FROM generate_series(1, 10000) AS id";
     run_queries(&session, &[schema, "DELETE FROM items WHERE id % 10 = 0", "CHECKPOINT"]).await;
-    for (sql, is_pruning) in
-        [("SELECT count(*) FROM items", false), ("DELETE FROM items WHERE id = 0", true)]
-    {
+    for (sql, is_pruning) in [
+        ("SELECT count(*) FROM items", false),
+        ("COPY items TO STDOUT", false),
+        ("INSERT INTO items SELECT max(id) FROM items", false),
+        (DELETE_NO_ROW, false),
+        (COMMIT_REPEATEDLY, false),
+        (DELETE_NO_ROW, true),
+    ] {
         let position = run_query(&session, QUERY_POSITION).await;
-        run_query(&session, sql).await;
+        if sql.starts_with("COPY") {
+            run_command(fixture.create_command("psql").args([
+                "-Xc",
+                sql,
+                &fixture.format_url(0, "dev"),
+            ]))
+            .await;
+        } else {
+            run_query(&session, sql).await;
+        }
         let wal_bytes = run_query(&session, &format!("{QUERY_POSITION} - {position}")).await;
         assert_eq!(wal_bytes.parse::<u64>().unwrap() > 100_000, is_pruning, "{sql}: {wal_bytes}");
     }

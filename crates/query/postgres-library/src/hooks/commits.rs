@@ -1,7 +1,7 @@
 //! A commit begins only after the node has confirmed the session's token. It waits for its WAL flush,
 //! also with `synchronous_commit=off`, and for that of the sequence values that it has taken.
 
-use super::{commit_permits, read_only, schema_changes};
+use super::{commit_permits, page_pruning, read_only, schema_changes};
 use crate::{bindings::*, global::Global};
 
 /// Also set by each `INSERT` and `UPDATE`, because an identity column takes its values without a hook.
@@ -18,6 +18,7 @@ pub unsafe fn prepare_commit() {
         }
         // The server would not flush the commit of a transaction that has written no other WAL.
         ForceSyncCommit();
+        page_pruning::COMMIT_COUNT.update(|count| count + 1);
         schema_changes::report_pending_change();
         // An exiting backend only drops its temporary tables.
         if !proc_exit_inprogress {

@@ -146,6 +146,7 @@ unsafe extern "C" fn process_utility(
     };
     early_cancellation::check_cancellation();
     let command = get_command_name(statement);
+    page_pruning::IS_COPY_STARTING.set(command == c"COPY");
     if read_only::is_read_only() {
         return read_only::run_command(command, execute);
     }

@@ -1,7 +1,9 @@
-//! Keeps a `SELECT` in a new fork from pruning dead rows. The WAL record of a pruned page has its
-//! image, so a scan would copy the parent's table. Writes and `VACUUM` prune as usual.
+//! Keeps the scans of a new fork from pruning dead rows. The WAL record of a pruned page has its
+//! image, so a scan would copy the parent's table. `VACUUM`, `ALTER TABLE` and index builds
+//! compute a new horizon, and prune as usual.
 //!
-//! Invariant: the horizon is only ever lowered, and a query restores it, also if it fails.
+//! Invariant: the horizon is only ever lowered, and a query restores it, also if it fails. After `COPY`,
+//! the next new snapshot does.
 
 use std::ffi::c_int;
 
@@ -20,12 +22,18 @@ type Horizon = [u64; 2];
 /// `FirstNormalFullTransactionId`, so every deleted row is needed.
 const MIN_HORIZON: Horizon = [3; 2];
 const DEFERRAL_STATE_TTL_NANOS: u64 = 1_000_000_000;
+/// After this many commits, a session's writes prune again, or each update of one row would take longer.
+const MAX_UNPRUNED_COMMIT_COUNT: u64 = 100;
 
+/// A `COPY` has begun, and not yet checked its table. It scans without the executor.
+pub static IS_COPY_STARTING: Global<bool> = Global::new(false);
+/// This process's commits with a transaction ID.
+pub static COMMIT_COUNT: Global<u64> = Global::new(0);
 /// This process's horizon for all ordinary tables.
 static HORIZON: Global<Option<*mut Horizon>> = Global::new(None);
 
-/// The server returns the horizon's address only for an open table.
-pub unsafe fn locate_horizon(range_table: *mut List) {
+/// Follows a statement's permission check. The server returns the horizon's address only for an open table.
+pub unsafe fn prepare_scans(range_table: *mut List) {
     let is_ordinary_table = |entry: &&RangeTblEntry| {
         entry.rtekind == RTE_RELATION
             && entry.relid >= FirstNormalObjectId
@@ -39,12 +47,29 @@ pub unsafe fn locate_horizon(range_table: *mut List) {
         HORIZON.set(Some(GlobalVisTestFor(relation).cast()));
         relation_close(relation, AccessShareLock as c_int);
     }
+    if IS_COPY_STARTING.take()
+        && let Some(horizon) = find_deferring_horizon()
+    {
+        horizon.write(MIN_HORIZON);
+    }
+}
+
+unsafe fn find_deferring_horizon() -> Option<*mut Horizon> {
+    HORIZON.get().filter(|_| is_persist_deferred())
 }
 
 pub unsafe fn run_query(query: *mut QueryDesc, execute: impl Fn() + Copy) {
     // The first field of a `QueryDesc` is its operation.
     let is_select = *query.cast::<CmdType>() == CMD_SELECT;
-    let Some(horizon) = HORIZON.get().filter(|_| is_select && is_persist_deferred()) else {
+    if is_select || COMMIT_COUNT.get() < MAX_UNPRUNED_COMMIT_COUNT {
+        run_without_pruning(execute)
+    } else {
+        execute()
+    }
+}
+
+unsafe fn run_without_pruning(execute: impl Fn() + Copy) {
+    let Some(horizon) = find_deferring_horizon() else {
         return execute();
     };
     let outer_horizon = horizon.replace(MIN_HORIZON);

@@ -40,7 +40,7 @@ pub unsafe extern "C" fn check_relations(
         }
         return false;
     }
-    page_pruning::locate_horizon(range_table);
+    page_pruning::prepare_scans(range_table);
     check_catalog_access(range_table, must_raise)
 }
 
