@@ -19,7 +19,9 @@ use pagefork_types::TenantId;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-const RESERVATION_DURATION: Duration = Duration::from_secs(1);
+/// Applies to a statement that gets no CPU or no pages. Any other one ends its own reservation earlier. It is below
+/// [`STALL_TIMEOUT`], so that the waiters behind such statements start a few at a time.
+const RESERVATION_DURATION: Duration = Duration::from_secs(8);
 /// Counts from the request, or from the last grant to a request of the same tenant and at least its priority.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -360,14 +362,12 @@ mod tests {
         assert_eq!(grant_all(queue, now + RESERVATION_DURATION, [195, 0]), [1]);
     }
 
-    /// An open bug: see journal/decisions/overload-admission.md.
     #[test]
-    #[should_panic(expected = "the grants exceed the free memory")]
-    fn expect_failure_to_bound_grants_while_statements_are_stalled() {
+    fn bound_grants_while_statements_are_stalled() {
         let now = Instant::now();
         let queue = &mut create_queue(now, &[(0, Statement); 200]);
         let grant_count: usize = (0..3)
-            .map(|index| grant_all(queue, now + RESERVATION_DURATION * index, [100, 0]).len())
+            .map(|index| grant_all(queue, now + Duration::from_secs(index), [100, 0]).len())
             .sum();
         assert!(grant_count <= 100, "the grants exceed the free memory");
     }

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Interrupt, SqlError, SqlResult,
-    memory::{MemoryAccount, StatementMemory},
+    memory::{MemoryAccount, StatementMemory, charge_wait},
 };
 
 /// Address space only: a typical statement touches less than 32 KiB of it.
@@ -153,7 +153,12 @@ impl Frame {
             && let Some(kind) =
                 memory.find_needed_request(account.get_allocated_bytes(), added_bytes)
         {
-            block_on(memory.wait_for_reservation(kind))?;
+            block_on(async move {
+                // SAFETY: as above. `Call::resume` uses the memory too, so this borrow follows the suspension.
+                if let Some(memory) = unsafe { &mut *self.memory } {
+                    memory.wait_for_reservation(kind).await;
+                }
+            })?;
         }
         Ok(())
     }
@@ -220,8 +225,15 @@ unsafe impl<T: Send> Send for Call<'_, T> {}
 impl<T> Call<'_, T> {
     fn resume(&mut self) -> CoroutineResult<AwaitedFuture, T> {
         let previous_frame = replace_active_frame(self.frame);
+        // SAFETY: the runner is borrowed for as long as the frame exists, and no callback runs during this access.
+        let start_time =
+            unsafe { &*self.frame.memory }.as_ref().and_then(StatementMemory::start_cpu_timer);
         let result = self.coroutine.resume(());
         replace_active_frame(previous_frame);
+        // SAFETY: as above.
+        if let (Some(start_time), Some(memory)) = (start_time, unsafe { &mut *self.frame.memory }) {
+            memory.charge_cpu_time(start_time);
+        }
         result
     }
 }
@@ -303,6 +315,12 @@ pub(crate) fn get_active_interrupt<'a>() -> SqlResult<&'a Interrupt> {
     Ok(unsafe { &*frame.interrupt })
 }
 
+pub(crate) fn has_memory_reservation() -> bool {
+    // SAFETY: the runner is borrowed for as long as the frame exists, and only its call uses the frame.
+    let memory = get_active_frame().and_then(|frame| unsafe { &*frame.memory }.as_ref());
+    memory.is_some_and(StatementMemory::has_reservation)
+}
+
 /// Fails if the [`Interrupt`] of the running call was requested.
 pub(crate) fn check_interrupt() -> SqlResult<()> {
     get_active_interrupt()?.check_request()
@@ -312,7 +330,10 @@ pub(crate) fn check_interrupt() -> SqlResult<()> {
 pub(crate) fn block_until_interrupted<T: Send>(
     future: impl Future<Output = T> + Send,
 ) -> SqlResult<T> {
-    block_on(get_active_interrupt()?.run_until_requested(future))?
+    let frame = get_active_frame().ok_or_else(SqlError::create_cancellation)?;
+    let future = pin!(get_active_interrupt()?.run_until_requested(future));
+    // SAFETY: the runner is borrowed for as long as the frame exists, and the call is suspended during this borrow.
+    block_on(async move { charge_wait(unsafe { &mut *frame.memory }.as_mut(), future).await })?
 }
 
 /// Fails like [`block_on`].

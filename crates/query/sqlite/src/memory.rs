@@ -13,7 +13,7 @@ use pagefork_types::TenantId;
 use rusqlite::ffi;
 
 use self::admission::MemoryAdmission;
-pub(crate) use self::admission::StatementMemory;
+pub(crate) use self::admission::{StatementMemory, charge_wait};
 use crate::{Limit, Limiter, Permit, SqlError, SqlResult};
 
 /// Holds the 2 MiB pager caches of a scan, a sort and a temporary index, beside the schema.

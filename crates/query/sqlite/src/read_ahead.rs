@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
+use futures_util::future::poll_immediate;
 use pagefork_store_client::Snapshot;
 use pagefork_types::{PageNumber, PageRange, Result};
 use tokio_util::task::AbortOnDropHandle;
@@ -127,7 +128,11 @@ impl ReadAhead {
         {
             let ScratchSpace { scan_admission, memory_budget, .. } = &*self.space;
             let admit_scan = scan_admission.admit_scan(memory_budget, snapshot.get_tenant_id());
-            self.scan_permit = Some(coroutine::block_on(admit_scan)?);
+            // The holder of the scan slot may be waiting for this statement's reservation.
+            self.scan_permit = match coroutine::has_memory_reservation() {
+                true => coroutine::block_on(poll_immediate(admit_scan))?,
+                false => Some(coroutine::block_on(admit_scan)?),
+            };
         }
         self.extend_windows(snapshot, page_number);
         if let Some(task) = self.windows[index].task.take()

@@ -2,6 +2,7 @@
 
 use std::{
     ffi::{CString, c_int},
+    pin::pin,
     ptr::{self, NonNull},
 };
 
@@ -14,6 +15,7 @@ use crate::{
     Arguments, Row, RowVisitor, SqlError, SqlResult, Value,
     authorizer_state::SqlSource,
     coroutine::Runner,
+    memory::charge_wait,
     sql_text::contains_statement,
     statement::{Statement, StatementHandle, copy_string},
 };
@@ -125,7 +127,8 @@ impl Connection {
                 Some(error) => Err(error),
                 None => {
                     let visit = visitor.visit_row(Row(statement, self.context));
-                    runner.interrupt.run_until_requested(visit).await.and_then(|result| result)
+                    let visit = pin!(runner.interrupt.run_until_requested(visit));
+                    charge_wait(runner.memory.as_mut(), visit).await.and_then(|result| result)
                 }
             };
             if let Err(error) = result {

@@ -11,11 +11,13 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::poll_immediate;
 use pagefork_scheduler::{
     MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId,
 };
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     sync::oneshot,
     time::{self, Instant},
@@ -25,6 +27,9 @@ use crate::{Limiter, memory::MAX_SMALL_ACCOUNT_BYTES};
 
 /// Most releases of memory do not notify the queue.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A statement releases its reservation once it has run, or waited for its client, a lock or a quota, for this long
+/// without growing. Its time without a CPU does not count, because it still needs the memory afterwards.
+const MAX_CHARGED_DURATION: Duration = Duration::from_secs(1);
 
 type Queue = MemoryQueue<oneshot::Sender<ReservationId>>;
 
@@ -149,6 +154,8 @@ pub(crate) struct StatementMemory {
     growth_bytes: usize,
     last_request: Option<MemoryRequestKind>,
     reservation_id: Option<ReservationId>,
+    /// Since the reservation was granted or renewed.
+    charged_duration: Duration,
 }
 
 impl StatementMemory {
@@ -161,7 +168,29 @@ impl StatementMemory {
             growth_bytes: 0,
             last_request: None,
             reservation_id: None,
+            charged_duration: Duration::ZERO,
         }
+    }
+
+    pub fn has_reservation(&self) -> bool {
+        self.reservation_id.is_some() && self.charged_duration < MAX_CHARGED_DURATION
+    }
+
+    fn charge_duration(&mut self, duration: Duration) {
+        self.charged_duration += duration;
+        if let Some(id) = self.reservation_id.filter(|_| !self.has_reservation()) {
+            self.admission.release_reservation(id);
+        }
+    }
+
+    /// Returns the argument for [`Self::charge_cpu_time`], or `None` without a reservation.
+    pub fn start_cpu_timer(&self) -> Option<Duration> {
+        self.has_reservation().then(read_thread_cpu_time)
+    }
+
+    /// Must run on the thread that has read `start_time`.
+    pub fn charge_cpu_time(&mut self, start_time: Duration) {
+        self.charge_duration(read_thread_cpu_time().saturating_sub(start_time));
     }
 
     /// Waits while memory is short, unless the statement has already waited.
@@ -208,6 +237,7 @@ impl StatementMemory {
             let mut queue = self.admission.queue.lock();
             queue.release_reservation(*id);
             *id = queue.add_reservation(Instant::now(), self.tenant_id, kind);
+            self.charged_duration = Duration::ZERO;
         }
     }
 
@@ -216,7 +246,7 @@ impl StatementMemory {
         if let Some(id) = self.reservation_id.take() {
             self.admission.queue.lock().release_reservation(id);
         }
-        self.last_request = Some(kind);
+        (self.last_request, self.charged_duration) = (Some(kind), Duration::ZERO);
         self.reservation_id = self.admission.acquire_reservation(self.tenant_id, kind).await;
     }
 }
@@ -226,5 +256,66 @@ impl Drop for StatementMemory {
         if let Some(id) = self.reservation_id {
             self.admission.release_reservation(id);
         }
+    }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// Awaits `future`, which a client or another writer can delay, and charges that time to `memory`.
+pub(crate) async fn charge_wait<F: Future + Unpin>(
+    memory: Option<&mut StatementMemory>,
+    mut future: F,
+) -> F::Output {
+    if let Some(memory) = memory.filter(|memory| memory.has_reservation()) {
+        if let Some(output) = poll_immediate(&mut future).await {
+            return output;
+        }
+        let (start_time, timeout) =
+            (Instant::now(), MAX_CHARGED_DURATION - memory.charged_duration);
+        let result = Box::pin(time::timeout(timeout, &mut future)).await;
+        memory.charge_duration(start_time.elapsed());
+        if let Ok(output) = result {
+            return output;
+        }
+    }
+    future.await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use super::*;
+    use crate::Limit;
+
+    async fn create_reserved_memory() -> StatementMemory {
+        let limiter = Limiter::new(Limit { unit: "bytes", per_tenant: 1 << 30, per_node: 1 << 31 });
+        let mut memory = StatementMemory::new(MemoryAdmission::new(limiter), TenantId(1), false);
+        memory.wait_for_reservation(MemoryRequestKind::Growth).await;
+        memory
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn release_a_reservation_after_the_sum_of_its_waits() {
+        let mut memory = create_reserved_memory().await;
+        time::advance(2 * MAX_CHARGED_DURATION).await;
+        for has_reservation in [true, false] {
+            charge_wait(Some(&mut memory), pin!(time::sleep(MAX_CHARGED_DURATION * 2 / 3))).await;
+            assert_eq!(memory.has_reservation(), has_reservation);
+        }
+    }
+
+    #[tokio::test]
+    async fn charge_no_time_in_which_the_thread_does_not_run() {
+        let mut memory = create_reserved_memory().await;
+        let start_time = memory.start_cpu_timer().unwrap();
+        std::thread::sleep(MAX_CHARGED_DURATION);
+        memory.charge_cpu_time(start_time);
+        assert!(memory.has_reservation());
+        while read_thread_cpu_time() < start_time + MAX_CHARGED_DURATION {}
+        memory.charge_cpu_time(start_time);
+        assert!(!memory.has_reservation());
     }
 }

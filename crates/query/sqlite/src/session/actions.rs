@@ -14,6 +14,7 @@ use crate::{
     Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine, StatementDescription,
     authorizer_state::SqlSource,
     coroutine::Runner,
+    memory::charge_wait,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy, parse_timeout_millis},
     sandbox::MAX_SQL_BYTES,
     sql_text::{
@@ -106,7 +107,7 @@ impl Session {
             }
             let transaction = {
                 let lookup = pin!(self.look_up_branch(needs_validation, takes_lock));
-                interrupt.run_until_requested(lookup).await??
+                interrupt.run_until_requested(charge_wait(Some(&mut memory), lookup)).await??
             };
             reach_sql_thread().await;
             // The end of a transaction frees memory.
