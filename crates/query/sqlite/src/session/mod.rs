@@ -140,7 +140,9 @@ impl Session {
                 return Ok(ExecutionSummary::default());
             }
             StatementKind::EndTransaction
-                if matches!(self.transaction, TransactionState::Deferred(_)) =>
+                if matches!(self.transaction, TransactionState::Deferred(_))
+                    // Only SQLite's own end of a transaction resets `defer_foreign_keys`.
+                    && !self.connection.as_ref().is_some_and(|it| it.defers_next_transaction()) =>
             {
                 // The transaction is empty, so a commit and a rollback have the same effect.
                 self.apply_event(TransactionEvent::ClientRollback);

@@ -304,3 +304,13 @@ async fn keep_the_tables_after_an_idle_rollback_on_an_empty_database() {
     let names = query(&mut store.open_session("test"), "SELECT name FROM sqlite_schema").await;
     assert_eq!(names, "kept");
 }
+
+#[tokio::test]
+async fn reset_deferred_foreign_keys_after_an_empty_transaction() {
+    let store = TestStore::start().await;
+    for end in ["COMMIT", "ROLLBACK"] {
+        let session = &mut store.open_session("main");
+        run_script(session, &format!("PRAGMA defer_foreign_keys = ON; BEGIN; {end}")).await;
+        assert_eq!(query(session, "PRAGMA defer_foreign_keys").await, "0", "{end}");
+    }
+}
