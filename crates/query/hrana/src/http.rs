@@ -10,25 +10,27 @@ use axum::{
 };
 use bytes::{Bytes, BytesMut};
 use futures_util::{
-    StreamExt, TryStreamExt,
+    StreamExt, TryStreamExt, future,
     stream::{self, BoxStream},
 };
 use pagefork_auth::{Access, parse_bearer_token};
 use pagefork_sqlite::SqlResult;
 use pagefork_store_client::BranchAddress;
-use pagefork_types::{Result, ensure, error};
-use tokio::time::{self, Duration};
+use pagefork_types::{Error, ErrorCode, Result, ensure, error};
+use tokio::time::{self, Duration, Instant};
 
 use crate::{
     Service,
     client_kind::ClientKind,
     forwarding::route_request,
     http_message::{HttpRequest, Reply},
+    http_stream::may_continue_transaction,
     limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
     path::{
         DatabasePath, create_ambiguity_error, may_lack_last_segment, parse_database_path,
         split_endpoint,
     },
+    refused_request::{MAX_UNCHARGED_BYTES, serve_refused_request},
     session_url::{SessionUrl, split_baton},
     websocket,
 };
@@ -37,6 +39,8 @@ const LSN_HEADER: HeaderName = HeaderName::from_static("pagefork-lsn");
 /// The body of a refused request is discarded for this long. Otherwise a client that is still
 /// sending would get a connection reset instead of the error.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// A request without memory has this long to send the beginning of its body, which has its baton.
+const PREFIX_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn handle_request(service: &Arc<Service>, request: Request) -> Response {
     let (mut parts, body) = request.into_parts();
@@ -79,18 +83,30 @@ async fn serve_endpoint(
     };
     let authorization = parts.headers.get(header::AUTHORIZATION);
     let token = authorization.and_then(|value| parse_bearer_token(value.as_bytes()));
+    let (authenticator, mut lookup_error) = (&service.authenticator, None);
     let Access { tenant_id, principal, .. } =
-        service.authenticator.authenticate(token, &tenant_name).await?;
+        match authenticator.authenticate(token, &tenant_name).await {
+            Err(error) if is_outage(&error) => {
+                lookup_error = Some(error);
+                Box::pin(authenticator.run_with_access(token, &tenant_name, future::ok)).await?
+            }
+            result => result?,
+        };
     if position == pagefork_protocol::tenant::Position::Head
         && may_lack_last_segment(parts.uri.path())
-        && service.authenticator.has_nested_name(tenant_id, principal, &branch_name).await?
+        && lookup_error.is_none()
     {
-        return Err(create_ambiguity_error(&tenant_name, &branch_name).into());
+        match authenticator.has_nested_name(tenant_id, principal, &branch_name).await {
+            Ok(false) => {}
+            Ok(true) => return Err(create_ambiguity_error(&tenant_name, &branch_name).into()),
+            Err(error) if is_outage(&error) => lookup_error = Some(error),
+            Err(error) => return Err(error.into()),
+        }
     }
     let branch = BranchAddress { tenant_id, principal, name: branch_name };
     let target = service.create_target(branch, position, token.unwrap_or_default());
     let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
-    let body = tokio::select! {
+    let RequestBody { bytes: body, refusal, is_complete } = tokio::select! {
         biased;
         body = read_body(body, &mut permit) => body?,
         error = target.token.renew_until_invalid() => return Err(error.into()),
@@ -108,7 +124,16 @@ async fn serve_endpoint(
     let request = HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
     // Frees them while they are still in the CPU's cache.
     (parts.headers, parts.uri) = Default::default();
-    let mut reply = route_request(service, request).await?;
+    // A pinned stream has passed the lookups, and could commit after a refused `ROLLBACK TO`.
+    if let Some(error) = lookup_error.filter(|_| !may_continue_transaction(service, &request)) {
+        return Err(error.into());
+    }
+    let mut reply = match refusal {
+        None => route_request(service, request).await?,
+        Some(refusal) => {
+            Box::pin(serve_refused_request(service, request, is_complete, refusal)).await?
+        }
+    };
     if parts.version == Version::HTTP_10
         && let Some(chunks) = reply.remainder.take()
     {
@@ -144,29 +169,56 @@ fn refuse_method(method: &Method, allowed_methods: &'static str) -> Response {
     (StatusCode::METHOD_NOT_ALLOWED, headers, reply).into_response()
 }
 
+fn is_outage(error: &Error) -> bool {
+    use ErrorCode::*;
+    matches!(error.code, Unavailable | Overloaded | OutcomeUnknown | QuotaExceeded | StorageFull)
+}
+
+struct RequestBody {
+    bytes: Bytes,
+    /// Set if the permit does not cover the body, of which `bytes` then can be a prefix.
+    refusal: Option<Error>,
+    is_complete: bool,
+}
+
 /// Does not copy a body that arrives in one piece.
-async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<Bytes> {
-    let mut reserve_bytes = |length: usize| {
+async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<RequestBody> {
+    // The inner error is a refusal for lack of memory.
+    let mut reserve_bytes = |length: usize| -> Result<Option<Error>> {
         ensure!(
             length <= MAX_REQUEST_BYTES,
             TooLarge,
             "the body exceeds {MAX_REQUEST_BYTES} bytes"
         );
-        permit.grow_to(REQUEST_OVERHEAD_BYTES + length)
+        Ok(permit.grow_to(REQUEST_OVERHEAD_BYTES + length).err())
     };
     let declared_length = usize::try_from(HttpBody::size_hint(body).lower()).unwrap_or(usize::MAX);
-    reserve_bytes(declared_length)?;
-    let mut buffer = BytesMut::new();
-    while let Some(bytes) = body.next().await {
-        let bytes =
+    let mut refusal = reserve_bytes(declared_length)?;
+    let (mut buffer, mut deadline) = (BytesMut::new(), None);
+    while refusal.is_none() || buffer.len() <= MAX_UNCHARGED_BYTES {
+        let chunk = if refusal.is_some() {
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + PREFIX_TIMEOUT);
+            let Ok(chunk) = Box::pin(time::timeout_at(deadline, body.next())).await else { break };
+            chunk
+        } else {
+            body.next().await
+        };
+        let Some(bytes) = chunk else {
+            return Ok(RequestBody { bytes: buffer.freeze(), refusal, is_complete: true });
+        };
+        let mut bytes =
             bytes.map_err(|cause| error!(InvalidArgument, "cannot read the body: {cause}"))?;
-        reserve_bytes(buffer.len() + bytes.len())?;
-        if buffer.is_empty() && body.is_end_stream() {
-            return Ok(bytes);
+        if refusal.is_none() {
+            refusal = reserve_bytes(buffer.len() + bytes.len())?;
+        }
+        if refusal.is_some() {
+            bytes.truncate(MAX_UNCHARGED_BYTES + 1);
+        } else if buffer.is_empty() && body.is_end_stream() {
+            return Ok(RequestBody { bytes, refusal, is_complete: true });
         }
         buffer.extend_from_slice(&bytes);
     }
-    Ok(buffer.freeze())
+    Ok(RequestBody { bytes: buffer.freeze(), refusal, is_complete: false })
 }
 
 impl IntoResponse for Reply {

@@ -95,9 +95,13 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
     service.supervise_task(&target, request_bytes, task).await?
 }
 
-/// Of a body that is too long to parse outside its tenant's share of the CPU, reads only the first field,
-/// which is the baton in the requests of the stock clients.
 pub fn may_continue_transaction(service: &Service, request: &HttpRequest) -> bool {
+    find_pinned_baton(service, request).is_some()
+}
+
+/// Of a body that is incomplete, or too long to parse outside its tenant's share of the CPU, reads only the first
+/// field, which is the baton in the requests of the stock clients.
+pub fn find_pinned_baton(service: &Service, request: &HttpRequest) -> Option<String> {
     const MAX_PARSED_BYTES: usize = 128 * 1024;
 
     #[derive(Deserialize)]
@@ -105,16 +109,18 @@ pub fn may_continue_transaction(service: &Service, request: &HttpRequest) -> boo
         baton: String,
     }
 
-    let baton = match request.body.get(..MAX_PARSED_BYTES) {
-        None => parse_json(&request.body).ok().map(|BatonField { baton }| baton),
-        Some(prefix) => (prefix.strip_prefix(br#"{"baton":"#)).and_then(|json| {
-            String::deserialize(&mut serde_json::Deserializer::from_slice(json)).ok()
-        }),
+    let prefix = &request.body[..request.body.len().min(MAX_PARSED_BYTES)];
+    let parse_first_field = || {
+        let json = [&b"{"[..], br#""baton""#, b":"]
+            .into_iter()
+            .try_fold(prefix, |json, token| json.trim_ascii_start().strip_prefix(token))?;
+        String::deserialize(&mut serde_json::Deserializer::from_slice(json)).ok()
     };
-    baton.as_deref().or(request.get_url_baton()).is_some_and(|baton| {
-        let baton = service.baton_cipher.decode_baton(&request.target, baton);
-        matches!(baton, Ok(Baton::Pinned { .. }))
-    })
+    let baton = parse_first_field()
+        .or_else(|| parse_json(prefix).ok().map(|BatonField { baton }| baton))
+        .or_else(|| request.get_url_baton().map(str::to_owned))?;
+    let decoded_baton = service.baton_cipher.decode_baton(&request.target, &baton);
+    matches!(decoded_baton, Ok(Baton::Pinned { .. })).then_some(baton)
 }
 
 async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<Reply> {
@@ -398,8 +404,9 @@ fn recover_lost_stream(recovery_state: Option<StreamState>) -> SqlResult<StreamS
              {PINNED_STREAM_IDLE_TIMEOUT:?} ({TRANSACTION_IDLE_TIMEOUT:?} in a transaction)"
         ),
     })?;
-    let abort_reason =
-        format!("it was idle for {TRANSACTION_IDLE_TIMEOUT:?}, or its query node failed");
+    let abort_reason = format!(
+        "it was idle for {TRANSACTION_IDLE_TIMEOUT:?}, a request was refused for lack of memory, or its query node failed"
+    );
     Ok(StreamState { abort_reason: Some(abort_reason), ..state })
 }
 

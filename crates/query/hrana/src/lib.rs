@@ -22,6 +22,7 @@ mod limits;
 mod output;
 mod path;
 mod pinned_streams;
+mod refused_request;
 mod request;
 mod session_url;
 mod sql_store;

@@ -16,6 +16,7 @@ mod isolation;
 mod overload;
 mod pipelines;
 mod pooled_connections;
+mod refused_requests;
 mod session_urls;
 mod socket;
 mod stock_clients;

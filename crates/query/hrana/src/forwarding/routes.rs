@@ -14,6 +14,7 @@ use crate::{
     http_message::{HttpRequest, Reply},
     http_stream::serve_request,
     limits::REQUEST_OVERHEAD_BYTES,
+    refused_request::serve_refused_request,
 };
 
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
@@ -56,11 +57,15 @@ async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -
     let branch = BranchAddress { tenant_id, principal, name: branch_name };
     let reply = async {
         let size_bytes = REQUEST_OVERHEAD_BYTES + body.len();
-        let permit = service.memory_limiter.acquire_permit(tenant_id, size_bytes)?;
+        let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
+        let reservation = permit.grow_to(size_bytes);
         let target = service.create_target(branch, position, &token);
         let request =
             HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
-        serve_request(&service, request).await
+        match reservation {
+            Ok(()) => serve_request(&service, request).await,
+            Err(refusal) => Box::pin(serve_refused_request(&service, request, true, refusal)).await,
+        }
     };
     let Reply { status, lsn, body, remainder } = reply.await.unwrap_or_else(Reply::from);
     let head = Part::Head { status, lsn, body, is_complete: remainder.is_none() };
