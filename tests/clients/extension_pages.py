@@ -6,6 +6,7 @@ tests/system/sqlite/extension/cached_pages.rs provides the cluster and the envir
 import random
 import sqlite3
 import sys
+import tempfile
 from itertools import product
 
 from extension_client import (
@@ -13,6 +14,8 @@ from extension_client import (
     call_api,
     connect,
     fork_branch,
+    format_branch_uri,
+    get_error_name,
     query_hrana,
     run_statement,
 )
@@ -123,6 +126,29 @@ def commit_once_after_undone_spill() -> None:
     )
     [[lsn]] = connection.execute("PRAGMA pagefork_lsn")
     assert int(lsn) == int(base_lsn) + 1, (base_lsn, lsn)
+
+
+def commit_nothing_in_rollback_of_refused_commit(journal_mode: str = "delete") -> None:
+    """After a spill and a blob write, only the branch's first phase can refuse the commit."""
+    query_hrana("CREATE TABLE files(body)")
+    with tempfile.TemporaryDirectory() as directory:
+        connection = sqlite3.connect(f"file:{directory}/local.db", uri=True, isolation_level=None)
+        connection.execute(f"PRAGMA journal_mode = {journal_mode}").fetchall()
+        connection.execute("CREATE TABLE state AS SELECT x'00' AS value")
+        connection.execute("ATTACH ? AS branch", [format_branch_uri("main")])
+        connection.executescript("BEGIN; INSERT INTO files VALUES (randomblob(3000000))")
+        with connection.blobopen("state", "value", 1) as blob:
+            blob.write(b"1")
+        assert get_error_name(connection.commit) is not None
+        rows = connection.execute("SELECT * FROM state").fetchall()
+        assert rows == [(bytes(1),)], "the local file has committed"
+        assert connection.execute("SELECT count(*) FROM files").fetchall() == [(0,)]
+        connection.execute("INSERT INTO files VALUES (1)")
+    assert query_hrana("SELECT count(*) FROM files") == [["1"]]
+
+
+def commit_nothing_to_wal_file_in_refused_commit() -> None:
+    commit_nothing_in_rollback_of_refused_commit("wal")
 
 
 if __name__ == "__main__":

@@ -62,6 +62,8 @@ struct Writer {
     written_bytes: u64,
     has_changes: bool,
     has_incremented_change_counter: bool,
+    /// Whether a commit has failed, so that every later sync belongs to its rollback.
+    has_failed_commit: bool,
     base_size_bytes: u64,
 }
 
@@ -230,7 +232,16 @@ impl BranchFile {
 
     /// Only a commit increments the header's change counter.
     pub fn is_committing(&self) -> bool {
-        self.writer.as_ref().is_some_and(|writer| writer.has_incremented_change_counter)
+        self.writer.as_ref().is_some_and(|writer| {
+            writer.has_incremented_change_counter && !writer.has_failed_commit
+        })
+    }
+
+    /// With a super-journal, SQLite's rollback can skip the journal, and so keep the incremented counter.
+    pub fn record_failed_commit(&mut self) {
+        if let Some(writer) = &mut self.writer {
+            writer.has_failed_commit = true;
+        }
     }
 
     pub fn has_changes(&self) -> bool {

@@ -345,7 +345,8 @@ unsafe fn finish_commit_phase(
         FileContent::Branch(branch)
             if branch.is_committing() || (phase == CommitPhase::Second && branch.has_changes()) =>
         {
-            if commit_phase? == CommitPhase::First || phase == CommitPhase::Second {
+            let commit_phase = commit_phase.inspect_err(|_| branch.record_failed_commit())?;
+            if commit_phase == CommitPhase::First || phase == CommitPhase::Second {
                 branch.commit()?;
             }
             Ok(ffi::SQLITE_OK)

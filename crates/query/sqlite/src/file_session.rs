@@ -62,6 +62,8 @@ pub struct FileSession {
     transaction: Option<Box<Transaction>>,
     /// Outlives the transaction that got `Busy`.
     lock_request: Option<LockRequest>,
+    /// Whether a lock has shown that the transaction's snapshot is not the head, so that it can never write.
+    is_snapshot_outdated: bool,
     /// The position whose bytes the client may have cached.
     client_position: Option<SnapshotInfo>,
     /// The pages that commits have erased since the last snapshot. The client has cached the bytes that it sent.
@@ -94,6 +96,7 @@ impl SqliteEngine {
             position,
             transaction: None,
             lock_request: None,
+            is_snapshot_outdated: false,
             client_position: None,
             erased_pages: RoaringBitmap::new(),
             write_error: None,
@@ -186,6 +189,7 @@ impl FileSession {
 
     async fn begin_transaction(&mut self) -> SqlResult<FileResponse> {
         (self.transaction, self.write_error) = (None, None);
+        self.is_snapshot_outdated = false;
         let snapshot = self.engine.0.client.open_snapshot(&self.branch, self.position).await?;
         check_engine(&snapshot)?;
         let info = *snapshot.get_info();
@@ -339,6 +343,11 @@ impl FileSession {
         if !info.is_writable || self.position != Position::Head {
             return Err(create_read_only_error());
         }
+        if self.is_snapshot_outdated {
+            self.lock_request = None;
+            self.engine.0.client.open_same_branch(&self.branch, &info).await?;
+            return Ok(FileResponse::Busy);
+        }
         let Some(result) = self.wait_for_lock().await.transpose() else {
             return Ok(FileResponse::Busy);
         };
@@ -346,6 +355,7 @@ impl FileSession {
         self.engine.0.client.check_same_branch(self.branch.tenant_id, &info, head).await?;
         let (head, lock) = result?;
         if head.lsn > info.lsn {
+            self.is_snapshot_outdated = true;
             self.lock_request = Some(LockRequest::Granted(head, lock));
             return Ok(FileResponse::Busy);
         }

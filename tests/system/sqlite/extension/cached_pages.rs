@@ -36,3 +36,17 @@ async fn commit_once_after_an_undone_spill() {
 async fn read_zeros_in_the_page_of_an_undone_row() {
     run_scenario("read_zeros_in_page_of_undone_row").await;
 }
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn commit_nothing_in_the_rollback_of_a_refused_commit() {
+    run_scenario("commit_nothing_in_rollback_of_refused_commit").await;
+}
+
+/// An open bug: see journal/bugs/extension/rollback-commits-refused-transaction.md.
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+#[should_panic(expected = "AssertionError: the local file has committed")]
+async fn expect_failure_refused_commit_changes_a_local_wal_file() {
+    run_scenario("commit_nothing_to_wal_file_in_refused_commit").await;
+}

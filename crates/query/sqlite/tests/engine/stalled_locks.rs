@@ -3,7 +3,9 @@
 use std::{sync::mpsc, time::Duration};
 
 use futures_util::stream;
+use pagefork_protocol::tenant::Position;
 use pagefork_sqlite::{Arguments, Column, Row, RowVisitor, SqlResult};
+use pagefork_sqlite_format::file_protocol::{FileOperation, FileRequest, FileResponse};
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use pagefork_types::TenantId;
 use tokio::sync::oneshot;
@@ -96,4 +98,19 @@ async fn release_the_lock_of_a_stopped_statement_that_does_not_yield() {
         }
         wait_for_lock_release(&store).await;
     }
+}
+
+#[tokio::test]
+async fn release_the_lock_of_a_file_session_that_retries_on_an_outdated_snapshot() {
+    let store = TestStore::start().await;
+    let mut session = store.engine.open_file_session(create_address("main"), Position::Head);
+    let create_request = |operation| FileRequest { writes: Vec::new(), operation };
+    session.handle_request(create_request(FileOperation::Begin)).await.unwrap().unwrap();
+    run_script(&mut store.open_session("main"), "CREATE TABLE t(a)").await;
+    for _ in 0..3 {
+        let response = session.handle_request(create_request(FileOperation::Lock)).await;
+        assert!(matches!(response, Some(Ok(FileResponse::Busy))), "{response:?}");
+    }
+    assert!(!session.has_lock_request());
+    wait_for_lock_release(&store).await;
 }
