@@ -512,8 +512,8 @@ def look_up_stored_columns() -> None:
     """An index on a stored column finds the rows of both connectors through both."""
     connection = connect()
     connection.executescript("""
-        CREATE TABLE t(price REAL, rounded AS (round(price, 2)) STORED,
-                       label TEXT AS (price) STORED);
+        CREATE TABLE t(price REAL, rounded AS (coalesce(price, 0)) STORED,
+                       label TEXT AS (price > 0.25) STORED);
         CREATE INDEX rounded_index ON t(rounded);
         CREATE INDEX label_index ON t(label);
     """)

@@ -22,9 +22,9 @@ from extension_loader import load_extension
 CREATE_TABLE = """
     CREATE TABLE t(name VARCHAR(20), "price" DECIMAL(9, 2), value, "a""b" TEXT, document TEXT,
                    label AS (rounded + 1), rounded AS (round(price, 2)),
-                   stored_price AS (round(price, 2)) STORED, price_text TEXT AS (price),
+                   stored_price AS (coalesce(price, 0)) STORED, price_text TEXT AS (price),
                    is_free TEXT AS (price = 0), folded_name TEXT AS (lower(name)),
-                   rate REAL DEFAULT -0.123456, created DATE DEFAULT '1970-01-01')
+                   created DATE DEFAULT '1970-01-01')
 """
 DEPENDENT_KEYS = [
     "(round(price, 2))",
@@ -44,7 +44,6 @@ DEPENDENT_KEYS = [
     "(name || coalesce(name, price))",
     "(name || CASE WHEN name = 'a' THEN price END)",
     "(label)",
-    "(rate)",
     "(name) WHERE t.'price' LIKE '%3'",
     "('price_text')",
     "(name) WHERE price NOT LIKE '2%'",
@@ -107,6 +106,39 @@ def use_expression_indexes() -> None:
     connection.execute("CREATE INDEX computed ON t(fold_case(name))")
     insert_random_rows(connection)
     assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def update_rows_with_computed_values() -> None:
+    """An UPDATE computes stored columns and defaults again, and maintains no index of them."""
+    definitions = [
+        "REAL AS (round(price, 2)) STORED",
+        "REAL DEFAULT 47.389208",
+        "REAL DEFAULT -0.123456",
+        "TEXT AS (price) STORED",
+        "TEXT DEFAULT 0.00",
+        "TEXT DEFAULT TRUE",
+        "TEXT DEFAULT (CAST('1.1' AS REAL))",
+        "INTEGER DEFAULT 0xFFFFFFFF",
+    ]
+    portable_definitions = [
+        "TEXT AS (lower(note)) STORED",
+        "TEXT DEFAULT '0.123456'",
+        "TEXT DEFAULT 0",
+        "REAL DEFAULT -.5",
+        "BOOLEAN DEFAULT TRUE",
+        "TEXT DEFAULT CURRENT_TIMESTAMP",
+        "TEXT DEFAULT (datetime('now'))",
+    ]
+    connection = connect()
+    for definition in definitions + portable_definitions:
+        query_hrana(f"CREATE TABLE t(note TEXT, price REAL, total {definition})")
+        query_hrana("INSERT INTO t(price) VALUES (2.675)")
+        update = partial(connection.execute, "UPDATE t SET note = 'shipped'")
+        assert get_error_name(update) is None, definition
+        query_hrana("CREATE INDEX computed ON t(total)")
+        is_allowed = has_node_version() or definition in portable_definitions
+        assert get_error_name(update) == (None if is_allowed else "SQLITE_IOERR_READ"), definition
+        query_hrana("DROP TABLE t")
 
 
 def write_full_text_tables() -> None:

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use pagefork_sqlite::{TableDefinition, quote_identifier};
 use pagefork_sqlite_format::free_space::{FreeSpace, PageReferenceCheck};
-use rusqlite::{Connection, Result};
+use rusqlite::{Connection, Result, params_from_iter};
 
 use crate::{
     error_kinds::{is_corruption, is_sql_error},
@@ -96,6 +96,41 @@ pub(crate) fn find_unverifiable_index(connection: &Connection) -> Result<Option<
             let (name, sql) = index?;
             if !definition.is_portable_index(&sql) {
                 return Ok(Some(name));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the message of the first [`pagefork_sqlite::ImportCheck`] that fails. Skips those that cannot run.
+pub(crate) fn run_import_checks(
+    connection: &Connection,
+    checks_integrity: bool,
+) -> Result<Option<String>> {
+    let query_file = |sql: &str, arguments: &[&str]| match query_texts(
+        connection,
+        sql,
+        params_from_iter(arguments),
+    ) {
+        Err(error) if is_corruption(&error) || is_sql_error(&error) => Ok(Vec::new()),
+        result => result,
+    };
+    for table in
+        query_file("SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = 'index'", &[])?
+    {
+        let definition = TableDefinition::parse_sql(&read_table_sql(connection, &table)?);
+        let sql = "SELECT name FROM sqlite_schema WHERE type = 'index' AND tbl_name = ?";
+        for index in query_file(sql, &[&table])? {
+            let sql =
+                "SELECT coalesce(sql, '') FROM sqlite_schema WHERE type = 'index' AND name = ?";
+            for check in
+                definition.list_import_checks(&table, &index, &query_file(sql, &[&index])?.concat())
+            {
+                if (checks_integrity || !check.is_optional)
+                    && !query_file(&check.query, &[])?.is_empty()
+                {
+                    return Ok(Some(check.message));
+                }
             }
         }
     }

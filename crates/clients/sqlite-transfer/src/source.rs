@@ -35,6 +35,7 @@ use crate::{
     full_text::find_stale_fts5_table,
     integrity::{
         find_corruption, find_reference_conflict, find_unverifiable_index, parse_index_mismatch,
+        run_import_checks,
     },
     progress::begin_phase,
     shared_lock::acquire_shared_lock,
@@ -289,6 +290,11 @@ impl DatabaseLock {
 
     fn check_structure(&self, file: &DatabaseFile, checks_integrity: bool) -> Result<bool> {
         let conflict = find_reference_conflict(&self.0, &file.free_space).map_err(convert_error)?;
+        match run_import_checks(&self.0, checks_integrity) {
+            Ok(Some(message)) => bail!(message),
+            Err(error) if checks_integrity => return Err(convert_error(error)),
+            _ => {}
+        }
         if !checks_integrity {
             return Ok(conflict.is_none());
         }

@@ -11,7 +11,7 @@ use std::{
 
 use pagefork_sqlite_format::tokenizer::{Tokens, is_any};
 
-use crate::full_text_indexes::unquote_name;
+use crate::full_text_indexes::{quote_identifier, unquote_name};
 
 const MAX_DEPTH: usize = 100;
 /// Versions that parse with `long double` round twice. That cannot change a number with this few decimals.
@@ -67,18 +67,29 @@ impl ValueKind {
     }
 }
 
+/// A file is refused with `message` if `query` returns a text.
+pub struct ImportCheck {
+    pub query: String,
+    pub message: String,
+    /// Whether an import without the integrity check skips it.
+    pub is_optional: bool,
+}
+
 #[derive(Default)]
 pub struct TableDefinition {
-    /// By name in lower case. `None` if the column's default or virtual expression is not portable.
+    /// By name in lower case. `None` if the column's default or expression is not portable.
     columns: HashMap<String, Option<ValueKind>>,
     has_portable_constraints: bool,
+    has_dependent_default: bool,
+    /// The name and the expression of each stored generated column that is not portable.
+    dependent_stored_columns: Vec<(String, String)>,
 }
 
 impl TableDefinition {
     /// `sql` creates the table.
     pub fn parse_sql(sql: &str) -> Self {
         let (mut table, mut unique_names) = (Self::default(), HashSet::new());
-        let (mut outer_tokens, mut virtual_columns) = (Tokens(sql), Vec::new());
+        let (mut outer_tokens, mut generated_columns) = (Tokens(sql), Vec::new());
         outer_tokens.find(|token| *token == "(");
         let mut tokens = take_group(&mut outer_tokens);
         let is_strict = outer_tokens.any(|token| is_any(token, &["strict"]));
@@ -95,15 +106,21 @@ impl TableDefinition {
                     if is_any(previous_token, &["unique"]) {
                         let names = std::iter::from_fn(|| take_whole_token(&mut group));
                         unique_names.extend(names.map(normalize_name));
-                    } else if is_any(previous_token, &["as"]) && !tokens.accept(&["stored"]) {
-                        virtual_columns.push((name.clone(), kind, group));
+                    } else if is_any(previous_token, &["as"]) {
+                        generated_columns.push((
+                            name.clone(),
+                            kind,
+                            group,
+                            tokens.accept(&["stored"]),
+                        ));
                         is_portable = false;
                     }
                 } else if is_any(token, &["unique"]) {
                     unique_names.insert(name.clone());
-                } else if is_any(token, &["default"]) && kind != ValueKind::Text {
+                } else if is_any(token, &["default"]) {
                     // A row that precedes `ADD COLUMN` stores no value, so each version parses the default.
-                    is_portable &= is_exact_text(find_numeric_prefix(tokens.0));
+                    is_portable &= is_portable_default(tokens.clone(), kind);
+                    table.has_dependent_default |= !is_portable;
                 }
                 previous_token = token;
             }
@@ -111,12 +128,15 @@ impl TableDefinition {
                 table.columns.insert(name, is_portable.then_some(kind));
             }
         }
-        for (name, kind, expression) in virtual_columns {
+        for (name, kind, expression, is_stored) in generated_columns {
             // The column's affinity converts the result.
-            let is_portable = (table.classify_list(expression, 0).and_then(find_common_kind))
-                .is_some_and(|it| {
-                    kind == ValueKind::Untyped || it.find_common_kind(kind).is_some()
-                });
+            let is_portable = (table
+                .classify_list(expression.clone(), 0)
+                .and_then(find_common_kind))
+            .is_some_and(|it| kind == ValueKind::Untyped || it.find_common_kind(kind).is_some());
+            if is_stored && !is_portable {
+                table.dependent_stored_columns.push((name.clone(), expression.0.to_owned()));
+            }
             table.columns.insert(name, is_portable.then_some(kind));
         }
         table.has_portable_constraints =
@@ -132,6 +152,57 @@ impl TableDefinition {
         }
         self.classify_list(take_group(&mut tokens), 0).is_some()
             && (!tokens.accept(&["where"]) || self.classify_list(tokens, 0).is_some())
+    }
+
+    /// Returns whether another version's `UPDATE` of any column can change a key of the index that `sql` creates.
+    /// It computes the row's stored columns and defaults again, and maintains only the indexes of assigned columns.
+    pub fn has_recomputed_key(&self, sql: &str) -> bool {
+        if !self.has_dependent_default && self.dependent_stored_columns.is_empty() {
+            return false;
+        }
+        let mut tokens = Tokens(sql);
+        if !tokens.any(|token| token == "(") {
+            return !self.has_portable_constraints;
+        }
+        std::iter::from_fn(|| take_whole_token(&mut tokens))
+            .any(|token| self.columns.get(&normalize_name(token)) == Some(&None))
+    }
+
+    /// Returns the checks that an imported index must pass besides `integrity_check`. `index_sql` creates it.
+    pub fn list_import_checks(
+        &self,
+        table: &str,
+        index: &str,
+        index_sql: &str,
+    ) -> Vec<ImportCheck> {
+        let (table, index) = (quote_identifier(table), quote_identifier(index));
+        let key_tokens = Tokens(index_sql).skip_while(|token| *token != "(").map(normalize_name);
+        // libSQL leaves the B-tree of such an index empty, and SQLite would scan it instead of the table.
+        if key_tokens.take(3).eq(["(", "libsql_vector_idx", "("]) {
+            let message = format!(
+                "SQLite cannot use a vector index of libSQL, and would miss its table's rows; run \
+                 DROP INDEX {index:.128} in a copy of the file, and import that"
+            );
+            return vec![ImportCheck { query: "SELECT ''".into(), message, is_optional: false }];
+        }
+        let create_check = |(name, expression): &(String, String)| {
+            let column = quote_identifier(name);
+            // The unary plus makes the comparison apply the column's affinity.
+            let query = format!(
+                "SELECT '' FROM main.{table} NOT INDEXED WHERE {column} IS NOT +({expression}) COLLATE BINARY LIMIT 1"
+            );
+            let message = format!(
+                "SQLite version {} computes other values for the stored generated column {column:.128} of \
+                 {table:.128}, so an UPDATE would corrupt the index {index:.128}; import the output of \
+                 `sqlite3 FILE '.dump --preserve-rowids'`, which computes them again",
+                rusqlite::version()
+            );
+            ImportCheck { query, message, is_optional: true }
+        };
+        match self.has_recomputed_key(index_sql) {
+            true => self.dependent_stored_columns.iter().map(create_check).collect(),
+            false => Vec::new(),
+        }
     }
 
     /// Returns the kind of each expression between commas, or `None` if one is not portable.
@@ -220,10 +291,27 @@ fn find_common_kind(kinds: Vec<ValueKind>) -> Option<ValueKind> {
     kinds.into_iter().try_fold(ValueKind::Exact, ValueKind::find_common_kind)
 }
 
-/// Returns the characters of a number at the start of `sql`, which may be quoted or parenthesized.
-fn find_numeric_prefix(sql: &str) -> &str {
-    let text = sql.trim_start_matches(|it: char| it.is_whitespace() || "('\"".contains(it));
-    text.split(|it: char| !it.is_ascii_digit() && !".eE+-".contains(it)).next().unwrap_or_default()
+/// `tokens` follow `DEFAULT`. Only a literal or its cast matters: `ADD COLUMN` accepts no other default on a table
+/// with rows, so every row stores the value of any other.
+fn is_portable_default(mut tokens: Tokens<'_>, kind: ValueKind) -> bool {
+    let mut is_negated = false;
+    while let Some(token) = take_whole_token(&mut tokens) {
+        let is_text = kind == ValueKind::Text;
+        match token.as_bytes()[0] {
+            b'(' | b'+' => {}
+            b'-' => is_negated = true,
+            b'.' => {
+                return !is_text
+                    && is_exact_number(&format!(".{}", tokens.next().unwrap_or_default()));
+            }
+            b'0'..=b'9' if is_text => return token.parse::<i32>().is_ok(),
+            b'0'..=b'9' => return is_exact_number(token),
+            _ if is_any(token, &["true", "false"]) => return !is_text,
+            _ if is_negated || is_any(token, &["cast"]) => return false,
+            _ => return is_text || is_exact_text(&normalize_name(token)),
+        }
+    }
+    true
 }
 
 /// Returns whether `text` is no number, or one that every version converts alike.

@@ -1,5 +1,7 @@
 //! Rebuilds the indexes of an uploaded file whose entries another version of SQLite computed differently.
 
+use std::collections::BTreeSet;
+
 use pagefork_types::error;
 
 use crate::{
@@ -11,41 +13,18 @@ use crate::{
     },
 };
 
-/// Selects the partial indexes, and the indexes on an expression or a virtual column.
-const INDEX_SOURCE: &str = "FROM sqlite_schema AS entry
-    WHERE type = 'index' AND (
-        EXISTS (SELECT 1 FROM pragma_index_list(entry.tbl_name) WHERE name = entry.name AND partial)
-        OR EXISTS (SELECT 1 FROM pragma_index_xinfo(entry.name) WHERE cid = -2
-            OR cid IN (SELECT cid FROM pragma_table_xinfo(entry.tbl_name) WHERE hidden = 2)))";
+/// Holds for a partial index, and for an index on an expression or a virtual column.
+const IS_COMPUTED_INDEX: &str =
+    "EXISTS (SELECT 1 FROM pragma_index_list(entry.tbl_name) WHERE name = entry.name AND partial)
+    OR EXISTS (SELECT 1 FROM pragma_index_xinfo(entry.name) WHERE cid = -2
+        OR cid IN (SELECT cid FROM pragma_table_xinfo(entry.tbl_name) WHERE hidden = 2))";
 
 /// Returns whether it has changed the file. Fails if an index may be stale and cannot be rebuilt.
 pub(crate) async fn rebuild_stale_indexes(connection: &mut FileConnection<'_>) -> SqlResult<bool> {
     let mut statements = Vec::new();
-    let table_query = format!("SELECT DISTINCT quote(tbl_name) {INDEX_SOURCE}");
-    for table in query_texts(connection, &table_query).await? {
-        // Only `integrity_check` compares an index with its table. If it cannot run, any index may be stale.
-        if run_check(connection, &format!("integrity_check({table})")).await? == Some(true)
-            || run_check(connection, &format!("quick_check({table})")).await? == Some(false)
-        {
-            continue;
-        }
-        let names = match can_reindex(connection, &table).await? {
-            true => vec![table],
-            false => {
-                let query = format!("SELECT quote(name) {INDEX_SOURCE} AND tbl_name = {table}");
-                query_texts(connection, &query).await?
-            }
-        };
-        for name in names {
-            // A node cannot rebuild an index that needs the application's collation or function.
-            if can_reindex(connection, &name).await? {
-                statements.push(format!("REINDEX main.{name}"));
-            } else if !is_portable_index(connection, &name).await? {
-                let message = "depends on the version of SQLite, and only the application can rebuild \
-                    it; use pagefork import --skip-integrity-check, and then run REINDEX through the extension";
-                return Err(error!(InvalidArgument, "the index {name:.128} {message}").into());
-            }
-        }
+    let table_query = "SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = 'index'";
+    for table in query_texts(connection, table_query).await? {
+        statements.extend(plan_table_repair(connection, &table).await?);
     }
     for (module, query) in
         [(FullTextModule::Fts4, FTS4_TABLE_QUERY), (FullTextModule::Fts5, FTS5_TABLE_QUERY)]
@@ -82,17 +61,53 @@ pub(crate) async fn rebuild_stale_indexes(connection: &mut FileConnection<'_>) -
     Ok(!statements.is_empty())
 }
 
-/// `name` is an SQL literal.
-async fn is_portable_index(connection: &mut FileConnection<'_>, name: &str) -> SqlResult<bool> {
-    let query = format!(
-        "SELECT parent.sql, coalesce(entry.sql, '') FROM sqlite_schema AS entry
-        JOIN sqlite_schema AS parent ON parent.type = 'table' AND parent.name = entry.tbl_name
-        WHERE entry.type = 'index' AND entry.name = {name}"
-    );
-    let [table_sql, index_sql] = &query_texts(connection, &query).await?[..] else {
-        return Ok(false);
-    };
-    Ok(TableDefinition::parse_sql(table_sql).is_portable_index(index_sql))
+/// Returns the statements that rebuild the indexes of `table_name`, if one of them may be stale.
+async fn plan_table_repair(
+    connection: &mut FileConnection<'_>,
+    table_name: &str,
+) -> SqlResult<Vec<String>> {
+    let quote_text = |text: &str| format!("'{}'", text.replace('\'', "''"));
+    let table = quote_text(table_name);
+    let query = format!("SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = {table}");
+    let definition = TableDefinition::parse_sql(&query_texts(connection, &query).await?.concat());
+    let source = format!("FROM sqlite_schema AS entry WHERE type = 'index' AND tbl_name = {table}");
+    let texts =
+        query_texts(connection, &format!("SELECT name, coalesce(sql, '') {source}")).await?;
+    let mut dependent_names = Vec::new();
+    for [name, sql] in texts.as_chunks().0 {
+        for check in definition.list_import_checks(table_name, name, sql) {
+            if !query_texts(connection, &check.query).await?.is_empty() {
+                return Err(error!(InvalidArgument, "{}", check.message).into());
+            }
+        }
+        dependent_names.extend((!definition.is_portable_index(sql)).then(|| name.clone()));
+    }
+    let query = format!("SELECT name {source} AND ({IS_COMPUTED_INDEX})");
+    let mut names = BTreeSet::from_iter(query_texts(connection, &query).await?);
+    names.extend(dependent_names.iter().cloned());
+    // Only `integrity_check` compares an index with its table. If it cannot run, any index may be stale.
+    if names.is_empty()
+        || run_check(connection, &format!("integrity_check({table})")).await? == Some(true)
+        || run_check(connection, &format!("quick_check({table})")).await? == Some(false)
+    {
+        return Ok(Vec::new());
+    }
+    if can_reindex(connection, &table).await? {
+        return Ok(vec![format!("REINDEX main.{table}")]);
+    }
+    let mut statements = Vec::new();
+    for name in names {
+        let index = quote_text(&name);
+        // A node cannot rebuild an index that needs the application's collation or function.
+        if can_reindex(connection, &index).await? {
+            statements.push(format!("REINDEX main.{index}"));
+        } else if dependent_names.contains(&name) {
+            let message = "depends on the version of SQLite, and only the application can rebuild \
+                it; use pagefork import --skip-integrity-check, and then run REINDEX through the extension";
+            return Err(error!(InvalidArgument, "the index {index:.128} {message}").into());
+        }
+    }
+    Ok(statements)
 }
 
 async fn has_stale_tokens(

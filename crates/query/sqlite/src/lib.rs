@@ -61,7 +61,7 @@ pub use full_text_indexes::{
     quote_identifier,
 };
 pub use functions::provide_math_functions;
-pub use index_allowlist::TableDefinition;
+pub use index_allowlist::{ImportCheck, TableDefinition};
 pub use interrupt::Interrupt;
 pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};

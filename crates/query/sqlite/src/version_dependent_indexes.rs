@@ -1,7 +1,7 @@
 //! Lists the indexes whose entries can differ between versions of SQLite.
 //!
 //! Only the query nodes' version may use an index that [`crate::index_allowlist`] refuses, or write to
-//! a full-text table.
+//! a full-text table. If an `UPDATE` can make such an index stale without reading it, that also holds for its table.
 
 use std::collections::HashSet;
 
@@ -47,6 +47,7 @@ pub(crate) fn create_version_error(subject: &str, client_version_number: i32) ->
 pub(crate) struct IndexScan {
     pub result: VersionDependentIndexes,
     last_table: TableDefinition,
+    last_root_page_number: u32,
 }
 
 impl IndexScan {
@@ -76,6 +77,7 @@ impl RowVisitor for IndexScan {
         match &Vec::from_iter(row.iter_values())[..] {
             [Integer(1), _, Integer(root_page), Text(sql), Integer(is_fts5), owner] => {
                 self.last_table = TableDefinition::parse_sql(sql);
+                self.last_root_page_number = *root_page as u32;
                 if let Text(name) = owner {
                     full_text_tables.push(FullTextTable {
                         name: name.to_string(),
@@ -87,6 +89,11 @@ impl RowVisitor for IndexScan {
             [_, Text(name), Integer(root_page), Text(sql), ..]
                 if !self.last_table.is_portable_index(sql) =>
             {
+                if self.last_table.has_recomputed_key(sql) {
+                    let root_page_number = self.last_root_page_number;
+                    indexes
+                        .push(VersionDependentIndex { name: name.to_string(), root_page_number });
+                }
                 let (name, root_page_number) = (name.to_string(), *root_page as u32);
                 indexes.push(VersionDependentIndex { name, root_page_number });
             }

@@ -29,6 +29,12 @@ async fn allow_only_portable_indexes_in_system_library() {
 
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn refuse_updates_of_indexed_computed_values_in_system_library() {
+    run_scenario("update_rows_with_computed_values", "").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn refuse_full_text_writes_in_system_library() {
     run_scenario("write_full_text_tables", "").await;
 }

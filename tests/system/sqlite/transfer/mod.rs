@@ -6,6 +6,7 @@ mod deleted_terms;
 mod directory;
 mod export;
 mod fixture;
+mod foreign_indexes;
 mod full_text;
 mod import;
 mod local_files;

@@ -1,0 +1,17 @@
+# An `UPDATE` of another column corrupts the index of a stored column
+
+**Found by** a model tester of the clients. A row with the indexed column `total AS (round(price, 2)) STORED` was inserted by one version of SQLite,
+and another version updated its `note`. The index then missed the row. An imported file needed no extension for that.
+
+**Cause.** An `UPDATE` computes every stored column and default again, and maintains only the indexes of assigned columns. The allowlist took every
+stored column for portable, the extension guarded only an index's root page, and `integrity_check` computes no stored column.
+
+**Fix.** A stored column is classified by its expression. If an index has such a column or default that is not portable, another version cannot read
+the table's root page either, which also protects installed extensions. An import or upload compares those stored values with their expressions, and
+refuses a file in which one differs.
+
+**Cost.** A program with another version of SQLite can no longer even read such a table, although the guide used to recommend these indexes. Refusing
+only writes would need the table of each written page, and an `UPDATE` can write an overflow page alone.
+
+**Test.** `indexes::refuse_updates_of_indexed_computed_values_in_system_library` in the extension tests, and
+`foreign_indexes::refuse_only_an_indexed_stored_column_that_differs_from_its_expression` in the transfer tests, failed without the fix.
