@@ -140,6 +140,10 @@ impl SourceReader<'_> {
             self.back_up_database(&begin_read(path, "readonly_shm=1").map_err(convert_error)?)?;
             return self.open_copy();
         }
+        // A backup writes its source's mode before it commits, and `immutable=1` would skip its journal.
+        if header.is_wal_mode() && has_file("-journal")? {
+            return self.recover_copy(path, "-journal");
+        }
         // To lock a database in WAL mode, SQLite would create `-wal` and `-shm`.
         let parameter = if header.is_wal_mode() { "immutable=1" } else { "mode=ro" };
         match begin_read(path, parameter) {

@@ -54,3 +54,18 @@ async fn restrict_the_temporary_directory_to_its_owner() {
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700);
     import.wait().await.unwrap();
 }
+
+/// A backup from a database in WAL mode leaves such files if it dies before it deletes the journal.
+#[tokio::test(flavor = "multi_thread")]
+async fn roll_back_a_hot_journal_beside_a_wal_mode_header() {
+    let fixture = Fixture::start().await;
+    let local = fixture.create_database("live.db", "PRAGMA cache_size = 5", 1000);
+    let expected_summary = summarize_database(&local);
+    local.execute_batch("BEGIN; PRAGMA user_version = 1; UPDATE t SET data = 'x'").unwrap();
+    fs::copy(fixture.get_path("live.db-journal"), fixture.get_path("app.db-journal")).unwrap();
+    let mut bytes = fs::read(fixture.get_path("live.db")).unwrap();
+    bytes[18..20].fill(2);
+    fs::write(fixture.get_path("app.db"), bytes).unwrap();
+    fixture.import_file("acme", "app.db").await.unwrap();
+    assert_eq!(fixture.summarize_branch("acme", "main").await, expected_summary);
+}
