@@ -15,16 +15,8 @@ use crate::{
     full_text::{list_virtual_tables, read_table_sql},
     import::{Import, ImportSource},
     progress::create_progress_bar,
+    schema_copy::BranchSchema,
 };
-
-/// A virtual table creates its own shadow tables. An index or a trigger needs its table or view.
-const LIST_SCHEMA_STATEMENTS: &str = "SELECT sql FROM (
-        SELECT sql, type IN ('index', 'trigger') AS phase, rowid AS position FROM sqlite_schema
-        WHERE sql NOTNULL AND substr(name, 1, 7) <> 'sqlite_' AND NOT (type = 'table'
-            AND name IN (SELECT name FROM pragma_table_list WHERE type = 'shadow'))
-        UNION ALL SELECT 'PRAGMA user_version = ' || user_version, 2, 0 FROM pragma_user_version
-        UNION ALL SELECT 'PRAGMA application_id = ' || application_id, 2, 1 FROM pragma_application_id
-    ) ORDER BY phase, position";
 
 pub struct BranchCopy<'a> {
     pub client: &'a ApiClient,
@@ -47,12 +39,9 @@ pub async fn copy_sqlite_branch(copy: &BranchCopy<'_>) -> Result<()> {
         .tempdir()?;
     let (path, progress) = (directory.path().join("copy"), create_progress_bar());
     if is_schema_only {
-        let rows =
-            client.execute_sql(source_tenant, &source.name, LIST_SCHEMA_STATEMENTS).await?.rows;
-        // A statement can end with a line comment.
-        let statements =
-            rows.iter().flat_map(|row| [row[0].as_text().unwrap_or_default(), "\n;\n"]);
-        tokio::fs::write(&path, String::from_iter(statements)).await?;
+        let (schema, path) =
+            (BranchSchema::read_branch(client, source_tenant, &source.name).await?, path.clone());
+        spawn_blocking(move || schema.write_database(&path)).await??;
     } else {
         let export =
             client.export_database(source_tenant, &source.name, &ExportOptions::default()).await?;

@@ -15,6 +15,7 @@ mod full_text;
 mod import;
 mod integrity;
 mod progress;
+mod schema_copy;
 mod shared_lock;
 mod signals;
 mod source;

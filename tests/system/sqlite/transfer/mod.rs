@@ -11,4 +11,5 @@ mod full_text;
 mod import;
 mod local_files;
 mod refusals;
+mod schema_copy;
 mod vacuumed_export;
