@@ -37,6 +37,11 @@ impl ClientKind {
         }
     }
 
+    /// After a lost response, such a client sends its next statement with the baton of the previous one.
+    pub fn repeats_baton_after_error(self) -> bool {
+        matches!(self, Self::Rust | Self::Python | Self::Go)
+    }
+
     pub fn needs_session_url(self) -> bool {
         matches!(self, Self::Rust | Self::Python)
     }

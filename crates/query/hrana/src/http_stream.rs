@@ -128,9 +128,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     check_operation_count(requests.iter().map(Request::count_operations).sum())?;
     let target = &request.target;
     let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
-    let is_libsql_client =
-        matches!(request.client_kind, ClientKind::Rust | ClientKind::Python | ClientKind::Go);
-    let is_rollback = || is_libsql_client && is_rollback_pipeline(&requests);
+    let is_rollback =
+        || request.client_kind.repeats_baton_after_error() && is_rollback_pipeline(&requests);
     let mut active = match resume_stream(service, request, baton, may_commit, is_rollback).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
@@ -380,7 +379,7 @@ async fn resume_stream(
     let abort =
         state.abort_reason.map(|reason| Abort { reason, is_outcome_unknown: !is_outcome_known });
     let mut stream = Stream::open(service, target, state.session, abort)?;
-    if is_aborted && may_commit(&store) {
+    if is_aborted && (request.client_kind.repeats_baton_after_error() || may_commit(&store)) {
         stream.record_possible_commit();
     }
     if !is_aborted {

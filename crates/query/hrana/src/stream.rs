@@ -145,7 +145,7 @@ impl Stream {
         self.session.get_transaction_state().get_abort()
     }
 
-    /// Called before an HTTP request that contains a commit.
+    /// Called before an HTTP request that contains a commit, or can follow one whose response was lost.
     pub fn record_possible_commit(&mut self) {
         self.may_repeat_commit = self.get_abort().is_some_and(|abort| abort.is_outcome_unknown);
     }
@@ -698,7 +698,7 @@ fn write_failed_steps(batch: &Batch<'_>, error: &SqlError, json: &mut JsonBuffer
 
 pub fn create_repeated_commit_error() -> SqlError {
     let message = "the transaction's stream was lost, as when its query node fails. It was rolled \
-                   back, unless this request repeats one that committed it";
+                   back, unless an earlier request committed it; send ROLLBACK, and then read the outcome";
     error!(OutcomeUnknown, "{message}").into()
 }
 

@@ -187,3 +187,22 @@ async fn abort_a_go_client_transaction_that_a_constraint_rolls_back() {
     }
     assert_eq!(fixture.query_rows("SELECT id FROM items").await, json!([["3"]]));
 }
+
+/// These clients repeat the baton of a `COMMIT` whose response was lost, which their program cannot see.
+#[tokio::test]
+async fn report_an_unknown_outcome_to_a_libsql_read_after_a_lost_commit() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.run_pipeline(first, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+    stream.clone().query_rows(first, "COMMIT").await;
+    fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
+    let path = format!("{MAIN_PATH}v3/pipeline");
+    let body = json!({"baton": stream.baton, "requests": [create_execute("SELECT * FROM items")]});
+    for version in ["libsql-remote-python-0.1.11", "libsql-remote-0.10.1"] {
+        let headers = [("x-libsql-client-version", version)];
+        let response = second.send_raw(Method::POST, &path, &headers, body.to_string()).await;
+        let response: Value = response.unwrap().parse_json().unwrap();
+        assert_eq!(response["results"][0]["error"]["code"], "outcome_unknown", "{response}");
+    }
+}
