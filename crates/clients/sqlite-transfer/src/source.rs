@@ -234,6 +234,7 @@ impl DatabaseFile {
             file.read_exact_at(&mut page, offset)?;
             free_space.add_trunk(&page);
         }
+        free_space.classify_all_pages(|page, offset| file.read_exact_at(page, offset))?;
         Ok(Self {
             file,
             modified_at: metadata.modified()?,
@@ -426,6 +427,55 @@ mod tests {
             .execute_batch("INSERT INTO items VALUES (zeroblob(20000)); PRAGMA wal_checkpoint")?;
         assert!(lock.check_structure(&file, true).unwrap_err().to_string().contains("corrupt"));
         assert_eq!(lock.check_file(&file, true).unwrap_err().to_string(), CHANGE_MESSAGE);
+        Ok(())
+    }
+
+    /// Pages to which nothing refers make the file so large that no B-tree page is recognized by its bytes.
+    #[test]
+    fn erase_a_very_large_file_like_a_small_one() -> Result<()> {
+        const PAGE_COUNT: u32 = 14 << 24;
+        for collation in ["nocase", "reversed"] {
+            let file = tempfile::NamedTempFile::new()?;
+            let connection = Connection::open(&file)?;
+            connection.create_collation("reversed", |left: &str, right: &str| {
+                left.bytes().rev().cmp(right.bytes().rev())
+            })?;
+            connection.execute_batch(&format!(
+                "PRAGMA page_size = 512; PRAGMA secure_delete = off; CREATE TABLE items (price, name, notes);
+                CREATE INDEX by_price ON items (price DESC, name); CREATE INDEX by_name ON items (name COLLATE {collation});
+                CREATE INDEX by_notes ON items (notes);
+                WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 3000)
+                INSERT INTO items SELECT (i % 50 - 25) * 1.5, char(65 + i % 58) || (i * 7919 % 3001),
+                    iif(i % 20 = 0, printf('%d%.700c', i, 'x'), -i) FROM n;
+                DELETE FROM items WHERE rowid % 3 = 0"
+            ))?;
+            let read_first_chunk =
+                || DatabaseFile::new(file.reopen()?)?.read_chunks().next().unwrap();
+            let expected = read_first_chunk()?;
+            file.as_file().write_all_at(&PAGE_COUNT.to_be_bytes(), 28)?;
+            file.as_file().set_len(u64::from(PAGE_COUNT) * 512)?;
+            assert!(read_first_chunk()?[512..expected.len()] == expected[512..]);
+
+            // A commit classifies single pages. Only an application's collation makes it read all interior pages.
+            let database = DatabaseFile::new(file.reopen()?)?;
+            let free_offsets = Vec::from_iter(database.free_space.list_free_offsets());
+            let mut has_read_all_trees = false;
+            for (offset, expected_page) in (0..).step_by(512).zip(expected.chunks(512)).skip(1) {
+                if free_offsets.contains(&offset) {
+                    continue;
+                }
+                let mut free_space = FreeSpace::new(&database.header, database.size_bytes);
+                free_space.classify_page(offset, |page, offset| {
+                    database.file.read_exact_at(page, offset)
+                })?;
+                let mut page = [0; 512];
+                database.file.read_exact_at(&mut page, offset)?;
+                free_space.erase_pages(offset, &mut page);
+                assert!(page == expected_page, "offset={offset}");
+                has_read_all_trees |= free_space.is_outside_trees(PAGE_COUNT);
+            }
+            assert_eq!(has_read_all_trees, collation == "reversed");
+        }
         Ok(())
     }
 }

@@ -3,12 +3,14 @@
 //!
 //! The file can be any bytes. A page or a freelist that contradicts itself is left as it is.
 
-use std::ops::Range;
-
 use pagefork_types::{Result, ensure};
 use roaring::RoaringBitmap;
 
-use crate::header::{HEADER_BYTES, SqliteHeader};
+use crate::{
+    header::SqliteHeader,
+    tree_page::{self, MIN_AMBIGUOUS_PAGE_COUNT, TreePage},
+    tree_search::TreeSearch,
+};
 
 const RESERVED_BYTES_OFFSET: usize = 20;
 const FIRST_TRUNK_OFFSET: usize = 32;
@@ -30,6 +32,7 @@ pub struct FreeSpace {
     next_trunk: u32,
     trunks: RoaringBitmap,
     leaves: RoaringBitmap,
+    tree_search: TreeSearch,
 }
 
 /// Verifies that the freelist and the B-trees reference no page twice. Otherwise, erasing free pages or
@@ -51,12 +54,8 @@ impl PageReferenceCheck {
     }
 }
 
-fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
-    Some(u16::from_be_bytes(*bytes.get(offset..)?.first_chunk()?).into())
-}
-
 fn read_u32(bytes: &[u8], offset: usize) -> u32 {
-    u32::from_be_bytes(*bytes[offset..].first_chunk().expect("a page has at least 512 bytes"))
+    tree_page::read_u32(bytes, offset).expect("a page has at least 512 bytes")
 }
 
 /// Returns whether any byte was not zero.
@@ -86,6 +85,7 @@ impl FreeSpace {
             next_trunk: read_u32(bytes, FIRST_TRUNK_OFFSET),
             trunks: RoaringBitmap::new(),
             leaves: RoaringBitmap::new(),
+            tree_search: TreeSearch::default(),
         }
     }
 
@@ -147,6 +147,68 @@ impl FreeSpace {
         (&self.trunks | &self.leaves).into_iter().map(|page_number| self.get_offset(page_number))
     }
 
+    /// Overflow and trunk pages begin with a page number, and a B-tree page with its type.
+    fn may_begin_with_link(&self, page_number: u64, page: &[u8]) -> bool {
+        page_number > 1 && u64::from(read_u32(page, 0)) <= self.page_count
+    }
+
+    /// Returns whether the file is so large that a B-tree page and an overflow page can have the same bytes.
+    /// Such a page is erased only after [`Self::classify_page`] or [`Self::classify_all_pages`].
+    pub fn has_ambiguous_pages(&self) -> bool {
+        self.page_count >= MIN_AMBIGUOUS_PAGE_COUNT
+    }
+
+    /// Finds out whether the page at `offset` belongs to a B-tree, if its bytes do not show that and it would
+    /// then have unused bytes that are not zeros, or overflow pages. `read_at` fills a buffer from an offset.
+    pub fn classify_page<E>(
+        &mut self,
+        offset: u64,
+        read_at: impl FnMut(&mut [u8], u64) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let number = (offset / self.page_size + 1) as u32;
+        let mut read_page = self.create_page_reader(read_at);
+        let bytes = read_page(number)?;
+        if self.may_begin_with_link(number.into(), &bytes)
+            && let Some(page) = TreePage::parse(number, &bytes)
+            && (erase_tree_page(number, &mut bytes.clone())
+                || page.list_cells().any(|cell| cell.overflow_bytes > 0))
+            && page.is_consistent()
+        {
+            self.tree_search.find_page(number, page, &mut read_page)?;
+        }
+        Ok(())
+    }
+
+    /// Reads nothing unless [`Self::has_ambiguous_pages`].
+    pub fn classify_all_pages<E>(
+        &mut self,
+        read_at: impl FnMut(&mut [u8], u64) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if self.has_ambiguous_pages() {
+            self.tree_search.find_all_pages(&mut self.create_page_reader(read_at))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a classification has shown that no B-tree contains the page.
+    pub fn is_outside_trees(&self, page_number: u32) -> bool {
+        self.tree_search.is_complete && !self.tree_search.found_pages.contains(page_number)
+    }
+
+    fn create_page_reader<E, F: FnMut(&mut [u8], u64) -> Result<(), E>>(
+        &self,
+        mut read_at: F,
+    ) -> impl FnMut(u32) -> Result<Vec<u8>, E> + use<E, F> {
+        let &Self { page_size, usable_bytes, page_count, .. } = self;
+        move |page_number| {
+            let mut page = vec![0; usable_bytes];
+            if (1..=page_count).contains(&page_number.into()) {
+                read_at(&mut page, u64::from(page_number - 1) * page_size)?;
+            }
+            Ok(page)
+        }
+    }
+
     /// `offset` is the start of a page. Ignores an incomplete last page. Returns whether a byte changed.
     pub fn erase_pages(&self, offset: u64, pages: &mut [u8]) -> bool {
         let mut is_changed = false;
@@ -158,13 +220,11 @@ impl FreeSpace {
             } else if self.trunks.contains(number as u32) {
                 let used_bytes = 8 + 4 * read_u32(page, 4) as usize;
                 page.get_mut(used_bytes..).is_some_and(erase_bytes)
-            } else if number == 1 {
-                erase_tree_page(page, HEADER_BYTES)
             } else {
-                // Overflow and trunk pages begin with a page number, and a B-tree page with its type.
-                u64::from(read_u32(page, 0)) > self.page_count
+                (!self.may_begin_with_link(number, page)
+                    || self.tree_search.found_pages.contains(number as u32))
                     && !self.is_pointer_map(number)
-                    && erase_tree_page(page, 0)
+                    && erase_tree_page(number as u32, page)
             };
         }
         is_changed
@@ -180,9 +240,10 @@ impl FreeSpace {
         Some((map_number - 1) * self.page_size + 5 * page_number.checked_sub(map_number + 1)?)
     }
 
-    /// `page_number` is at least 2.
     fn is_pointer_map(&self, page_number: u64) -> bool {
-        self.has_pointer_map && page_number == self.get_pointer_map_number(page_number)
+        self.has_pointer_map
+            && page_number > 1
+            && page_number == self.get_pointer_map_number(page_number)
     }
 
     fn get_pointer_map_number(&self, page_number: u64) -> u64 {
@@ -193,72 +254,22 @@ impl FreeSpace {
     }
 }
 
-/// Returns whether a byte changed. `start` is the offset of the B-tree header.
-fn erase_tree_page(page: &mut [u8], start: usize) -> bool {
-    let ranges = find_stale_ranges(page, start).unwrap_or_default();
-    ranges.iter().for_each(|range| page[range.clone()].fill(0));
-    !ranges.is_empty()
-}
-
-/// Returns those of the unallocated region and the freeblocks that are not all zeros.
-fn find_stale_ranges(page: &[u8], start: usize) -> Option<Vec<Range<usize>>> {
-    let pointers_start = match page[start] {
-        2 | 5 => start + 12,
-        10 | 13 => start + 8,
-        _ => return None,
-    };
-    let pointers_end = pointers_start + 2 * read_u16(page, start + 3)?;
-    let content_start = Some(read_u16(page, start + 5)?).filter(|&it| it > 0).unwrap_or(65_536);
-    let (mut range, mut next_freeblock) = (pointers_end..content_start, read_u16(page, start + 1)?);
+/// Zeros the unallocated region and the freeblocks. Returns whether a byte changed.
+fn erase_tree_page(page_number: u32, bytes: &mut [u8]) -> bool {
+    let Some(page) = TreePage::parse(page_number, bytes) else { return false };
     let mut ranges = Vec::new();
-    loop {
-        if has_content(page.get(range.clone())?) {
-            ranges.push(range.clone());
+    let result = page.visit_unused_ranges(|range| {
+        if has_content(&bytes[range.clone()]) {
+            ranges.push(range);
         }
-        match next_freeblock {
-            0 => break,
-            offset if offset < range.end => return None,
-            offset => {
-                range = offset + 4..offset + read_u16(page, offset + 2)?;
-                next_freeblock = read_u16(page, offset)?;
-            }
-        }
-    }
+    });
     let is_in_range = |offset| {
         let index = ranges.partition_point(|range| range.end <= offset);
         ranges.get(index).is_some_and(|range| range.contains(&offset))
     };
-    let mut cell_offsets =
-        (pointers_start..pointers_end).step_by(2).filter_map(|offset| read_u16(page, offset));
-    (ranges.is_empty() || !cell_offsets.any(is_in_range)).then_some(ranges)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns whether a stale byte of an interior index page is erased in a file of `page_count` pages.
-    fn erase_interior_index_page(page_count: u64) -> bool {
-        let mut page = [0; 512];
-        // The header with right child 4, and the pointer to one cell with left child 3.
-        page[..14].copy_from_slice(&[2, 0, 0, 0, 1, 1, 248, 0, 0, 0, 0, 4, 1, 248]);
-        page[504..].copy_from_slice(&[0, 0, 0, 3, 3, 3, 9, 9]);
-        page[100] = b'x';
-        let free_space =
-            FreeSpace { page_size: 512, usable_bytes: 512, page_count, ..FreeSpace::default() };
-        free_space.erase_pages(512, &mut page);
-        page[100] == 0
+    if result.is_none() || ranges.is_empty() || page.list_cell_offsets().any(is_in_range) {
+        return false;
     }
-
-    #[test]
-    fn erase_interior_index_page_below_ambiguous_page_count() {
-        assert!(erase_interior_index_page((1 << 25) - 1));
-    }
-
-    /// An open bug: see journal/bugs/sqlite/suspected-sqlite-bugs.md.
-    #[test]
-    #[should_panic(expected = "the interior index page keeps its stale byte")]
-    fn expect_failure_to_erase_interior_index_page_of_large_file() {
-        assert!(erase_interior_index_page(1 << 25), "the interior index page keeps its stale byte");
-    }
+    ranges.into_iter().for_each(|range| bytes[range].fill(0));
+    true
 }

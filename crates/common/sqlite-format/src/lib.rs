@@ -4,5 +4,8 @@
 pub mod file_protocol;
 pub mod free_space;
 pub mod header;
+mod record;
 pub mod tokenizer;
+pub mod tree_page;
+mod tree_search;
 pub mod varint;

@@ -57,6 +57,11 @@ pub(crate) fn erase_free_space(
         read_trunks(transaction, &mut free_space, |_, _| true)?;
         free_indexes.extend(free_space.list_free_offsets().map(get_index));
     }
+    if free_space.has_ambiguous_pages() {
+        for index in &written_indexes - &free_indexes {
+            free_space.classify_page(u64::from(index) * page_size, create_reader(transaction))?;
+        }
+    }
     let candidate_indexes = (free_indexes & &written_indexes) - &other_indexes;
     let retained_indexes = find_possibly_live_pages(transaction, &free_space, candidate_indexes)?;
     let has_overflow_page = Cell::new(false);
@@ -89,6 +94,15 @@ pub(crate) fn erase_free_space(
         erase_overflow_tails(transaction, &mut free_space, &written_indexes)?;
     }
     Ok(())
+}
+
+pub(crate) fn create_reader(
+    transaction: &mut Transaction,
+) -> impl FnMut(&mut [u8], u64) -> SqlResult<()> {
+    |buffer, offset| {
+        coroutine::yield_if_due()?;
+        transaction.read_at(buffer, offset)
+    }
 }
 
 /// Zeros the unused end of each written last overflow page.
@@ -134,7 +148,7 @@ fn find_written_tails(
     };
     let (mut tails, mut visited_indexes, mut has_shared_page) =
         (Vec::new(), RoaringBitmap::new(), false);
-    for index in &live_indexes {
+    for index in live_indexes.iter().filter(|index| !free_space.is_outside_trees(index + 1)) {
         for row in scan.list_long_rows(index + 1, &read_page(index)?) {
             let read_overflow_page = |page_number: u32| {
                 let index =

@@ -8,19 +8,14 @@ use std::collections::BTreeMap;
 
 use pagefork_sqlite_format::{
     free_space::{FreeSpace, has_content},
-    header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader},
-    varint::split_varint,
+    header::{MAX_ROW_BYTES, SqliteHeader},
+    tree_page::{LINK_BYTES, TreePage, read_u32},
 };
 use roaring::RoaringBitmap;
 
 use crate::SqlResult;
 
 const RESERVED_BYTES_OFFSET: usize = 20;
-const INDEX_INTERIOR_PAGE: u8 = 2;
-const INDEX_LEAF_PAGE: u8 = 10;
-const TABLE_LEAF_PAGE: u8 = 13;
-/// An overflow page begins with the number of the next one, which is 0 in the last.
-const LINK_BYTES: usize = 4;
 /// An upper bound for an element of a vector or a map, with its unused capacity.
 const ENTRY_BYTES: usize = 32;
 
@@ -44,14 +39,6 @@ pub struct OverflowScan {
     last_pages: RoaringBitmap,
     /// For those of `last_pages` that have a nonzero byte, the offset of the last one.
     last_nonzero_offsets: BTreeMap<u32, u16>,
-}
-
-fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
-    Some(u16::from_be_bytes(*bytes.get(offset..)?.first_chunk()?).into())
-}
-
-fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
-    Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
 }
 
 impl OverflowScan {
@@ -78,10 +65,9 @@ impl OverflowScan {
         let page_numbers = offset / self.page_size as u64 + 1..=self.page_count;
         for (number, page) in page_numbers.zip(pages.chunks_exact(self.page_size)) {
             let (number, page) = (number as u32, &page[..self.usable_bytes]);
+            self.add_long_rows(number, page);
             match read_u32(page, 0).unwrap_or_default() {
-                _ if number == 1 => _ = self.add_cells(number, page, HEADER_BYTES),
-                // This is a B-tree page's type. In a pointer map page, the count of cells would be 0.
-                link if u64::from(link) > self.page_count => _ = self.add_cells(number, page, 0),
+                link if number == 1 || u64::from(link) > self.page_count => {}
                 0 => {
                     self.last_pages.insert(number);
                     let offset = page.iter().rposition(|&byte| byte != 0);
@@ -93,38 +79,20 @@ impl OverflowScan {
         }
     }
 
-    /// `start` is the offset of the B-tree header. Stops at a malformed cell.
-    fn add_cells(&mut self, page_number: u32, page: &[u8], start: usize) -> Option<()> {
-        let get_local_limit = |fraction: usize| (page.len() - 12) * fraction / 255 - 23;
-        let (pointers_start, child_bytes, max_local_bytes) = match page[start] {
-            INDEX_INTERIOR_PAGE => (start + 12, 4, get_local_limit(64)),
-            INDEX_LEAF_PAGE => (start + 8, 0, get_local_limit(64)),
-            TABLE_LEAF_PAGE => (start + 8, 0, page.len() - 35),
-            _ => return None,
-        };
-        for index in 0..read_u16(page, start + 3)? {
-            let cell = page.get(read_u16(page, pointers_start + 2 * index)? + child_bytes..)?;
-            let (size_bytes, mut payload) = split_varint(cell)?;
-            let size_bytes = u32::try_from(size_bytes).ok()? as usize;
-            if size_bytes <= max_local_bytes {
-                continue;
-            }
-            if page[start] == TABLE_LEAF_PAGE {
-                (_, payload) = split_varint(payload)?;
-            }
-            let min_local_bytes = get_local_limit(32);
-            let surplus_bytes = (size_bytes - min_local_bytes) % (page.len() - LINK_BYTES);
-            let local_bytes = Some(min_local_bytes + surplus_bytes)
-                .filter(|&local_bytes| local_bytes <= max_local_bytes)
-                .unwrap_or(min_local_bytes);
-            self.rows.push(LongRow {
+    /// A pointer map page would have no cells. In a large file, an overflow page can have the bytes of a B-tree
+    /// page, so a row counts only if [`FreeSpace::is_outside_trees`] is false for its page.
+    fn add_long_rows(&mut self, page_number: u32, bytes: &[u8]) {
+        let Some(page) = TreePage::parse(page_number, bytes) else { return };
+        let link = read_u32(bytes, 0).unwrap_or_default();
+        if u64::from(link) > self.page_count || page.is_consistent() {
+            let cells = page.list_cells().filter(|cell| cell.overflow_bytes > 0);
+            self.rows.extend(cells.map(|cell| LongRow {
                 page_number,
-                size_bytes: size_bytes as u32,
-                overflow_bytes: (size_bytes - local_bytes) as u32,
-                first_overflow_page: read_u32(payload, local_bytes)?,
-            });
+                size_bytes: cell.local_payload.len() as u32 + cell.overflow_bytes,
+                overflow_bytes: cell.overflow_bytes,
+                first_overflow_page: cell.first_overflow_page,
+            }));
         }
-        Some(())
     }
 
     /// Returns `None` unless the row's list of pages has the right length and avoids `visited_pages`.
@@ -177,9 +145,7 @@ impl OverflowScan {
 
     /// Returns the long rows of one page, for a caller that reads pages on demand and adds none.
     pub(crate) fn list_long_rows(&mut self, number: u32, page: &[u8]) -> Vec<LongRow> {
-        if number == 1 || u64::from(read_u32(page, 0).unwrap_or_default()) > self.page_count {
-            self.add_pages(u64::from(number - 1) * self.page_size as u64, page);
-        }
+        self.add_long_rows(number, &page[..self.usable_bytes]);
         std::mem::take(&mut self.rows)
     }
 
@@ -205,7 +171,9 @@ impl OverflowScan {
     fn list_live_rows(&self, free_space: &FreeSpace) -> impl Iterator<Item = &LongRow> {
         let get_number = |offset| (offset / self.page_size as u64 + 1) as u32;
         let free_pages = RoaringBitmap::from_iter(free_space.list_free_offsets().map(get_number));
-        self.rows.iter().filter(move |row| !free_pages.contains(row.page_number))
+        self.rows.iter().filter(move |row| {
+            !free_pages.contains(row.page_number) && !free_space.is_outside_trees(row.page_number)
+        })
     }
 }
 

@@ -9,7 +9,8 @@ use pagefork_sqlite_format::{
 use pagefork_types::{Error, Result, error};
 
 use crate::{
-    FileSession, LongRow, OverflowScan, SqlError, coroutine, erase_tails, erasure::read_trunks,
+    FileSession, LongRow, OverflowScan, SqlError, coroutine, erase_tails,
+    erasure::{create_reader, read_trunks},
     import_writer::ImportWriter,
 };
 
@@ -52,11 +53,12 @@ impl UploadSpool {
         mut charge_scan: impl FnMut(&OverflowScan) -> Result<()> + Send,
     ) -> Result<u64> {
         self.flush_buffer().await?;
-        let read_freelist = self.file.run_call(|transaction| {
+        let read_structure = self.file.run_call(|transaction| {
             transaction.truncate(size_bytes)?;
-            read_trunks(transaction, free_space, |_, _| true)
+            read_trunks(transaction, free_space, |_, _| true)?;
+            free_space.classify_all_pages(create_reader(transaction))
         });
-        read_freelist.await.map_err(convert_error)?;
+        read_structure.await.map_err(convert_error)?;
         if let Some(LongRow { size_bytes, .. }) = self.scan.find_oversized_row(free_space) {
             return Err(error!(
                 TooLarge,
@@ -83,6 +85,7 @@ impl UploadSpool {
                 charge_scan(scan)?;
             }
             read_trunks(transaction, free_space, |_, _| true)?;
+            free_space.classify_all_pages(create_reader(transaction))?;
             Ok(size_bytes)
         });
         scan_file.await.map_err(convert_error)

@@ -5,6 +5,7 @@ mod bulk_runtime;
 mod execution;
 mod functions;
 mod interrupts;
+mod large_files;
 mod memory_limits;
 mod pooling;
 mod sandbox;

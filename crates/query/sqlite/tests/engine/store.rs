@@ -342,6 +342,22 @@ impl TestStore {
         state.versions[&state.branches[branch].head_lsn].pages[&page_number].clone()
     }
 
+    /// Omits the pages that were never written.
+    pub fn list_pages(&self, branch: &str) -> Vec<Bytes> {
+        let state = self.get_state();
+        state.versions[&state.branches[branch].head_lsn].pages.values().cloned().collect()
+    }
+
+    /// Appends pages of zeros to which nothing refers. Only a cold session sees the change.
+    pub fn extend_file(&self, branch: &str, page_count: PageNumber) {
+        let mut header_page = self.get_header_page(branch).to_vec();
+        header_page[28..32].copy_from_slice(&page_count.to_be_bytes());
+        let state = &mut *self.get_state();
+        let version = state.versions.get_mut(&state.branches[branch].head_lsn).unwrap();
+        version.pages.insert(0, header_page.into());
+        version.attributes.page_count = page_count;
+    }
+
     pub fn open_session(&self, branch: &str) -> Session {
         self.engine.open_session(create_address(branch), Position::Head)
     }
