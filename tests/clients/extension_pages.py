@@ -113,6 +113,34 @@ def reload_schema_after_reset_to_empty_branch() -> None:
         assert query_hrana("PRAGMA schema_version", branch) == [["3"]]
 
 
+def reload_schema_after_each_reset() -> None:
+    """Each cycle swaps the root pages of the two tables."""
+    fork_branch("preview")
+    connection = connect("preview")
+    connection.execute("CREATE TABLE orders(name)")
+    for tables in [("sessions", "orders"), ("orders", "sessions")] * 2:
+        call_api("POST", f"{BRANCHES_PATH}/preview/reset", {"source": "main"})
+        connection.executescript("BEGIN IMMEDIATE; COMMIT")
+        for table in tables:
+            query_hrana(f"CREATE TABLE {table} AS SELECT '{table}' AS name", "preview")
+            connection.execute("PRAGMA user_version").fetchall()
+        assert connection.execute("SELECT * FROM orders").fetchall() == [("orders",)], tables
+
+
+def recompile_statements_after_reset_to_empty_branch() -> None:
+    """The cached statement was compiled for the cookie 0, which every empty file has."""
+    for index, script in enumerate(["BEGIN IMMEDIATE", "PRAGMA user_version"]):
+        branch = f"branch-{index}"
+        fork_branch(branch)
+        connection = connect(branch)
+        for _ in range(3):
+            connection.execute("CREATE TABLE orders(name)")
+            connection.commit()
+            assert query_hrana("SELECT name FROM sqlite_schema", branch) == [["orders"]]
+            call_api("POST", f"{BRANCHES_PATH}/{branch}/reset", {"source": "main"})
+            connection.executescript(script)
+
+
 def commit_once_after_undone_spill() -> None:
     """A second commit could fail, and so fail a COMMIT whose transaction is stored."""
     connection = connect()

@@ -48,6 +48,9 @@ pub struct BranchFile {
     /// Whether SQLite began this transaction with a page count of 0 although the file has pages, or the reverse.
     /// If its first access writes, `ROLLBACK TO` the outermost savepoint would delete all tables, or keep page 1.
     pub needs_statement_restart: bool,
+    /// Whether an empty file has replaced the former one. Its cookie is always 0, so a statement that was compiled while
+    /// the former file was empty would run with that file's later schema.
+    pub needs_statement_expiry: bool,
     /// Whether SQLite may have missed an empty snapshot, so that `has_page_count` is unreliable.
     has_unread_empty_snapshot: bool,
     writer: Option<Writer>,
@@ -85,14 +88,22 @@ impl SchemaCookie {
         bytes.get_mut(SCHEMA_COOKIE).filter(|_| offset == 0)?.try_into().ok()
     }
 
+    /// A deferred new value must also exceed the former file's cookie.
+    fn record_seen_value(&mut self, value: u32) {
+        if !self.is_new_value_deferred || value > self.last_seen_value {
+            self.last_seen_value = value;
+        }
+    }
+
     fn convert_from_stored(&mut self, bytes: &mut [u8], offset: u64) {
         if let Some(field) = Self::get_field(bytes, offset) {
             let stored_value = u32::from_be_bytes(*field);
             if std::mem::take(&mut self.needs_new_value) {
                 self.offset = self.last_seen_value.wrapping_add(1).wrapping_sub(stored_value);
             }
-            self.last_seen_value = stored_value.wrapping_add(self.offset);
-            *field = self.last_seen_value.to_be_bytes();
+            let value = stored_value.wrapping_add(self.offset);
+            self.record_seen_value(value);
+            *field = value.to_be_bytes();
         }
     }
 
@@ -103,9 +114,7 @@ impl SchemaCookie {
                 (self.offset, self.is_new_value_deferred) = (0, true);
             }
             let value = u32::from_be_bytes(*field);
-            if !self.is_new_value_deferred || value > self.last_seen_value {
-                self.last_seen_value = value;
-            }
+            self.record_seen_value(value);
             *field = value.wrapping_sub(self.offset).to_be_bytes();
         }
     }
@@ -128,6 +137,7 @@ impl BranchFile {
             has_snapshot: false,
             has_page_count: false,
             needs_statement_restart: false,
+            needs_statement_expiry: false,
             has_unread_empty_snapshot: false,
             writer: None,
             root_page_errors: HashMap::new(),
@@ -177,7 +187,10 @@ impl BranchFile {
         self.cookie.needs_new_value |= is_new_file;
         self.is_pager_stale |= is_new_file || self.lsn != snapshot.lsn;
         self.has_page_count &= self.size_bytes > 0;
-        self.needs_statement_restart = self.has_page_count != (snapshot.size_bytes > 0);
+        self.needs_statement_expiry =
+            (self.needs_statement_expiry || is_new_file) && snapshot.size_bytes == 0;
+        self.needs_statement_restart =
+            self.needs_statement_expiry || self.has_page_count != (snapshot.size_bytes > 0);
         (self.lsn, self.size_bytes) = (snapshot.lsn, snapshot.size_bytes);
         (self.is_writable, self.has_snapshot) = (snapshot.is_writable, true);
         Ok(())

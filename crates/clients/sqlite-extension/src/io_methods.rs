@@ -17,7 +17,7 @@ use crate::{
     commit_order::{CommitPhase, select_commit_phase},
     error::{FileError, Result, report_error},
     host::{copy_text, get_host},
-    settings::{enable_secure_delete, restore_normal_locking},
+    settings::{enable_secure_delete, expire_statements, restore_normal_locking},
     statement_hooks::{abort_failed_release, watch_statements},
     statement_text::{list_tokens, read_sql, starts_with_keyword},
 };
@@ -279,6 +279,13 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
             level > ffi::SQLITE_LOCK_SHARED && result_code == ffi::SQLITE_OK;
         if is_attached && result_code == ffi::SQLITE_BUSY {
             open_file.blocked_statements = BlockedStatements::mark_statements(open_file.database);
+        }
+        if result_code == ffi::SQLITE_SCHEMA
+            && let FileContent::Branch(branch) = &mut open_file.content
+            && std::mem::take(&mut branch.needs_statement_expiry)
+            && let Some(database) = caller
+        {
+            expire_statements(database);
         }
         result_code
     }

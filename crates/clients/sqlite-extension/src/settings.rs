@@ -77,3 +77,16 @@ pub unsafe fn restore_normal_locking(database: *mut sqlite3) -> Result<()> {
         FileError::new("invalid_argument", message)
     })
 }
+
+/// Makes SQLite compile each statement again before its next run, as any assignment of a flag does.
+///
+/// `database` must be open, and none of its files borrowed.
+pub unsafe fn expire_statements(database: *mut sqlite3) {
+    let host = get_host();
+    // SAFETY: by this function's contract.
+    unsafe {
+        if let Some(value) = host.query_text(database, "PRAGMA cell_size_check") {
+            host.query_text(database, &format!("PRAGMA cell_size_check = {value}"));
+        }
+    }
+}

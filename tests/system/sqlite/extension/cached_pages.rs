@@ -27,6 +27,18 @@ async fn reload_the_schema_after_a_reset_to_an_empty_branch() {
 
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn reload_the_schema_after_each_reset() {
+    run_scenario("reload_schema_after_each_reset").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn recompile_statements_after_a_reset_to_an_empty_branch() {
+    run_scenario("recompile_statements_after_reset_to_empty_branch").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn commit_once_after_an_undone_spill() {
     run_scenario("commit_once_after_undone_spill").await;
 }
