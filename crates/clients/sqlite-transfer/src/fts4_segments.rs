@@ -100,7 +100,7 @@ mod tests {
     fn refuse_a_leaf_with_a_delete_marker() -> Result<()> {
         let connection = Connection::open_in_memory()?;
         connection.execute_batch(
-            "CREATE VIRTUAL TABLE t USING fts4; INSERT INTO t VALUES ('a secret')",
+            "CREATE VIRTUAL TABLE t USING fts4; INSERT INTO t VALUES ('a secret'), ('another')",
         )?;
         check_leaves(&connection, "t")?;
         connection.execute_batch("UPDATE t SET content = 'masked'")?;
