@@ -14,6 +14,7 @@ The settings omit only the list of parameters. PostgreSQL also quotes values in 
 
 For a statement with parameters, the library logs only the SQLSTATE and the message's format string. The client gets the whole error.
 `log_error_verbosity = terse` would have left the message. An entry with the word `password` also loses the text that a syntax error quotes.
+A second model tester found values in the errors of deferred constraints and cursors, so the rule also covers every later error of that session.
 
 ## Test
 

@@ -88,6 +88,13 @@ pub async fn hide_parameters_and_passwords_of_failed_statements(major_version: u
             let error = session.execute(INSERT_ROW, &[&"secret", &amount]).await.unwrap_err();
             assert_contains(&format!("{error:?}"), "secret");
         }
+        run_query(
+            &session,
+            "CREATE TABLE refunds (card text REFERENCES payments (card) INITIALLY DEFERRED)",
+        )
+        .await;
+        session.execute("INSERT INTO refunds VALUES ($1)", &[&"other secret"]).await.unwrap_err();
+        let session = fixture.connect(0, branch).await;
         for password in ["'secret", "\"secret\""] {
             try_query(&session, &format!("ALTER ROLE app PASSWORD {password}")).await.unwrap_err();
         }

@@ -482,7 +482,7 @@ pub async fn log_in_after_an_undelete_during_the_start(major_version: u8) -> Tes
 pub async fn cancel_held_statements_during_a_log_outage(major_version: u8) -> TestResult {
     const DELIVERY_DELAY: Duration = Duration::from_secs(2);
     let fixture = Fixture::start(major_version).await?;
-    let sessions = join_all([0; 4].map(|node_index| fixture.connect(node_index, "main"))).await;
+    let sessions = join_all([0; 5].map(|node_index| fixture.connect(node_index, "main"))).await;
     run_query(&sessions[0], "CREATE TABLE items AS SELECT 1 AS id").await;
     let deletion = sessions[2].prepare("DELETE FROM items").await.unwrap();
     let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
@@ -496,13 +496,15 @@ pub async fn cancel_held_statements_during_a_log_outage(major_version: u8) -> Te
         time::sleep(DELIVERY_DELAY).await;
         fixture.cluster.resume_node(log_node_id).unwrap();
     };
-    let (query_result, command_result, prepared_result, ()) = tokio::join!(
+    let (query_result, command_result, prepared_result, parse_result, ()) = tokio::join!(
         sessions[0].batch_execute("DELETE FROM items"),
         sessions[1].batch_execute("TRUNCATE items"),
         sessions[2].execute(&deletion, &[]),
+        sessions[3].prepare("DELETE FROM items"),
         cancel_statements
     );
-    for result in [query_result, command_result, prepared_result.map(drop)] {
+    for result in [query_result, command_result, prepared_result.map(drop), parse_result.map(drop)]
+    {
         assert_contains(&describe_error(result), "57014");
     }
     for session in &sessions {

@@ -30,7 +30,7 @@ pub unsafe fn end_request() {
     IS_CANCELLED.store(false, SeqCst);
 }
 
-/// Precedes the execution of each statement.
+/// Follows the analysis of each statement, and precedes its execution. A driver can send those as two requests.
 pub unsafe fn check_cancellation() {
     if IS_CANCELLED.swap(false, SeqCst) {
         raise_error(QUERY_CANCELED, "canceling statement due to user request");

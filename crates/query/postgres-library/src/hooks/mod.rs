@@ -88,6 +88,8 @@ unsafe extern "C" fn handle_analyzed_query(
     query: *mut Query,
     _: *mut JumbleState,
 ) {
+    early_cancellation::check_cancellation();
+    error_log::record_statement();
     read_only::check_query(query);
     extensions::configure_statement_tracking();
 }
