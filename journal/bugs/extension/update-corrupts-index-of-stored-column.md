@@ -13,5 +13,8 @@ refuses a file in which one differs.
 **Cost.** A program with another version of SQLite can no longer even read such a table, although the guide used to recommend these indexes. Refusing
 only writes would need the table of each written page, and an `UPDATE` can write an overflow page alone.
 
+**Still open.** A model tester of this fix let another version store such a column before it had an index. After a later `CREATE INDEX`, an `UPDATE`
+still corrupts that index. Comparing the stored values before each `CREATE INDEX` would refuse it, and has not been tried.
+
 **Test.** `indexes::refuse_updates_of_indexed_computed_values_in_system_library` in the extension tests, and
 `foreign_indexes::refuse_only_an_indexed_stored_column_that_differs_from_its_expression` in the transfer tests, failed without the fix.
