@@ -12,7 +12,8 @@ Nothing ordered the abandoned renewal and the update that keeps the fork.
 
 ## Fix
 
-A renewal has the new precondition `max_ttl_seconds`, so it never replaces a longer TTL. That also keeps a longer one that a user sets during the run.
+A renewal has the new precondition `max_ttl_seconds`, so it never makes the expiry earlier.
+The first version compared the TTL as it was last set. A model tester found that a fork whose TTL a user had extended was then never renewed. It now compares the remaining time.
 
 ## Rejected options
 
@@ -20,7 +21,7 @@ Waiting for the renewal's response does not cover one that has timed out.
 
 ## Tests
 
-`keep_a_fork_despite_a_delayed_renewal` in the `operations` tests.
+`keep_a_fork_despite_a_delayed_renewal` and `renew_a_fork_by_its_remaining_ttl` in the `operations` tests.
 
 ## Cost
 

@@ -97,7 +97,7 @@ pub struct Precondition {
     /// That branch has a TTL. `false` is encoded by omitting the field.
     #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "deserialize_true")]
     pub has_ttl: bool,
-    /// That branch has a TTL, which was last set to at most this many seconds.
+    /// That branch expires within this many seconds.
     pub max_ttl_seconds: Option<u64>,
     /// That of the live branch that the request changes.
     pub timeline_id: Option<u64>,

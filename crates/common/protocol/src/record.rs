@@ -271,7 +271,7 @@ pub enum BranchCondition {
     IsRestorable,
     HasTtl,
     HasId(BranchId),
-    /// It has a TTL, which was last set to at most this many seconds.
+    /// It expires within this many seconds.
     HasMaxTtl(u64),
 }
 

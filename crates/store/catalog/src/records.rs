@@ -173,7 +173,13 @@ impl Tenant {
             }
             Record::Conditional(conditional) => {
                 let (precondition, record) = *conditional;
-                self.check_precondition(principal, precondition, &record, context.rules_version)?;
+                self.check_precondition(
+                    principal,
+                    precondition,
+                    &record,
+                    context.rules_version,
+                    context.now,
+                )?;
                 self.dispatch_record(principal, record, context)
             }
             Record::RevokeAllTokens => {

@@ -250,3 +250,17 @@ async fn reset_to_the_parent_and_list_tokens() {
     }
     assert_eq!(list_page(None).await.tokens, []);
 }
+
+#[tokio::test]
+async fn renew_a_fork_by_its_remaining_ttl() {
+    let fixture = Fixture::start().await;
+    let request =
+        CreateBranchRequest { ttl_seconds: Some(601), ..CreateBranchRequest::new("job", "main") };
+    fixture.admin.create_branch("acme", &request).await.unwrap();
+    let precondition =
+        pagefork_sdk::Precondition { max_ttl_seconds: Some(600), ..Default::default() };
+    let client = fixture.admin.with_precondition(&precondition);
+    let renewal = UpdateBranchRequest { ttl_seconds: Some(Some(600)), protected: None };
+    wait_until(async || client.update_branch("acme", "job", &renewal).await.is_ok(), TEST_TIMEOUT)
+        .await;
+}

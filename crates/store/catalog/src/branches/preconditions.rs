@@ -1,12 +1,14 @@
 //! Checks that a record's branch names still denote what its client saw.
 
+use std::time::Duration;
+
 use pagefork_protocol::{
     record::{BranchCondition, BranchPrecondition, Record, check_branch_id, check_has_ttl},
     tenant::Principal,
 };
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{Result, Timestamp, ensure, error};
 
-use crate::{RulesVersion, Tenant, access::Permission, branches::timeline::BranchState};
+use crate::{RulesVersion, Tenant, access::Permission};
 
 impl Tenant {
     pub(crate) fn check_precondition(
@@ -15,6 +17,7 @@ impl Tenant {
         precondition: BranchPrecondition,
         record: &Record,
         rules_version: RulesVersion,
+        now: Timestamp,
     ) -> Result<()> {
         let record = record.strip_precondition();
         let parent_name;
@@ -71,9 +74,11 @@ impl Tenant {
             BranchCondition::HasMaxTtl(max_seconds) => {
                 let (_, branch) = find_branch(changed_name, "max_ttl_seconds")?;
                 ensure!(
-                    matches!(branch.state, BranchState::Expiring { ttl_seconds, .. } if u64::from(ttl_seconds) <= max_seconds),
+                    branch.state.get_purge_time().is_some_and(
+                        |time| time.get_duration_since(now) <= Duration::from_secs(max_seconds)
+                    ),
                     PreconditionFailed,
-                    "branch {:?} has no TTL of at most {max_seconds} s; nothing was changed",
+                    "branch {:?} does not expire within {max_seconds} s; nothing was changed",
                     branch.name
                 );
             }
