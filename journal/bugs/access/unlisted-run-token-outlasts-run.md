@@ -12,7 +12,7 @@ The list dropped a token with its branch, although a `run` token also has its fo
 
 ## Fix
 
-The list records the forks that were created with a `run` token's ID, and keeps the token until they are purged too.
+The list records the forks that were created with a `run` token's ID, and keeps the token until they are purged too. A model tester of this fix found the same bug for a `fork` token of one branch, which it now covers.
 
 ## Rejected options
 
@@ -21,6 +21,7 @@ Ending the token with its branch would leave the tokens that it has created for 
 ## Tests
 
 `reset_to_the_parent_and_list_tokens` in the `operations` tests. It had expected the token's absence while its fork existed.
+`principals::list_a_fork_token_after_the_purge_of_its_branch` in the access tests.
 
 ## Cost
 

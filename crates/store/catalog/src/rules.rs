@@ -136,7 +136,7 @@ define_rules! {
         keeps_pages_of_lost_tenants,
         /// A move does not mark its tenant as undeleted.
         separates_moves_from_undeletes,
-        /// A `run` token stays in the list until its branch and its forks are purged.
-        lists_run_tokens_with_forks,
+        /// A `fork` or `run` token stays in the list until its branch and its forks are purged.
+        lists_tokens_with_forks,
     }
 }

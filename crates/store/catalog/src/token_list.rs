@@ -1,7 +1,7 @@
 //! The tokens that can be revoked by their own ID.
 //!
 //! Invariant: `dependents` has exactly the pairs that `list_dependencies` gives for the entries of `tokens`,
-//! except the purged branch of a `run` token that still has `forks`.
+//! except the purged branch of a `fork` or `run` token that still has `forks`.
 
 use std::ops::Bound;
 
@@ -36,7 +36,7 @@ pub(crate) struct TokenList {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     tokens: OrdMap<TokenId, TokenInfo>,
     dependents: OrdSet<(Dependency, TokenId)>,
-    /// The branches that were created with the ID of a `run` token. It can use them after its own is purged.
+    /// The branches that were created with the ID of a `fork` or `run` token. It can use them after its own is purged.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
     forks: OrdSet<(TokenId, BranchId)>,
 }
@@ -68,7 +68,7 @@ impl TokenList {
     }
 
     pub fn add_fork(&mut self, creator_id: TokenId, branch_id: BranchId) {
-        if self.get_run_branch_id(creator_id).is_some() {
+        if self.get_parent_id(creator_id).is_some() {
             self.forks.insert((creator_id, branch_id));
         }
     }
@@ -80,8 +80,8 @@ impl TokenList {
         }
         if let Some(token_id) = creator_id
             && self.forks.remove(&(token_id, branch_id)).is_some()
-            && let Some(run_id) = self.get_run_branch_id(token_id)
-            && !self.dependents.contains(&(Dependency::Branch(run_id), token_id))
+            && let Some(parent_id) = self.get_parent_id(token_id)
+            && !self.dependents.contains(&(Dependency::Branch(parent_id), token_id))
         {
             self.remove_token_without_forks(token_id);
         }
@@ -97,8 +97,11 @@ impl TokenList {
             .filter(move |token| token.expires_at.is_none_or(|time| now < time))
     }
 
-    fn get_run_branch_id(&self, token_id: TokenId) -> Option<BranchId> {
-        if let TokenScope::Run(id) = self.tokens.get(&token_id)?.scope { Some(id) } else { None }
+    fn get_parent_id(&self, token_id: TokenId) -> Option<BranchId> {
+        match self.tokens.get(&token_id)?.scope {
+            TokenScope::Run(id) | TokenScope::Fork(Some(id)) => Some(id),
+            _ => None,
+        }
     }
 
     fn take_dependent(&mut self, dependency: Dependency) -> Option<TokenId> {

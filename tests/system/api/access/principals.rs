@@ -205,3 +205,17 @@ async fn list_a_token_with_its_signed_expiry() {
     let tokens = cluster.client.list_tokens("acme", &Default::default()).await.unwrap().tokens;
     assert_eq!(tokens.iter().find(|it| it.id == token.id).unwrap().expires_at, token.expires_at);
 }
+
+#[tokio::test]
+async fn list_a_fork_token_after_the_purge_of_its_branch() {
+    let cluster = start_cluster().await;
+    create_tenant(&cluster.client, "acme", "marker").await;
+    let token = create_token(&cluster.client, TokenAccess::Fork, Some("target")).await;
+    let request = CreateBranchRequest::new("job", "target");
+    cluster.create_client(0, &token.token).create_branch("acme", &request).await.unwrap();
+    for (branch, is_listed) in [("target", true), ("job", false)] {
+        cluster.client.delete_branch("acme", branch, true).await.unwrap();
+        let tokens = cluster.client.list_tokens("acme", &Default::default()).await.unwrap().tokens;
+        assert_eq!(tokens.iter().any(|it| it.id == token.id), is_listed, "branch={branch}");
+    }
+}

@@ -129,11 +129,13 @@ impl Tenant {
         }
         let timeline_id = self.create_timeline(fork_point, context);
         let creator = principal.get_token().map(|(id, _)| id.0).into();
-        if let Some((token_id, TokenScope::Run(run_id))) = principal.get_token() {
+        if let Some((_, TokenScope::Run(run_id))) = principal.get_token() {
             self.run_forks.insert(BranchId(timeline_id.0), run_id);
-            if context.rules_version.lists_run_tokens_with_forks() {
-                self.token_list.add_fork(token_id, BranchId(timeline_id.0));
-            }
+        }
+        if let Some((token_id, _)) = principal.get_token()
+            && context.rules_version.lists_tokens_with_forks()
+        {
+            self.token_list.add_fork(token_id, BranchId(timeline_id.0));
         }
         let branch = Branch {
             id: BranchId(timeline_id.0),
