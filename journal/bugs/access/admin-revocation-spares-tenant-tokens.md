@@ -15,6 +15,9 @@ A token recorded only the tenant's tokens among its creators.
 A `full` token is the first creator of each token that it obtains, also from a tenant's creation or `token rotate`. Its revocation leaves its key's ID in the cluster's keys,
 and a query node refuses every token with that creator.
 
+A model tester found two defects in the first version. The requests of such an ended token had no audit event, because it was refused with its signature. And the list showed the admin token
+as a `creator_id`, whose revocation also ended the tokens that it created later. The check is now part of the token's validity, and the list omits that ID.
+
 ## Rejected options
 
 Ending these tokens with the key itself would let a routine rotation of the admin token stop applications.
@@ -22,7 +25,8 @@ A `provisioning` token is no creator: it obtains only new tenants' own tokens, a
 
 ## Tests
 
-`principals::revoke_the_tokens_that_a_full_admin_token_has_obtained` in the access tests.
+`principals::revoke_the_tokens_that_a_full_admin_token_has_obtained`, `principals::audit_a_token_that_has_ended_with_its_admin_token` and
+`principals::list_no_admin_token_as_a_creator` in the access tests.
 
 ## Cost
 

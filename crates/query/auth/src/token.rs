@@ -66,6 +66,8 @@ impl Claims {
 pub(crate) struct VerifiedToken {
     pub claims: Claims,
     pub key: TokenKey,
+    /// Whether it was created from an admin token that is revoked.
+    has_revoked_creator: bool,
     /// The version of the keys that verified it.
     pub keys_version: u64,
     /// See `Authenticator::check_refusal_limit`.
@@ -101,6 +103,11 @@ impl VerifiedToken {
     pub fn check_key(&self, now: Timestamp) -> Result<()> {
         let is_active = self.key.retires_at.is_none_or(|time| now < time);
         ensure!(is_active, Unauthenticated, "{RETIRED_KEY_MESSAGE}");
+        ensure!(
+            !self.has_revoked_creator,
+            Unauthenticated,
+            "the token has been revoked, together with the admin token that it was created from"
+        );
         Ok(())
     }
 }
@@ -189,16 +196,10 @@ impl TokenSigner {
             .map(|decoded| decoded.claims)
             .filter(|claims| (claims.grant == Grant::Admin) == key.kind.is_admin())
             .ok_or_else(create_error)?;
-        if let Grant::Tenant(grant) = &claims.grant
-            && let Some(creator_id) = grant.creators.list_ids().next()
-        {
-            ensure!(
-                !self.keys.is_revoked_admin(creator_id),
-                Unauthenticated,
-                "the token has been revoked, together with the admin token that it was created from"
-            );
-        }
+        let has_revoked_creator = matches!(&claims.grant, Grant::Tenant(grant)
+            if grant.creators.list_ids().next().is_some_and(|id| self.keys.is_revoked_admin(id)));
         Ok(VerifiedToken {
+            has_revoked_creator,
             claims,
             key: key.clone(),
             keys_version: self.keys.version,

@@ -219,3 +219,28 @@ async fn list_a_fork_token_after_the_purge_of_its_branch() {
         assert_eq!(tokens.iter().any(|it| it.id == token.id), is_listed, "branch={branch}");
     }
 }
+
+#[tokio::test]
+async fn list_no_admin_token_as_a_creator() {
+    let cluster = start_cluster().await;
+    cluster.client.create_tenant(&CreateTenantRequest::new("acme")).await.unwrap();
+    let ada = create_operator(&cluster, "ada", AdminRole::Full).await;
+    let token = create_token(&ada, TokenAccess::Read, None).await;
+    let tokens = ada.list_tokens("acme", &Default::default()).await.unwrap().tokens;
+    assert_eq!(tokens.iter().find(|it| it.id == token.id).unwrap().creator_id, None);
+}
+
+#[tokio::test]
+async fn audit_a_token_that_has_ended_with_its_admin_token() {
+    let cluster = start_cluster().await;
+    let admin = &cluster.client;
+    let ada = create_operator(&cluster, "ada", AdminRole::Full).await;
+    let tenant = ada.create_tenant(&CreateTenantRequest::new("acme")).await.unwrap();
+    run_command(admin, "admin-token revoke ada").await.unwrap();
+    cluster.create_client(0, &tenant.token).delete_branch("acme", "main", true).await.unwrap_err();
+    let event = &admin.list_audit_events(&Default::default()).await.unwrap().events[0];
+    assert_eq!(
+        [&event.actor, &event.outcome],
+        [&format!("token:{}", tenant.token_id), "unauthenticated"]
+    );
+}

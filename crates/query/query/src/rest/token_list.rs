@@ -4,6 +4,7 @@ use axum::response::Response;
 use pagefork_api::{PageOptions, TokenAccess, TokenList, TokenSummary};
 use pagefork_auth::Access;
 use pagefork_protocol::{
+    keys::TokenKeys,
     tenant::{Principal, TokenScope},
     token_list::{ListTokens, TokenInfo},
 };
@@ -58,7 +59,9 @@ pub(super) async fn list_tokens(
             }
         }
         let mut entries = Vec::from_iter(
-            tokens.into_iter().map(|token| (token.id, summarize_token(tenant_id, token))),
+            tokens
+                .into_iter()
+                .map(|token| (token.id, summarize_token(tenant_id, token, signer.get_keys()))),
         );
         entries
             .extend(find_initial_token(context, access).await?.filter(|&(id, _)| Some(id) > after));
@@ -97,13 +100,16 @@ async fn find_initial_token(
     Ok(Some((id, summary)))
 }
 
-fn summarize_token(tenant_id: TenantId, token: TokenInfo) -> TokenSummary {
+fn summarize_token(tenant_id: TenantId, token: TokenInfo, keys: &TokenKeys) -> TokenSummary {
+    // The revocation of an admin token's ID would also end the tokens that it creates later.
+    let creator_id = (token.creators.list_ids().last())
+        .filter(|&id| keys.keys.iter().all(|key| key.get_creator_id() != Some(id)));
     TokenSummary {
         id: format_token_id(tenant_id, token.id),
         access: describe_access(token.scope),
         branch: token.branch_name,
         branch_id: token.scope.get_branch_id().map(|id| id.0),
-        creator_id: token.creators.list_ids().last().map(|id| format_token_id(tenant_id, id)),
+        creator_id: creator_id.map(|id| format_token_id(tenant_id, id)),
         created_at: Some(convert_to_api_time(token.created_at)),
         expires_at: token.expires_at.map(convert_to_api_time),
     }
