@@ -15,6 +15,9 @@ An export that began during `ALTER TABLE ... TYPE` succeeded without any row of 
 The command exports a snapshot, records each table's name, OID, file and columns in it, and passes it to `pg_dump`. The first output of `pg_dump` shows that it holds its locks.
 The command then compares the record with the current catalog, and starts again if a table differs. It has written nothing by then.
 
+A model tester of this fix found that the rename of an enum value gave a dump whose rows had the new label, and whose type had the old one. No lock prevents that,
+so the command compares the labels after `pg_dump` has ended, and fails if one differs.
+
 ## Rejected options
 
 A fork has no unlogged rows, and a `read` token cannot create one. Locks in the command's own session would deadlock with a migration that queues before `pg_dump`.

@@ -81,6 +81,11 @@ pub async fn export_during_a_migration(major_version: u8) -> TestResult {
     let read_token = fixture.create_token(TokenAccess::Read, None).await.token;
     let main = fixture.connect(0, "main").await;
     run_query(&main, "CREATE UNLOGGED TABLE orders AS SELECT 123456 AS total").await;
+    let commit_migration = async || {
+        let sql = "SELECT bool_and(granted) FROM pg_locks WHERE locktype = 'relation'";
+        wait_until(async || run_query(&main, sql).await == "f", TEST_TIMEOUT).await;
+        run_query(&main, "COMMIT").await;
+    };
     for (file_name, migration) in [
         ("rewrite.dump", "ALTER TABLE orders ALTER total TYPE bigint"),
         ("reload.sql", "TRUNCATE orders; INSERT INTO orders VALUES (123456)"),
@@ -94,12 +99,7 @@ pub async fn export_during_a_migration(major_version: u8) -> TestResult {
         run_query(&main, &format!("BEGIN; {migration}")).await;
         let mut export = fixture.create_pagefork_command(&["export", TENANT, "main", file_name]);
         export.env("PAGEFORK_TOKEN", &read_token).current_dir(&directory);
-        let commit_migration = async {
-            let sql = "SELECT bool_and(granted) FROM pg_locks WHERE locktype = 'relation'";
-            wait_until(async || run_query(&main, sql).await == "f", TEST_TIMEOUT).await;
-            run_query(&main, "COMMIT").await;
-        };
-        tokio::join!(run_command(&mut export), commit_migration);
+        tokio::join!(run_command(&mut export), commit_migration());
         let path = directory.path().join(file_name);
         let script = match file_name.ends_with(".sql") {
             true => std::fs::read_to_string(path).unwrap(),
@@ -109,6 +109,19 @@ pub async fn export_during_a_migration(major_version: u8) -> TestResult {
         };
         assert_contains(&script, "COPY public.orders (total) FROM stdin;\n123456\n");
     }
+
+    run_query(
+        &main,
+        "CREATE TYPE state AS ENUM ('paid'); ALTER TABLE orders ADD state state DEFAULT 'paid'",
+    )
+    .await;
+    run_pagefork(&fixture, &directory, "export acme main paid.sql").await.unwrap();
+    run_query(&main, "BEGIN; LOCK orders; ALTER TYPE state RENAME VALUE 'paid' TO 'settled'").await;
+    let export = run_pagefork(&fixture, &directory, "export acme main settled.sql");
+    assert_contains(
+        &tokio::join!(export, commit_migration()).0.unwrap_err(),
+        "public.state was renamed",
+    );
     Ok(())
 }
 

@@ -21,7 +21,7 @@ use tokio::{
 use tokio_postgres::Client;
 
 use crate::{
-    export_snapshot::ExportSnapshot,
+    export_snapshot::{EnumLabels, ExportSnapshot},
     properties::{connect_for_catalog_queries, dump_properties, dump_script_header, mark_archive},
 };
 
@@ -91,7 +91,7 @@ pub async fn export_dump(
     let source = &ExportSource { url, ..source };
     let Some(path) = path else {
         let mut dump = start_dump(client, connection, source, None).await?;
-        dump.write_dump(&mut io::stdout()).await?;
+        dump.write_dump(client, url, &mut io::stdout()).await?;
         return Ok(io::copy(&mut &dump.properties[..], &mut io::stdout()).await.map(drop)?);
     };
     let is_archive = !path.extension().is_some_and(|it| it.eq_ignore_ascii_case("sql"));
@@ -99,7 +99,7 @@ pub async fn export_dump(
         let archive =
             is_archive.then(|| file.as_fd().try_clone_to_owned()).transpose()?.map(fs::File::from);
         let mut dump = start_dump(client, connection, source, archive.as_ref()).await?;
-        dump.write_dump(file).await?;
+        dump.write_dump(client, url, file).await?;
         if let Some(archive) = archive.filter(|_| !dump.properties.is_empty()) {
             mark_archive(&archive)?;
         }
@@ -151,6 +151,7 @@ struct RunningDump {
     /// For a script, the export's header and the first output of `child`.
     prefix: Vec<u8>,
     properties: Vec<u8>,
+    enum_labels: Option<EnumLabels>,
 }
 
 /// Starts again while a table changes before `pg_dump` has locked it. Without `archive`, the dump is a script.
@@ -181,10 +182,12 @@ async fn start_dump(
         let properties = dump_properties(&connection, archive.is_some()).await?;
         let prefix =
             if archive.is_none() { dump_script_header(&connection).await? } else { Vec::new() };
+        let enum_labels = EnumLabels::read_labels(&connection).await?;
         let snapshot = ExportSnapshot::export_snapshot(connection).await?;
+        let enum_labels = enum_labels.filter(|_| snapshot.is_some());
         command.args(snapshot.as_ref().map(|snapshot| format!("--snapshot={}", snapshot.id)));
         let child = command.spawn().context("cannot run pg_dump; install postgresql-client")?;
-        let mut dump = RunningDump { child, prefix, properties };
+        let mut dump = RunningDump { child, prefix, properties, enum_labels };
         let Some(snapshot) = snapshot else { return Ok(dump) };
         dump.wait_for_output(archive).await?;
         let Some(name) = snapshot.find_changed_table().await? else { return Ok(dump) };
@@ -214,8 +217,13 @@ impl RunningDump {
         Ok(())
     }
 
-    /// Copies a script to `output`, and waits for the end of `pg_dump`.
-    async fn write_dump(&mut self, output: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+    /// Copies a script to `output`, waits for the end of `pg_dump`, and checks the enum labels at `url`.
+    async fn write_dump(
+        &mut self,
+        client: &ApiClient,
+        url: &str,
+        output: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<()> {
         if let Some(pipe) = &mut self.child.stdout {
             // `copy` also flushes.
             io::copy(&mut self.prefix.chain(pipe), output)
@@ -224,6 +232,9 @@ impl RunningDump {
         }
         let status = self.child.wait().await?;
         ensure!(status.success(), "pg_dump failed with {status}");
+        if let Some(labels) = &self.enum_labels {
+            labels.check_labels(&connect_for_catalog_queries(client, url).await?).await?;
+        }
         Ok(())
     }
 }

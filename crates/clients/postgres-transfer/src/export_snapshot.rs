@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tokio_postgres::Client;
 
 use crate::session::convert_error;
@@ -17,6 +17,34 @@ const LIST_TABLES: &str =
             SELECT attname FROM pg_attribute WHERE attrelid = pg_class.oid ORDER BY attnum))::text)
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
     WHERE relkind = 'r' AND relpersistence <> 't' AND pg_class.oid >= 16384";
+
+const LIST_ENUM_LABELS: &str = "SELECT oid, md5(enumlabel) FROM pg_enum";
+
+/// The OIDs of the enum values, and the hashes of their labels. `COPY` prints the current label, and a rename
+/// waits for no table's lock.
+pub struct EnumLabels(Vec<u32>, Vec<String>);
+
+impl EnumLabels {
+    pub async fn read_labels(client: &Client) -> Result<Option<Self>> {
+        let rows = client.query(LIST_ENUM_LABELS, &[]).await.map_err(convert_error)?;
+        let (ids, hashes) =
+            rows.iter().map(|row| (row.get::<_, u32>(0), row.get::<_, String>(1))).unzip();
+        Ok((!rows.is_empty()).then_some(Self(ids, hashes)))
+    }
+
+    pub async fn check_labels(&self, client: &Client) -> Result<()> {
+        const LIST_CHANGED_TYPES: &str = "SELECT DISTINCT enumtypid::regtype::text
+            FROM unnest($1::oid[], $2::text[]) AS labels (id, hash) JOIN pg_enum ON oid = id
+            WHERE md5(enumlabel) <> hash";
+        let names = client.query_scalar::<String, _>(LIST_CHANGED_TYPES, &[&self.0, &self.1]).await;
+        let names = names.map_err(convert_error)?.join(", ");
+        ensure!(
+            names.is_empty(),
+            "a value of {names:.500} was renamed meanwhile; repeat the export"
+        );
+        Ok(())
+    }
+}
 
 /// Its session locks no table. A migration that waited for such a lock would block `pg_dump` forever.
 pub struct ExportSnapshot {
