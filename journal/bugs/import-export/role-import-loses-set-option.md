@@ -13,6 +13,7 @@ Both give all grants one grantor, so the second statement updated the first gran
 ## Fix
 
 A membership gets each option that any of its grants has.
+A model tester found that the first version cut a member's name at a doubled quote, and so granted to another role. The parts of such a name are now joined.
 
 ## Tests
 

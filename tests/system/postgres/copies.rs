@@ -172,7 +172,8 @@ pub async fn combine_the_grants_of_one_membership(major_version: u8) -> TestResu
     let setup = "CREATE ROLE migrator CREATEROLE ROLE postgres; SET LOCAL ROLE migrator;
         CREATE ROLE app; GRANT app TO migrator; CREATE ROLE deputy; GRANT app TO deputy WITH ADMIN OPTION;
         GRANT deputy TO migrator; CREATE ROLE staff; GRANT app TO staff;
-        GRANT app TO staff WITH INHERIT FALSE, SET FALSE GRANTED BY deputy; REVOKE deputy FROM migrator";
+        GRANT app TO staff WITH INHERIT FALSE, SET FALSE GRANTED BY deputy; REVOKE deputy FROM migrator;
+        SET LOCAL ROLE NONE; ALTER ROLE migrator RENAME TO \"staff\"\"2\"";
     run_query(&fixture.connect(0, "main").await, setup).await;
     let arguments =
         ["--roles-only", "--file=roles.sql", "--dbname", &fixture.format_url(0, "main")];
@@ -183,7 +184,7 @@ pub async fn combine_the_grants_of_one_membership(major_version: u8) -> TestResu
     ] {
         run_pagefork(&fixture, &directory, arguments).await.unwrap();
         let query = "SELECT bool_and(pg_has_role(member, 'app', privilege))
-            FROM unnest('{migrator,staff}'::name[]) AS member, unnest(ARRAY['SET', 'USAGE']) AS privilege";
+            FROM unnest(ARRAY['staff\"2', 'staff']::name[]) AS member, unnest(ARRAY['SET', 'USAGE']) AS privilege";
         assert_eq!(
             run_query(&fixture.connect(0, branch).await, query).await,
             "t",

@@ -10,13 +10,18 @@ const DEFAULT_ATTRIBUTES: [&str; 3] = ["NOSUPERUSER", "NOREPLICATION", "NOBYPASS
 const UNSUPPORTED_ATTRIBUTES: [&str; 2] = ["SUPERUSER", "REPLICATION"];
 
 fn is_built_in_role(name: &str) -> bool {
-    matches!(name.trim_matches('"'), "postgres" | "pagefork_admin" | "pagefork_reader")
+    let unquoted_name = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+    matches!(unquoted_name.unwrap_or(name), "postgres" | "pagefork_admin" | "pagefork_reader")
 }
 
 /// Returns what replaces `sql`, which is empty if nothing must run. `memberships` has each role and member
 /// of the earlier statements.
 pub fn adapt_role_statement(sql: &str, memberships: &mut HashSet<[String; 2]>) -> Option<String> {
-    let keywords = split_keywords(sql);
+    // A doubled quote splits a name into two tokens.
+    let is_same_name =
+        |left: &String, right: &String| left.ends_with('"') && right.starts_with('"');
+    let keywords =
+        Vec::from_iter(split_keywords(sql).chunk_by(is_same_name).map(|parts| parts.concat()));
     match Vec::from_iter(keywords.iter().map(String::as_str))[..] {
         ["create", "role", name]
         | ["alter", "role", name, "with", ..]
