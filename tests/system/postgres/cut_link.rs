@@ -316,16 +316,22 @@ pub async fn copy_each_byte_once_while_routes_alternate(major_version: u8) -> Te
 }
 
 /// Forwards connections to `target`. While `is_faulty`, each stalls at its first large request, as with a wrong MTU.
+/// Those of process `exempt_pid` do not.
 async fn run_small_mtu_proxy(
     listener: TcpListener,
     target: String,
     is_faulty: watch::Receiver<bool>,
+    exempt_pid: Option<u32>,
 ) {
     const MAX_PACKET_BYTES: usize = 3000;
     let mut connections = JoinSet::new();
-    while let Ok((mut client, _)) = listener.accept().await {
+    while let Ok((mut client, source)) = listener.accept().await {
         let (target, mut is_faulty) = (target.clone(), is_faulty.clone());
         connections.spawn(async move {
+            let address = client.local_addr()?;
+            let is_exempt = exempt_pid.is_some_and(|pid| {
+                block_in_place(|| process_sockets::has_connection(pid, source, address))
+            });
             let mut server = TcpStream::connect(&target).await?;
             client.set_nodelay(true).and(server.set_nodelay(true))?;
             let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
@@ -333,7 +339,11 @@ async fn run_small_mtu_proxy(
             let forward_requests = async {
                 let mut buffer = [0; MAX_PACKET_BYTES];
                 while let size_bytes @ 1.. = client_reader.read(&mut buffer).await? {
-                    drop(is_faulty.wait_for(|&it| !it || size_bytes < MAX_PACKET_BYTES).await);
+                    drop(
+                        is_faulty
+                            .wait_for(|&it| !it || is_exempt || size_bytes < MAX_PACKET_BYTES)
+                            .await,
+                    );
                     server_writer.write_all(&buffer[..size_bytes]).await?;
                 }
                 server_writer.shutdown().await
@@ -347,13 +357,7 @@ async fn run_small_mtu_proxy(
 pub async fn keep_an_owner_whose_commit_is_stalled(major_version: u8) -> TestResult {
     const FAULT_DURATION: Duration = Duration::from_secs(20);
     let fixture = Fixture::start(major_version).await?;
-    let (cluster, is_faulty) = (&fixture.cluster, watch::Sender::new(false));
-    let node_id = cluster.list_node_ids(NodeRole::Log)[0];
-    cluster.kill_node(node_id).await;
-    let (listener, target) = bind_node_address(&fixture, node_id).await;
-    let _proxy = JoinSet::from_iter([run_small_mtu_proxy(listener, target, is_faulty.subscribe())]);
-    cluster.start_node(node_id).await.unwrap();
-    cluster.wait_until_serving().await.unwrap();
+    let (is_faulty, _proxy) = start_small_mtu_proxy(&fixture, None).await;
     let session = fixture.connect(0, "main").await;
     run_query(&session, "CREATE UNLOGGED TABLE cache AS SELECT 7; CREATE TABLE items (hash bytea)")
         .await;
@@ -367,4 +371,40 @@ pub async fn keep_an_owner_whose_commit_is_stalled(major_version: u8) -> TestRes
     });
     assert_eq!(run_query(&forwarded_session, "TABLE cache").await, "7");
     Ok(())
+}
+
+pub async fn replace_the_only_node_whose_commits_are_stalled(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let exempt_pid = fixture.cluster.get_node(fixture.get_node_id(1)).pid;
+    let (is_faulty, _proxy) = start_small_mtu_proxy(&fixture, Some(exempt_pid)).await;
+    let owner_session = fixture.connect(0, "main").await;
+    run_query(&owner_session, "CREATE TABLE items (hash bytea)").await;
+    is_faulty.send_replace(true);
+    let insert_rows = async || {
+        let session = connect_url(&fixture.format_url(1, "main"), &fixture.token).await?;
+        try_query(&session, "INSERT INTO items SELECT sha512(int4send(generate_series(1, 200)))")
+            .await
+    };
+    wait_until(async || insert_rows().await.is_ok(), TEST_TIMEOUT).await;
+    Ok(())
+}
+
+/// Restarts the log node behind a proxy. Returns `is_faulty` and the proxy.
+async fn start_small_mtu_proxy(
+    fixture: &Fixture,
+    exempt_pid: Option<u32>,
+) -> (watch::Sender<bool>, JoinSet<()>) {
+    let (cluster, is_faulty) = (&fixture.cluster, watch::Sender::new(false));
+    let node_id = cluster.list_node_ids(NodeRole::Log)[0];
+    cluster.kill_node(node_id).await;
+    let (listener, target) = bind_node_address(fixture, node_id).await;
+    let proxy = JoinSet::from_iter([run_small_mtu_proxy(
+        listener,
+        target,
+        is_faulty.subscribe(),
+        exempt_pid,
+    )]);
+    cluster.start_node(node_id).await.unwrap();
+    cluster.wait_until_serving().await.unwrap();
+    (is_faulty, proxy)
 }

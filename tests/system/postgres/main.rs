@@ -147,6 +147,7 @@ fn main() -> ExitCode {
         cut_link::read_while_the_owner_cannot_reach_storage: [15],
         cut_link::take_no_ownership_while_storage_is_unreachable: [15],
         cut_link::keep_an_owner_whose_commit_is_stalled: [15],
+        cut_link::replace_the_only_node_whose_commits_are_stalled: [15],
         cut_link::keep_an_owner_that_only_a_slow_relay_reaches: [15],
         cut_link::continue_a_forwarded_session_after_its_link_is_cut: [15],
         cut_link::copy_each_byte_once_while_routes_alternate: [15],

@@ -85,6 +85,8 @@ pub struct RenewNodeLease {
     pub watched_addresses: Vec<String>,
     /// From the previous response.
     pub cursor: Option<OwnershipCursor>,
+    /// Fills a whole packet, so that a link that drops the packets of commits also drops renewals.
+    pub padding: String,
 }
 define_request!(272, RenewNodeLease => NodeLeaseResponse);
 

@@ -44,6 +44,7 @@ async fn renew_node_lease(
     request: RenewNodeLease,
 ) -> Result<NodeLeaseResponse> {
     let RenewNodeLease {
+        padding: _,
         partition_id,
         address,
         condition,

@@ -31,6 +31,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 /// An owner repeats a failed read at once, and the next timeout follows within this time.
 const FAILED_READ_TTL: Duration = Duration::from_secs(11);
+/// The MTU of jumbo frames.
+const RENEWAL_PADDING_BYTES: usize = 9000;
 const REPLICA_PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -253,8 +255,9 @@ impl LeaseState {
             replicas: self.replica_report.lock().clone(),
             watched_addresses,
             cursor: *self.ownership_cursor.lock(),
+            padding: " ".repeat(RENEWAL_PADDING_BYTES),
         };
-        // A stalled commit must not delay the renewal, or a node that sends only small messages would take over.
+        // A stalled commit must not delay the renewal, or an idle node would take over.
         let response =
             (client.0.storage_monitor.cluster.query_partition(partition_id, &request).await)
                 .inspect_err(|error| tracing::debug!(%error, "cannot renew the node lease"))
