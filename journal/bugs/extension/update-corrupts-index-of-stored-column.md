@@ -13,6 +13,9 @@ refuses a file in which one differs.
 **Cost.** A program with another version of SQLite can no longer even read such a table, although the guide used to recommend these indexes. Refusing
 only writes would need the table of each written page, and an `UPDATE` can write an overflow page alone.
 
+**First attempt.** The comparison refused a valid `REAL` column that had rounded an integer above 2^53, as a model tester found.
+`accept_a_stored_real_that_rounds_a_large_integer` covers that.
+
 **Still open.** A model tester of this fix let another version store such a column before it had an index. After a later `CREATE INDEX`, an `UPDATE`
 still corrupts that index. Comparing the stored values before each `CREATE INDEX` would refuse it, and has not been tried.
 

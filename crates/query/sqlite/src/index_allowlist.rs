@@ -187,9 +187,11 @@ impl TableDefinition {
         }
         let create_check = |(name, expression): &(String, String)| {
             let column = quote_identifier(name);
-            // The unary plus makes the comparison apply the column's affinity.
+            // The unary plus makes the comparison apply the column's affinity. Unlike a `REAL`
+            // column, it still rounds no integer.
             let query = format!(
-                "SELECT '' FROM main.{table} NOT INDEXED WHERE {column} IS NOT +({expression}) COLLATE BINARY LIMIT 1"
+                "SELECT '' FROM main.{table} NOT INDEXED WHERE {column} IS NOT +({expression}) COLLATE BINARY
+                AND (typeof({column}) <> 'real' OR {column} IS NOT CAST(({expression}) AS REAL)) LIMIT 1"
             );
             let message = format!(
                 "SQLite version {} computes other values for the stored generated column {column:.128} of \

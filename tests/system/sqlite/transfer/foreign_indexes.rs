@@ -58,3 +58,13 @@ async fn refuse_a_vector_index_of_libsql() {
         assert_contains(&error, "DROP INDEX");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_a_stored_real_that_rounds_a_large_integer() {
+    let fixture = Fixture::start().await;
+    let script = "CREATE TABLE events(nanoseconds, time REAL AS (nanoseconds + 0) STORED UNIQUE);
+        INSERT INTO events VALUES (1700000000123456789)";
+    fixture.create_database("app", "", 1).execute_batch(script).unwrap();
+    fixture.import_file("app", "app").await.unwrap();
+    upload_file(&fixture, "app").await.unwrap();
+}
