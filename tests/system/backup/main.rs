@@ -90,6 +90,7 @@ fn main() -> ExitCode {
         create_trial!(overlaps::include_a_tenant_that_is_undeleted_during_the_backup),
         create_trial!(overlaps::keep_the_backup_of_a_tenant_that_is_deleted_twice_in_one_pass),
         create_trial!(overlaps::omit_a_tenant_that_is_replaced_between_two_pages_of_the_listing),
+        create_trial!(overlaps::back_up_after_the_deletion_of_a_restored_tenant),
         create_trial!(page_model::match_model_after_random_changes),
         create_trial!(pins::keep_pinned_branch_during_collection),
         create_trial!(pins::back_up_one_position_under_writes),

@@ -386,3 +386,25 @@ pub async fn omit_a_tenant_that_is_replaced_between_two_pages_of_the_listing() {
     location.run_command(&cluster, "restore --tenant acme --as copy").await;
     assert_eq!(read_rows(client, "copy", "main").await.len(), 3);
 }
+
+pub async fn back_up_after_the_deletion_of_a_restored_tenant() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "first", 2).await;
+    load_tenant(&cluster.client, "second", 2).await;
+    location.run_command(&cluster, "create").await;
+    let (replacement, partial) = tokio::join!(start_cluster("1MiB"), start_cluster("1MiB"));
+    location.run_command(&replacement, "restore").await;
+    replacement.client.delete_tenant("second", true).await.unwrap();
+    location.run_command(&partial, "restore").await;
+    for name in ["first", "second"] {
+        partial.client.delete_tenant(name, true).await.unwrap();
+    }
+    location.run_command(&partial, "restore --tenant first").await;
+    assert_contains(&location.capture_error(&partial, "create").await, "restore is incomplete");
+    location.run_command(&replacement, "create").await;
+
+    begin_restore(&replacement, &location, "first --as copy").await;
+    location.run_command(&replacement, "restore --tenant first --as copy").await;
+    replacement.client.delete_tenant("first", false).await.unwrap();
+    location.run_command(&replacement, "create").await;
+}

@@ -8,14 +8,21 @@ use crate::fixture::*;
 const SCHEMA: &str = "CREATE ROLE app; CREATE ROLE analyst; GRANT app TO postgres; GRANT CREATE ON SCHEMA public TO app;
     CREATE TABLE users (id integer PRIMARY KEY, name text); CREATE TABLE orders (user_id integer REFERENCES users);
     GRANT SELECT ON orders TO app, analyst; CREATE SEQUENCE numbers; CREATE DOMAIN label AS text; CREATE TYPE mood AS ENUM ();
+    CREATE SCHEMA sales; CREATE TABLE \"sales.items\" (); CREATE TABLE sales.items ();
     CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
     CREATE TRIGGER audit AFTER UPDATE ON users FOR EACH ROW EXECUTE FUNCTION audit()";
 
 /// Each statement, with the type of the only object that it changes.
-const CHANGES: [(&str, &str); 24] = [
+const CHANGES: [(&str, &str); 30] = [
     ("GRANT SELECT (name) ON users TO PUBLIC", "table"),
     ("ALTER TABLE users REPLICA IDENTITY FULL", "table"),
     ("ALTER TABLE users ALTER name SET STORAGE PLAIN", "table"),
+    ("ALTER TABLE users SET (toast.autovacuum_enabled = false)", "table"),
+    ("ALTER TABLE \"sales.items\" ADD id integer", "table"),
+    ("ALTER TABLE sales.items ADD id integer", "table"),
+    ("ALTER DOMAIN label ADD CONSTRAINT filled CHECK (VALUE <> '')", "type"),
+    ("ALTER DOMAIN label RENAME CONSTRAINT filled TO valid", "type"),
+    ("ALTER INDEX users_pkey SET (fillfactor = 50)", "index"),
     ("ALTER TABLE users CLUSTER ON users_pkey", "index"),
     ("ALTER TABLE users ENABLE REPLICA TRIGGER audit", "trigger"),
     ("CREATE AGGREGATE total(integer) (sfunc = int4pl, stype = integer)", "function"),

@@ -16,6 +16,7 @@ use crate::{
     format::{ObjectId, TENANT_DIRECTORY, TenantKey},
     lock::LockKind,
     object_sizes::ObjectSizes,
+    restore_receipts::RECEIPT_PREFIX,
     staged_files::remove_staged_files,
 };
 
@@ -61,7 +62,8 @@ pub async fn delete_backups(
         for id in deleted_ids.iter().rev() {
             repository.store.delete(&Repository::format_root_path(id)).await?;
         }
-        for (id, marker) in repository.list_restore_markers().await? {
+        let receipts = repository.list_backup_references(RECEIPT_PREFIX).await?;
+        for (id, marker) in repository.list_restore_markers().await?.into_iter().chain(receipts) {
             if ids.contains(&id) {
                 repository.remove_lock(&marker.location).await;
             }

@@ -28,6 +28,7 @@ mod previous;
 mod repository;
 mod restore;
 mod restore_markers;
+mod restore_receipts;
 mod segment_backup;
 mod segment_plan;
 mod segment_verification;

@@ -228,7 +228,16 @@ impl BackupJob {
                 .map(|name| (name.clone(), None))
                 .collect();
             summaries.iter().for_each(|summary| _ = names.remove(&summary.name));
-            if !names.is_empty() && !self.has_deleted_all_tenants(&id, &root).await? {
+            let mut is_restore_attempted = list_marked_ids(&self.repository).await?.contains(&id);
+            for (name, is_own) in self.repository.list_restored_names(&keys).await? {
+                is_restore_attempted |= names.contains_key(&name);
+                if is_own {
+                    names.remove(&name);
+                }
+            }
+            if !names.is_empty()
+                && !self.has_deleted_all_tenants(&root, summaries, is_restore_attempted).await?
+            {
                 missing_name = self.find_backed_up_names(names).await?.into_iter().min();
             }
         }
@@ -251,9 +260,19 @@ impl BackupJob {
         Ok(None)
     }
 
-    /// A replacement cluster reuses tenant IDs, so its deletions are no evidence after an unfinished restore.
-    async fn has_deleted_all_tenants(&self, backup_id: &str, root: &Root) -> Result<bool> {
-        if list_marked_ids(&self.repository).await?.contains(backup_id) {
+    /// A replacement cluster reuses tenant IDs. Its deletions are no evidence if they can be those of an earlier
+    /// restore, which a partial one has followed.
+    async fn has_deleted_all_tenants(
+        &self,
+        root: &Root,
+        summaries: &[TenantSummary],
+        is_restore_attempted: bool,
+    ) -> Result<bool> {
+        let sources: FxHashSet<_> =
+            summaries.iter().map(|it| (&it.name, get_restore_source(it))).collect();
+        if is_restore_attempted
+            && root.tenants.iter().any(|it| sources.contains(&(&it.name, Some(it.manifest_id))))
+        {
             return Ok(false);
         }
         stream::iter(&root.tenants)

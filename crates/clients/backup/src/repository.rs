@@ -192,7 +192,7 @@ impl Repository {
         Ok(object_id)
     }
 
-    async fn read_object<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
+    pub(crate) async fn read_object<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
         let bytes = async { self.store.get(path).await?.bytes().await }.await;
         let bytes = bytes.map_err(|error| describe_read_error(path, error))?;
         self.downloaded_bytes.add_value(bytes.len());

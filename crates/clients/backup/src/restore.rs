@@ -63,8 +63,15 @@ pub async fn restore_backup(
     let start_bytes = repository.downloaded_bytes.get_value();
     let RestoreSource { id, root, source_ids } =
         repository.select_restore_source(backup_id.as_deref(), &tenants).await?;
+    let names = root.tenants.iter().map(|tenant| tenant.name.clone()).collect();
     let restore = restore_tenants(client, repository, id, root, new_name, start_bytes);
-    repository.run_with_restore_markers(&source_ids, restore).await
+    let report = repository.run_with_restore_markers(&source_ids, restore).await?;
+    if let Err(error) = repository.write_receipt(client, &report.id, names).await {
+        repository.warnings.add_message(format!(
+            "cannot record this restore, so back up a new cluster before you delete a restored tenant: {error}"
+        ));
+    }
+    Ok(report)
 }
 
 async fn restore_tenants(

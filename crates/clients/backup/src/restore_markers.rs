@@ -47,8 +47,16 @@ impl Repository {
 
     /// Returns each marker with the ID of its backup.
     pub(crate) async fn list_restore_markers(&self) -> Result<Vec<(String, ObjectMeta)>> {
+        self.list_backup_references(NAME_PREFIX).await
+    }
+
+    /// Returns the markers or receipts that have `prefix`, each with the ID of its backup.
+    pub(crate) async fn list_backup_references(
+        &self,
+        prefix: &str,
+    ) -> Result<Vec<(String, ObjectMeta)>> {
         let parse_marker = |object: ObjectMeta| {
-            let name = object.location.filename()?.strip_prefix(NAME_PREFIX)?;
+            let name = object.location.filename()?.strip_prefix(prefix)?;
             Some((name.rsplit_once('.')?.0.to_owned(), object))
         };
         let objects = self.list_directory(LOCK_DIRECTORY).await?;

@@ -48,7 +48,7 @@ impl Default for StoreOptions {
             max_block_discards: 4096,
             max_run_deltas: 64,
             max_chain_runs: 4,
-            max_folded_images: 4,
+            max_folded_images: 1,
             max_batch_runs: 16_384,
             max_leaf_links: 1024,
             min_manifest_log_bytes: 1 << 20,

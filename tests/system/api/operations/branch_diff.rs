@@ -1,12 +1,13 @@
 //! `branch diff` on SQLite, and the example pipeline.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, task::Poll};
 
 use pagefork_diff::{MemoryLimit, diff_sqlite_branch};
 use pagefork_sdk::{
-    ApiClient, BranchDiff, ChangedPagesOptions, CreateBranchRequest, Method, TableChange, Value,
+    ApiClient, BranchDiff, ChangedPagesOptions, CreateBranchRequest, Method, TableChange,
+    UpdateTenantRequest, Value,
 };
-use pagefork_test_support::assert_contains;
+use pagefork_test_support::{TEST_TIMEOUT, assert_contains, wait_until};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::operations::fixture::*;
@@ -177,6 +178,41 @@ async fn count_the_rows_of_changes_that_leave_pages_or_json_equal() {
         }
     }
     assert_eq!(failures, []);
+}
+
+#[tokio::test]
+async fn keep_the_position_of_a_diff_without_retention() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admin;
+    let script = String::from_iter((0..300).map(|index| format!("CREATE TABLE t{index} (id);")));
+    admin.execute_script("acme", "main", &format!("BEGIN; {script} COMMIT")).await.unwrap();
+    admin.create_branch("acme", &CreateBranchRequest::new("a", "main")).await.unwrap();
+    let insert_row =
+        async || admin.execute_script("acme", "a", "INSERT INTO users VALUES (1)").await.unwrap();
+    let lsn = insert_row().await.unwrap();
+
+    // Each table takes a round trip, so the diff has opened its position and is unfinished.
+    let mut diff =
+        Box::pin(diff_sqlite_branch(admin, "acme", "a", None, false, MemoryLimit::UNLIMITED));
+    let mut poll_count = 0;
+    std::future::poll_fn(|context| {
+        assert!(diff.as_mut().poll(context).is_pending());
+        poll_count += 1;
+        if poll_count < 100 { Poll::Pending } else { Poll::Ready(()) }
+    })
+    .await;
+    insert_row().await;
+    let request = UpdateTenantRequest { retention_seconds: Some(0), ..Default::default() };
+    admin.update_tenant("acme", &request).await.unwrap();
+    let is_expired = async || {
+        let request =
+            CreateBranchRequest { parent: Some("a".into()), lsn: Some(lsn), ..Default::default() };
+        let Ok(fork) = admin.create_branch("acme", &request).await else { return true };
+        admin.delete_branch("acme", &fork.name, true).await.unwrap();
+        false
+    };
+    wait_until(is_expired, TEST_TIMEOUT).await;
+    assert_eq!(diff.await.unwrap().tables[0].inserted_rows, 1);
 }
 
 #[tokio::test]

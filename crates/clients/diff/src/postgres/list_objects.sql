@@ -5,7 +5,8 @@ WITH schemas AS (
 ), states (code, state) AS (
     VALUES ('D', ' DISABLED'), ('R', ' ENABLED ON REPLICAS'), ('A', ' ENABLED ALWAYS')
 ), relations AS (
-    SELECT pg_class.*, concat(nullif(nspname, 'public') || '.', relname) AS name
+    SELECT pg_class.*, CASE WHEN nspname || relname ~ '[."]' THEN format('%I.%I', nspname, relname)
+        ELSE concat(nullif(nspname, 'public') || '.', relname) END AS name
     FROM pg_class JOIN schemas ON schemas.oid = relnamespace
     WHERE (pg_class.tableoid, pg_class.oid) NOT IN (TABLE extension_members)
 ), columns AS (
@@ -35,6 +36,8 @@ WITH schemas AS (
             (SELECT 'INHERITS ' || string_agg(inhparent::regclass::text, ', ' ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = oid),
             pg_get_expr(relpartbound, oid),
             'WITH ' || (SELECT array_agg(item ORDER BY item) FROM unnest(reloptions) AS item)::text,
+            'TOAST WITH ' || (SELECT array_agg(item ORDER BY item) FROM pg_class AS toast, unnest(toast.reloptions) AS item
+                WHERE toast.oid = relations.reltoastrelid)::text,
             (SELECT concat('SERVER ', srvname, ' ', ftoptions) FROM pg_foreign_table JOIN pg_foreign_server AS server ON server.oid = ftserver WHERE ftrelid = relations.oid),
             'REPLICA IDENTITY ' || CASE WHEN relkind IN ('r', 'p') THEN CASE relreplident WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' END END,
             CASE WHEN relpersistence = 'u' THEN 'UNLOGGED' END,
@@ -46,7 +49,7 @@ WITH schemas AS (
     UNION ALL SELECT NULL, NULL, 'index', name, concat(pg_get_indexdef(oid), CASE WHEN NOT indisvalid THEN ' INVALID' END,
         CASE WHEN indisclustered THEN ' CLUSTER' END, CASE WHEN indisreplident THEN ' REPLICA IDENTITY' END), NULL
     FROM relations JOIN pg_index ON indexrelid = oid
-    WHERE indisclustered OR indisreplident OR oid NOT IN (SELECT conindid FROM pg_constraint WHERE contype <> 'f')
+    WHERE reloptions IS NOT NULL OR indisclustered OR indisreplident OR oid NOT IN (SELECT conindid FROM pg_constraint WHERE contype <> 'f')
     UNION ALL SELECT 'pg_class'::regclass, oid, 'sequence', name, concat(
         format('AS %s START %s INCREMENT %s MINVALUE %s MAXVALUE %s', seqtypid::regtype, seqstart, seqincrement, seqmin, seqmax),
         CASE WHEN seqcycle THEN ' CYCLE' END, ' CACHE ' || nullif(seqcache, 1), CASE WHEN relpersistence = 'u' THEN ' UNLOGGED' END,
@@ -75,7 +78,7 @@ WITH schemas AS (
         format_type(nullif(typbasetype, 0), typtypmod),
         (SELECT 'COLLATE ' || nullif(pg_type.typcollation, base.typcollation)::regcollation FROM pg_type AS base WHERE base.oid = pg_type.typbasetype),
         'DEFAULT ' || pg_get_expr(typdefaultbin, 0), CASE WHEN typnotnull THEN 'NOT NULL' END,
-        (SELECT string_agg(pg_get_constraintdef(oid), ' ' ORDER BY conname) FROM pg_constraint WHERE contypid = pg_type.oid AND contype = 'c')), NULL
+        (SELECT string_agg(format('CONSTRAINT %I %s', conname, pg_get_constraintdef(oid)), ' ' ORDER BY conname) FROM pg_constraint WHERE contypid = pg_type.oid AND contype = 'c')), NULL
     FROM pg_type WHERE typtype IN ('e', 'd', 'r') AND typnamespace IN (SELECT oid FROM schemas)
     UNION ALL SELECT tableoid, oid, 'operator', oid::regoperator::text, concat_ws(' ', 'FUNCTION', oprcode,
         'COMMUTATOR ' || nullif(oprcom, 0)::regoperator, 'NEGATOR ' || nullif(oprnegate, 0)::regoperator,

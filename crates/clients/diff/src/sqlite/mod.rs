@@ -2,17 +2,20 @@
 
 mod rows;
 
-use std::hash::RandomState;
+use std::{hash::RandomState, time::Duration};
 
 use anyhow::{Context, Result};
 use pagefork_sdk::{ApiClient, BranchDiff, ChangedPagesOptions, SqlStream};
-use tokio::try_join;
+use tokio::{time::Instant, try_join};
 
 use self::rows::{RowQuery, read_rows};
 use crate::{
     MemoryLimit,
     comparison::{SchemaObject, compare_rows, compare_schemas},
 };
+
+/// Less than the server's timeout for an idle transaction.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
 
 /// Without `base`, compares the head of `branch` with its fork point.
 pub async fn diff_sqlite_branch(
@@ -25,32 +28,61 @@ pub async fn diff_sqlite_branch(
 ) -> Result<BranchDiff> {
     let options = ChangedPagesOptions { base: base.map(str::to_owned) };
     let changes = client.list_changed_pages(tenant, branch, &options).await?;
-    let open_base = || client.open_stream_at(tenant, base.unwrap_or(branch), changes.base_lsn);
-    let open_head = || client.open_stream_at(tenant, branch, changes.lsn);
-    let (base_schema, head_schema) = try_join!(read_schema(open_base()), read_schema(open_head()))?;
+    let mut base = client.open_stream_at(tenant, base.unwrap_or(branch), changes.base_lsn);
+    let mut head = client.open_stream_at(tenant, branch, changes.lsn);
+    let is_schema_only = is_schema_only || changes.page_numbers.is_some_and(|it| it.is_empty());
+    let result = compare_positions([&mut base, &mut head], is_schema_only, limit).await;
+    // A stream that stays open expires.
+    let _ = tokio::join!(base.close(), head.close());
+    result
+}
+
+async fn compare_positions(
+    [base, head]: [&mut SqlStream; 2],
+    is_schema_only: bool,
+    limit: MemoryLimit,
+) -> Result<BranchDiff> {
+    let (base_schema, head_schema) = try_join!(read_schema(base), read_schema(head))?;
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
     let mut diff = BranchDiff { schema, tables: Vec::new() };
-    if is_schema_only || changes.page_numbers.as_ref().is_some_and(Vec::is_empty) {
+    if is_schema_only {
         return Ok(diff);
     }
     let hash_builder = RandomState::new();
     for (name, pair) in tables {
-        let query = RowQuery::new(pair);
+        let (query, start_time) = (RowQuery::new(pair), Instant::now());
         let streams = try_join!(
-            read_rows(pair[0].map(|_| open_base()), &query, &hash_builder),
-            read_rows(pair[1].map(|_| open_head()), &query, &hash_builder)
+            read_rows(pair[0].and(Some(&mut *base)), &query, &hash_builder),
+            read_rows(pair[1].and(Some(&mut *head)), &query, &hash_builder)
         )?;
         diff.tables.extend(
             compare_rows(name, streams.into(), limit)
                 .await
                 .with_context(|| format!("in table {name:?}"))?,
         );
+        if start_time.elapsed() > MAX_IDLE_DURATION {
+            try_join!(resume_transaction(base), resume_transaction(head))?;
+        }
     }
     Ok(diff)
 }
 
-async fn read_schema(mut stream: SqlStream) -> Result<Vec<SchemaObject>> {
-    let rows = stream.execute_and_close(include_str!("list_objects.sql")).await?.rows;
+/// Begins another transaction at the same position, if this one has expired while the other side was read.
+async fn resume_transaction(stream: &mut SqlStream) -> Result<()> {
+    if stream.execute("SELECT 1").await.is_err() {
+        stream.set_baton(None);
+        read_schema(stream).await?;
+    }
+    Ok(())
+}
+
+/// Leaves a transaction open, which retains the position.
+async fn read_schema(stream: &mut SqlStream) -> Result<Vec<SchemaObject>> {
+    let rows = stream
+        .execute_batch(["BEGIN", include_str!("list_objects.sql")])
+        .await?
+        .swap_remove(1)
+        .rows;
     rows.iter()
         .map(|row| Ok(serde_json::from_str(row[0].as_text().context("the schema is not UTF-8")?)?))
         .collect()

@@ -11,6 +11,8 @@ use crate::comparison::{RowHash, TablePair, list_compared_columns};
 /// An entry of a cursor has a limited size, so a longer row is read in chunks of its values.
 const CHUNK_BYTES: usize = 1 << 20;
 const MAX_VALUE_BYTES: usize = 64 << 20;
+/// A table can have as many, and a rowid. All its rows then count as long.
+const MAX_RESULT_COLUMNS: usize = 2000;
 /// Keeps a sum over 2,000 columns within SQLite's limit on the depth of an expression.
 const MAX_TERMS_PER_SUM: usize = 40;
 
@@ -64,7 +66,10 @@ impl RowQuery {
             true => format_value(value, &format!("CAST({value} AS BLOB)"), value),
             false => format_value(value, value, value),
         };
-        let short_values = format_values(&format_whole_value);
+        let mut short_values = format_values(&format_whole_value);
+        short_values.truncate(MAX_RESULT_COLUMNS);
+        let max_short_bytes =
+            if values.len() > MAX_RESULT_COLUMNS { -1 } else { CHUNK_BYTES as i64 };
         let select_field = |format: &dyn Fn(&String) -> String| {
             let cases = format_values(format).into_iter().enumerate();
             let cases =
@@ -81,13 +86,13 @@ impl RowQuery {
         let source = format!("{} AS source NOT INDEXED", tables[0].quoted_name);
         let statements = [
             format!(
-                "SELECT {} FROM {source} WHERE ({size}) <= {CHUNK_BYTES}",
+                "SELECT {} FROM {source} WHERE ({size}) <= {max_short_bytes}",
                 short_values.join(", ")
             ),
             format!(
                 "SELECT {chunk}, {offset} + {CHUNK_BYTES} >= {field_size} \
                  FROM {source} CROSS JOIN {} AS field CROSS JOIN {} AS chunk \
-                 WHERE ({size}) > {CHUNK_BYTES} AND {offset} < max({field_size}, 1)",
+                 WHERE ({size}) > {max_short_bytes} AND {offset} < max({field_size}, 1)",
                 format_numbers(values.len()),
                 format_numbers(MAX_VALUE_BYTES / CHUNK_BYTES + 1)
             ),
@@ -125,12 +130,12 @@ impl RowHasher {
 
 /// Without `sql_stream`, the result is empty.
 pub(super) async fn read_rows<'a>(
-    sql_stream: Option<SqlStream>,
+    sql_stream: Option<&mut SqlStream>,
     query: &'a RowQuery,
     hash_builder: &'a RandomState,
 ) -> Result<impl Stream<Item = Result<RowHash>> + use<'a>> {
     let mut state = None;
-    if let Some(mut sql_stream) = sql_stream {
+    if let Some(sql_stream) = sql_stream {
         let batch = Batch::from_statements(query.statements.each_ref().map(String::as_str));
         state = Some((sql_stream.open_cursor(&batch).await?, false));
     }
@@ -153,7 +158,10 @@ pub(super) async fn read_rows<'a>(
                         row.finish_column();
                     }
                 }
-                CursorEntry::StepEnd { .. } if is_chunked => return Ok(None),
+                CursorEntry::StepEnd { .. } if is_chunked => {
+                    // The stream accepts its next request only after the cursor's end.
+                    return Ok(cursor.read_entry().await.map(|_| None)?);
+                }
                 CursorEntry::StepEnd { .. } => is_chunked = true,
                 CursorEntry::StepError { error, .. } => bail!("{}", error.message),
             }

@@ -90,3 +90,20 @@ fn collect_many_deleted_parents_that_wrote_deltas() {
         });
     }
 }
+
+#[test]
+fn keep_one_base_for_two_deleted_parents() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation).await;
+        for id in [(); 2].map(|()| fork_and_edit(&cluster, ROOT_TIMELINE_ID)) {
+            fork_and_edit(&cluster, id);
+            cluster.get_tenant(0).set_retained_from(id, None);
+        }
+        flush_records(&cluster).await;
+        let initial_bytes = cluster.get_statistics(0).await.store.live_bytes;
+        cluster.get_tenant(0).set_retained_from(ROOT_TIMELINE_ID, None);
+        cluster.call(0, &CompactEverything).await.unwrap();
+        assert!(cluster.get_statistics(0).await.store.live_bytes < initial_bytes * 11 / 10);
+        check_size_and_content(&cluster).await;
+    });
+}
