@@ -1,12 +1,15 @@
 // An editor that runs SQL on a branch.
 
-import { findBranch } from "./api.js";
+import { ApiError, findBranch } from "./api.js";
 import { createButton, createElement, createErrorMessage } from "./components.js";
 import { createField } from "./dialog.js";
 import { formatCount } from "./format.js";
 import { createOutput, createResultTable, isPostgresBranch, runSql } from "./sql-results.js";
 
 const MAX_SHOWN_ROW_COUNT = 1000;
+const UNKNOWN_OUTCOME_CODES = ["outcome_unknown", "08006", "57P01"];
+const UNKNOWN_OUTCOME_MESSAGE =
+  "The changes up to the error may have been applied, including those of its transaction. Check the data before you repeat them.";
 const HINT = "Ctrl+Enter runs it. Each run has its own session.";
 
 /** @type {Map<string, string>} The text of each branch's editor, until the session ends. */
@@ -25,7 +28,7 @@ function describeResult(result) {
 function describePartialRun(target, results) {
   const prefix = `Statements that ran before the error: ${formatCount(results.length)}.`;
   if (!isPostgresBranch(target.branch)) {
-    return `${prefix} Their changes are stored, except those in a transaction without a COMMIT.`;
+    return `${prefix} Their changes are stored, except those in a transaction that had not committed before the error.`;
   }
   const committedCount = results.findLastIndex(({ summary }) => summary === "COMMIT") + 1;
   if (committedCount === 0) return `${prefix} None of them was a COMMIT.`;
@@ -40,10 +43,16 @@ async function fetchResults(target, sql, signal) {
   }
   const outcome = await runSql(target, sql, MAX_SHOWN_ROW_COUNT, signal);
   const { results, hasOpenTransaction, notices = [], error } = outcome;
+  const isOutcomeUnknown = error instanceof ApiError && UNKNOWN_OUTCOME_CODES.includes(error.code);
   return [
     error && createErrorMessage(error),
-    error && results.length > 0 && createErrorMessage(describePartialRun(target, results)),
+    isOutcomeUnknown && createErrorMessage(UNKNOWN_OUTCOME_MESSAGE),
+    error &&
+      !isOutcomeUnknown &&
+      results.length > 0 &&
+      createErrorMessage(describePartialRun(target, results)),
     hasOpenTransaction &&
+      !isOutcomeUnknown &&
       createErrorMessage("The transaction reached no COMMIT, and was rolled back."),
     ...notices.map((text) => createElement("p", "value", text)),
     ...results.flatMap(describeResult),

@@ -200,3 +200,16 @@ declareBrowserTest("keep the focus on Next, and sign out a revoked token", async
   await page.keyboard.press("Enter");
   await page.getByLabel("Token").waitFor();
 });
+
+declareBrowserTest("report that a SQLite commit has an unknown outcome", async (page) => {
+  await openEditor(page, "sqlite");
+  await page.route("**/v3/cursor", async (route) => {
+    const lines = (await (await route.fetch()).text()).trimEnd().split("\n");
+    const error = { code: "outcome_unknown", message: "log partition 1 is unavailable" };
+    lines[lines.length - 1] = JSON.stringify({ type: "step_error", step: 2, error });
+    await route.fulfill({ body: `${lines.join("\n")}\n` });
+  });
+  const text = await runScript(page, "BEGIN; CREATE TABLE orders (total); COMMIT");
+  assert.match(text, /may have been applied/);
+  assert.doesNotMatch(text, /are stored|rolled back/);
+});
