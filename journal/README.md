@@ -98,6 +98,9 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Version lookup](decisions/version-lookup.md)
 - [Wire format and transport](decisions/wire-format.md)
 - [Moving tenants between log partitions](decisions/tenant-moves.md)
+- [Full-page writes in PostgreSQL](decisions/postgres-full-page-writes.md)
+- [The kinds of pages in very large SQLite files](decisions/page-kinds-in-large-files.md)
+- [The work that followed add4b200](decisions/unreleased-work.md)
 
 ## Measurements and audits
 
@@ -106,6 +109,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Where the branch job's CPU goes](measurements/branch-job-cost.md)
 - [What the correctness fixes cost the branch job](measurements/cost-of-correctness-fixes.md)
 - [What admission, the space ledger and the new collection cost](measurements/cost-of-scaling-fixes.md)
+- [What the fixes after add4b200 cost](measurements/cost-of-durability-fixes.md)
 - [The branch job after batching and zygotes](measurements/batching-and-zygotes.md)
 - [Known failures of similar systems](measurements/known-failures.md)
 - [The load generator's cost, and the counts per job](measurements/load-generator.md)

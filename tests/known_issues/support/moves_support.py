@@ -2,8 +2,7 @@
 
 from typing import Any
 
-from harness import Cluster, Node, wait_until
-from node_cluster import NodeCluster
+from harness import Cluster
 
 
 def move_tenant(cluster: Cluster, name: str, partition_id: int, **options: Any) -> dict[str, Any]:
@@ -17,20 +16,3 @@ def create_tenant_in_partition(cluster: Cluster, prefix: str, partition_id: int,
         if tenant["partition_id"] == partition_id:
             return tenant
     raise RuntimeError(f"none of 100 tenants was created in partition_id={partition_id}")
-
-
-def wait_for_disjoint_partitions(cluster: NodeCluster) -> list[list[Node]]:
-    """Waits until no two partitions share a log node. Returns the nodes of each partition, in the order of the partition IDs."""
-
-    def list_node_groups() -> list[list[Node]]:
-        status = cluster.get_status()
-        nodes = {entry["id"]: node for entry in status["nodes"] for node in cluster.nodes if node["address"] == entry["address"]}
-        return [[nodes[node_id] for node_id in partition["replicas"]] for partition in status["partitions"]]
-
-    def are_groups_disjoint() -> bool:
-        node_ids = [node["id"] for nodes in list_node_groups() for node in nodes]
-        return len(node_ids) == len(set(node_ids))
-
-    wait_until(are_groups_disjoint, 60, "the balancing of the partitions")
-    cluster.wait_until_balanced()
-    return list_node_groups()

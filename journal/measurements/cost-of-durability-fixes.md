@@ -1,0 +1,35 @@
+# What the fixes after add4b200 cost
+
+Release builds of both commits ran alternately, three times each, on an otherwise idle VM with 32 AMD EPYC cores and PostgreSQL 15. The runs are short, and the data is small.
+
+```text
+bench branch-jobs --data-megabytes 300 --tenants 50 --rate 500 --warm-up 2 --duration 6 --lifetime-scale 0.1
+bench branch-jobs --engine postgres --tenants 10 --data-megabytes 100 --lifetime-scale 0.1 --rate 60 --warm-up 3 --duration 8
+bench hot-branch --clients 128 --duration 1
+bench sql --engine postgres --scale 20 --run-seconds 2 --rounds 1 --clients 16
+```
+
+| Figure | add4b200 | 574a6ed9 |
+|---|---|---|
+| SQLite branch jobs per core-second | 62.3, 56.6, 58.6 | 61.4, 59.7, 59.7 |
+| Their p99 first row, ms | 8.7, 10.8, 9.0 | 8.6, 8.9, 9.6 |
+| PostgreSQL branch jobs per core-second | 5.1, 5.2, 4.6 | 4.6, 4.7, 4.6 |
+| Their median first row, ms | 81, 77, 89 | 82, 80, 83 |
+| Their p99 commit, ms | 15.3, 14.7, 31.3 | 19.0, 19.5, 18.8 |
+| Hot branch over HTTP, one node, commits/s | 20,132, 18,900, 16,883 | 17,156, 16,950, 16,092 |
+| Two nodes | 13,484, 13,467, 12,767 | 12,701, 11,195, 10,018 |
+| Over WebSocket, one node | 15,532, 16,296, 16,376 | 17,466, 14,672, 12,351 |
+| Two nodes | 5,937, 5,678, 4,968 | 5,922, 5,547, 4,978 |
+| `tpcb-like`, transactions/s | 2,600, 2,498, 2,247 | 1,846, 2,104, 2,014 |
+| On a local server | 7,605, 7,345, 7,000 | 6,013, 7,060, 6,844 |
+| `simple-update` | 3,760, 3,742, 3,436 | 3,098, 3,115, 3,178 |
+| On a local server | 11,301, 10,792, 9,709 | 9,680, 10,326, 9,982 |
+| `select-only` | 30,294, 29,124, 28,097 | 27,101, 26,547, 27,263 |
+| On a local server | 101,369, 104,410, 99,130 | 95,994, 93,428, 99,433 |
+| PostgreSQL load, MB/s | 84, 72, 69 | 81, 77, 71 |
+
+No job failed or was refused. By the medians, `pgbench` writes lost 16% to 17%, PostgreSQL jobs per core-second 10%, and a hot branch over HTTP 10% to 17%. The local server was 5% to 8% slower
+in the later commit's runs too, so a part of each difference is noise. No fix was measured by itself.
+
+The SQLite diff was not timed this way. On a loaded machine, a model tester saw a diff of one row among 12 million take 36 to 60 s in a development build, against 0.07 s in add4b200's release build.
+Backups, copies, moves, cold reads and the commits after 574a6ed9 are unmeasured.
