@@ -346,13 +346,14 @@ pub async fn restore_a_tenant_whose_last_commit_was_replayed() {
 
 /// Commit 94ad23a wrote this backup of format 4, after a recovery had replayed an update of the table `counter`.
 pub async fn restore_a_replayed_commit_from_format_4() {
-    let url = concat!(
+    let source_directory = concat!(
         env!("CARGO_MANIFEST_DIR"),
-        "/../../../tests/system/backup/format_4_after_recovery"
-    )
-    .to_owned();
-    let (cluster, location) =
-        (start_cluster("1MiB").await, Location { url, ..Location::create_directory() });
+        "/../../../tests/system/backup/format_4_after_recovery/."
+    );
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    // A restore writes to its location.
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.args(["-r", source_directory, &location.url]).status().unwrap().success());
     location.run_command(&cluster, "verify").await;
     location.run_command(&cluster, "restore").await;
     let result = cluster.client.execute_sql("acme", "main", "SELECT count(note) FROM orders").await;

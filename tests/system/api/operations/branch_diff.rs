@@ -143,6 +143,7 @@ async fn count_the_rows_of_changes_that_leave_pages_or_json_equal() {
     ];
     for (value, new_value) in [
         ("9e999", "-9e999"),
+        ("CAST(x'fe' AS TEXT)", "CAST(x'ff' AS TEXT)"),
         ("CAST(x'fe' AS TEXT)", "x'fe'"),
         ("'61'", "x'61'"),
         ("''", "x''"),
