@@ -22,7 +22,7 @@ def main() -> None:
         body = json.dumps({"query": f"INSERT INTO documents VALUES {rows}", "params": [embedding] * ROW_COUNT}).encode()
         assert len(body) < MAX_REQUEST_BYTES
         headers = {"Neon-Connection-String": url, "Neon-Raw-Text-Output": "true", "Neon-Array-Mode": "true"}
-        status, response = cluster.send_request("POST", "/sql", body, headers=headers)
+        status, response = cluster.send_request("POST", "/sql", body, headers=headers | {"Authorization": ""})
         check_promise(status == 200, f"a request with size_bytes={len(body)} got status {status}: {response}")
 
 
