@@ -28,7 +28,9 @@ def finish_transaction() -> None:
 if expected_outcome == "commit":
     finish_transaction()
 else:
-    TestCase().assertRaisesRegex(Exception, "transaction was aborted", finish_transaction)
+    # libsql reuses its baton after a lost response, so the lost request can have been a COMMIT.
+    expected_error = "outcome_unknown" if driver_name == "libsql" else "transaction was aborted"
+    TestCase().assertRaisesRegex(Exception, expected_error, finish_transaction)
     writing_connection.rollback()
 idle_connection.execute("INSERT INTO items VALUES (3, 'idle client')")
 idle_connection.commit()
