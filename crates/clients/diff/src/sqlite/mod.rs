@@ -49,8 +49,9 @@ async fn compare_positions(
         return Ok(diff);
     }
     let hash_builder = RandomState::new();
+    let mut last_resume_time = Instant::now();
     for (name, pair) in tables {
-        let (query, start_time) = (RowQuery::new(pair), Instant::now());
+        let query = RowQuery::new(pair);
         let streams = try_join!(
             read_rows(pair[0].and(Some(&mut *base)), &query, &hash_builder),
             read_rows(pair[1].and(Some(&mut *head)), &query, &hash_builder)
@@ -60,8 +61,9 @@ async fn compare_positions(
                 .await
                 .with_context(|| format!("in table {name:?}"))?,
         );
-        if start_time.elapsed() > MAX_IDLE_DURATION {
+        if last_resume_time.elapsed() > MAX_IDLE_DURATION {
             try_join!(resume_transaction(base), resume_transaction(head))?;
+            last_resume_time = Instant::now();
         }
     }
     Ok(diff)
