@@ -21,11 +21,13 @@ pub enum RulesVersion {
     PackedTimelines,
     /// Version 6 keeps a moved tenant through the forced recovery of any group.
     DurableMoves,
+    /// Version 7 keeps a reset from making a branch its own ancestor.
+    AcyclicParents,
 }
 
 impl RulesVersion {
     /// A leader commits this version before it proposes a record.
-    pub const CURRENT: Self = Self::DurableMoves;
+    pub const CURRENT: Self = Self::AcyclicParents;
 }
 
 /// Defines a method for each rule, which returns whether a version has that rule.

@@ -19,4 +19,4 @@ mod rules_upgrade;
 mod snapshot_upgrade;
 
 /// The version of the serialized [`Catalog`].
-pub const FORMAT_VERSION: u32 = 7;
+pub const FORMAT_VERSION: u32 = 8;
