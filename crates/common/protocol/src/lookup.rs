@@ -72,6 +72,8 @@ pub struct SnapshotInfo {
     pub is_protected: bool,
     /// The position has left the retention window, so less than `RETENTION_GRACE_PERIOD` remains to lease it.
     pub needs_lease: bool,
+    /// Whether a forced recovery created the timeline, so that its `fork_lsn` is the branch's head at that recovery.
+    pub has_lost_fork_point: bool,
 }
 
 /// Returns the update for a record whose tenant moved before the response. `None` for a purged tenant.

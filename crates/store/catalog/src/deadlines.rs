@@ -30,6 +30,7 @@ impl Tenant {
         }
         match deadline {
             Deadline::ProbeLog => {}
+            Deadline::RemoveEndedTokens => self.remove_ended_tokens(context),
             Deadline::ExpireReleasedBytes => self.expire_released_bytes(context),
             Deadline::EvictNameReleases => self.expire_archived_releases(context.now),
             Deadline::PurgeBranch(timeline_id) => self.expire_branch(timeline_id, context),

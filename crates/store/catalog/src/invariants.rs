@@ -149,6 +149,7 @@ impl Tenant {
                 retention_ends.insert((until, timeline_id));
                 replaced_timelines.extend(was_replaced.then_some((branch.id, timeline_id)));
             } else {
+                assert_eq!(self.names.locate_branch(branch.id), timeline_id, "{:?}", branch.name);
                 live_branches.insert((&branch.name, &timeline.link.id));
                 ttl_ends.extend(
                     branch

@@ -53,13 +53,14 @@ impl Tenant {
             layout: self.layout,
             branch_id: branch.id,
             timeline: timeline.link,
-            undelete_lsn: timeline.get_undelete_lsn(),
+            undelete_lsn: self.get_undelete_lsn(timeline),
             lsn: position.lsn,
             attributes: position.attributes,
             is_writable: is_head
                 && self.has_permission(request.principal, branch, Permission::Write),
             is_protected: matches!(branch.state, BranchState::Protected),
             needs_lease: self.is_in_grace_period(timeline, position.lsn, now),
+            has_lost_fork_point: self.recovered_timelines.contains(&timeline.link.id),
         })
     }
 
@@ -89,7 +90,8 @@ impl Tenant {
     /// Sets the fields that the outcomes before `RulesVersion::PartitionOutcomes` lack.
     pub(crate) fn complete_branch_info(&self, info: &mut BranchInfo) {
         info.has_nested_name = self.has_nested_name(&info.name);
-        info.undelete_lsn = self.timelines.get_unpacked()[&info.timeline_id].get_undelete_lsn();
+        info.undelete_lsn =
+            self.get_undelete_lsn(&self.timelines.get_unpacked()[&info.timeline_id]);
     }
 
     /// For a narrowly scoped token, this visits every branch.

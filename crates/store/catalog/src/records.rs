@@ -93,7 +93,7 @@ impl Tenant {
                 Ok(self.delete_tenant(directory_version, purge, context.now))
             }
             Record::RestoreTenant { directory_version } => {
-                Ok(self.restore_tenant(directory_version))
+                Ok(self.restore_tenant(directory_version, context))
             }
             Record::Fork(fork) | Record::LegacyFork(fork) => {
                 self.fork_branch(principal, fork, name_rule, ForkKind::Child, context)
@@ -110,7 +110,7 @@ impl Tenant {
                 self.reset_branch(principal, &name, &source, position, context)
             }
             Record::ResetToParent { name } => {
-                let source = self.resolve_parent_name(principal, &name)?;
+                let source = self.resolve_parent_name(principal, &name, context.rules_version)?;
                 self.reset_branch(principal, &name, &source, Position::Head, context)
             }
             Record::DeleteBranch { name, purge } => {
@@ -225,6 +225,7 @@ impl Tenant {
                 );
                 self.tokens.revoke_token(token_id);
                 self.token_list.remove_token_with_descendants(token_id);
+                self.remove_ended_tokens(context);
                 Ok(RecordOutcome::Done)
             }
         }
@@ -295,13 +296,16 @@ impl Tenant {
         RecordOutcome::TenantDeleted { restorable_until }
     }
 
-    fn restore_tenant(&mut self, directory_version: u64) -> RecordOutcome {
+    fn restore_tenant(&mut self, directory_version: u64, context: &ApplyContext) -> RecordOutcome {
         if directory_version > self.directory_version {
             (self.directory_version, self.has_only_move_versions) = (directory_version, false);
             if let Lifecycle::Restorable { until } =
                 std::mem::replace(&mut self.lifecycle, Lifecycle::Live)
             {
                 self.deadlines.remove(&(until, Deadline::PurgeTenant));
+                if context.rules_version.fences_undeleted_tenants() && !self.settings.is_restoring {
+                    self.undelete_lsn = self.allocate_lsn();
+                }
             }
         }
         RecordOutcome::Tenant(self.get_info().into())

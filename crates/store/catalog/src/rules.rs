@@ -141,4 +141,16 @@ define_rules! {
         /// A `fork` or `run` token stays in the list until its branch and its forks are purged.
         lists_tokens_with_forks,
     }
+    AcyclicParents {
+        /// A reset finds its parent by ID, and records only a parent that cannot be a descendant.
+        keeps_parents_acyclic,
+        /// A tenant's undelete fences the earlier writers and owners of all its timelines.
+        fences_undeleted_tenants,
+        /// A tenant whose LSNs exceed the time keeps that offset in a forced recovery.
+        records_lsn_offset,
+        /// A tenant records the timelines to which a forced recovery moved its branches.
+        marks_recovered_timelines,
+        /// A revocation or a purge removes its tokens from the list in batches.
+        removes_tokens_in_batches,
+    }
 }

@@ -39,6 +39,9 @@ pub(crate) struct TokenList {
     /// The branches that were created with the ID of a `fork` or `run` token. It can use them after its own is purged.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
     forks: OrdSet<(TokenId, BranchId)>,
+    /// The revoked creators and purged branches whose dependents await `remove_ended_tokens`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
+    ended_dependencies: OrdSet<Dependency>,
 }
 
 impl TokenList {
@@ -62,9 +65,20 @@ impl TokenList {
 
     pub fn remove_token_with_descendants(&mut self, token_id: TokenId) {
         self.remove_token(token_id);
-        while let Some(descendant_id) = self.take_dependent(Dependency::Creator(token_id)) {
-            self.remove_token(descendant_id);
+        self.ended_dependencies.insert(Dependency::Creator(token_id));
+    }
+
+    /// Removes up to `max_count` tokens that `list_tokens` already omits. Returns whether none remains.
+    pub fn remove_ended_tokens(&mut self, max_count: usize) -> bool {
+        for _ in 0..max_count {
+            let Some(&dependency) = self.ended_dependencies.get_min() else { break };
+            match (self.take_dependent(dependency), dependency) {
+                (Some(id), Dependency::Branch(_)) => self.remove_token_without_forks(id),
+                (Some(id), _) => self.remove_token(id),
+                (None, _) => _ = self.ended_dependencies.remove(&dependency),
+            }
         }
+        self.ended_dependencies.is_empty()
     }
 
     pub fn add_fork(&mut self, creator_id: TokenId, branch_id: BranchId) {
@@ -75,9 +89,7 @@ impl TokenList {
 
     /// Removes the tokens that have no branch left after the purge of `branch_id`.
     pub fn remove_tokens_of_branch(&mut self, branch_id: BranchId, creator_id: Option<TokenId>) {
-        while let Some(token_id) = self.take_dependent(Dependency::Branch(branch_id)) {
-            self.remove_token_without_forks(token_id);
-        }
+        self.ended_dependencies.insert(Dependency::Branch(branch_id));
         if let Some(token_id) = creator_id
             && self.forks.remove(&(token_id, branch_id)).is_some()
             && let Some(parent_id) = self.get_parent_id(token_id)
@@ -95,6 +107,18 @@ impl TokenList {
         (self.tokens.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)))
             .map(|(_, token)| token)
             .filter(move |token| token.expires_at.is_none_or(|time| now < time))
+            .filter(|token| !self.has_ended(token))
+    }
+
+    fn has_ended(&self, token: &TokenInfo) -> bool {
+        list_dependencies(token).any(|(dependency, id)| {
+            self.ended_dependencies.contains(&dependency)
+                && !(matches!(dependency, Dependency::Branch(_)) && self.has_forks(id))
+        })
+    }
+
+    fn has_forks(&self, token_id: TokenId) -> bool {
+        self.forks.get_next(&(token_id, BranchId(0))).is_some_and(|&(id, _)| id == token_id)
     }
 
     fn get_parent_id(&self, token_id: TokenId) -> Option<BranchId> {
@@ -111,7 +135,7 @@ impl TokenList {
     }
 
     fn remove_token_without_forks(&mut self, token_id: TokenId) {
-        if self.forks.get_next(&(token_id, BranchId(0))).is_none_or(|&(id, _)| id != token_id) {
+        if !self.has_forks(token_id) {
             self.remove_token(token_id);
         }
     }

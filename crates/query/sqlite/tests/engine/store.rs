@@ -167,6 +167,7 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
     let lsn = if let Position::Lsn(lsn) = request.position { lsn } else { head_lsn };
     Ok(SnapshotInfo {
         needs_lease: false,
+        has_lost_fork_point: false,
         engine: Engine::Sqlite,
         layout: LAYOUT,
         branch_id: BranchId(timeline.id.0),

@@ -282,10 +282,9 @@ impl Tenant {
             self.resolve_position(source_timeline, position, context.now, context.rules_version)?;
 
         let (replaced_timeline_id, mut branch) = (timeline.link.id, branch.clone());
-        let records_parent_id = context.rules_version.records_parent_ids();
-        if source != name && !(records_parent_id && self.has_ancestor(source_branch, branch.id)) {
-            branch.parent_name = Some(source_branch.name.clone());
-            branch.parent_id = records_parent_id.then_some(source_branch.id.0).into();
+        if source != name {
+            self.update_parent(&mut branch, source_branch, context.rules_version);
+            self.restored_copies.remove(&branch.id);
         }
         let mut restorable_until = context.now + self.get_retention_period();
         if let BranchState::Expiring { expires_at, .. } = branch.state
@@ -424,7 +423,10 @@ impl Tenant {
         (branch.name, branch.state) = (new_name.into(), state);
         if was_replaced {
             // The reset passed the branch's identity, and with it its tokens, to another timeline.
-            branch.id = BranchId(lsn.0);
+            let original_id = std::mem::replace(&mut branch.id, BranchId(lsn.0));
+            if context.rules_version.keeps_parents_acyclic() {
+                self.restored_copies.insert(branch.id, original_id);
+            }
         }
         self.attach_branch(timeline_id, branch);
         self.record_ambiguous_range(timeline_id, deleted_at, lsn, context.rules_version);

@@ -8,12 +8,14 @@ use pagefork_types::{BranchId, TimelineId};
 
 use crate::branches::{
     restorable_index::RestorableIndex,
-    timeline::{Branch, BranchState},
+    timeline::{Branch, BranchState, TimelineMap},
 };
 
 #[derive(Clone, Default)]
 pub(crate) struct BranchNames {
     live: OrdMap<ArcStr, TimelineId>,
+    /// The live branches whose ID differs from their timeline's. It is not stored.
+    live_by_id: OrdMap<BranchId, TimelineId>,
     restorable: RestorableIndex,
     /// The restorable timelines that resets replaced, each with the branch that had it.
     replaced: OrdSet<(BranchId, TimelineId)>,
@@ -22,8 +24,13 @@ pub(crate) struct BranchNames {
 type StoredNames = (OrdMap<ArcStr, TimelineId>, RestorableIndex, OrdSet<(BranchId, TimelineId)>);
 
 impl BranchNames {
-    pub fn from_stored((live, restorable, replaced): StoredNames) -> Self {
-        Self { live, restorable, replaced }
+    pub fn from_stored((live, restorable, replaced): StoredNames, timelines: &TimelineMap) -> Self {
+        let entries = timelines.iter().filter_map(|(&timeline_id, timeline)| {
+            let branch = timeline.branch.as_ref()?;
+            (branch.state.is_live() && branch.id.0 != timeline_id.0)
+                .then_some((branch.id, timeline_id))
+        });
+        Self { live, live_by_id: entries.collect(), restorable, replaced }
     }
 
     pub fn into_stored(self) -> StoredNames {
@@ -32,6 +39,11 @@ impl BranchNames {
 
     pub fn get_live(&self) -> &OrdMap<ArcStr, TimelineId> {
         &self.live
+    }
+
+    /// Returns the timeline that `branch_id` has if it is live.
+    pub fn locate_branch(&self, branch_id: BranchId) -> TimelineId {
+        self.live_by_id.get(&branch_id).copied().unwrap_or(TimelineId(branch_id.0))
     }
 
     pub fn get_restorable(&self) -> &RestorableIndex {
@@ -48,6 +60,9 @@ impl BranchNames {
             self.replaced.extend(was_replaced.then_some((branch.id, timeline_id)));
         } else {
             self.live.insert(branch.name.clone(), timeline_id);
+            if branch.id.0 != timeline_id.0 {
+                self.live_by_id.insert(branch.id, timeline_id);
+            }
         }
     }
 
@@ -57,13 +72,16 @@ impl BranchNames {
             self.replaced.remove(&(branch.id, timeline_id));
         } else {
             self.live.remove(&branch.name);
+            self.live_by_id.remove(&branch.id);
         }
     }
 
     /// Frees a bounded part of a purged tenant's indexes. Returns whether they were empty.
     pub fn free_memory_slice(&mut self) -> bool {
         let name = self.live.get_min().map(|(name, _)| name.clone());
+        let branch_id = self.live_by_id.get_min().map(|&(id, _)| id);
         name.and_then(|name| self.live.remove(&name)).is_none()
+            & branch_id.and_then(|id| self.live_by_id.remove(&id)).is_none()
             & self.replaced.remove_min().is_none()
             & self.restorable.free_memory_slice()
     }

@@ -12,7 +12,12 @@ const MAX_INSPECTED_ANCESTORS: usize = 64;
 
 impl Tenant {
     /// Returns the current name of the live parent of the branch `name`, which `principal` may reset.
-    pub(crate) fn resolve_parent_name(&self, principal: Principal, name: &str) -> Result<String> {
+    pub(crate) fn resolve_parent_name(
+        &self,
+        principal: Principal,
+        name: &str,
+        rules_version: RulesVersion,
+    ) -> Result<String> {
         let (timeline, branch) = self.find_branch(principal, name, Permission::Reset)?;
         let parent_name = branch.parent_name.as_ref().ok_or_else(|| {
             error!(
@@ -24,7 +29,8 @@ impl Tenant {
         let forked_branch = (timeline.link.parent_id)
             .and_then(|id| self.find_timeline(id)?.branch.clone())
             .filter(|parent| Some(parent.id.0) == branch.parent_id.get_value());
-        let mut candidates = self.find_parent(branch).into_iter().chain(forked_branch);
+        let mut candidates =
+            self.find_parent(branch, rules_version).into_iter().chain(forked_branch);
         let parent = candidates.find(|parent| parent.state.is_live()).ok_or_else(|| {
             error!(
                 BranchNotFound,
@@ -35,23 +41,89 @@ impl Tenant {
         Ok(parent.name.to_string())
     }
 
-    /// Follows live and deleted parents, up to `MAX_INSPECTED_ANCESTORS`.
-    pub(super) fn has_ancestor(&self, branch: &Branch, ancestor_id: BranchId) -> bool {
-        std::iter::successors(Some(branch.clone()), |child| self.find_parent(child))
-            .take(MAX_INSPECTED_ANCESTORS)
-            .any(|child| child.parent_id.get_value() == Some(ancestor_id.0))
+    /// Updates the parent of `branch`, which is being reset from another branch, `source`.
+    pub(super) fn update_parent(
+        &self,
+        branch: &mut Branch,
+        source: &Branch,
+        rules_version: RulesVersion,
+    ) {
+        let records_parent_id = rules_version.records_parent_ids();
+        if self.restored_copies.get(&source.id) == Some(&branch.id) {
+            // The reset undoes an earlier one, which may have changed the parent.
+            if !self.may_descend_from(source, branch, rules_version) {
+                (branch.parent_name, branch.parent_id) =
+                    (source.parent_name.clone(), source.parent_id);
+            }
+            return;
+        }
+        let keeps_parent = if rules_version.keeps_parents_acyclic() {
+            self.may_descend_from(source, branch, rules_version)
+        } else {
+            records_parent_id
+                && self
+                    .list_lineage(source, rules_version)
+                    .any(|it| it.parent_id.get_value() == Some(branch.id.0))
+        };
+        if !keeps_parent {
+            branch.parent_name = Some(source.name.clone());
+            branch.parent_id = records_parent_id.then_some(source.id.0).into();
+        }
     }
 
-    /// Branches have no index by ID. This tries the live branch with the parent's name, the parent's
-    /// first timeline, and the newest restorable timeline with that name.
-    fn find_parent(&self, child: &Branch) -> Option<Branch> {
+    /// Returns false only if the parents of `source` lead to a root or to an ancestor of `branch`, without
+    /// passing `branch` or a restored copy of it.
+    fn may_descend_from(
+        &self,
+        source: &Branch,
+        branch: &Branch,
+        rules_version: RulesVersion,
+    ) -> bool {
+        let ancestors = self.list_lineage(branch, rules_version);
+        let ancestor_ids = Vec::from_iter(ancestors.filter_map(|it| it.parent_id.get_value()));
+        if ancestor_ids.contains(&source.id.0) {
+            return false;
+        }
+        for child in self.list_lineage(source, rules_version) {
+            let Some(parent_id) = child.parent_id.get_value().map(BranchId) else {
+                return child.parent_name.is_some();
+            };
+            if parent_id == branch.id || self.restored_copies.get(&parent_id) == Some(&branch.id) {
+                return true;
+            }
+            if ancestor_ids.contains(&parent_id.0) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Lists `branch` and its live and deleted ancestors, up to `MAX_INSPECTED_ANCESTORS`.
+    fn list_lineage(
+        &self,
+        branch: &Branch,
+        rules_version: RulesVersion,
+    ) -> impl Iterator<Item = Branch> {
+        std::iter::successors(Some(branch.clone()), move |child| {
+            self.find_parent(child, rules_version)
+        })
+        .take(MAX_INSPECTED_ANCESTORS)
+    }
+
+    /// Deleted branches have no index by ID. Of those, this tries the parent's first timeline, and the newest
+    /// restorable timeline with its name.
+    fn find_parent(&self, child: &Branch, rules_version: RulesVersion) -> Option<Branch> {
         let (name, parent_id) = (child.parent_name.as_ref()?, child.parent_id.get_value()?);
         let match_parent = |timeline_id: &TimelineId| {
             let branch = self.find_timeline(*timeline_id)?.branch.clone();
             branch.filter(|branch| branch.id.0 == parent_id && !branch.state.is_replaced())
         };
+        let timeline_id = match rules_version.keeps_parents_acyclic() {
+            true => self.names.locate_branch(BranchId(parent_id)),
+            false => TimelineId(parent_id),
+        };
         (self.names.get_live().get(name).and_then(match_parent))
-            .or_else(|| match_parent(&TimelineId(parent_id)))
+            .or_else(|| match_parent(&timeline_id))
             .or_else(|| match_parent(&self.names.get_restorable().find_last_created(name)?))
     }
 

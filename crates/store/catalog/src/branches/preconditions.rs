@@ -27,7 +27,7 @@ impl Tenant {
             | Record::CreateOrphan { fork, .. } => (None, Some(&fork.parent)),
             Record::ResetBranch { name, source, .. } => (Some(name), Some(source)),
             Record::ResetToParent { name } => {
-                parent_name = self.resolve_parent_name(principal, name)?;
+                parent_name = self.resolve_parent_name(principal, name, rules_version)?;
                 (Some(name), Some(&parent_name))
             }
             Record::UpdateBranch { name, .. }

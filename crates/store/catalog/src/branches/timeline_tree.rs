@@ -3,7 +3,7 @@
 //! Invariant: a timeline exists while it has a live or restorable branch, a child, an export's lease, or a pending
 //! `Deadline::RemoveTimeline`.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
     lookup::TimelineEvent,
@@ -72,6 +72,12 @@ impl Tenant {
         Ok(timeline)
     }
 
+    /// Returns the LSN of the last undelete of the timeline, or of its tenant since the timeline's creation.
+    pub(crate) fn get_undelete_lsn(&self, timeline: &Timeline) -> Option<Lsn> {
+        let tenant_lsn = Some(self.undelete_lsn).filter(|lsn| lsn.0 > timeline.link.id.0);
+        timeline.get_undelete_lsn().max(tenant_lsn)
+    }
+
     /// Fails if `record` writes a timeline that has lost its branch since the writer looked it up.
     pub(crate) fn check_undelete_lsn(
         &self,
@@ -86,7 +92,7 @@ impl Tenant {
             && let Some(timeline) = self.timelines.get_unpacked().get(timeline_id)
         {
             ensure!(
-                timeline.get_undelete_lsn() == undelete_lsn,
+                self.get_undelete_lsn(timeline) == undelete_lsn,
                 TimelineReplaced,
                 "the branch was reset or deleted during the transaction"
             );
@@ -183,9 +189,10 @@ impl Tenant {
 
     /// Runs `purge` for a timeline whose branch continues on another one, with its tokens and its run.
     pub(crate) fn keep_branch_references(&mut self, purge: impl FnOnce(&mut Self)) {
-        let references = (self.run_forks.clone(), self.token_list.clone());
+        let references =
+            (self.run_forks.clone(), self.restored_copies.clone(), self.token_list.clone());
         purge(self);
-        (self.run_forks, self.token_list) = references;
+        (self.run_forks, self.restored_copies, self.token_list) = references;
     }
 
     /// Removes a branch for good, and every timeline that nothing else reads.
@@ -196,12 +203,26 @@ impl Tenant {
         let branch = self.detach_branch(timeline_id);
         if !branch.state.is_replaced() {
             self.run_forks.remove(&branch.id);
+            self.restored_copies.remove(&branch.id);
             self.token_list
                 .remove_tokens_of_branch(branch.id, branch.creator.get_value().map(TokenId));
+            self.remove_ended_tokens(context);
         }
+        self.recovered_timelines.remove(&timeline_id);
         self.retention.remove_history(timeline_id);
         self.remove_unread_timelines(timeline_id, context);
         self.record_retention_change(timeline_id);
+    }
+
+    /// Removes a batch of the tokens whose creator is revoked or whose branch is purged.
+    pub(crate) fn remove_ended_tokens(&mut self, context: &ApplyContext) {
+        let is_batched = context.rules_version.removes_tokens_in_batches();
+        let max_count = if is_batched { MAX_REMOVALS_PER_STEP } else { usize::MAX };
+        if !self.token_list.remove_ended_tokens(max_count) {
+            // A later time keeps the entry that applies this deadline from also applying its successors.
+            let time = context.now + Duration::from_micros(1);
+            self.deadlines.insert((time, Deadline::RemoveEndedTokens));
+        }
     }
 
     /// Removes the timeline and its ancestors, up to the first with a branch or another child.

@@ -18,11 +18,16 @@ use crate::{
     Catalog, Tenant, access::require_admin, branches::timeline::Timeline, tenant::ApplyContext,
 };
 
-fn get_epoch(timeline: &Timeline) -> Option<Lsn> {
-    timeline.get_owner().map(|owner| owner.epoch)
-}
-
 impl Tenant {
+    /// A tenant's undelete ends every earlier ownership, without visiting the timelines.
+    fn get_owner<'a>(&self, timeline: &'a Timeline) -> Option<&'a BranchOwner> {
+        timeline.get_owner().filter(|owner| owner.epoch > self.undelete_lsn)
+    }
+
+    fn get_epoch(&self, timeline: &Timeline) -> Option<Lsn> {
+        self.get_owner(timeline).map(|owner| owner.epoch)
+    }
+
     pub(crate) fn acquire_ownership(
         &mut self,
         principal: Principal,
@@ -33,7 +38,7 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         require_admin(principal)?;
         let timeline = self.find_writable_timeline(principal, timeline_id)?;
-        let epoch = get_epoch(timeline);
+        let epoch = self.get_epoch(timeline);
         ensure!(
             epoch == previous_epoch,
             HeadMoved,
@@ -59,7 +64,7 @@ impl Tenant {
 
     /// Visits every live branch.
     pub fn list_owner_addresses(&self) -> BTreeSet<&str> {
-        let owners = self.timelines.get_unpacked().values().filter_map(|it| it.get_owner());
+        let owners = self.timelines.get_unpacked().values().filter_map(|it| self.get_owner(it));
         owners.map(|owner| owner.address.as_str()).collect()
     }
 
@@ -78,7 +83,7 @@ impl Tenant {
             .timelines
             .get_unpacked()
             .get(&timeline_id)
-            .is_some_and(|it| it.get_owner().is_some())
+            .is_some_and(|it| self.get_owner(it).is_some())
         {
             let ended = EndedOwnership { tenant_id: self.id, timeline_id: Some(timeline_id) };
             context.effects.ended_ownerships.push(ended);
@@ -92,7 +97,11 @@ impl Tenant {
         epoch: Lsn,
     ) -> Result<RecordOutcome> {
         require_admin(principal)?;
-        if self.timelines.get_unpacked().get(&timeline_id).and_then(|timeline| get_epoch(timeline))
+        if self
+            .timelines
+            .get_unpacked()
+            .get(&timeline_id)
+            .and_then(|timeline| self.get_epoch(timeline))
             == Some(epoch)
         {
             self.timelines.get_timeline_mut(timeline_id).get_commits_mut().owner = None;
@@ -111,7 +120,7 @@ impl Catalog {
             OpenSnapshot { tenant_id, principal, branch, position, lock: None, known_lsn };
         let snapshot = tenant.open_snapshot(&request, self.get_time())?;
         let timeline = &tenant.timelines.get_unpacked()[&snapshot.timeline.id];
-        let owner = timeline.get_owner().cloned();
+        let owner = tenant.get_owner(timeline).cloned();
         let is_throwaway = timeline.branch.as_ref().is_some_and(|it| it.state.is_throwaway());
         Ok(OwnerInfo {
             branch_name: request.branch,
@@ -124,21 +133,16 @@ impl Catalog {
 
     /// Returns the address of the timeline's owner, if that has the epoch of `claim`.
     pub fn find_owner_address(&self, claim: OwnershipClaim) -> Option<&str> {
-        let owner = self
-            .get_tenant(claim.tenant_id)?
-            .timelines
-            .get_unpacked()
-            .get(&claim.timeline_id)?
-            .get_owner()?;
+        let tenant = self.get_tenant(claim.tenant_id)?;
+        let owner = tenant.get_owner(tenant.timelines.get_unpacked().get(&claim.timeline_id)?)?;
         (owner.epoch == claim.epoch).then_some(&owner.address)
     }
 
     /// Returns `None` if the claim is invalid.
     pub fn find_claimed_head(&self, claim: OwnershipClaim) -> Option<Lsn> {
-        self.find_tenant(claim.tenant_id, Principal::Admin)
-            .and_then(|tenant| tenant.find_writable_timeline(Principal::Admin, claim.timeline_id))
-            .ok()
-            .filter(|timeline| get_epoch(timeline) == Some(claim.epoch))
+        let tenant = self.find_tenant(claim.tenant_id, Principal::Admin).ok()?;
+        (tenant.find_writable_timeline(Principal::Admin, claim.timeline_id).ok())
+            .filter(|timeline| tenant.get_epoch(timeline) == Some(claim.epoch))
             .map(Timeline::get_head_lsn)
     }
 }

@@ -81,6 +81,9 @@ impl Tenant {
         if is_new(RulesVersion::packs_restorable_timelines) {
             self.pack_all_timelines(version);
         }
+        if is_new(RulesVersion::records_lsn_offset) {
+            self.lsn_offset = self.last_lsn.0.saturating_sub(context.now.0);
+        }
     }
 
     /// Gives the full retention period to the timelines that `RulesVersion::Initial` limited to the TTL which

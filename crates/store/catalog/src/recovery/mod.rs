@@ -19,7 +19,7 @@ use crate::{
 };
 
 impl Tenant {
-    /// LSNs continue from `time` in microseconds, which exceeds every LSN of a lost entry, also of one
+    /// LSNs continue from `time` in microseconds plus `lsn_offset`, which exceeds every LSN of a lost entry, also of one
     /// that followed an earlier recovery from the same copy. Returns the LSNs of the dropped commits.
     pub(crate) fn start_new_history(
         &mut self,
@@ -27,7 +27,7 @@ impl Tenant {
         context: &mut ApplyContext,
     ) -> BTreeSet<Lsn> {
         let surviving_lsn = self.last_lsn;
-        self.last_lsn = self.last_lsn.max(Lsn(time.0));
+        self.last_lsn = self.last_lsn.max(Lsn(time.0 + self.lsn_offset));
         let mut common_lsn = surviving_lsn;
         if context.rules_version.replays_recovery_tail() {
             self.invalidate_name_history(time);
@@ -106,6 +106,9 @@ impl Tenant {
         let new_timeline_id = self.create_timeline(head, context);
         self.keep_branch_references(|tenant| tenant.purge_branch(timeline_id, context));
         self.attach_branch(new_timeline_id, branch);
+        if context.rules_version.marks_recovered_timelines() {
+            self.recovered_timelines.insert(new_timeline_id);
+        }
         new_timeline_id
     }
 

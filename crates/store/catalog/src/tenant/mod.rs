@@ -66,6 +66,10 @@ pub struct Tenant {
     pub(crate) unconfirmed_staged_commits: Vec<StagedCommit>,
     /// The last LSN before the latest forced recovery, or zero. See `recovery/mod.rs`.
     pub(crate) last_surviving_lsn: Lsn,
+    /// No LSN exceeds the time in microseconds by more. Only recoveries before `RulesVersion::PackedTimelines` cause it.
+    pub(crate) lsn_offset: u64,
+    /// The LSN of the tenant's last undelete, or zero. It fences every earlier timeline and owner.
+    pub(crate) undelete_lsn: Lsn,
 
     pub(crate) timelines: Timelines,
     pub(crate) names: BranchNames,
@@ -73,6 +77,10 @@ pub struct Tenant {
     pub(crate) token_list: TokenList,
     /// For each live or restorable fork that a `TokenScope::Run` created, the branch of that scope.
     pub(crate) run_forks: OrdMap<BranchId, BranchId>,
+    /// For each branch that was undeleted from a replaced timeline, the branch whose reset had replaced it.
+    pub(crate) restored_copies: OrdMap<BranchId, BranchId>,
+    /// See `SnapshotInfo::has_lost_fork_point`.
+    pub(crate) recovered_timelines: OrdSet<TimelineId>,
     pub(crate) retention: Retention,
     pub(crate) storage: StorageAccount,
     pub(crate) stages: OrdMap<StageId, Stage>,
@@ -111,6 +119,8 @@ pub(crate) enum Deadline {
     EvictNameReleases,
     /// See `quotas/storage_account.rs`.
     ExpireReleasedBytes,
+    /// Continues to remove the tokens of a revoked creator or a purged branch from the list.
+    RemoveEndedTokens,
 }
 
 pub(crate) fn validate_duration(name: &str, seconds: u64, min_seconds: u64) -> Result<()> {
@@ -160,6 +170,10 @@ impl Tenant {
             tokens: Tokens::new(context.rules_version),
             token_list: TokenList::default(),
             run_forks: OrdMap::new(),
+            restored_copies: OrdMap::new(),
+            recovered_timelines: OrdSet::new(),
+            lsn_offset: 0,
+            undelete_lsn: Lsn::ZERO,
             retention: Retention::new(context.rules_version),
             stages: OrdMap::new(),
             segments: Segments::default(),

@@ -98,6 +98,14 @@ pub(super) struct StoredTenant {
     run_forks: OrdMap<BranchId, BranchId>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
     has_only_move_versions: bool,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map_since::<8, _, _, _, _>")]
+    restored_copies: OrdMap<BranchId, BranchId>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
+    lsn_offset: u64,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
+    recovered_timelines: OrdSet<TimelineId>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
+    undelete_lsn: Lsn,
 }
 
 impl From<Tenant> for StoredTenant {
@@ -129,6 +137,10 @@ impl From<Tenant> for StoredTenant {
             token_list,
             run_forks,
             has_only_move_versions,
+            restored_copies,
+            lsn_offset,
+            recovered_timelines,
+            undelete_lsn,
             retention,
         } = tenant;
         let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
@@ -174,12 +186,18 @@ impl From<Tenant> for StoredTenant {
             token_list,
             run_forks,
             has_only_move_versions,
+            restored_copies,
+            lsn_offset,
+            recovered_timelines,
+            undelete_lsn,
         }
     }
 }
 
 impl From<StoredTenant> for Tenant {
     fn from(stored: StoredTenant) -> Self {
+        let names = (stored.live_branches, stored.restorable_index, stored.replaced_timelines);
+        let names = BranchNames::from_stored(names, &stored.timelines);
         Self {
             id: stored.id,
             engine: stored.engine,
@@ -204,16 +222,16 @@ impl From<StoredTenant> for Tenant {
             token_list: stored.token_list,
             run_forks: stored.run_forks,
             has_only_move_versions: stored.has_only_move_versions,
+            restored_copies: stored.restored_copies,
+            lsn_offset: stored.lsn_offset,
+            recovered_timelines: stored.recovered_timelines,
+            undelete_lsn: stored.undelete_lsn,
             timelines: Timelines::from_stored((
                 stored.timelines,
                 stored.packed_timelines,
                 stored.charged_page_count,
             )),
-            names: BranchNames::from_stored((
-                stored.live_branches,
-                stored.restorable_index,
-                stored.replaced_timelines,
-            )),
+            names,
             tokens: Tokens::from_stored((
                 stored.token_generation,
                 stored.revoked_tokens,

@@ -32,7 +32,7 @@ fn count_restorable_branches(fixture: &Fixture) -> u64 {
 #[test]
 fn answer_like_a_catalog_that_packs_no_timeline() {
     let mut fixtures =
-        [RulesVersion::OutageDetection, RulesVersion::CURRENT].map(Fixture::with_rules);
+        [RulesVersion::OutageDetection, RulesVersion::DurableMoves].map(Fixture::with_rules);
     let mut undelete_count = 0;
     for step in 0..2500 {
         let generate_number = |salt: u64, bound: u64| mix_bits(step * 8 + salt) % bound;

@@ -87,3 +87,28 @@ fn invalidate_claims_on_reset_and_deletion_but_not_on_a_fork() {
         assert!(fixture.catalog.find_claimed_head(claim).is_none());
     }
 }
+
+#[test]
+fn fence_earlier_writers_and_owners_at_the_undelete_of_a_tenant() {
+    let (mut fixture, claim) = create_owned_branch();
+    let commit = fixture.create_commit("main", 1);
+    fixture.append_record(Record::DeleteTenant { directory_version: 8, purge: false }).unwrap();
+    fixture.append_record(Record::RestoreTenant { directory_version: 9 }).unwrap();
+    assert_eq!(get_error_code(fixture.apply_commit(commit.clone())), ErrorCode::TimelineReplaced);
+    assert_eq!(fixture.catalog.find_claimed_head(claim), None);
+    assert_eq!(find_owner(&fixture, "test"), None);
+
+    let undelete_lsn = fixture.open_snapshot("main", Position::Head).unwrap().undelete_lsn;
+    // A repeated undelete fences nothing.
+    fixture.append_record(Record::RestoreTenant { directory_version: 10 }).unwrap();
+    let (timeline_id, address) = (claim.timeline_id, "second:1".into());
+    let acquisition = Record::AcquireOwnership { timeline_id, previous_epoch: None, address };
+    for record in [Record::Commit(commit), acquisition] {
+        let mut command = fixture.create_command(record);
+        command.undelete_lsn = undelete_lsn;
+        fixture.apply_command(command).unwrap();
+    }
+    assert_eq!(find_owner(&fixture, "test").unwrap().address, "second:1");
+    fixture.fork_branch("later", "main").unwrap();
+    fixture.write_branch("later", 1).unwrap();
+}

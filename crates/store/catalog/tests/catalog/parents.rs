@@ -1,5 +1,6 @@
 //! The parent that a reset records.
 
+use pagefork_catalog::RulesVersion;
 use pagefork_protocol::{record::Record, tenant::Position};
 use pagefork_types::BranchId;
 
@@ -29,7 +30,7 @@ fn keep_the_parent_after_a_reset_from_the_child_of_a_deleted_child() {
 
 #[test]
 fn inspect_at_most_64_ancestors_of_the_source() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rules(RulesVersion::DurableMoves);
     let main_id = fixture.fork_branch("0", "main").unwrap().parent_id;
     for depth in 1..=64 {
         fixture.fork_branch(&depth.to_string(), &(depth - 1).to_string()).unwrap();
@@ -37,4 +38,66 @@ fn inspect_at_most_64_ancestors_of_the_source() {
     let deepest_id = fixture.fork_branch("65", "64").unwrap().id;
     assert_eq!(reset_branch(&mut fixture, "0", "64"), main_id);
     assert_eq!(reset_branch(&mut fixture, "0", "65"), Some(deepest_id));
+}
+
+fn undelete_branch(fixture: &mut Fixture, name: &str, new_name: &str) {
+    let (name, new_name) = (name.into(), Some(new_name.into()));
+    fixture.change_branch(Record::RestoreBranch { name, timeline_id: None, new_name }).unwrap();
+}
+
+#[test]
+fn keep_the_parent_if_the_source_may_be_a_descendant() {
+    let mut fixture = Fixture::new();
+    let main_id = fixture.fork_branch("0", "main").unwrap().parent_id;
+    for depth in 1..=70 {
+        fixture.fork_branch(&depth.to_string(), &(depth - 1).to_string()).unwrap();
+    }
+    assert_eq!(reset_branch(&mut fixture, "0", "70"), main_id);
+    let sibling_id = fixture.fork_branch("sibling", "1").unwrap().id;
+    fixture.delete_branch("1", true).unwrap();
+    assert_eq!(reset_branch(&mut fixture, "0", "2"), main_id);
+    // A common ancestor excludes descent, even if it is purged.
+    assert_eq!(reset_branch(&mut fixture, "3", "sibling"), Some(sibling_id));
+}
+
+#[test]
+fn restore_the_parent_when_a_reset_is_undone() {
+    for source in ["main", "other"] {
+        let mut fixture = Fixture::new();
+        let main_id = fixture.fork_branch("staging", "main").unwrap().parent_id;
+        fixture.fork_branch("other", "main").unwrap();
+        reset_branch(&mut fixture, "staging", source);
+        undelete_branch(&mut fixture, "staging", "restored");
+        assert_eq!(reset_branch(&mut fixture, "staging", "restored"), main_id);
+        let restored_id = fixture.fork_branch("repaired", "restored").unwrap().parent_id;
+        assert_eq!(reset_branch(&mut fixture, "staging", "repaired"), main_id);
+        assert_eq!(reset_branch(&mut fixture, "other", "restored"), restored_id);
+    }
+}
+
+#[test]
+fn find_a_parent_that_was_reset_and_renamed() {
+    let mut fixture = Fixture::new();
+    let parent_id = fixture.fork_branch("staging", "main").unwrap().id;
+    fixture.fork_branch("feature", "staging").unwrap();
+    reset_branch(&mut fixture, "staging", "main");
+    let lsn = fixture.write_branch("staging", 1).unwrap();
+    fixture.delete_branch("staging", false).unwrap();
+    undelete_branch(&mut fixture, "staging", "preview");
+    let branch = fixture.change_branch(Record::ResetToParent { name: "feature".into() }).unwrap();
+    assert_eq!((branch.parent_id, branch.fork_lsn), (Some(parent_id), lsn));
+    assert_eq!(branch.parent.as_deref(), Some("preview"));
+}
+
+#[test]
+fn report_a_lost_fork_point_from_a_forced_recovery_until_a_reset() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("staging", "main").unwrap();
+    fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+    assert!(fixture.open_snapshot("staging", Position::Head).unwrap().has_lost_fork_point);
+    fixture.fork_branch("feature", "staging").unwrap();
+    reset_branch(&mut fixture, "staging", "main");
+    for name in ["staging", "feature"] {
+        assert!(!fixture.open_snapshot(name, Position::Head).unwrap().has_lost_fork_point);
+    }
 }

@@ -253,9 +253,7 @@ fn reuse_no_lost_lsn_after_the_recovery_of_an_unconfirmed_recovery() {
     check_three_recoveries(RulesVersion::CURRENT);
 }
 
-/// A known issue: the earlier rules have moved the LSNs beyond the time, from which a recovery continues.
 #[test]
-#[should_panic(expected = "lost_lsn=")]
-fn expect_failure_recovery_reuses_lsns_that_earlier_rules_moved_beyond_the_time() {
+fn reuse_no_lost_lsn_that_earlier_rules_moved_beyond_the_time() {
     check_three_recoveries(RulesVersion::OutageDetection);
 }

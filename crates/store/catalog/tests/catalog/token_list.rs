@@ -1,11 +1,12 @@
 use std::time::Duration;
 
+use pagefork_catalog::Command;
 use pagefork_protocol::{
     record::Record,
     tenant::{Principal, TokenCreators, TokenScope},
     token_list::{ListTokens, TokenInfo},
 };
-use pagefork_types::{ErrorCode, Timestamp, TokenId};
+use pagefork_types::{ErrorCode, Timestamp, TokenId, codec};
 
 use crate::fixture::*;
 
@@ -79,4 +80,31 @@ fn keep_branch_tokens_and_the_forks_of_runs_in_a_forced_recovery() {
     fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
     assert_eq!(list_token_ids(&fixture, Timestamp(0)), [1]);
     fixture.write_branch("worker", 1).unwrap();
+}
+
+#[test]
+fn omit_many_ended_tokens_at_once_and_remove_them_in_batches() {
+    for record in [
+        Record::RevokeToken { token_id: TokenId(1) },
+        Record::DeleteBranch { name: "a".into(), purge: true },
+    ] {
+        let mut fixture = Fixture::new();
+        let scope = TokenScope::Read(Some(fixture.fork_branch("a", "main").unwrap().id));
+        let creators = TokenCreators::default().append_id(TokenId(1)).unwrap();
+        fixture.append_record(Record::RegisterToken(create_token(2).into())).unwrap();
+        for id in 10..3000 {
+            let token =
+                TokenInfo { scope, creators, branch_name: Some("a".into()), ..create_token(id) };
+            let command =
+                Command::Record(fixture.create_command(Record::RegisterToken(token.into())));
+            fixture.catalog.apply_command(command, &mut fixture.effects).unwrap();
+        }
+        let initial_bytes = codec::encode(&fixture.catalog).len();
+        fixture.append_record(record).unwrap();
+        assert_eq!(list_token_ids(&fixture, Timestamp(0)), [2]);
+        assert!(codec::encode(&fixture.catalog).len() > initial_bytes / 2);
+        fixture.advance_time(Duration::from_secs(1));
+        assert_eq!(list_token_ids(&fixture, Timestamp(0)), [2]);
+        assert!(codec::encode(&fixture.catalog).len() < initial_bytes / 50);
+    }
 }

@@ -41,6 +41,8 @@ pub struct Binding {
     pub name: String,
     pub branch_id: BranchId,
     parent_id: Option<BranchId>,
+    /// The branch from whose replaced timeline this one was undeleted.
+    original_id: Option<BranchId>,
     pub creator: Principal,
     pub timeline_id: TimelineId,
     pub creation: Interval,
@@ -155,18 +157,19 @@ impl TenantModel {
         }
     }
 
-    /// Returns the `ResetBranch` that a `ResetToParent` with a live parent equals, and whether an undelete has
-    /// renamed that parent, after which the catalog may not find it.
-    fn resolve_reset_to_parent(&self, record: &Record) -> Option<(Record, bool)> {
+    /// Returns the `ResetBranch` that a `ResetToParent` with a live parent equals.
+    fn resolve_reset_to_parent(&self, record: &Record) -> Option<Record> {
         let Record::ResetToParent { name } = record else { return None };
         let parent_id = self.find_binding(name)?.parent_id?;
         let source = self.list_live_bindings().find(|it| it.branch_id == parent_id)?.name.clone();
-        let is_renamed =
-            self.bindings.iter().any(|it| it.branch_id == parent_id && it.name != source);
-        Some((
-            Record::ResetBranch { name: name.clone(), source, position: Position::Head },
-            is_renamed,
-        ))
+        Some(Record::ResetBranch { name: name.clone(), source, position: Position::Head })
+    }
+
+    /// Returns the parent that `branch_id` gets from a reset to `source`, unless it keeps its own.
+    fn find_new_parent(&self, branch_id: BranchId, source: &str) -> Option<BranchId> {
+        let source = self.find_binding(source)?;
+        let is_undo = source.original_id == Some(branch_id);
+        if is_undo { source.parent_id } else { Some(source.branch_id) }
     }
 
     /// Checks the definite `result` of a branch record, and applies the record if it succeeded.
@@ -178,11 +181,8 @@ impl TenantModel {
         result: &Result<RecordOutcome>,
     ) {
         let reset = self.resolve_reset_to_parent(record);
-        let record = reset.as_ref().map_or(record, |(reset, _)| reset);
+        let record = reset.as_ref().unwrap_or(record);
         let mut refusals = self.list_refusals(record, interval);
-        if let Some((_, true)) = reset {
-            refusals.push((ErrorCode::BranchNotFound, Certainty::Maybe));
-        }
         let denials = self.list_denials(principal, record);
         refusals.extend(denials.into_iter().map(|code| (code, Certainty::Yes)));
         let code = result.as_ref().err().map(|error| &error.code);
@@ -306,13 +306,18 @@ impl TenantModel {
                 self.update_purge_times(branch.id, purge_time);
                 self.schedule_retention_after_expiry(name);
             }
-            Record::ResetBranch { name, .. } => {
+            Record::ResetBranch { name, source, .. } => {
+                let new_parent_id = self.find_new_parent(branch.id, source);
                 let replaced = self.remove_binding(name, interval, true);
                 assert_eq!(branch.expires_at, replaced.expires_at, "a reset keeps the TTL");
-                assert!([source_id, replaced.parent_id].contains(&branch.parent_id), "{branch:?}");
+                assert!(
+                    [new_parent_id, replaced.parent_id].contains(&branch.parent_id),
+                    "{branch:?}"
+                );
                 let binding = self.add_binding(name, branch, interval);
                 binding.name_created_at = replaced.name_created_at;
                 binding.creator = replaced.creator;
+                binding.original_id = replaced.original_id.filter(|_| source == name);
                 binding.is_throwaway = replaced.is_throwaway;
                 self.schedule_retention_after_expiry(name);
             }
@@ -329,14 +334,14 @@ impl TenantModel {
                 let expiry = Interval { start: restored.get_end().start, end: interval.end };
                 (restored.purge, restored.removal) = (None, restored.removal.or(Some(expiry)));
                 // A timeline that a reset replaced becomes a new branch.
-                let creator = if restored.branch_id == branch.id {
-                    restored.creator
+                let (creator, original_id) = if restored.branch_id == branch.id {
+                    (restored.creator, restored.original_id)
                 } else {
-                    Principal::Admin
+                    (Principal::Admin, Some(restored.branch_id))
                 };
                 self.check_expiry(branch, None, interval);
-                self.add_binding(new_name.as_ref().unwrap_or(name), branch, interval).creator =
-                    creator;
+                let binding = self.add_binding(new_name.as_ref().unwrap_or(name), branch, interval);
+                (binding.creator, binding.original_id) = (creator, original_id);
             }
             _ => panic!("{record:?} returned {branch:?}"),
         }
@@ -381,6 +386,7 @@ impl TenantModel {
             name: name.to_owned(),
             branch_id: branch.id,
             parent_id: branch.parent_id,
+            original_id: None,
             creator: Principal::Admin,
             timeline_id: branch.timeline_id,
             creation,

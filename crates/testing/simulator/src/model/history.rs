@@ -345,10 +345,18 @@ impl<'a> History<'a> {
     /// certainly has its name.
     fn may_have_lost_name(&self, attempt: &CommitAttempt) -> bool {
         let &CommitAttempt { timeline_id, lookup, interval, is_speculative, .. } = attempt;
-        !self.list_timeline_bindings(timeline_id).enumerate().any(|(index, binding)| {
-            (binding.creation.end < lookup.start || is_speculative && index == 0)
-                && interval.end < binding.get_end().start
-        })
+        // A speculative attempt can use a cached lookup of any age.
+        let start = if is_speculative {
+            self.model.timelines[&timeline_id].creation.start
+        } else {
+            lookup.start
+        };
+        let mut undeletes = self.model.deletions.iter().filter_map(|deletion| deletion.restoration);
+        undeletes.any(|undelete| undelete.overlaps(Interval { start, ..interval }))
+            || !self.list_timeline_bindings(timeline_id).enumerate().any(|(index, binding)| {
+                (binding.creation.end < lookup.start || is_speculative && index == 0)
+                    && interval.end < binding.get_end().start
+            })
     }
 
     /// Returns whether the speculative attempt's predecessor was not acknowledged, or another writer built on
