@@ -11,4 +11,4 @@ lost, because a slow disk on every member would then fail commits instead of del
 
 **Test.** `disks::report_a_voter_with_a_stalled_disk_as_not_ready` in `crates/store/replication` failed before the fix.
 
-**Limit.** A stall shows only once the node has something to write.
+An idle node needs [a test write](safe-to-stop-counts-idle-stalled-disk.md).

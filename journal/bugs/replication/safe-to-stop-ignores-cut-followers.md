@@ -12,4 +12,4 @@
 
 **Test.** `refuse_the_stop_of_a_leader_whose_followers_cannot_reach_each_other` in `crates/testing/simulator/tests/faults/moves.rs`.
 
-**Cost.** Two more round trips for a status, and 1 s while such a link is cut. The cut is not listed among the cluster's problems.
+**Cost.** Two more round trips for a status, and 1 s while such a link is cut. A [later fix](safe-to-stop-counts-idle-stalled-disk.md) lists the cut among the cluster's problems.

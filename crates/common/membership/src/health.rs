@@ -279,8 +279,16 @@ fn describe_group_problem(
     };
     let (ready_count, voter_count) =
         (group.ready_voters.len(), group.voters.len().max(min_voter_count));
-    let message = format!("{ready_count} of the {voter_count} voters of {name} are ready");
-    (ready_count < voter_count).then_some((ProblemKind::VotersNotReady, message))
+    if ready_count < voter_count {
+        let message = format!("{ready_count} of the {voter_count} voters of {name} are ready");
+        return Some((ProblemKind::VotersNotReady, message));
+    }
+    // A group of one or two voters always requires its leader.
+    let leader = group.required_leader.as_ref().filter(|_| voter_count > 2)?;
+    let followers = Vec::from_iter(group.voters.iter().filter(|it| *it != leader).cloned());
+    let message =
+        format!("the followers of {name} cannot reach each other: {}", followers.join(", "));
+    Some((ProblemKind::LinkCut, message))
 }
 
 impl NodeHealth {

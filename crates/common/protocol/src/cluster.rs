@@ -475,7 +475,17 @@ pub struct GetPartitionStatus {
 }
 define_request!(233, GetPartitionStatus => GroupStatus);
 
-/// The RPC server of every node answers it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The RPC server of every node answers it, without decoding it.
+#[derive(Clone, Debug, Deserialize)]
 pub struct Ping;
 define_request!(0, Ping => ());
+
+impl Serialize for Ping {
+    /// Fills a jumbo frame, so that a link which drops the packets of commits also drops pings.
+    fn serialize<S: serde::Serializer>(
+        &self,
+        serializer: S,
+    ) -> std::result::Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&[0; 9000])
+    }
+}

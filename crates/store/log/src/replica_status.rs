@@ -66,12 +66,11 @@ async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<Se
                 delivery.record_fence(key, node_id, true);
             }
         }
-        let mut counts = count_replicas(&catalog, &settings, &statuses);
-        counts.flush_errors =
+        let mut flush_errors =
             delivery.map(|delivery| delivery.list_flush_errors()).unwrap_or_default();
         // The last report of a node that has stopped or was removed is out of date.
-        counts.flush_errors.retain(|&node_id, _| statuses.keys().any(|&(id, _)| id == node_id));
-        counts
+        flush_errors.retain(|&node_id, _| statuses.keys().any(|&(id, _)| id == node_id));
+        count_replicas(&catalog, &settings, &statuses, flush_errors)
     };
     Ok(environment.run_blocking(count).await)
 }
@@ -125,9 +124,13 @@ fn count_replicas(
     catalog: &Catalog,
     settings: &PartitionSettings,
     statuses: &ReplicaStatuses,
+    flush_errors: BTreeMap<NodeId, String>,
 ) -> SegmentCounts {
-    let mut counts =
-        SegmentCounts { move_state: catalog.compute_move_state(), ..Default::default() };
+    let mut counts = SegmentCounts {
+        move_state: catalog.compute_move_state(),
+        flush_errors,
+        ..Default::default()
+    };
     let installed_nodes = catalog.get_settings().storage_nodes.iter();
     for node in installed_nodes.filter(|node| !node.assignment.is_draining) {
         counts.nodes.entry(node.id).or_default();
@@ -148,7 +151,11 @@ fn count_replicas(
         let is_fenced = |&id: &NodeId| statuses.get(&(id, key)).is_some_and(|it| it.is_fenced);
         counts.diverged_count += u64::from(segment.replicas.iter().any(is_fenced));
         counts.moving_count += u64::from(settings.plan_placement_change(key, segment).is_some());
+        // A replica whose flushes fail serves reads, but cannot make new records durable.
+        let is_durable = |id: NodeId| is_complete(id) && !counts.flush_errors.contains_key(&id);
         for &node_id in &segment.replicas {
+            let other_durable_count =
+                serving_ids.iter().filter(|&&id| id != node_id && is_durable(id)).count();
             let node_counts = counts.nodes.entry(node_id).or_default();
             node_counts.total_count += 1;
             // A node that responds late, or misses its heartbeats, may still serve the segment.
@@ -156,7 +163,8 @@ fn count_replicas(
                 serving_ids.contains(&node_id) && !statuses.contains_key(&(node_id, key));
             node_counts.required_count += u64::from(
                 (is_complete(node_id) && complete_count <= MIN_DURABLE_REPLICA_COUNT)
-                    || (is_silent && complete_count < MIN_DURABLE_REPLICA_COUNT),
+                    || ((is_silent || is_durable(node_id))
+                        && other_durable_count < MIN_DURABLE_REPLICA_COUNT),
             );
         }
     }

@@ -1,13 +1,22 @@
 //! Tells the controller and the operator which voters a group can rely on.
 
+use std::time::Duration;
+
+use futures_util::future::join_all;
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use pagefork_protocol::cluster::GroupStatus;
 use pagefork_types::{Result, error};
 
-use crate::{Group, StateMachine, messages::Trust, raft_types::get_address};
+use crate::{
+    Group, StateMachine,
+    messages::{ProbeDisk, ReplicaKey, Trust},
+    raft_types::get_address,
+};
 
 /// A follower of a busy group lags by the entries in flight, and still counts as ready.
 const MAX_READY_LAG_ENTRIES: u64 = 64;
+/// With the timeout of `collect_statuses`, it stays below the 2 s for which the controller awaits a status.
+pub(crate) const DISK_PROBE_TIMEOUT: Duration = Duration::from_millis(1200);
 
 impl<S: StateMachine> Group<S> {
     /// Returns once every replica has acknowledged the entries that this leader has now. Has no timeout.
@@ -50,11 +59,33 @@ impl<S: StateMachine> Group<S> {
         let learners = membership.non_write_voter_ids().filter_map(get_member_address).collect();
         let address = &group.node.config.address;
         let followers = Vec::from_iter(statuses.keys().filter(|it| *it != address).cloned());
-        let has_successor = group.has_connected_majority(&followers, voters.len()).await;
+        let disk_probes = Vec::from_iter(statuses.iter().map(|(address, status)| {
+            let request =
+                ProbeDisk(ReplicaKey { group_id: group.id, replica_id: status.replica_id });
+            async move {
+                let is_synced = match *address == group.node.config.address {
+                    true => tokio::time::timeout(DISK_PROBE_TIMEOUT, group.node.wal.probe_disk())
+                        .await
+                        .is_ok(),
+                    false => group
+                        .node
+                        .control_rpc
+                        .call(address, &request, DISK_PROBE_TIMEOUT)
+                        .await
+                        .is_ok(),
+                };
+                is_synced.then(|| address.clone())
+            }
+        }));
+        let (has_successor, ready_voters) = tokio::join!(
+            biased;
+            group.has_connected_majority(&followers, voters.len()),
+            join_all(disk_probes),
+        );
         let required_leader = (!has_successor).then(|| address.clone());
         Ok(GroupStatus {
             voters,
-            ready_voters: statuses.into_keys().collect(),
+            ready_voters: ready_voters.into_iter().flatten().collect(),
             learners,
             required_leader,
             max_lag_entries,

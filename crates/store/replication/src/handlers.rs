@@ -11,9 +11,10 @@ use tokio::{sync::oneshot, time::Instant};
 use crate::{
     generations::CheckedResponse,
     group_state::ResetRequest,
+    group_status::DISK_PROBE_TIMEOUT,
     messages::{
         AppendEntries, AppendResponse, CheckRemoval, CountReachablePeers, GetReplicaStatus,
-        GetTerm, GetTime, RecordGeneration, ReplicaKey, RequestVote, ResetReplica,
+        GetTerm, GetTime, ProbeDisk, RecordGeneration, ReplicaKey, RequestVote, ResetReplica,
         SendSnapshotChunk, TransferLeadership, Trust,
     },
     open_groups::OpenGroups,
@@ -40,6 +41,13 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
     });
     router.add_route(groups.clone(), async |groups, GetTime(target)| {
         Ok(get_replica(&groups, target)?.node.environment.clock.get_time())
+    });
+    router.add_route(groups.clone(), async |groups, ProbeDisk(target)| {
+        let wal = get_replica(&groups, target)?.node.wal.clone();
+        // The timeout keeps the requests to a stalled disk from accumulating.
+        (tokio::time::timeout(DISK_PROBE_TIMEOUT, wal.probe_disk()).await).map_err(|_| {
+            error!(Unavailable, "the WAL was not synced within {DISK_PROBE_TIMEOUT:?}")
+        })
     });
     router.add_route(groups.clone(), async |groups, request: CountReachablePeers| {
         Ok(groups.get_group(request.group_id)?.node.count_reachable_peers(&request.addresses).await)

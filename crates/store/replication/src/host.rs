@@ -95,6 +95,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             control_rpc: create_rpc_client(),
             append_rpc: create_rpc_client(),
             snapshot_rpc: create_rpc_client(),
+            ping_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),
             low_space_start_time: Mutex::default(),
             is_stopping: AtomicBool::new(false),

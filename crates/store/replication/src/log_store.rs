@@ -31,8 +31,10 @@ use crate::{
 const MAX_APPEND_BYTES: usize = 1024 * 1024;
 /// The number of consecutive syncs that an election can need after one replica has stored its vote.
 const ELECTION_SYNC_COUNT: u32 = 3;
-/// Bounds the delay of the next election after a sync that stalled.
-const MAX_ELECTION_SYNC_DURATION: Duration = Duration::from_secs(3);
+/// Bounds the delay of the next election during one sync that has stalled.
+const STALLED_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds that delay after consecutive slow syncs.
+const MAX_ELECTION_SYNC_DURATION: Duration = Duration::from_secs(30);
 
 pub(crate) struct LogStore {
     node: Arc<Node>,
@@ -239,7 +241,9 @@ impl LogStore {
         }
         self.term_changed.notify_one();
         let start_time = Instant::now();
-        *self.election_sync_deadline.lock() = start_time + MAX_ELECTION_SYNC_DURATION;
+        let expected_duration = *self.last_vote_sync_duration.lock() * ELECTION_SYNC_COUNT;
+        *self.election_sync_deadline.lock() =
+            start_time + expected_duration.clamp(STALLED_SYNC_TIMEOUT, MAX_ELECTION_SYNC_DURATION);
         self.node.wal.flush().await;
         // A single slow sync does not predict the next ones, so the shorter of the last two counts.
         let duration = start_time.elapsed();

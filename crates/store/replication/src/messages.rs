@@ -143,6 +143,11 @@ define_request!(509, CountReachablePeers => usize);
 pub(crate) struct GetTime(pub ReplicaKey);
 define_request!(520, GetTime => Timestamp);
 
+/// Is answered once the replica's node has synced a write.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbeDisk(pub ReplicaKey);
+define_request!(521, ProbeDisk => ());
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Trust {
     /// The replica remembers every vote and entry that it acknowledged.

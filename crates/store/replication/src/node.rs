@@ -30,6 +30,8 @@ pub(crate) struct Node {
     pub control_rpc: RpcClient,
     pub append_rpc: RpcClient,
     pub snapshot_rpc: RpcClient,
+    /// A link that drops large packets stalls the connection of a ping, which must not delay heartbeats or votes.
+    pub ping_rpc: RpcClient,
     /// Only one encoded snapshot is in memory at a time.
     pub snapshot_build_lock: tokio::sync::Mutex<()>,
     /// Present while the disk is low on space.

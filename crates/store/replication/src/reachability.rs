@@ -23,7 +23,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Node {
     pub async fn count_reachable_peers(&self, addresses: &[String]) -> usize {
-        let pings = addresses.iter().map(|it| self.control_rpc.call(it, &Ping, PING_TIMEOUT));
+        let pings = addresses.iter().map(|it| self.ping_rpc.call(it, &Ping, PING_TIMEOUT));
         join_all(pings).await.iter().flatten().count()
     }
 }
@@ -35,8 +35,11 @@ impl GroupState {
         self.node.control_rpc.call(voter_address, &request, PROBE_TIMEOUT).await.ok()
     }
 
-    /// Returns whether the node at `voter_address` reaches as many required peers as this one.
+    /// Returns whether the node at `voter_address` answers a ping, and reaches as many required peers as this one.
     pub async fn reaches_required_peers(&self, voter_address: &str) -> bool {
+        if self.node.count_reachable_peers(&[voter_address.to_owned()]).await == 0 {
+            return false;
+        }
         let addresses = self.required_peers.lock().addresses.clone();
         if addresses.is_empty() {
             return true;

@@ -45,6 +45,8 @@ pub(crate) struct NetworkState {
     pub blocked_links: BTreeSet<(Arc<str>, Arc<str>)>,
     /// The hosts whose attempts to connect fail.
     pub blocked_clients: BTreeSet<Arc<str>>,
+    /// A longer write from or to such a host stalls its stream for ever.
+    pub max_segment_bytes: BTreeMap<Arc<str>, usize>,
     /// The names that resolve to a host of another name.
     pub dns_records: BTreeMap<String, Arc<str>>,
     listeners: BTreeMap<String, (Process, mpsc::UnboundedSender<Socket>)>,
@@ -124,6 +126,7 @@ impl NetworkState {
             delay_range: Duration::ZERO..=Duration::from_millis(2),
             blocked_links: BTreeSet::new(),
             blocked_clients: BTreeSet::new(),
+            max_segment_bytes: BTreeMap::new(),
             dns_records: BTreeMap::new(),
             listeners: BTreeMap::new(),
             endpoints: BTreeMap::new(),
@@ -239,7 +242,14 @@ impl NetworkState {
     /// Returns the arrival time of the endpoint's next segment, unless its link is blocked.
     fn get_arrival_time(&self, endpoint_id: u64) -> Option<Duration> {
         let endpoint = self.endpoints.get(&endpoint_id)?;
-        let (arrival_time, _) = endpoint.incoming_segments.front()?;
+        let (arrival_time, segment) = endpoint.incoming_segments.front()?;
+        if let Segment::Data(bytes) = segment
+            && [&endpoint.host_name, &endpoint.peer_host_name].into_iter().any(|name| {
+                self.max_segment_bytes.get(name).is_some_and(|&limit| bytes.len() > limit)
+            })
+        {
+            return None;
+        }
         let is_blocked = !self.blocked_links.is_empty()
             && (self.blocked_links)
                 .contains(&(endpoint.peer_host_name.clone(), endpoint.host_name.clone()));

@@ -40,6 +40,8 @@ use crate::{
 };
 
 const ELECTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A peer stores its vote before it responds.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The limits on one follower's unacknowledged appends.
 const MAX_PIPELINED_BYTES: usize = 8 * 1024 * 1024;
 const MAX_PIPELINED_REQUESTS: usize = 64;
@@ -132,11 +134,13 @@ impl Peer {
         };
         let generation = generations.get_generation(self.target.replica_id);
         let request = RequestVote { target: self.target, generations, request, is_pre_vote };
+        let timeout = if is_pre_vote { ELECTION_REQUEST_TIMEOUT } else { VOTE_TIMEOUT };
+        let response = self.replica.node.control_rpc.call(&self.address, &request, timeout).await;
         self.replica
             .unwrap_checked_response(
                 self.target.replica_id,
                 generation,
-                self.call_peer(request).await?,
+                response.map_err(convert_error)?,
             )
             .map_err(convert_error)
     }

@@ -259,6 +259,12 @@ impl Wal {
         }
     }
 
+    /// Waits until the disk has synced a batch, which is empty on an idle node.
+    pub async fn probe_disk(self: &Arc<Self>) {
+        self.submit_writes(|writes| writes.is_batch_required = true);
+        self.flush().await
+    }
+
     /// Makes a restart act as a reboot until every earlier record is durable.
     pub async fn suspend_trust_until_flush(self: &Arc<Self>) -> Result<()> {
         let (wal, mark) = (self.clone(), self.mark.clone());

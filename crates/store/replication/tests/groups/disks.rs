@@ -193,6 +193,20 @@ fn report_a_voter_with_a_stalled_disk_as_not_ready() {
 }
 
 #[test]
+fn report_an_idle_voter_with_a_stalled_disk_as_not_ready() {
+    run_seeds(3, (3, 3), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        time::sleep(Duration::from_secs(10)).await;
+        let mut ready_indexes = vec![0, 1, 2];
+        let stalled_index = ready_indexes.remove(seed as usize % 3);
+        cluster.nodes[stalled_index].host.set_job_delay(STALL_DURATION..=STALL_DURATION);
+        let group = cluster.nodes[0].get_group().clone();
+        let status = cluster.nodes[0].host.run_task(async move { group.get_status().await }).await;
+        assert_eq!(status.unwrap().ready_voters, cluster.get_addresses(&ready_indexes));
+    });
+}
+
+#[test]
 fn trim_the_wal_while_the_disk_of_a_follower_is_stalled() {
     run_seeds(3, (3, 3), async |cluster, _| {
         cluster.start_with_commits(3).await;

@@ -88,3 +88,18 @@ fn replace_an_unusable_leader_whose_link_to_one_follower_is_cut() {
         cluster.commit_numbers(3).await;
     });
 }
+
+#[test]
+fn replace_a_leader_whose_links_drop_large_packets() {
+    run_seeds(8, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        cluster.simulation.drop_large_segments(&cluster.nodes[0].host, 3000);
+        wait_for_successor(cluster).await;
+        cluster.commit_numbers(3).await;
+        // Node 0 is the preferred leader.
+        for _ in 0..600 {
+            time::sleep(Duration::from_millis(100)).await;
+            assert!(!cluster.nodes[0].is_leader());
+        }
+    });
+}

@@ -80,3 +80,17 @@ fn elect_a_leader_whose_quorum_needs_slow_disks() {
         cluster.commit_numbers(1).await;
     });
 }
+
+#[test]
+fn elect_a_leader_while_every_sync_takes_seconds() {
+    run_seeds(12, (3, 3), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        let job_delay = Duration::from_millis([2200, 3500, 4800][seed as usize % 3]);
+        for node in &cluster.nodes[1..] {
+            node.host.set_job_delay(job_delay..=job_delay);
+        }
+        cluster.nodes[0].host.crash_process();
+        time::sleep(job_delay * 20).await;
+        assert!(cluster.nodes[1..].iter().any(|node| node.is_leader()), "job_delay={job_delay:?}");
+    });
+}

@@ -208,6 +208,11 @@ impl Simulation {
         self.network.lock().set_response_rate((&client.name, &server.name), bytes_per_second);
     }
 
+    /// Stalls each stream from or to `host` at its first write of over `max_bytes`, as a wrong MTU does.
+    pub fn drop_large_segments(&self, host: &Host, max_bytes: usize) {
+        self.network.lock().max_segment_bytes.insert(host.name.clone(), max_bytes);
+    }
+
     /// Makes new connections to `dns_name` reach `host`.
     pub fn set_dns_record(&self, dns_name: &str, host: &Host) {
         self.network.lock().dns_records.insert(dns_name.to_owned(), host.name.clone());

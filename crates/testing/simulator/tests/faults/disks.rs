@@ -398,6 +398,25 @@ fn name_io_errors_as_the_cause_of_a_refusal() {
 }
 
 #[test]
+fn refuse_the_stop_of_a_storage_node_whose_peer_cannot_flush() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 0).await.unwrap();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        for node in &cluster.storage_nodes[1..] {
+            node.host.get_disk().set_error_probability(DiskOperation::Write, 1.0);
+        }
+        tenant.write_pages(0..64, 1).await.unwrap();
+        time::sleep(Duration::from_secs(120)).await;
+        let health = ClusterHealth::collect_health(&cluster.cluster).await;
+        let node = health.map.find_node(&cluster.storage_nodes[0].config.descriptor.address);
+        let blocker = health.assess_node(node.unwrap()).stop_blocker;
+        assert!(blocker.is_some(), "problems={:?}", health.list_problems());
+    });
+}
+
+#[test]
 fn list_failing_flushes_in_the_status() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;

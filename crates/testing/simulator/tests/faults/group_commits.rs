@@ -53,7 +53,7 @@ fn report_no_outage_to_commits_that_race_with_a_purge() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut errors = Vec::new();
-        for index in 0..40 {
+        for index in 0..400 {
             let mut tenant = TestTenant::create(&cluster, index).await;
             tenant.write_pages(0..1, 0).await.unwrap();
             let commits = join_all((1..60).map(async |version| {
@@ -66,6 +66,10 @@ fn report_no_outage_to_commits_that_race_with_a_purge() {
                 tokio::join!(biased; commits, cluster.submit_request(&request));
             purge_result.unwrap();
             errors.extend(results.into_iter().flatten());
+            // The race is rare, so the test continues until it has occurred.
+            if index >= 39 && errors.iter().any(|error| error.code == ErrorCode::OutcomeUnknown) {
+                break;
+            }
         }
         assert_eq!(errors.iter().find(|error| error.code == ErrorCode::Unavailable), None);
         assert!(errors.iter().any(|error| error.code == ErrorCode::OutcomeUnknown));

@@ -290,6 +290,9 @@ fn refuse_the_stop_of_a_leader_whose_followers_cannot_reach_each_other() {
         for (index, node) in cluster.controllers.iter().enumerate() {
             assert_eq!(assess_node(&cluster, node).await.stop_blocker.is_some(), index == 0);
         }
+        let problems = ClusterHealth::collect_health(&cluster.cluster).await.list_problems();
+        let prefix = "the followers of the controller cannot reach each other";
+        assert!(problems.iter().any(|it| it.starts_with(prefix)), "problems={problems:?}");
         simulation.heal_network();
         time::sleep(RECOVERY_TIMEOUT).await;
         assert_eq!(assess_node(&cluster, &cluster.controllers[0]).await.stop_blocker, None);
