@@ -11,3 +11,15 @@
 also follow a failed or running `CREATE INDEX CONCURRENTLY`, which can leave the same flags.
 
 **Test.** `collations::verify_indexes_without_recorded_versions` in `tests/system/postgres`.
+
+## The warning became a refusal
+
+**Found by** a model that reviewed the recorded limits. The export still exited with 0 without an index that refused duplicates.
+
+**Cause.** It only warned.
+
+**Fix.** An export or a copy fails if such an index has `indisready`. `export --skip-invalid-indexes` still provides the rows for a repair.
+
+**Test.** `copies::require_an_option_for_each_omission`.
+
+**Cost.** Both fail during the last phases of a concurrent build of a unique index.

@@ -6,7 +6,7 @@
 
 **Cause.** That table had the same key as `sales.orders`, and the query lacked the other properties.
 
-**Fix.** Such names are quoted, and the properties are listed. Grants on an extension's functions are still not compared.
+**Fix.** Such names are quoted, and the properties are listed. Grants on an extension's functions [followed later](diff-ignores-roles-and-settings.md).
 
 **Test.** `diffs::report_exactly_the_changed_objects`.
 

@@ -478,7 +478,8 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
 
     let mut command =
         fixture.create_pagefork_command(&["export", TENANT, "main", "-", "--database=postgres"]);
-    let output = command.output().await.unwrap();
+    assert_contains(&try_command(&mut command).await.unwrap_err(), "rows: public.with_duplicates");
+    let output = command.arg("--skip-invalid-indexes").output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_contains(&String::from_utf8_lossy(&output.stdout), "COPY public.users");
     assert_contains(
@@ -603,5 +604,18 @@ pub async fn find_rows_of_an_unverified_partition(major_version: u8) -> TestResu
     let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
     let sql = "SET search_path = app; SELECT name FROM users WHERE is_name(name)";
     assert_eq!(run_query(&session, sql).await, "a");
+    Ok(())
+}
+
+pub async fn invalidate_a_constraint_that_uses_another_domain(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE DOMAIN label AS text; CREATE FUNCTION is_valid(label) RETURNS bool IMMUTABLE RETURN true;
+        CREATE DOMAIN code AS label CHECK (is_valid(VALUE)); CREATE DOMAIN unused AS label CHECK (is_valid(VALUE));
+        CREATE TABLE items AS SELECT 'a'::code;
+        CREATE OR REPLACE FUNCTION is_valid(label) RETURNS bool IMMUTABLE RETURN false";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    assert_eq!(run_query(&session, LIST_INVALID_CONSTRAINTS).await, "{code_check}");
     Ok(())
 }

@@ -249,3 +249,135 @@ pub async fn rescue_a_partitioned_table_as_the_guide_says(major_version: u8) -> 
     assert_eq!(run_query(&main, "TABLE users").await, "1");
     Ok(())
 }
+
+/// Runs `setup` on `main`, and `query` on it, on a detached copy, and on the imports of both formats of an export.
+async fn check_every_copy(
+    major_version: u8,
+    setup: &str,
+    query: &str,
+    expected: &str,
+) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    for name in ["script", "archive"] {
+        fixture.fork_branch("main", name, None).await;
+    }
+    run_query(&fixture.connect(0, "main").await, setup).await;
+    for arguments in [
+        "branch create acme detached --detach",
+        "export acme main dump.sql",
+        "import acme script dump.sql",
+        "export acme main dump",
+        "import acme archive dump",
+    ] {
+        run_pagefork(&fixture, &directory, arguments).await.expect(arguments);
+    }
+    for branch in ["main", "detached", "script", "archive"] {
+        let session = fixture.connect(0, branch).await;
+        assert_eq!(run_query(&session, query).await, expected, "branch={branch}");
+    }
+    Ok(())
+}
+
+pub async fn keep_the_operators_of_row_comparisons(major_version: u8) -> TestResult {
+    let setup = "CREATE EXTENSION citext;
+        CREATE TABLE users (id int, name citext, CHECK ((id, name) >= (1, 'm'))); INSERT INTO users VALUES (1, 'Zoe');
+        CREATE VIEW page AS SELECT max(name) FROM users WHERE (id, name) > (1, 'm') GROUP BY name;
+        CREATE VIEW later AS SELECT (id, name) > (SELECT 1, 'm'::citext) FROM users;
+        CREATE VIEW other AS SELECT (id, name) <> ALL (SELECT 1, 'zoe'::citext) FROM users;
+        CREATE FUNCTION is_equal() RETURNS bool RETURN (1, 'zoe'::citext) = (TABLE users)";
+    let query = "SELECT concat_ws(' ', (TABLE page), (TABLE later), (TABLE other), is_equal())";
+    check_every_copy(major_version, setup, query, "Zoe t f t").await
+}
+
+pub async fn copy_literals_that_run_a_domain_check(major_version: u8) -> TestResult {
+    let setup = "CREATE EXTENSION unaccent;
+        CREATE FUNCTION is_plain(text) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1) = $1';
+        CREATE DOMAIN tag AS text CHECK (is_plain(VALUE)); CREATE TYPE label AS (name tag);
+        CREATE TABLE posts (tags tag[] DEFAULT '{new}'); INSERT INTO posts DEFAULT VALUES;
+        CREATE VIEW labels AS SELECT '(old)'::label";
+    let query = "SELECT concat((TABLE posts), (TABLE labels))";
+    check_every_copy(major_version, setup, query, "{new}(old)").await
+}
+
+pub async fn copy_settings_that_an_empty_database_refuses(major_version: u8) -> TestResult {
+    let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); SET default_text_search_config = words;
+        CREATE MATERIALIZED VIEW terms AS SELECT to_tsvector('shoes');
+        ALTER DATABASE postgres SET default_text_search_config = 'public.words';
+        ALTER DATABASE postgres SET log_min_duration_statement = '100ms';
+        CREATE ROLE owners ROLE postgres; CREATE ROLE migrator IN ROLE owners; ALTER ROLE migrator SET role = owners;
+        ALTER ROLE postgres SET default_transaction_read_only = on";
+    let query = "SELECT concat_ws(' ', (TABLE terms), to_tsvector('hats'), current_setting('log_min_duration_statement'))";
+    check_every_copy(major_version, setup, query, "'shoes':1 'hats':1 100ms").await
+}
+
+pub async fn copy_and_compare_the_rows_of_an_extension(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let main = fixture.connect(0, "main").await;
+    let setup = "CREATE EXTENSION postgis; DELETE FROM spatial_ref_sys WHERE srid <> 2000;
+        UPDATE spatial_ref_sys SET proj4text = 'changed';
+        CREATE MATERIALIZED VIEW systems AS SELECT proj4text FROM spatial_ref_sys";
+    run_query(&main, setup).await;
+    run_pagefork(&fixture, &directory, "branch create acme copy --detach").await.unwrap();
+    let query = "SELECT count(*) || max(proj4text) FROM systems";
+    assert_eq!(run_query(&fixture.connect(0, "copy").await, query).await, "1changed");
+    run_query(&main, "DELETE FROM spatial_ref_sys").await;
+    let result = run_pagefork(&fixture, &directory, "branch diff acme main --base copy").await;
+    assert_contains(&result.unwrap(), "Rows of spatial_ref_sys: 0 inserted, 0 updated, 1 deleted");
+    Ok(())
+}
+
+pub async fn require_an_option_for_each_omission(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let (main, reader) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    let arguments = ["--file=plain.sql", &fixture.format_url(0, "main")];
+    run_command(fixture.create_command("pg_dump").args(arguments).current_dir(&directory)).await;
+    run_query(&main, "CREATE UNLOGGED TABLE carts AS SELECT 1 AS id").await;
+    let check_option = async |arguments: &str, option: &str| {
+        assert_contains(&run_pagefork(&fixture, &directory, arguments).await.unwrap_err(), option);
+        run_pagefork(&fixture, &directory, &format!("{arguments} {option}")).await.unwrap();
+    };
+    check_option("branch create acme copy --detach", "--skip-unlogged-rows").await;
+    check_option("import acme main plain.sql", "--skip-locale").await;
+
+    // The build waits for this snapshot in its last phase, in which the index already refuses duplicates.
+    run_query(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    let cancel_build = async || {
+        let sql = "SELECT FROM pg_stat_clear_snapshot() WHERE random() < 0; SELECT count(pg_cancel_backend(pid))
+            FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots'";
+        run_query(&reader, sql).await == "1"
+    };
+    let build = try_query(&main, "CREATE UNIQUE INDEX CONCURRENTLY ON carts (id)");
+    assert_contains(
+        &describe_error(tokio::join!(build, wait_until(cancel_build, TEST_TIMEOUT)).0),
+        "57014",
+    );
+    check_option("export acme main dump.sql", "--skip-invalid-indexes").await;
+    Ok(())
+}
+
+pub async fn skip_a_partly_dropped_database(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let main = fixture.connect(0, "main").await;
+    let mut lsns = Vec::<u64>::new();
+    for sql in ["CREATE DATABASE shadow", "DROP DATABASE shadow"] {
+        run_query(&main, sql).await;
+        lsns.push(run_query(&main, "SELECT pagefork_lsn()").await.parse().unwrap());
+    }
+    for lsn in (lsns[0]..lsns[1]).rev() {
+        let name = format!("fork{lsn}");
+        run_pagefork(&fixture, &directory, &format!("branch create acme {name} --lsn {lsn}"))
+            .await
+            .unwrap();
+        let query = "SELECT min(datconnlimit) FROM pg_database";
+        if run_query(&fixture.connect(0, &name).await, query).await == "-2" {
+            for arguments in [
+                format!("branch create acme copy --detach --parent {name}"),
+                format!("export acme {name} -"),
+            ] {
+                run_pagefork(&fixture, &directory, &arguments).await.unwrap();
+            }
+            return Ok(());
+        }
+    }
+    panic!("no position in lsns={lsns:?} has an invalid database");
+}

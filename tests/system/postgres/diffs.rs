@@ -13,7 +13,7 @@ const SCHEMA: &str = "CREATE ROLE app; CREATE ROLE analyst; GRANT app TO postgre
     CREATE TRIGGER audit AFTER UPDATE ON users FOR EACH ROW EXECUTE FUNCTION audit()";
 
 /// Each statement, with the type of the only object that it changes.
-const CHANGES: [(&str, &str); 30] = [
+const CHANGES: [(&str, &str); 38] = [
     ("GRANT SELECT (name) ON users TO PUBLIC", "table"),
     ("ALTER TABLE users REPLICA IDENTITY FULL", "table"),
     ("ALTER TABLE users ALTER name SET STORAGE PLAIN", "table"),
@@ -44,6 +44,14 @@ const CHANGES: [(&str, &str); 30] = [
     ("CREATE TEXT SEARCH CONFIGURATION words (COPY = english)", "text search configuration"),
     ("CREATE PUBLICATION changes FOR TABLE users", "publication"),
     ("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO app", "default privileges"),
+    ("ALTER ROLE app LOGIN", "role"),
+    ("GRANT app TO analyst", "role"),
+    ("COMMENT ON ROLE app IS 'web'", "role"),
+    ("COMMENT ON COLUMN users.name IS 'full name'", "comment"),
+    ("ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'", "setting"),
+    ("ALTER ROLE app SET work_mem = '8MB'", "setting"),
+    ("ALTER ROLE app IN DATABASE postgres SET work_mem = '8MB'", "setting"),
+    ("REVOKE TEMP ON DATABASE postgres FROM PUBLIC", "database"),
 ];
 
 async fn compare_with_main(fixture: &Fixture) -> BranchDiff {
@@ -101,5 +109,18 @@ pub async fn read_one_state_beside_a_migration(major_version: u8) -> TestResult 
         let (diff, ()) = tokio::join!(compare_with_main(&fixture), commit_migration);
         assert_eq!(diff.tables, [], "{migration}");
     }
+    Ok(())
+}
+
+pub async fn report_only_the_changed_sequences(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let setup = "CREATE SEQUENCE unused; CREATE SEQUENCE used; CREATE SEQUENCE advanced; CREATE SEQUENCE assigned;
+        SELECT nextval('used'), nextval('advanced')";
+    run_query(&fixture.connect(0, "main").await, setup).await;
+    fixture.fork_branch("main", "feature", None).await;
+    let sql = "SELECT nextval('advanced'), setval('assigned', 1000)";
+    run_query(&fixture.connect(0, "feature").await, sql).await;
+    let tables = compare_with_main(&fixture).await.tables;
+    assert_eq!(Vec::from_iter(tables.iter().map(|table| &*table.name)), ["advanced", "assigned"]);
     Ok(())
 }

@@ -54,7 +54,13 @@ pub async fn match_psql(major_version: u8) -> TestResult {
     };
     let compare_import = async |branch: &str, path: &str, local_url: &str| {
         let url = fixture.fork_branch("main", branch, None).await;
-        run_command(&mut fixture.create_pagefork_command(&["import", TENANT, branch, path])).await;
+        let is_plain_dump = ["plain", "inserts"].contains(&branch);
+        run_command(
+            fixture
+                .create_pagefork_command(&["import", TENANT, branch, path])
+                .args(is_plain_dump.then_some("--skip-locale")),
+        )
+        .await;
         let expected_dump = dump_database(&fixture, local_url).await;
         assert_same_dump(&dump_database(&fixture, &url).await, &expected_dump, branch);
         for url in [local_url, &url] {

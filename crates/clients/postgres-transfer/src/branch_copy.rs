@@ -7,34 +7,37 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pagefork_sqlite_transfer::BranchCopy;
 use tokio_postgres::Client;
 
 use crate::{
-    export::{ExportSource, export_dump, select_database},
+    export::{ExportSource, export_dump, list_unlogged_relations, select_database},
+    extension_tables::copy_extension_tables,
     import::{PostgresImportOptions, import_dump},
-    name_resolution::{decode_pairs, list_references},
-    properties::{connect_for_catalog_queries, quote_identifier},
-    session::convert_error,
+    name_resolution::{ReferenceKind, decode_pairs, list_references},
+    properties::{connect_for_catalog_queries, list_role_settings, quote_identifier},
+    session::{convert_error, enable_writes},
 };
 
-const LIST_DATABASES: &str =
-    "SELECT datname FROM pg_database WHERE datname NOT IN ('template0', 'template1') ORDER BY oid";
+/// A `datconnlimit` of -2 marks an interrupted `DROP DATABASE`.
+const LIST_DATABASES: &str = "SELECT datname FROM pg_database
+    WHERE datname NOT IN ('template0', 'template1') AND datconnlimit <> -2 ORDER BY oid";
 const LIST_OPENING_STATEMENTS: &str =
     "SELECT format('ALTER DATABASE %I ALLOW_CONNECTIONS true', datname)
-    FROM pg_database WHERE datname NOT IN ('template0', 'template1') AND NOT datallowconn";
+    FROM pg_database WHERE datname NOT IN ('template0', 'template1') AND datconnlimit <> -2 AND NOT datallowconn";
 const LIST_FINAL_STATEMENTS: &str = "SELECT format(
         'ALTER DATABASE %I IS_TEMPLATE %s ALLOW_CONNECTIONS %s; COMMENT ON DATABASE %1$I IS %4$L',
         datname, datistemplate::text, datallowconn::text, description)
     FROM pg_database, shobj_description(oid, 'pg_database') AS description
-    WHERE datname NOT IN ('template0', 'template1')";
+    WHERE datname NOT IN ('template0', 'template1') AND datconnlimit <> -2";
 const LIST_EXTENSION_VERSIONS: &str = "SELECT extname::text, extversion
     FROM pg_extension JOIN pg_available_extensions ON name = extname WHERE extversion <> default_version";
 
 /// `copy.source` must be a temporary fork, because this allows connections to all its databases.
 pub async fn copy_postgres_branch(
     copy: &BranchCopy<'_>,
+    skips_unlogged_rows: bool,
     report_progress: impl Fn(&str),
 ) -> Result<()> {
     let source = connect_for_catalog_queries(copy.client, &copy.source.url).await?;
@@ -46,23 +49,52 @@ pub async fn copy_postgres_branch(
     statements
         .extend(new_databases.map(|name| format!("CREATE DATABASE {}", quote_identifier(name))));
 
+    let role_settings = list_role_settings(&source).await?;
     let final_statements = list_texts(LIST_FINAL_STATEMENTS).await?;
     let opening_statements = list_texts(LIST_OPENING_STATEMENTS).await?;
 
     let connect_to_target = || connect_for_catalog_queries(copy.client, &copy.target.url);
     run_statements(source, opening_statements).await?;
+    for database in databases.iter().filter(|_| !copy.is_schema_only && !skips_unlogged_rows) {
+        (refuse_unlogged_relations(copy, database).await)
+            .with_context(|| format!("cannot copy database {database:?}"))?;
+    }
     run_statements(connect_to_target().await?, statements).await?;
     for database in &databases {
         (copy_database(copy, database, &report_progress).await)
             .with_context(|| format!("cannot copy database {database:?}"))?;
     }
+    // A setting of `postgres` could restrict the imports' sessions. Each dump has those that affect its data.
+    run_statements(connect_to_target().await?, role_settings).await?;
+    for database in &databases {
+        report_progress(&format!("Checking database {database}"));
+        let result = async {
+            if !copy.is_schema_only {
+                copy_extension_tables(copy, database).await?;
+            }
+            compare_databases(copy, database).await
+        };
+        result.await.with_context(|| format!("cannot copy database {database:?}"))?;
+    }
     run_statements(connect_to_target().await?, final_statements).await
+}
+
+/// They are empty in the temporary fork, so it is unknown whether its parent has rows.
+async fn refuse_unlogged_relations(copy: &BranchCopy<'_>, database: &str) -> Result<()> {
+    let url = select_database(&copy.source.url, Some(database));
+    let connection = connect_for_catalog_queries(copy.client, &url).await?;
+    if let Some(names) = list_unlogged_relations(&connection).await? {
+        bail!(
+            "a copy reads a fork, which lacks the contents of unlogged tables and sequences: {names:.500}\n\
+             hint: pass --skip-unlogged-rows to leave them empty, or run ALTER TABLE ... SET LOGGED"
+        );
+    }
+    Ok(())
 }
 
 /// Closes `client`, because an import that changes the locale needs the database without sessions.
 async fn run_statements(client: Client, statements: Vec<String>) -> Result<()> {
-    let settings = "SET default_transaction_read_only = off; SET ROLE NONE";
-    client.batch_execute(settings).await.map_err(convert_error)?;
+    enable_writes(&client).await?;
     for statement in statements {
         client.batch_execute(&statement).await.map_err(convert_error).context(statement)?;
     }
@@ -90,7 +122,12 @@ async fn copy_database(
     // A script, because an archive would spend most of the time on compression.
     let path = directory.path().join("dump.sql");
     report_progress(&format!("Exporting database {database}"));
-    let source = ExportSource { url: &source.url, is_temporary_fork: false, is_schema_only };
+    let source = ExportSource {
+        url: &source.url,
+        is_temporary_fork: false,
+        is_schema_only,
+        skips_invalid_indexes: false,
+    };
     let report_warning = |message: &str| report_progress(&format!("warning: {message}"));
     export_dump(client, source, Some(database), Some(&path), false, report_warning).await?;
     report_progress(&format!("Importing database {database}"));
@@ -101,8 +138,7 @@ async fn copy_database(
         let connection = connect_for_catalog_queries(client, &url).await?;
         run_statements(connection, vec!["DROP SCHEMA public".into()]).await?;
     }
-    report_progress(&format!("Checking database {database}"));
-    compare_databases(copy, database).await
+    Ok(())
 }
 
 async fn compare_databases(copy: &BranchCopy<'_>, database: &str) -> Result<()> {
@@ -111,11 +147,12 @@ async fn compare_databases(copy: &BranchCopy<'_>, database: &str) -> Result<()> 
         let client = connect_for_catalog_queries(copy.client, &url).await?;
         let rows = match copy.is_schema_only {
             true => Vec::new(),
-            false => {
-                client.query(include_str!("hash_tables.sql"), &[]).await.map_err(convert_error)?
-            }
+            false => client
+                .query(include_str!("hash_tables.sql"), &[&false])
+                .await
+                .map_err(convert_error)?,
         };
-        Ok((list_references(&client, false).await?, decode_pairs(&rows)?))
+        Ok((list_references(&client, ReferenceKind::Any).await?, decode_pairs(&rows)?))
     };
     let ((expected_references, expected_hashes), (references, hashes)) =
         tokio::try_join!(describe_database(&copy.source.url), describe_database(&copy.target.url))?;

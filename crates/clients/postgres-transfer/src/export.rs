@@ -28,21 +28,23 @@ use crate::{
 const MAX_ATTEMPT_COUNT: usize = 10;
 const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LIST_OTHER_DATABASES: &str = "SELECT string_agg(quote_ident(datname), ', ' ORDER BY datname)
-    FROM pg_catalog.pg_database WHERE datname NOT IN ('postgres', 'template0', 'template1')";
+    FROM pg_catalog.pg_database WHERE datname NOT IN ('postgres', 'template0', 'template1') AND datconnlimit <> -2";
 const LIST_UNLOGGED_RELATIONS: &str =
-    "SELECT string_agg(oid::regclass::text, ', ' ORDER BY relname)
+    "SELECT convert_to(string_agg(oid::regclass::text, ', ' ORDER BY relname), getdatabaseencoding())
     FROM pg_catalog.pg_class WHERE relpersistence = 'u' AND relkind IN ('r', 'S')";
 /// The result is `bytea`, because a name in a `SQL_ASCII` database need not be UTF-8.
+/// With `$1`, it has only the indexes that refuse conflicting rows.
 const LIST_INVALID_CONSTRAINT_INDEXES: &str = "SELECT convert_to(
         string_agg(oid::regclass::text, ', ' ORDER BY relname), getdatabaseencoding())
     FROM pg_catalog.pg_index JOIN pg_catalog.pg_class ON oid = indexrelid
     WHERE NOT indisvalid AND (indisunique OR indisexclusion) AND relkind = 'i' AND relpersistence <> 't'
-        AND relnamespace <> 'pg_toast'::regnamespace";
+        AND relnamespace <> 'pg_toast'::regnamespace AND (indisready OR NOT $1)";
 
 pub struct ExportSource<'a> {
     pub url: &'a str,
     pub is_temporary_fork: bool,
     pub is_schema_only: bool,
+    pub skips_invalid_indexes: bool,
 }
 
 /// Returns a branch's `url` for another of its databases.
@@ -110,6 +112,11 @@ pub async fn export_dump(
     write_output_file(path, may_overwrite, write).await
 }
 
+pub(crate) async fn list_unlogged_relations(connection: &Client) -> Result<Option<String>> {
+    let names: Option<Vec<u8>> = connection.query_one_scalar(LIST_UNLOGGED_RELATIONS, &[]).await?;
+    Ok(names.map(|names| String::from_utf8_lossy(&names).into_owned()))
+}
+
 async fn check_database(
     connection: &Client,
     source: &ExportSource<'_>,
@@ -124,7 +131,7 @@ async fn check_database(
         );
     }
     if source.is_temporary_fork
-        && let Some(names) = list_names(LIST_UNLOGGED_RELATIONS).await?
+        && let Some(names) = list_unlogged_relations(connection).await?
     {
         bail!(
             "the contents of unlogged tables and sequences are not kept for a past position: \
@@ -132,10 +139,25 @@ async fn check_database(
              in which they are empty"
         );
     }
-    // A refusal would prevent the repair of the rows, and every export during `CREATE INDEX CONCURRENTLY`.
-    let invalid_names: Option<Vec<u8>> =
-        connection.query_one_scalar(LIST_INVALID_CONSTRAINT_INDEXES, &[]).await?;
-    if let Some(names) = invalid_names {
+    let list_invalid_indexes = async |is_enforced_only: bool| {
+        connection
+            .query_one_scalar::<Option<Vec<u8>>, _>(
+                LIST_INVALID_CONSTRAINT_INDEXES,
+                &[&is_enforced_only],
+            )
+            .await
+    };
+    if !source.skips_invalid_indexes
+        && let Some(names) = list_invalid_indexes(true).await?
+    {
+        bail!(
+            "a dump would omit these invalid indexes, which still refuse conflicting rows: {:.500}\n\
+             hint: wait for a running CREATE INDEX CONCURRENTLY, or run REINDEX INDEX or DROP INDEX; \
+             export --skip-invalid-indexes omits them",
+            String::from_utf8_lossy(&names)
+        );
+    }
+    if let Some(names) = list_invalid_indexes(false).await? {
         report_warning(&format!(
             "the dump omits these invalid indexes and their unique or exclusion constraints: {}; \
              remove the conflicting rows, and run REINDEX INDEX",

@@ -3,6 +3,7 @@
 mod branch_copy;
 mod export;
 mod export_snapshot;
+mod extension_tables;
 mod import;
 mod name_resolution;
 mod properties;

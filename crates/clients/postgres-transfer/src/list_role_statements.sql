@@ -1,4 +1,4 @@
--- Returns the statements that create the tenant's own roles, their memberships, comments and settings. It omits passwords.
+-- Returns the statements that create the tenant's own roles, their memberships and comments. It omits passwords.
 WITH tenant_roles AS (SELECT * FROM pg_roles WHERE oid >= 16384)
 SELECT statement FROM (
     SELECT 1 AS phase, format('CREATE ROLE %I %s CONNECTION LIMIT %s', rolname, concat_ws(' ',
@@ -22,11 +22,5 @@ SELECT statement FROM (
     UNION ALL
     SELECT 2, format('COMMENT ON ROLE %I IS %L', rolname, description)
     FROM tenant_roles, shobj_description(oid, 'pg_authid') AS description WHERE description IS NOT NULL
-    UNION ALL
-    -- FROM CURRENT stores a list such as search_path without quoting it again.
-    SELECT 3, format('SELECT pg_catalog.set_config(%L, %L, true); ALTER ROLE %I SET %1$I FROM CURRENT',
-        split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1), rolname)
-    FROM pg_roles, unnest(rolconfig) AS setting
-    WHERE oid IN (SELECT oid FROM tenant_roles) OR rolname = 'postgres'
 ) AS statements
 ORDER BY phase

@@ -27,6 +27,12 @@ pub async fn read_setting(client: &Client, name: &str) -> Result<String> {
     Ok(row.map_err(convert_error)?.try_get(0)?)
 }
 
+/// Overrides the stored settings that would restrict the session.
+pub async fn enable_writes(client: &Client) -> Result<()> {
+    let settings = "SET default_transaction_read_only = off; SET ROLE NONE";
+    client.batch_execute(settings).await.map_err(convert_error)
+}
+
 pub fn convert_error(error: tokio_postgres::Error) -> anyhow::Error {
     match error.as_db_error() {
         Some(error) => anyhow!("{error}"),

@@ -2,7 +2,7 @@
 //!
 //! Invariant: every table of the application keeps its rows and their rowids.
 
-use std::{fs::File, io::Write, path::Path};
+use std::{fs::File, io::Write, os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Context, Result, bail};
 use pagefork_sqlite::quote_identifier;
@@ -18,6 +18,8 @@ use crate::{
 const SETTINGS: &str = "PRAGMA journal_mode = off; PRAGMA synchronous = off;
     PRAGMA locking_mode = exclusive; PRAGMA secure_delete = on; PRAGMA cache_size = -32768";
 const SAMPLE_TABLES: [&str; 3] = ["sqlite_stat2", "sqlite_stat3", "sqlite_stat4"];
+const SCHEMA_FORMAT_OFFSET: u64 = 44;
+const DESCENDING_INDEX_FORMAT: u32 = 4;
 
 /// Modifies the database of `connection`, which is at `input_path`. `output_path` must not exist.
 pub(crate) fn copy_without_deleted_values(
@@ -43,6 +45,13 @@ pub(crate) fn copy_without_deleted_values(
         if connection.query_row(sql, [table], |row| row.get(0))? {
             connection.execute_batch(&format!("DELETE FROM {table}"))?;
         }
+    }
+    // An earlier format ignores `DESC`. The output's indexes would differ, so SQLite would renumber their tables' rows.
+    // The file stays open, because closing it releases the lock of `connection`.
+    let (input, mut schema_format) = (File::open(input_path)?, [0; 4]);
+    input.read_exact_at(&mut schema_format, SCHEMA_FORMAT_OFFSET)?;
+    if (1..DESCENDING_INDEX_FORMAT).contains(&u32::from_be_bytes(schema_format)) {
+        return copy_erased_pages(connection, input_path, output_path);
     }
     // Unlike `VACUUM`, this keeps implicit rowids.
     let output_name = ValueRef::Text(output_path.as_os_str().as_encoded_bytes());

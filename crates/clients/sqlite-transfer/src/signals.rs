@@ -22,11 +22,33 @@ impl SignalListener {
         })
     }
 
-    pub async fn run_until_signal<T>(mut self, task: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Does not start `task` if a signal has arrived since the previous call.
+    pub async fn run_until_signal<T>(
+        &mut self,
+        task: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         tokio::select! {
-            result = task => result,
+            biased;
             _ = self.interrupt.recv() => bail!("interrupted by SIGINT"),
             _ = self.terminate.recv() => bail!("interrupted by SIGTERM"),
+            result = task => result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::pending, process};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn start_no_step_after_a_signal() {
+        let [mut listener, mut observer] = [(); 2].map(|()| SignalListener::new().unwrap());
+        listener.run_until_signal(async { Ok(()) }).await.unwrap();
+        let script = format!("kill -TERM {}", process::id());
+        assert!(process::Command::new("sh").args(["-c", &script]).status().unwrap().success());
+        observer.run_until_signal::<()>(pending()).await.unwrap_err();
+        listener.run_until_signal(async { Ok(()) }).await.unwrap_err();
     }
 }

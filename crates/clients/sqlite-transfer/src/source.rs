@@ -124,7 +124,7 @@ impl SourceReader<'_> {
         let has_file = |suffix| add_suffix(path, suffix).try_exists();
         // A writer in exclusive locking mode has no `-shm`, and never releases its lock.
         if has_file("-wal")? && !has_file("-shm")? {
-            return self.recover_copy(path, "-wal");
+            return self.recover_copy(path);
         }
         // SQLite creates a missing `-wal` even for a read-only connection. This lock prevents other
         // processes from deleting that file and from changing the journal mode.
@@ -135,14 +135,14 @@ impl SourceReader<'_> {
         let modified_at = file.metadata()?.modified()?;
         if has_file("-wal")? {
             if !has_file("-shm")? {
-                return self.recover_copy(path, "-wal");
+                return self.recover_copy(path);
             }
             self.back_up_database(&begin_read(path, "readonly_shm=1").map_err(convert_error)?)?;
             return self.open_copy();
         }
         // A backup writes its source's mode before it commits, and `immutable=1` would skip its journal.
         if header.is_wal_mode() && has_file("-journal")? {
-            return self.recover_copy(path, "-journal");
+            return self.recover_copy(path);
         }
         // To lock a database in WAL mode, SQLite would create `-wal` and `-shm`.
         let parameter = if header.is_wal_mode() { "immutable=1" } else { "mode=ro" };
@@ -156,7 +156,7 @@ impl SourceReader<'_> {
             Err(error)
                 if error.sqlite_extended_error_code() == Some(ffi::SQLITE_READONLY_ROLLBACK) =>
             {
-                self.recover_copy(path, "-journal")
+                self.recover_copy(path)
             }
             // Truncation is the more precise cause.
             Err(error) => Err(DatabaseFile::new(file).err().unwrap_or(convert_error(error))),
@@ -180,16 +180,19 @@ impl SourceReader<'_> {
         }
     }
 
-    fn recover_copy(&self, path: &Path, suffix: &str) -> Result<(DatabaseFile, DatabaseLock)> {
+    fn recover_copy(&self, path: &Path) -> Result<(DatabaseFile, DatabaseLock)> {
+        const SUFFIXES: [&str; 3] = ["", "-wal", "-journal"];
         let copy_path = self.temporary_directory.join(COPY_NAME);
         let get_versions = || {
-            ["", suffix].map(|suffix| {
+            SUFFIXES.map(|suffix| {
                 let metadata = fs::metadata(add_suffix(path, suffix)).ok()?;
                 Some((metadata.len(), metadata.modified().ok()))
             })
         };
         let versions = get_versions();
-        for suffix in ["", suffix] {
+        for (suffix, _) in
+            SUFFIXES.into_iter().zip(versions).filter(|(_, version)| version.is_some())
+        {
             let mut file = File::open(add_suffix(path, suffix))?;
             begin_phase(self.progress, "Copying", Some(file.metadata()?.len()));
             let mut copy = File::create(add_suffix(&copy_path, suffix))?;

@@ -55,7 +55,13 @@ constraints (constraint_id, relation, domain_id, description, expression_sql) AS
             SELECT FROM container_columns WHERE relation = partrelid AND column_number = ANY (partattrs)))
     UNION ALL
     SELECT oid, conrelid, contypid, format('constraint %I', conname),
-        format('SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE oid = %s', oid)
+        -- In a check, VALUE has the innermost type, and a cast to a domain would evaluate its NOT VALID constraints.
+        -- A constraint that uses another domain therefore cannot be verified, and any stored value invalidates it.
+        CASE WHEN contypid <> 0 AND conbin::text LIKE '%{COERCETODOMAIN %' OR EXISTS (
+            SELECT FROM regexp_matches(conbin::text, '(RELABELTYPE :arg )?[{]COERCETODOMAINVALUE :typeId ([0-9]+)', 'g') AS match
+            JOIN pg_type ON pg_type.oid = match[2]::oid WHERE match[1] IS NULL AND typtype = 'd')
+        THEN 'SELECT false::text'
+        ELSE format('SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE oid = %s', oid) END
     FROM pg_constraint, byte_orders
     WHERE contype = 'c' AND convalidated
         AND (EXISTS (
@@ -66,12 +72,7 @@ constraints (constraint_id, relation, domain_id, description, expression_sql) AS
             WHERE pg_collation.oid <> ALL (collations) AND (match[1] IS NULL OR NOT collisdeterministic))
             OR 0 = ANY (conkey)
             OR EXISTS (SELECT FROM pg_type WHERE oid = contypid AND typcollation = 0 AND (oid IN (TABLE text_types)) IS TRUE)
-            OR EXISTS (SELECT FROM container_columns WHERE relation = conrelid AND column_number = ANY (conkey)))
-        -- In a check, VALUE has the innermost type. A cast to a domain would evaluate its NOT VALID constraints.
-        AND (contypid = 0 OR conbin::text NOT LIKE '%{COERCETODOMAIN %')
-        AND NOT EXISTS (
-            SELECT FROM regexp_matches(conbin::text, '(RELABELTYPE :arg )?[{]COERCETODOMAINVALUE :typeId ([0-9]+)', 'g') AS match
-            JOIN pg_type ON pg_type.oid = match[2]::oid WHERE match[1] IS NULL AND typtype = 'd')),
+            OR EXISTS (SELECT FROM container_columns WHERE relation = conrelid AND column_number = ANY (conkey)))),
 checks (constraint_id, relation, source, description, expression_sql) AS (
     SELECT constraint_id, relation, format('ONLY %s', relation::regclass), description, expression_sql FROM constraints WHERE domain_id = 0
     UNION ALL

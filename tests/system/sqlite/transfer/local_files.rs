@@ -69,3 +69,16 @@ async fn roll_back_a_hot_journal_beside_a_wal_mode_header() {
     fixture.import_file("acme", "app.db").await.unwrap();
     assert_eq!(fixture.summarize_branch("acme", "main").await, expected_summary);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn roll_back_a_hot_journal_beside_an_empty_wal() {
+    let fixture = Fixture::start().await;
+    let local = fixture.create_database("live.db", "PRAGMA cache_size = 5", 1000);
+    let expected_summary = summarize_database(&local);
+    local.execute_batch("BEGIN; UPDATE t SET data = 'x'").unwrap();
+    fs::copy(fixture.get_path("live.db"), fixture.get_path("app.db")).unwrap();
+    fs::copy(fixture.get_path("live.db-journal"), fixture.get_path("app.db-journal")).unwrap();
+    fs::write(fixture.get_path("app.db-wal"), "").unwrap();
+    fixture.import_file("acme", "app.db").await.unwrap();
+    assert_eq!(fixture.summarize_branch("acme", "main").await, expected_summary);
+}

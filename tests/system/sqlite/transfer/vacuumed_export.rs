@@ -171,3 +171,18 @@ async fn name_raw_option_if_deleted_values_cannot_be_removed() {
     assert_eq!(list_files(fixture.directory.path()), files);
     fixture.run_pagefork(&["export", "acme", "main", "out.db", "--raw"]).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_rowids_in_a_legacy_schema_format() {
+    let fixture = Fixture::start().await;
+    let local = Connection::open(fixture.get_path("app.db")).unwrap();
+    local
+        .set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_LEGACY_FILE_FORMAT, true)
+        .unwrap();
+    let script = "CREATE TABLE t(body); CREATE INDEX by_body ON t(body DESC); INSERT INTO t(rowid) VALUES (7)";
+    local.execute_batch(script).unwrap();
+    fixture.import_file("acme", "app.db").await.unwrap();
+    fixture.run_pagefork(&["export", "acme", "main", "copy.db"]).await.unwrap();
+    let copy = Connection::open(fixture.get_path("copy.db")).unwrap();
+    assert_eq!(copy.query_row("SELECT rowid FROM t", [], |row| row.get(0)), Ok(7));
+}

@@ -1,7 +1,12 @@
 WITH schemas AS (
     SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'
 ), extension_members AS (
-    SELECT classid, objid FROM pg_depend WHERE deptype = 'e'
+    -- The tenant can write to an extension's tables, so they count as its own.
+    SELECT classid, objid FROM pg_depend WHERE deptype = 'e' EXCEPT SELECT tableoid, oid FROM pg_class WHERE relkind = 'r'
+), roles AS (
+    SELECT * FROM pg_roles WHERE oid >= 16384 OR rolname = 'postgres'
+), database AS (
+    SELECT * FROM pg_database WHERE datname = current_database()
 ), states (code, state) AS (
     VALUES ('D', ' DISABLED'), ('R', ' ENABLED ON REPLICAS'), ('A', ' ENABLED ALWAYS')
 ), relations AS (
@@ -30,6 +35,12 @@ WITH schemas AS (
     LEFT JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
     WHERE attnum > 0 AND NOT attisdropped AND attrelid IN (SELECT oid FROM relations)
     GROUP BY attrelid
+), owners (class_id, object_id, owner_id, acl, default_acl) AS (
+    SELECT tableoid, oid, relowner, relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) FROM pg_class
+    UNION ALL SELECT tableoid, oid, proowner, proacl, acldefault('f', proowner) FROM pg_proc WHERE pronamespace IN (SELECT oid FROM schemas)
+    UNION ALL SELECT tableoid, oid, typowner, typacl, acldefault('T', typowner) FROM pg_type
+    UNION ALL SELECT tableoid, oid, nspowner, nspacl, acldefault('n', nspowner) FROM pg_namespace
+    UNION ALL SELECT 'pg_database'::regclass, oid, datdba, datacl, acldefault('d', datdba) FROM database
 ), objects (class_id, object_id, object_type, name, definition, "table") AS (
     SELECT 'pg_class'::regclass, oid, CASE relkind WHEN 'v' THEN 'view' WHEN 'm' THEN 'materialized view' WHEN 'c' THEN 'type' ELSE 'table' END, name,
         concat_ws(E'\n', definition, pg_get_viewdef(oid), 'PARTITION BY ' || pg_get_partkeydef(oid),
@@ -119,11 +130,28 @@ WITH schemas AS (
     FROM pg_default_acl
     UNION ALL SELECT 'pg_namespace'::regclass, oid, 'schema', nspname, format('CREATE SCHEMA %I', nspname), NULL FROM schemas
     UNION ALL SELECT NULL, NULL, 'extension', extname, format('VERSION %s SCHEMA %s', extversion, extnamespace::regnamespace), NULL FROM pg_extension
-), owners (class_id, object_id, owner_id, acl, default_acl) AS (
-    SELECT tableoid, oid, relowner, relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) FROM pg_class
-    UNION ALL SELECT tableoid, oid, proowner, proacl, acldefault('f', proowner) FROM pg_proc WHERE pronamespace IN (SELECT oid FROM schemas)
-    UNION ALL SELECT tableoid, oid, typowner, typacl, acldefault('T', typowner) FROM pg_type
-    UNION ALL SELECT tableoid, oid, nspowner, nspacl, acldefault('n', nspowner) FROM pg_namespace
+    UNION ALL SELECT NULL, NULL, 'privileges', pg_describe_object(class_id, object_id, 0),
+        ARRAY(SELECT item::text FROM unnest(acl) AS item ORDER BY 1)::text, NULL
+    FROM owners LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class_id, object_id, 0)
+    WHERE NOT (acl @> coalesce(initprivs, default_acl) AND acl <@ coalesce(initprivs, default_acl))
+        AND (class_id, object_id) IN (TABLE extension_members)
+    UNION ALL SELECT NULL, NULL, 'role', rolname, concat_ws(E'\n',
+        to_jsonb(roles) - '{oid,rolname,rolpassword,rolconfig}'::text[], 'COMMENT ' || shobj_description(oid, 'pg_authid'),
+        (SELECT string_agg(DISTINCT item, E'\n' ORDER BY item) FROM pg_auth_members AS membership,
+            format('IN ROLE %s %s', roleid::regrole, to_jsonb(membership) - '{oid,roleid,member,grantor}'::text[]) AS item
+            WHERE member = roles.oid)), NULL
+    FROM roles
+    UNION ALL SELECT NULL, NULL, 'setting', concat(name, ' of role ' || nullif(setrole, 0)::regrole,
+        CASE setdatabase WHEN 0 THEN ' in every database' END), substr(assignment, length(name) + 2), NULL
+    FROM pg_db_role_setting, unnest(setconfig) AS assignment, split_part(assignment, '=', 1) AS name
+    WHERE setdatabase IN (0, (SELECT oid FROM database)) AND (setrole = 0 OR setrole IN (SELECT oid FROM roles))
+    UNION ALL SELECT 'pg_database'::regclass, oid, 'database', datname, concat_ws(E'\n',
+        jsonb_strip_nulls(to_jsonb(database) - '{oid,datname,datdba,datacl,datfrozenxid,datminmxid,dattablespace,datcollversion,dathasloginevt}'::text[]),
+        'COMMENT ' || shobj_description(oid, 'pg_database')), NULL
+    FROM database
+    UNION ALL SELECT NULL, NULL, 'comment', pg_describe_object(classoid, objoid, objsubid), description, NULL
+    FROM pg_description
+    WHERE (objoid >= 16384 OR classoid = 'pg_namespace'::regclass) AND (classoid, objoid) NOT IN (TABLE extension_members)
 )
 SELECT left(json_build_object('object_type', object_type, 'name', coalesce(name, ''), 'table', "table", 'definition', concat_ws(E'\n', definition,
     'OWNER ' || nullif(owner_id::regrole::text, 'postgres'),

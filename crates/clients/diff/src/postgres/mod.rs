@@ -1,5 +1,7 @@
 //! Compares two PostgreSQL databases. Each server scans its tables, and returns two hashes for each row.
 
+mod sequences;
+
 use anyhow::{Context, Result, anyhow};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pagefork_postgres_transfer::convert_error;
@@ -7,6 +9,7 @@ use pagefork_sdk::{ApiClient, BranchDiff};
 use tokio::try_join;
 use tokio_postgres::{Client, error::SqlState};
 
+use self::sequences::{SequenceValues, compare_sequences, read_sequences};
 use crate::{
     MemoryLimit,
     comparison::{
@@ -37,7 +40,7 @@ pub async fn diff_postgres_databases(
     is_schema_only: bool,
     limit: MemoryLimit,
 ) -> Result<BranchDiff> {
-    let ((base, base_schema), (head, head_schema)) = try_join!(
+    let ((base, base_schema, base_sequences), (head, head_schema, head_sequences)) = try_join!(
         read_schema(client, base_url, is_schema_only, limit),
         read_schema(client, url, is_schema_only, limit)
     )?;
@@ -58,6 +61,7 @@ pub async fn diff_postgres_databases(
                 .with_context(|| format!("in table {name:?}"))?,
         );
     }
+    diff.tables.extend(compare_sequences(&base_sequences, &head_sequences));
     Ok(diff)
 }
 
@@ -70,7 +74,7 @@ async fn read_schema(
     url: &str,
     is_schema_only: bool,
     limit: MemoryLimit,
-) -> Result<(Client, Vec<SchemaObject>)> {
+) -> Result<(Client, Vec<SchemaObject>, SequenceValues)> {
     let session = client.connect_postgres(url).await.map_err(convert_error)?;
     let (mut previous_objects, mut cause) = (None, anyhow!("its schema or tables kept changing"));
     for _ in 0..MAX_SNAPSHOT_COUNT {
@@ -79,11 +83,15 @@ async fn read_schema(
             let objects = list_objects(&session, limit).await?;
             let is_stable = previous_objects.as_ref() == Some(&objects)
                 && (is_schema_only || lock_tables(&session, &objects).await?);
-            anyhow::Ok((objects, is_stable))
+            let sequences = match is_stable && !is_schema_only {
+                true => read_sequences(&session).await?,
+                false => SequenceValues::new(),
+            };
+            anyhow::Ok((objects, sequences, is_stable))
         };
         match attempt.await {
-            Ok((objects, true)) => return Ok((session, objects)),
-            Ok((objects, false)) => previous_objects = Some(objects),
+            Ok((objects, sequences, true)) => return Ok((session, objects, sequences)),
+            Ok((objects, _, false)) => previous_objects = Some(objects),
             Err(error) => {
                 let error = error.downcast::<tokio_postgres::Error>()?;
                 let is_transient =

@@ -50,6 +50,7 @@ pub struct PostgresImportOptions {
     #[arg(long, value_name = "NAME", conflicts_with = "directory")]
     database: Option<String>,
     /// PostgreSQL: do not apply the dump's locale and encoding. Text can then sort differently.
+    /// Required for a plain script of pg_dump, which has no locale.
     #[arg(long, conflicts_with = "directory")]
     skip_locale: bool,
     /// PostgreSQL: do not apply this database setting of an archive of pg_dump. Can be repeated.
@@ -74,22 +75,23 @@ pub async fn import_dump(
     options: &PostgresImportOptions,
 ) -> Result<u64> {
     let url = &select_database(branch_url, options.database.as_deref());
-    let source = run_until_signal(DumpSource::open_path(path)).await?;
-    let target = run_until_signal(TargetDatabase::read_state(api_client, url)).await?;
-    let signals = SignalListener::new()?;
+    let mut signals = SignalListener::new()?;
+    let source = signals.run_until_signal(DumpSource::open_path(path)).await?;
+    let target = signals.run_until_signal(TargetDatabase::read_state(api_client, url)).await?;
     let has_new_locale = apply_locale(&source, &target, options).await?;
     let mut backend_id = None;
     let import = async {
         let connection =
             signals.run_until_signal(ImportConnection::connect(api_client, url)).await?;
         if has_new_locale {
-            backend_id = Some(run_until_signal(connection.read_backend_id()).await?);
+            backend_id = Some(signals.run_until_signal(connection.read_backend_id()).await?);
         }
-        let mut transaction = run_until_signal(ImportTransaction::begin(&connection)).await?;
+        let mut transaction =
+            signals.run_until_signal(ImportTransaction::begin(&connection)).await?;
         transaction.extension_versions = options.extension_versions.clone();
-        run_until_signal(load_dump(&mut transaction, source, &target, options)).await?;
+        signals.run_until_signal(load_dump(&mut transaction, source, &target, options)).await?;
         let lsn = transaction.commit().await?;
-        if let Err(error) = run_until_signal(analyze_tables(&connection.client)).await {
+        if let Err(error) = signals.run_until_signal(analyze_tables(&connection.client)).await {
             eprintln!("warning: the import was committed, but ANALYZE failed: {error:#}");
         }
         Ok(lsn)
@@ -135,6 +137,14 @@ async fn apply_locale(
     target: &TargetDatabase<'_>,
     options: &PostgresImportOptions,
 ) -> Result<bool> {
+    ensure!(
+        options.skip_locale || !source.is_dump_without_locale(),
+        "a plain script of pg_dump has neither the locale nor the settings of its database, so text could \
+         sort differently in database {:?} with {}\nhint: run pg_dump with --format=custom or --create, \
+         or pass --skip-locale to accept the target's",
+        target.name,
+        target.locale
+    );
     let new_locale = (source.get_locale())
         .filter(|locale| !options.skip_locale && !locale.is_equivalent(&target.locale));
     if let Some(locale) = new_locale {

@@ -24,7 +24,7 @@ use crate::{
     splitter::{EncodedStatement, PostgresSplitter, list_tokens},
 };
 
-const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";
+pub const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";
 const DUMP_TRAILER: &[u8] = b"-- PostgreSQL database dump complete";
 const CLUSTER_DUMP_HEADER: &[u8] = b"-- PostgreSQL database cluster dump";
 const CLUSTER_DUMP_TRAILER: &[u8] = b"-- PostgreSQL database cluster dump complete";

@@ -15,7 +15,9 @@ use tokio::{
     io::{self, AsyncRead, AsyncReadExt, BufReader},
 };
 
-use super::{archive_definition::ArchiveDefinition, script_database::ScriptDatabase};
+use super::{
+    archive_definition::ArchiveDefinition, script::DUMP_HEADER, script_database::ScriptDatabase,
+};
 use crate::properties::{ARCHIVE_MAGIC, DatabaseLocale, EXPORT_HEADER};
 
 const PREFIX_BYTES: u64 = 512;
@@ -26,7 +28,12 @@ const TAR_MAGIC_OFFSET: usize = 257;
 type Input = Box<dyn AsyncRead + Unpin>;
 
 pub enum DumpSource {
-    Script { input: Input, locale: Option<DatabaseLocale>, database: Option<ScriptDatabase> },
+    Script {
+        input: Input,
+        locale: Option<DatabaseLocale>,
+        database: Option<ScriptDatabase>,
+        has_dump_header: bool,
+    },
     Archive(Archive),
 }
 
@@ -94,7 +101,18 @@ impl DumpSource {
         let database =
             ScriptDatabase::read_prefix(&mut (&mut input).take(MAX_LOCALE_BYTES), &mut prefix)
                 .await?;
-        Ok(Self::Script { input: Box::new(Cursor::new(prefix).chain(input)), locale, database })
+        let has_dump_header =
+            prefix.split(|&byte| byte == b'\n').any(|line| line.trim_ascii() == DUMP_HEADER);
+        Ok(Self::Script {
+            input: Box::new(Cursor::new(prefix).chain(input)),
+            locale,
+            database,
+            has_dump_header,
+        })
+    }
+
+    pub fn is_dump_without_locale(&self) -> bool {
+        matches!(self, Self::Script { has_dump_header: true, .. }) && self.get_locale().is_none()
     }
 
     /// Returns `None` for a script that is not an export and creates no database.

@@ -17,7 +17,7 @@ use super::{
     roles::{check_syntax, execute_statement, run_with_roles},
 };
 use crate::{
-    name_resolution::{NameResolution, set_local_search_path},
+    name_resolution::{NameResolution, set_local_setting},
     session::convert_error,
     splitter::{list_tokens, split_keywords},
 };
@@ -132,9 +132,18 @@ impl<'a> ImportTransaction<'a> {
 
     /// Precedes each statement of `pg_dump`, which is a transaction of the script.
     pub async fn set_search_path(&mut self, sql: &str) -> Result<()> {
-        let Some(path) = self.name_resolution.select_search_path(sql) else { return Ok(()) };
-        self.end_series(sql).await?;
-        set_local_search_path(self.client, &path).await
+        let path = self.name_resolution.select_search_path(sql);
+        let configuration = self.name_resolution.select_text_search_configuration(sql);
+        if path.is_some() || configuration.is_some() {
+            self.end_series(sql).await?;
+        }
+        for (name, value) in [("search_path", path), ("default_text_search_config", configuration)]
+        {
+            if let Some(value) = value {
+                set_local_setting(self.client, name, &value).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Follows the last statement of `pg_dump`.

@@ -2,10 +2,10 @@
 //! See journal/bugs/import-export/copy-ignores-search-path.md.
 //!
 //! `pg_dump` empties `search_path`, but qualifies neither the names in a function's body, nor the `=` that
-//! `USING`, `IS DISTINCT FROM`, `NULLIF` and `CASE` imply. An export therefore has [`Directive`]s, which other
-//! programs read as comments.
+//! `USING`, `IS DISTINCT FROM`, `NULLIF` and `CASE` imply, nor the operators of a row comparison's later fields.
+//! An export therefore has [`Directive`]s, which other programs read as comments.
 //!
-//! Invariant: after an import, each object uses the `=` operators that it used in the exported database. One that was
+//! Invariant: after an import, each object uses the implied operators that it used in the exported database. One that was
 //! defined under another path than the dump's also uses the same other operators and functions.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ const DIRECTIVE_PREFIX: &str = "-- Pagefork name resolution: ";
 /// Returns no row if the database has only built-in functions and operators.
 const READ_SEARCH_PATHS: &str = "SELECT nullif(reset_val, ''), (
         SELECT string_agg(DISTINCT oprnamespace::regnamespace::text, ', ')
-        FROM pg_operator WHERE oid >= 16384 AND oprname = '=')
+        FROM pg_operator WHERE oid >= 16384 AND oprname IN ('=', '<>', '<', '<=', '>', '>='))
     FROM pg_settings WHERE name = 'search_path'
         AND EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT FROM pg_operator WHERE oid >= 16384)";
 /// Returns how a dump spells each call, by a table or a domain, of a function whose body depends on `search_path`.
@@ -33,9 +33,24 @@ const LIST_DEPENDENT_CALLS: &str = "SELECT DISTINCT convert_to(call, getdatabase
         JOIN pg_proc ON pg_proc.oid = function_id JOIN pg_language ON pg_language.oid = prolang
     WHERE classid = ANY ('{pg_class,pg_attrdef,pg_constraint}'::regclass[]) AND object_id >= 16384
         AND lanname NOT IN ('c', 'internal') ORDER BY 1";
+/// Returns how a dump ends a literal whose input runs a domain's check that depends on `search_path`.
+const LIST_DEPENDENT_LITERALS: &str = include_str!("list_dependent_literals.sql");
 /// The constructs that can imply an operator `=`.
 const EQUALITY_KEYWORDS: [&str; 5] = ["CASE", "DISTINCT", "IN", "JOIN", "NULLIF"];
-const SET_SEARCH_PATH: &str = "SELECT pg_catalog.set_config('search_path', $1, true)";
+const SET_LOCAL_SETTING: &str = "SELECT pg_catalog.set_config($1, $2, true)";
+
+/// `list_references.sql` has the variants' names.
+#[derive(Clone, Copy, Debug)]
+pub enum ReferenceKind {
+    /// The operators named `=`.
+    Equality,
+    /// The other operators that a comparison of rows can imply.
+    RowComparison,
+    /// Scalar operators and functions.
+    Call,
+    /// Also aggregates, window functions, and the operators that sort and group.
+    Any,
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,14 +62,22 @@ enum Directive {
     },
     /// See [`LIST_DEPENDENT_CALLS`].
     DependentCall(String),
+    /// See [`LIST_DEPENDENT_LITERALS`].
+    DependentLiteral(String),
+    /// A `default_text_search_config` that the dump itself creates. `list_session_statements.sql` writes it.
+    TextSearchConfiguration(String),
     Object(String, ObjectReferences),
 }
 
 /// See `list_references.sql`.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct ObjectReferences {
     equality_operators: String,
-    all_references: String,
+    #[serde(rename = "all_references")]
+    calls: String,
+    /// An earlier release's export lacks this field and the next.
+    row_operators: Option<String>,
+    any_references: Option<String>,
     /// Whether the import has run one of the object's definitions under another path than the dump's.
     #[serde(skip)]
     has_changed_path: bool,
@@ -66,6 +89,8 @@ pub struct NameResolution {
     session_path: Option<String>,
     operator_path: Option<String>,
     dependent_calls: Vec<String>,
+    dependent_literals: Vec<String>,
+    text_search_configuration: Option<String>,
     objects: BTreeMap<String, ObjectReferences>,
 }
 
@@ -75,31 +100,37 @@ pub async fn dump_directives(client: &Client) -> Result<String> {
         return Ok(String::new());
     };
     let paths = Directive::SearchPaths { session: row.try_get(0)?, operators: row.try_get(1)? };
-    let calls = client
-        .query_scalar::<Vec<u8>, _>(LIST_DEPENDENT_CALLS, &[])
-        .await
-        .map_err(convert_error)?;
-    let calls =
-        calls.iter().map(|call| Directive::DependentCall(String::from_utf8_lossy(call).into()));
-    let mut operators_by_object = list_references(client, true).await?;
-    let objects =
-        list_references(client, false).await?.into_iter().map(|(name, all_references)| {
-            let equality_operators = operators_by_object.remove(&name).unwrap_or_default();
-            Directive::Object(
-                name,
-                ObjectReferences { equality_operators, all_references, has_changed_path: false },
-            )
-        });
+    let list_texts = async |sql| -> Result<_> {
+        let values = client.query_scalar::<Vec<u8>, str>(sql, &[]).await.map_err(convert_error)?;
+        Ok(values.into_iter().map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
+    };
+    let calls = list_texts(LIST_DEPENDENT_CALLS).await?.map(Directive::DependentCall);
+    let literals = list_texts(LIST_DEPENDENT_LITERALS).await?.map(Directive::DependentLiteral);
+    let mut equality_operators = list_references(client, ReferenceKind::Equality).await?;
+    let mut row_operators = list_references(client, ReferenceKind::RowComparison).await?;
+    let mut calls_by_object = list_references(client, ReferenceKind::Call).await?;
+    let objects = list_references(client, ReferenceKind::Any).await?;
+    let objects = objects.into_iter().map(|(name, any_references)| {
+        let references = ObjectReferences {
+            equality_operators: equality_operators.remove(&name).unwrap_or_default(),
+            calls: calls_by_object.remove(&name).unwrap_or_default(),
+            row_operators: Some(row_operators.remove(&name).unwrap_or_default()),
+            any_references: Some(any_references),
+            has_changed_path: false,
+        };
+        Directive::Object(name, references)
+    });
     let format_line = |it| Ok(format!("{DIRECTIVE_PREFIX}{}\n", serde_json::to_string(&it)?));
-    [paths].into_iter().chain(calls).chain(objects).map(format_line).collect()
+    [paths].into_iter().chain(calls).chain(literals).chain(objects).map(format_line).collect()
 }
 
 /// See `list_references.sql`. The session's `search_path` must be `pg_catalog`.
 pub async fn list_references(
     client: &Client,
-    is_equality_only: bool,
+    kind: ReferenceKind,
 ) -> Result<BTreeMap<String, String>> {
-    let parameters = [(&is_equality_only as _, Type::BOOL)];
+    let kind = format!("{kind:?}");
+    let parameters = [(&kind as _, Type::TEXT)];
     let rows = client.query_typed(include_str!("list_references.sql"), &parameters).await;
     decode_pairs(&rows.map_err(convert_error)?)
 }
@@ -123,6 +154,8 @@ impl NameResolution {
                 (self.session_path, self.operator_path) = (session, operators)
             }
             Directive::DependentCall(call) => self.dependent_calls.push(call),
+            Directive::DependentLiteral(suffix) => self.dependent_literals.push(suffix),
+            Directive::TextSearchConfiguration(name) => self.text_search_configuration = Some(name),
             Directive::Object(name, references) => drop(self.objects.insert(name, references)),
         }
         Ok(())
@@ -149,11 +182,21 @@ impl NameResolution {
             ["ALTER" | "CREATE", _] => false,
             _ => return None,
         };
-        let object = self.objects.get_mut(find_object_name(sql)?)?;
-        let needs_session_path =
-            evaluates_expressions && self.dependent_calls.iter().any(|call| sql.contains(call));
-        let needs_operator_path =
-            !object.equality_operators.is_empty() && has_keyword(&EQUALITY_KEYWORDS);
+        let name = find_object_name(sql)?;
+        let has_dependent_literal = self.dependent_literals.iter().any(|it| sql.contains(it));
+        if has_dependent_literal {
+            // An export lists no object that uses only built-in operators and functions.
+            let references =
+                ObjectReferences { any_references: Some(String::new()), ..Default::default() };
+            self.objects.entry(name.into()).or_insert(references);
+        }
+        let object = self.objects.get_mut(name)?;
+        let needs_session_path = has_dependent_literal
+            || evaluates_expressions && self.dependent_calls.iter().any(|call| sql.contains(call));
+        let has_equality = !object.equality_operators.is_empty();
+        let has_row_operator = object.row_operators.as_ref().is_some_and(|it| !it.is_empty());
+        let needs_operator_path = has_equality && has_keyword(&EQUALITY_KEYWORDS)
+            || (has_equality || has_row_operator) && has_row_comparison(sql);
         let paths = [
             self.session_path.as_deref().filter(|_| needs_session_path),
             self.operator_path.as_deref().filter(|_| needs_operator_path),
@@ -163,17 +206,27 @@ impl NameResolution {
         (!paths.is_empty()).then(|| format!("pg_catalog, {}", paths.join(", ")))
     }
 
+    /// Returns the `default_text_search_config` for a statement of `pg_dump`, or `None` if the session's is right.
+    pub fn select_text_search_configuration(&self, sql: &str) -> Option<String> {
+        let name = self.text_search_configuration.as_ref()?;
+        matches!(list_tokens(sql).next()?, "COPY" | "INSERT" | "REFRESH").then(|| name.clone())
+    }
+
     /// Follows the dump's last statement. It changes `search_path` until the script's transaction ends.
     pub async fn check_references(&self, client: &Client) -> Result<()> {
-        set_local_search_path(client, "pg_catalog").await?;
-        for is_equality_only in [true, false] {
-            let references_by_object = list_references(client, is_equality_only).await?;
+        set_local_setting(client, "search_path", "pg_catalog").await?;
+        use ReferenceKind::*;
+        for kind in [Equality, RowComparison, Call, Any] {
+            let references_by_object = list_references(client, kind).await?;
             for (name, object) in &self.objects {
-                let expected_references = match is_equality_only {
-                    true => &object.equality_operators,
-                    false if object.has_changed_path => &object.all_references,
-                    false => continue,
+                let expected_references = match kind {
+                    Equality => Some(&object.equality_operators),
+                    RowComparison => object.row_operators.as_ref(),
+                    Call | Any if !object.has_changed_path => None,
+                    Call => Some(&object.calls),
+                    Any => object.any_references.as_ref(),
                 };
+                let Some(expected_references) = expected_references else { continue };
                 let references = references_by_object.get(name).map_or("", String::as_str);
                 ensure!(
                     references == expected_references,
@@ -192,8 +245,20 @@ impl NameResolution {
     }
 }
 
-pub async fn set_local_search_path(client: &Client, path: &str) -> Result<()> {
-    let result = client.query_typed(SET_SEARCH_PATH, &[(&path, Type::TEXT)]).await;
+/// A dump spells the first field's operator between the rows, and begins a view's subquery with a space.
+fn has_row_comparison(sql: &str) -> bool {
+    sql.split(") ").skip(1).any(|text| {
+        let operand = text.trim_start_matches(['<', '=', '>']);
+        let operand = operand.trim_start_matches(" ANY").trim_start_matches(" ALL");
+        [" ROW(", " ( ", " (SELECT ", " (WITH ", " (VALUES "]
+            .iter()
+            .any(|prefix| operand.starts_with(prefix))
+    })
+}
+
+pub async fn set_local_setting(client: &Client, name: &str, value: &str) -> Result<()> {
+    let result =
+        client.query_typed(SET_LOCAL_SETTING, &[(&name, Type::TEXT), (&value, Type::TEXT)]).await;
     result.map(drop).map_err(convert_error)
 }
 

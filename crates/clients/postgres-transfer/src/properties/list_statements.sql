@@ -15,14 +15,7 @@ WITH database AS (
     UNION ALL
     SELECT setrole,
         CASE setrole WHEN 0 THEN 'ALTER' ELSE format('ALTER ROLE %s IN', setrole::regrole) END,
-        format('SET %I TO %s', name, CASE
-            -- SET quotes each element of these lists.
-            WHEN name IN ('search_path', 'temp_tablespaces') OR name ~ '^\w+_preload_libraries$' THEN (
-                SELECT coalesce(string_agg(quote_literal(coalesce(replace(element[1], '""', '"'), lower(element[2]))), ', '), '''''')
-                FROM regexp_matches(value, '"((?:[^"]|"")*)"|([^,"\s]+)', 'g') AS element
-            )
-            ELSE quote_literal(value)
-        END)
+        format('SET %I TO %s', name, {setting_value})
     FROM database JOIN pg_db_role_setting ON setdatabase = database.oid, unnest(setconfig) AS assignment,
         split_part(assignment, '=', 1) AS name, substr(assignment, length(name) + 2) AS value
     UNION ALL

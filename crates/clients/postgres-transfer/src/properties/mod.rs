@@ -55,7 +55,17 @@ pub fn escape_identifier(name: &str) -> String {
 
 /// `client` must come from [`connect_for_catalog_queries`].
 pub async fn list_property_statements(client: &Client) -> Result<String> {
-    query_script(client, include_str!("list_statements.sql")).await
+    query_script(client, &expand_setting_value(include_str!("list_statements.sql"))).await
+}
+
+/// `client` must come from [`connect_for_catalog_queries`].
+pub async fn list_role_settings(client: &Client) -> Result<Vec<String>> {
+    let sql = expand_setting_value(include_str!("list_role_settings.sql"));
+    client.query_scalar(&sql, &[]).await.map_err(convert_error)
+}
+
+fn expand_setting_value(sql: &str) -> String {
+    sql.replace("{setting_value}", include_str!("format_setting_value.sql"))
 }
 
 /// A dump computes its materialized views again, so these must precede it.

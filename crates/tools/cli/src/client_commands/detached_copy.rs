@@ -19,6 +19,7 @@ pub async fn create_detached_branch(
     tenant: &str,
     request: CreateBranchRequest,
     is_schema_only: bool,
+    skips_unlogged_rows: bool,
 ) -> Result<Branch> {
     let CreateBranchRequest { name, parent, lsn, timestamp, ttl_seconds, .. } = request;
     // The server refuses these too, but only after the copy.
@@ -33,6 +34,7 @@ pub async fn create_detached_branch(
         let fill_target = async |target: &Branch| {
             copy_branch(
                 signals,
+                skips_unlogged_rows,
                 BranchCopy {
                     client,
                     source_tenant: tenant,
@@ -68,6 +70,7 @@ pub async fn create_tenant_from_template(
     client: &ApiClient,
     mut request: CreateTenantRequest,
     template_name: &str,
+    skips_unlogged_rows: bool,
 ) -> Result<CreatedTenant> {
     let template = client.get_tenant(template_name).await?;
     ensure!(
@@ -83,6 +86,7 @@ pub async fn create_tenant_from_template(
             let target = &client.get_branch(target_tenant, MAIN_BRANCH).await?;
             copy_branch(
                 signals,
+                skips_unlogged_rows,
                 BranchCopy {
                     client,
                     source_tenant,
@@ -112,11 +116,21 @@ pub async fn create_tenant_from_template(
         .await
 }
 
-async fn copy_branch(signals: SignalListener, copy: BranchCopy<'_>) -> Result<()> {
+async fn copy_branch(
+    mut signals: SignalListener,
+    skips_unlogged_rows: bool,
+    copy: BranchCopy<'_>,
+) -> Result<()> {
     let print_progress = |message: &str| eprintln!("{}", escape_text(message));
     match is_postgres_url(&copy.source.url) {
         true => {
-            signals.run_until_signal(Box::pin(copy_postgres_branch(&copy, print_progress))).await
+            signals
+                .run_until_signal(Box::pin(copy_postgres_branch(
+                    &copy,
+                    skips_unlogged_rows,
+                    print_progress,
+                )))
+                .await
         }
         false => signals.run_until_signal(Box::pin(copy_sqlite_branch(&copy))).await,
     }

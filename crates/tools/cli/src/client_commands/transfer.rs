@@ -89,6 +89,9 @@ pub struct ExportCommand {
     /// PostgreSQL: the database to export. Required if the branch has others than postgres.
     #[arg(long, value_name = "NAME")]
     database: Option<String>,
+    /// PostgreSQL: omit invalid unique and exclusion indexes instead of failing.
+    #[arg(long)]
+    skip_invalid_indexes: bool,
 }
 
 impl ImportCommand {
@@ -174,7 +177,8 @@ fn print_obstacles(obstacles: &[String], output: &mut Output) -> Result<()> {
 
 impl ExportCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
-        let Self { tenant, branch, file, position, force, raw, database } = self;
+        let Self { tenant, branch, file, position, force, raw, database, skip_invalid_indexes } =
+            self;
         let description = client.get_branch(&tenant, &branch).await?;
         if is_postgres_url(&description.url) {
             ensure!(!raw, "--raw applies only to a SQLite tenant");
@@ -182,8 +186,12 @@ impl ExportCommand {
             let print_warning = |message: &str| eprintln!("warning: {}", escape_text(message));
             let export = async |source: &Branch| {
                 let is_temporary_fork = source.id != description.id;
-                let source =
-                    ExportSource { url: &source.url, is_temporary_fork, is_schema_only: false };
+                let source = ExportSource {
+                    url: &source.url,
+                    is_temporary_fork,
+                    is_schema_only: false,
+                    skips_invalid_indexes: skip_invalid_indexes,
+                };
                 run_until_signal(export_dump(
                     client,
                     source,
@@ -202,6 +210,10 @@ impl ExportCommand {
             return Ok(output.print_message(&json!({ "size_bytes": size_bytes }), &message)?);
         }
         ensure!(database.is_none(), "--database applies only to a PostgreSQL tenant");
+        ensure!(
+            !skip_invalid_indexes,
+            "--skip-invalid-indexes applies only to a PostgreSQL tenant"
+        );
         // The schema can name them.
         provide_math_functions();
         let format = if raw { ExportFormat::Raw } else { ExportFormat::Vacuumed };
