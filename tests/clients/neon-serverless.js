@@ -57,6 +57,12 @@ const [, [{ transaction_isolation }]] = await sql.transaction(
 assert.equal(transaction_isolation, "serializable");
 await sql`VACUUM notes`;
 
+await sql`CREATE PROCEDURE mark_note(INOUT result text) LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE notes SET body = 'marked' WHERE id = 3; COMMIT; result := repeat('x', 60000000); END $$`;
+const unknownOutcome = { code: "08007", detail: /bytes of requests/ };
+await assert.rejects(sql`/* SELECT */ CALL mark_note(NULL)`.then(), unknownOutcome);
+assert.deepEqual(await sql`SELECT body FROM notes WHERE id = 3`, [{ body: "marked" }]);
+
 await sql`CREATE ROLE app LOGIN PASSWORD 'secret'`;
 const roleUrl = formatUrl("secret", "~~app");
 pools.push(new Pool({ connectionString: roleUrl }));
@@ -66,3 +72,22 @@ for (const userSuffix of ["", "~~app"]) {
   await assert.rejects(neon(formatUrl("wrong", userSuffix))`SELECT 1`.then(), { code: "28P01" });
 }
 await Promise.all(pools.map((pool) => pool.end()));
+
+// Each unread error has 18 MB, and counts against the tenant's request memory.
+const unreadResponses = [];
+do {
+  assert.ok(unreadResponses.length < 25, "no request was refused");
+  const response = await fetch(`http://${new URL(connectionString).host}/sql`, {
+    method: "POST",
+    headers: {
+      "Neon-Array-Mode": "true",
+      "Neon-Connection-String": connectionString,
+      "Neon-Raw-Text-Output": "true",
+    },
+    body: JSON.stringify({ query: "SELECT repeat(chr(1), 3000000)::integer" }),
+  });
+  unreadResponses.push(response);
+} while (Number(unreadResponses.at(-1).headers.get("Content-Length")) > 18_000_000);
+assert.match((await unreadResponses.pop().json()).message, /bytes of requests/);
+assert.ok(unreadResponses.length > 0);
+await Promise.all(unreadResponses.map((response) => response.body.cancel()));

@@ -5,7 +5,7 @@ mod session;
 use std::{io, sync::OnceLock};
 
 use axum::{
-    Extension, Json, Router,
+    Extension, Router,
     body::{Body, Bytes},
     extract::State,
     http::{HeaderMap, StatusCode, header},
@@ -62,12 +62,15 @@ async fn handle_request(
 ) -> Response {
     let tenant_id = OnceLock::new();
     let run_client = |stream| run_request(&routes, stream, &tenant_id, &headers, body);
-    match routes.run_session(&connection, |id| _ = tenant_id.set(id), run_client).await {
-        Ok(body) => {
-            ([(header::CONTENT_TYPE, "application/json")], Bytes::from_owner(body)).into_response()
-        }
-        Err(QueryError(body)) => (StatusCode::BAD_REQUEST, Json(body)).into_response(),
-    }
+    let result = routes.run_session(&connection, |id| _ = tenant_id.set(id), run_client).await;
+    let (status, body) = match result {
+        Ok(body) => (StatusCode::OK, body),
+        Err(QueryError { body, permit }) => (
+            StatusCode::BAD_REQUEST,
+            ResponseBody { bytes: body.to_string().into(), _permit: permit },
+        ),
+    };
+    (status, [(header::CONTENT_TYPE, "application/json")], Bytes::from_owner(body)).into_response()
 }
 
 async fn run_request(

@@ -38,23 +38,42 @@ const ERROR_FIELDS: [(u8, &str); 14] = [
 /// JSON escapes a control character in this many bytes.
 const MAX_ESCAPE_BYTES: usize = 6;
 
-/// The body of an error response.
-pub(super) struct QueryError(pub Value);
+/// A statement that begins with one of these keywords cannot end its transaction.
+const ATOMIC_COMMANDS: [&str; 9] =
+    ["select", "insert", "update", "delete", "merge", "with", "values", "table", "copy"];
 
-impl<E: std::error::Error> From<E> for QueryError {
-    fn from(error: E) -> Self {
-        Self(json!({"message": error.to_string()}))
+pub(super) struct QueryError {
+    pub body: Value,
+    /// Covers the JSON of an error of PostgreSQL, which can quote a long value.
+    pub permit: Option<Permit>,
+}
+
+impl QueryError {
+    /// Only the server's own errors have a code, and only they show that a statement or commit has failed.
+    fn mark_unknown_outcome(mut self) -> Self {
+        if self.body.get("code").is_none() {
+            self.body = json!({
+                "code": "08007", "message": "the transaction may have committed", "detail": self.body["message"],
+            });
+        }
+        self
     }
 }
 
-fn parse_error(body: ErrorResponseBody) -> io::Result<QueryError> {
+impl<E: std::error::Error> From<E> for QueryError {
+    fn from(error: E) -> Self {
+        Self { body: json!({"message": error.to_string()}), permit: None }
+    }
+}
+
+fn parse_error(body: ErrorResponseBody) -> io::Result<Value> {
     let (mut error, mut fields) = (json!({}), body.fields());
     while let Some(field) = fields.next()? {
         if let Some((_, name)) = ERROR_FIELDS.iter().find(|(code, _)| *code == field.type_()) {
             error[name] = String::from_utf8_lossy(field.value_bytes()).into();
         }
     }
-    Ok(QueryError(error))
+    Ok(error)
 }
 
 #[derive(Deserialize)]
@@ -119,7 +138,12 @@ impl Session {
                 )?;
             }
             match Message::parse(&mut self.input)? {
-                Some(Message::ErrorResponse(body)) => return Err(parse_error(body)?),
+                Some(Message::ErrorResponse(body)) => {
+                    return Err(QueryError {
+                        body: parse_error(body)?,
+                        permit: self.permit.take(),
+                    });
+                }
                 Some(message) => return Ok(message),
                 None => self.input.reserve(READ_BYTES),
             }
@@ -138,8 +162,17 @@ impl Session {
         }
     }
 
-    /// Appends the result to `response`. Nothing commits before a `COMMIT` or [`Self::synchronize_session`].
-    pub async fn execute_statement(
+    /// Appends the result to `response`. Statements such as `CALL` and `COMMIT` commit before their result arrives.
+    pub async fn execute_statement(&mut self, statement: Statement) -> Result<(), QueryError> {
+        let query = statement.query.trim_ascii_start();
+        let is_atomic = ATOMIC_COMMANDS.iter().any(|keyword| {
+            query.get(..keyword.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(keyword))
+        });
+        let result = self.fetch_result(statement).await;
+        if is_atomic { result } else { result.map_err(QueryError::mark_unknown_outcome) }
+    }
+
+    async fn fetch_result(
         &mut self,
         Statement { query, params }: Statement,
     ) -> Result<(), QueryError> {
@@ -206,15 +239,8 @@ impl Session {
     }
 
     async fn wait_until_ready(&mut self) -> Result<(), QueryError> {
-        // Only the server's own errors have a code, and only they show that a commit has failed.
-        let mark_unknown_outcome = |error: QueryError| match error.0.get("code") {
-            Some(_) => error,
-            None => QueryError(json!({
-                "code": "08007", "message": "the transaction may have committed", "detail": error.0["message"],
-            })),
-        };
         while !matches!(
-            self.receive_message().await.map_err(mark_unknown_outcome)?,
+            self.receive_message().await.map_err(QueryError::mark_unknown_outcome)?,
             Message::ReadyForQuery(_)
         ) {}
         Ok(())
