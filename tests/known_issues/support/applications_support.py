@@ -9,9 +9,8 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import psycopg
-from harness import CHECKOUT, Cluster, create_temporary_directory
+from harness import Cluster, create_temporary_directory
 
-CHECKOUT_DIRECTORY = CHECKOUT
 POSTGRES_BIN_DIRECTORIES = {15: Path("/usr/lib/postgresql/15/bin"), 18: Path("/opt/postgresql-18/bin")}
 
 
