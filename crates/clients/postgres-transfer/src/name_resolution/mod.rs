@@ -209,7 +209,12 @@ impl NameResolution {
     /// Returns the `default_text_search_config` for a statement of `pg_dump`, or `None` if the session's is right.
     pub fn select_text_search_configuration(&self, sql: &str) -> Option<String> {
         let name = self.text_search_configuration.as_ref()?;
-        matches!(list_tokens(sql).next()?, "COPY" | "INSERT" | "REFRESH").then(|| name.clone())
+        let evaluates_rows = match Vec::from_iter(list_tokens(sql).take(2))[..] {
+            ["COPY" | "INSERT" | "REFRESH", _] | ["CREATE", "INDEX" | "UNIQUE"] => true,
+            ["ALTER", "TABLE"] => list_tokens(sql).any(|token| token == "CONSTRAINT"),
+            _ => false,
+        };
+        evaluates_rows.then(|| name.clone())
     }
 
     /// Follows the dump's last statement. It changes `search_path` until the script's transaction ends.
