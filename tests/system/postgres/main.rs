@@ -25,6 +25,7 @@ mod imports;
 mod local_server;
 mod logs;
 mod page_index;
+mod passwords;
 mod random_recovery;
 mod recovery;
 mod regression;
@@ -193,6 +194,12 @@ fn main() -> ExitCode {
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
+        passwords::refuse_passwords_of_a_protected_parent: [15, 18],
+        passwords::disable_the_passwords_of_a_revoked_token: [15, 18],
+        passwords::keep_the_passwords_of_an_expired_token: [18],
+        passwords::disable_the_passwords_of_a_retired_key: [18],
+        passwords::accept_only_the_passwords_that_an_earlier_release_accepted: [15, 18],
+        passwords::keep_own_passwords_after_a_restore: [18],
         former_recovery::start_unrecoverable_positions: [15, 18],
         random_recovery::fork_every_position_of_a_random_load: [15, 18],
         recovery::recover_a_persist_during_an_unlogged_index_build: [15, 18],

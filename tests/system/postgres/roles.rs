@@ -6,7 +6,7 @@ use tokio_postgres::{Client, Error};
 
 use crate::fixture::*;
 
-async fn connect_role(
+pub async fn connect_role(
     fixture: &Fixture,
     branch: &str,
     role: &str,
@@ -15,8 +15,16 @@ async fn connect_role(
     connect_url(&fixture.format_url(1, &format!("{branch}~~{role}")), password).await
 }
 
-pub async fn log_in_with_a_password(major_version: u8) -> TestResult {
+/// Only the forks of an unprotected branch accept its passwords.
+async fn start_unprotected_fixture(major_version: u8) -> TestResult<Fixture> {
     let fixture = Fixture::start(major_version).await?;
+    let arguments = ["branch", "update", TENANT, "main", "--protected", "false"];
+    run_command(&mut fixture.create_pagefork_command(&arguments)).await;
+    Ok(fixture)
+}
+
+pub async fn log_in_with_a_password(major_version: u8) -> TestResult {
+    let fixture = start_unprotected_fixture(major_version).await?;
     let owner = fixture.connect(0, "main").await;
     fixture.fork_branch("main", "empty", None).await;
     run_query(&owner, "CREATE DATABASE \"a shop\"").await;
@@ -101,7 +109,7 @@ pub async fn log_in_with_a_password(major_version: u8) -> TestResult {
 
 /// Some positions are within the commit. Like a branch of an earlier release, they lack the marker file.
 pub async fn match_the_password_of_every_position(major_version: u8) -> TestResult {
-    let fixture = Fixture::start(major_version).await?;
+    let fixture = start_unprotected_fixture(major_version).await?;
     let owner = fixture.connect(0, "main").await;
     let get_lsn = async || run_query(&owner, "SELECT pagefork_lsn()").await.parse::<u64>().unwrap();
     let sql =

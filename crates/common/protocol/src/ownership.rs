@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use pagefork_types::{Lsn, NodeId, PartitionId, TenantId, TimelineId};
+use pagefork_types::{Lsn, NodeId, PartitionId, TenantId, TimelineId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,6 +49,10 @@ pub struct OwnerInfo {
     pub owner_lease: NodeLeaseState,
     /// Whether the branch has had a TTL since its creation.
     pub is_throwaway: bool,
+    /// A reset, an undelete and a restore keep it.
+    pub branch_created_at: Timestamp,
+    /// For a restored tenant, the time of the restore.
+    pub tenant_created_at: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

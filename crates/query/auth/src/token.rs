@@ -167,6 +167,18 @@ impl TokenSigner {
         )
     }
 
+    /// Returns a token without an expiry. Without `grant`, it is the key's admin token.
+    pub fn sign_with_key(&self, key_id: u64, grant: Option<TenantGrant>) -> Result<String> {
+        let grant = grant.map_or(Grant::Admin, Grant::Tenant);
+        Ok(self.sign_claims(&Claims { grant, expiry_seconds: None }, self.find_key(key_id)?))
+    }
+
+    fn find_key(&self, key_id: u64) -> Result<&TokenKey> {
+        (self.keys.keys.iter().find(|key| key.id == key_id))
+            .filter(|key| key.kind != KeyKind::RevokedAdmin)
+            .ok_or_else(|| error!(Unauthenticated, "{RETIRED_KEY_MESSAGE}"))
+    }
+
     fn derive_secret(&self, key: &TokenKey) -> [u8; 32] {
         self.secret.derive_key(&format!("token key {} with salt {}", key.id, key.salt))
     }
@@ -185,9 +197,7 @@ impl TokenSigner {
             || error!(Unauthenticated, "the token is malformed or was not issued by this cluster");
         let key_id =
             parse_key_id(token).filter(|&id| id <= self.keys.version).ok_or_else(create_error)?;
-        let key = (self.keys.keys.iter().find(|key| key.id == key_id))
-            .filter(|key| key.kind != KeyKind::RevokedAdmin)
-            .ok_or_else(|| error!(Unauthenticated, "{RETIRED_KEY_MESSAGE}"))?;
+        let key = self.find_key(key_id)?;
         let mut validation = Validation::new(Algorithm::HS256);
         validation.required_spec_claims.clear();
         validation.validate_exp = false;

@@ -75,7 +75,7 @@ impl CommitAuthorizer for SessionAuthorizer {
     }
 }
 
-/// As in PostgreSQL, a password is checked only at the login.
+/// A password whose token is unknown is checked only at the login.
 struct PasswordAuthorizer;
 
 impl CommitAuthorizer for PasswordAuthorizer {

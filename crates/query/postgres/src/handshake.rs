@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Service, cancellation,
+    password_origin::TokenIdentity,
     role_login::authenticate_role,
     session::serve_session,
     session_request::SessionRequest,
@@ -108,13 +109,15 @@ async fn authenticate_client(
     }
     let (branch, token, role_login) = if let Some(role_name) = role_name {
         let names = (tenant_name, branch_name.as_str(), role_name);
-        let (branch, login) =
+        let (branch, token, login) =
             Box::pin(authenticate_role(service, stream, client_ip, names)).await?;
-        (branch, None, Some(login))
+        (branch, token, Some(login))
     } else {
         let token = request_token(stream).await?;
         let access = service.authenticator.authenticate(Some(&token), tenant_name).await?;
         let (tenant_id, principal) = (access.tenant_id, access.principal);
+        let key_id = service.authenticator.get_key(Some(&token))?.id;
+        let token = (token, TokenIdentity { principal, key_id });
         (BranchAddress { tenant_id, principal, name: branch_name }, Some(token), None)
     };
     Ok(SessionRequest {

@@ -26,6 +26,7 @@ mod metrics;
 mod options;
 mod owner_link;
 mod pacing;
+mod password_origin;
 mod protocol_state;
 mod registry;
 mod relay;

@@ -66,7 +66,7 @@ pub enum Role {
 }
 
 impl Role {
-    fn get_name(self) -> &'static str {
+    pub fn get_name(self) -> &'static str {
         match self {
             Self::Owner => "postgres",
             Self::Reader => "pagefork_reader",
@@ -156,9 +156,11 @@ impl Server {
     pub async fn open_client_connection(
         &self,
         role: Role,
+        password_origin: String,
         request: &SessionRequest,
     ) -> Result<Login> {
-        let (role_name, settings) = create_login_parameters(role, request);
+        let (role_name, mut settings) = create_login_parameters(role, request);
+        settings.push(("pagefork.password_origin".into(), password_origin.into()));
         let database = &request.database;
         let login = self.open_connection(role_name, database, &settings).await?;
         if role != Role::Reader

@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     Service,
+    password_origin::PasswordOrigin,
     protocol_state::ProtocolState,
     registry::{InstanceLease, acquire_instance, create_stopping_error},
     relay::relay_session,
@@ -43,7 +44,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 type ClientStream = BufReader<Box<dyn Stream>>;
 
 pub enum Route {
-    Local { lease: InstanceLease, role: Role, permit: ConnectionPermit },
+    Local { lease: InstanceLease, role: Role, password_origin: String, permit: ConnectionPermit },
     Remote(RemoteSession),
 }
 
@@ -79,15 +80,17 @@ async fn run_session(
     protocol: &ProtocolState,
 ) -> Result<()> {
     let route = run_until_disconnect(client, Box::pin(route_session(service, request))).await?;
-    let (lease, role, _permit) = match route {
-        Route::Local { lease, role, permit } => (lease, role, permit),
+    let (lease, role, password_origin, _permit) = match route {
+        Route::Local { lease, role, password_origin, permit } => {
+            (lease, role, password_origin, permit)
+        }
         Route::Remote(session) => return session.forward_client(client, protocol).await,
     };
     let (server, start_time) = (&lease.server, Instant::now());
     if lease.count_leases() > UNCHECKED_SESSION_COUNT {
         server.check_free_memory(service.options.memory_limit_bytes).await?;
     }
-    let login = server.open_client_connection(role, request);
+    let login = server.open_client_connection(role, password_origin, request);
     let login = run_until_disconnect(client, Box::pin(login)).await;
     // A backend on a fenced volume reports an I/O error, unless it is killed first.
     let Login { mut backend, response, cancel_key } =
@@ -177,12 +180,14 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         attempt_count += 1;
         let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
+        let token_identity = request.token.as_ref().map(|(_, identity)| *identity);
+        let password_origin = PasswordOrigin::new(token_identity, &info).encode_text();
         match acquire_instance(service, tenant_id, info).await {
             Ok(lease) => {
                 if request.must_publish_verifiers {
                     Box::pin(publish_verifiers(&lease.server)).await?;
                 }
-                return Ok(Route::Local { lease, role, permit });
+                return Ok(Route::Local { lease, role, password_origin, permit });
             }
             // The instance may have begun to start before a reset that preceded this login.
             Err(Error { code: ErrorCode::HeadMoved | ErrorCode::TimelineReplaced, .. }) => {}

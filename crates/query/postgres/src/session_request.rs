@@ -8,14 +8,15 @@ use pagefork_store_client::BranchAddress;
 use pagefork_types::TenantId;
 use serde::{Deserialize, Serialize};
 
-use crate::{user_name::DEFAULT_DATABASE, wire::Parameters};
+use crate::{password_origin::TokenIdentity, user_name::DEFAULT_DATABASE, wire::Parameters};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SessionRequest {
     #[serde(with = "BranchAddressFields")]
     pub branch: BranchAddress,
-    /// Absent with `role_login`, and if a node opens the session only to start the instance.
-    pub token: Option<String>,
+    /// With `role_login`, it stands for the token that set the password. Absent if that is unknown, and if a
+    /// node opens the session only to start the instance.
+    pub token: Option<(String, TokenIdentity)>,
     pub role_login: Option<RoleLogin>,
     /// Whether the owner must first rewrite the files of [`crate::role_login`].
     pub must_publish_verifiers: bool,

@@ -5,20 +5,29 @@
 
 use std::{future, sync::Arc};
 
-use pagefork_types::{Error, ErrorCode, Result};
+use pagefork_types::{Error, ErrorCode, Result, error};
 
 use crate::{Service, session_request::SessionRequest};
 
 pub struct TokenLease {
     pub lease: Option<Arc<pagefork_auth::TokenLease>>,
+    role_name: Option<String>,
 }
 
 impl TokenLease {
     pub fn new(service: &Service, request: &SessionRequest) -> Self {
-        let SessionRequest { token, branch, .. } = request;
-        let create_lease =
-            |token| service.authenticator.create_lease(token, branch.tenant_id, branch.principal);
-        Self { lease: token.as_deref().map(create_lease).map(Arc::new) }
+        let SessionRequest { token, branch, role_login, .. } = request;
+        let lease = token.as_ref().map(|(token, identity)| {
+            service.authenticator.create_lease(token, branch.tenant_id, identity.principal).into()
+        });
+        Self { lease, role_name: role_login.as_ref().map(|login| login.role_name.clone()) }
+    }
+
+    fn convert_error(&self, error: Error) -> Error {
+        match &self.role_name {
+            Some(role_name) => convert_to_password_error(error, role_name),
+            None => error,
+        }
     }
 
     /// Returns why the session must end.
@@ -26,15 +35,28 @@ impl TokenLease {
         let Some(lease) = &self.lease else { return future::pending().await };
         // The node that forwarded the session may have a newer key.
         match self.confirm_token().await {
-            Ok(()) => lease.renew_until_invalid().await,
+            Ok(()) => self.convert_error(lease.renew_until_invalid().await),
             Err(error) => error,
         }
     }
 
     pub async fn confirm_token(&self) -> Result<()> {
         let Some(lease) = &self.lease else { return Ok(()) };
-        wait_for_confirmation(|| lease.confirm_token()).await
+        let result = wait_for_confirmation(|| lease.confirm_token()).await;
+        result.map_err(|error| self.convert_error(error))
     }
+}
+
+/// `cause` is an error of the token that set the password of `role_name`.
+pub fn convert_to_password_error(cause: Error, role_name: &str) -> Error {
+    if cause.code != ErrorCode::Unauthenticated {
+        return cause;
+    }
+    error!(
+        Unauthenticated,
+        "the password of role {role_name:?} is disabled, because the token that set it was revoked or \
+         rotated; set it again with ALTER ROLE"
+    )
 }
 
 pub async fn wait_for_confirmation<F: Future<Output = Result<()>>>(

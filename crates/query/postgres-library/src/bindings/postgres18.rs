@@ -3074,6 +3074,25 @@ pub struct ResourceOwnerData {
 pub struct GlobalVisState {
     pub _address: u8,
 }
+#[repr(C)]
+pub struct varlena {
+    pub vl_len_: [::core::ffi::c_char; 4usize],
+    pub vl_dat: __IncompleteArrayField<::core::ffi::c_char>,
+}
+pub type text = varlena;
+pub const PASSWORD_TYPE_PLAINTEXT: PasswordType = 0;
+pub const PASSWORD_TYPE_MD5: PasswordType = 1;
+pub const PASSWORD_TYPE_SCRAM_SHA_256: PasswordType = 2;
+pub type PasswordType = ::core::ffi::c_uint;
+pub type check_password_hook_type = ::core::option::Option<
+    unsafe extern "C" fn(
+        username: *const ::core::ffi::c_char,
+        shadow_pass: *const ::core::ffi::c_char,
+        password_type: PasswordType,
+        validuntil_time: Datum,
+        validuntil_null: bool,
+    ),
+>;
 unsafe extern "C" {
     pub fn rmtree(path: *const ::core::ffi::c_char, rmtopdir: bool) -> bool;
     pub fn errstart(elevel: ::core::ffi::c_int, domain: *const ::core::ffi::c_char) -> bool;
@@ -3363,4 +3382,12 @@ unsafe extern "C" {
         nprepared: *mut ::core::ffi::c_int,
     ) -> bool;
     pub fn TerminateOtherDBBackends(databaseId: Oid);
+    pub static mut check_password_hook: check_password_hook_type;
+    pub fn text_to_cstring(t: *const text) -> *mut ::core::ffi::c_char;
+    pub fn SysCacheGetAttr(
+        cacheId: ::core::ffi::c_int,
+        tup: HeapTuple,
+        attributeNumber: AttrNumber,
+        isNull: *mut bool,
+    ) -> Datum;
 }

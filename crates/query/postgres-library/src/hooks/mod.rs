@@ -16,6 +16,7 @@ mod import_commands;
 mod init_forks;
 mod message_boundaries;
 mod page_pruning;
+mod password_origins;
 mod passwords;
 mod read_only;
 mod relation_access;
@@ -48,6 +49,7 @@ pub unsafe fn install_hooks() {
     ExecutorFinish_hook = Some(finish_executor);
     ProcessUtility_hook = Some(process_utility);
     get_relation_stats_hook = Some(verifier_access::hide_planner_statistics);
+    check_password_hook = Some(passwords::record_password_option);
     object_access_hook = Some(handle_object_access);
     shmem_request_hook = Some(import_commands::request_spare_shared_memory);
     message_boundaries::install_message_hook();
@@ -164,6 +166,7 @@ unsafe extern "C" fn process_utility(
     if command == c"DROP DATABASE" {
         database_drops::record_options((*statement).utilityStmt);
     }
+    passwords::reset_statement();
     custom_settings::grant_stored_settings((*statement).utilityStmt);
     let execute = || extensions::run_command((*statement).utilityStmt, execute);
     let execute = || vacuum_warnings::run_command((*statement).utilityStmt, execute);
@@ -171,6 +174,9 @@ unsafe extern "C" fn process_utility(
     schema_changes::run_command(statement, context, || {
         copied_pages::run_command(command, || storage_quota::run_command(command, context, execute))
     });
+    if command == c"CREATE ROLE" || command == c"ALTER ROLE" {
+        passwords::record_new_verifier();
+    }
 }
 
 unsafe extern "C" fn handle_object_access(

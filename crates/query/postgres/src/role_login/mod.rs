@@ -9,6 +9,7 @@
 
 mod failure_limit;
 mod lookup_limit;
+mod origin_checks;
 mod scram;
 
 use std::{net::IpAddr, sync::Arc};
@@ -24,12 +25,16 @@ use quick_cache::sync::Cache;
 use self::{
     failure_limit::FailureLimit,
     lookup_limit::LookupLimit,
+    origin_checks::{create_session_token, is_valid_on_branch},
     scram::{Exchange, Verifier, format_mechanisms},
 };
 use crate::{
     Service,
+    password_origin::{PasswordOrigin, TokenIdentity},
+    server::Role,
     session::route_session,
     session_request::{RoleLogin, SessionRequest},
+    token_lease::convert_to_password_error,
     wire::{self, encode_message, send_bytes},
 };
 
@@ -51,6 +56,12 @@ pub struct RoleLogins {
     mock_secret: [u8; 32],
 }
 
+/// A password that is valid on a branch, unless its token is revoked.
+struct Password {
+    verifier: Bytes,
+    token: Option<TokenIdentity>,
+}
+
 impl RoleLogins {
     pub fn new() -> Self {
         Self {
@@ -69,7 +80,7 @@ pub async fn authenticate_role(
     stream: &mut Box<dyn Stream>,
     client_ip: IpAddr,
     (tenant_name, branch_name, role_name): (&str, &str, &str),
-) -> Result<(BranchAddress, RoleLogin)> {
+) -> Result<(BranchAddress, Option<(String, TokenIdentity)>, RoleLogin)> {
     let certificate_hash = service.certificate.as_ref().and_then(|it| it.get_channel_binding());
     send_challenge(stream, SASL_CODE, &format_mechanisms(certificate_hash.is_some())).await?;
     let response = read_response(stream).await?;
@@ -85,14 +96,14 @@ pub async fn authenticate_role(
     let lookup = service.authenticator.run_with_tenant_id(tenant_name, |tenant_id| async move {
         let branch =
             BranchAddress { tenant_id, principal: Principal::Admin, name: branch_name.into() };
-        Ok(find_verifier(service, &branch, role_name).await?.map(|verifier| (branch, verifier)))
+        Ok(find_password(service, &branch, role_name).await?.map(|password| (branch, password)))
     });
     let account = match lookup.await {
         Err(Error { code: ErrorCode::TenantNotFound | ErrorCode::BranchNotFound, .. }) => None,
         result => result?,
     };
     let verifier =
-        account.as_ref().and_then(|(_, text)| Verifier::parse(text)).unwrap_or_else(|| {
+        account.as_ref().and_then(|(_, it)| Verifier::parse(&it.verifier)).unwrap_or_else(|| {
             Verifier::create_mock(mock_secret, format!("{tenant_name}~{role_name}").as_bytes())
         });
     let nonce: [u8; 18] = rand::random();
@@ -102,31 +113,63 @@ pub async fn authenticate_role(
 
     let response = read_response(stream).await?;
     let check_password = || exchange.verify_proof(&String::from_utf8_lossy(&response));
-    let verifier_text = account.as_ref().map(|(_, text)| text.clone()).unwrap_or_default();
+    let verifier_text = account.as_ref().map(|(_, it)| it.verifier.clone()).unwrap_or_default();
     let signature = failure_limit
         .run_attempt(tenant_name, role_name, verifier_text, client_ip, check_password)
         .await?;
-    let (signature, (branch, verifier)) = signature.zip(account).ok_or_else(|| {
+    let (signature, (branch, password)) = signature.zip(account).ok_or_else(|| {
         error!(
             Unauthenticated,
             "password authentication failed for user {role_name:?} on branch {branch_name:?} of \
              tenant {tenant_name:?}"
         )
     })?;
+    let mut token = None;
+    if let Some(identity) = password.token {
+        let result = create_session_token(service, identity, branch.tenant_id, tenant_name).await;
+        token = Some((result.map_err(|it| convert_to_password_error(it, role_name))?, identity));
+    }
     if let Some(permit) = lookup_permit {
         permit.refund_lookup();
         known_sources.insert(source, ());
     }
     send_challenge(stream, SASL_FINAL_CODE, &signature).await?;
-    Ok((branch, RoleLogin { role_name: role_name.into(), verifier }))
+    Ok((branch, token, RoleLogin { role_name: role_name.into(), verifier: password.verifier }))
 }
 
+async fn find_password(
+    service: &Arc<Service>,
+    branch: &BranchAddress,
+    role_name: &str,
+) -> Result<Option<Password>> {
+    let Some(file) = find_verifier(service, branch, role_name).await? else { return Ok(None) };
+    let (verifier, origin_text) = split_verifier_file(&file);
+    let verifier = file.slice_ref(verifier);
+    let Some(origin_text) = origin_text else {
+        return Ok(Some(Password { verifier, token: None }));
+    };
+    // A process without a client, such as autovacuum, has an empty origin.
+    let Some(origin) = PasswordOrigin::decode_text(origin_text) else { return Ok(None) };
+    let info = service.client.find_owner(branch).await?;
+    // A restored tenant knows none of its source's tokens.
+    let token = origin.token.filter(|_| origin.tenant_created_at == info.tenant_created_at);
+    let is_valid = is_valid_on_branch(service, &origin, branch, &info).await?;
+    Ok(is_valid.then_some(Password { verifier, token }))
+}
+
+/// Returns the verifier, and its origin unless an earlier release set the password.
+fn split_verifier_file(file: &[u8]) -> (&[u8], Option<&[u8]>) {
+    let mut fields = file.splitn(2, |&byte| byte == b' ');
+    (fields.next().unwrap_or_default(), fields.next())
+}
+
+/// Returns the content of the role's file.
 async fn find_verifier(
     service: &Arc<Service>,
     branch: &BranchAddress,
     role_name: &str,
 ) -> Result<Option<Bytes>> {
-    if role_name.starts_with(RESERVED_ROLE_PREFIX) {
+    if role_name.starts_with(RESERVED_ROLE_PREFIX) || role_name == Role::Owner.get_name() {
         return Ok(None);
     }
     let path = format!("{VERIFIER_DIRECTORY}/{}", hex::encode(role_name));
@@ -137,7 +180,9 @@ async fn find_verifier(
         }
         let [marker, verifier] = read_committed_files(&snapshot, [MARKER_PATH, &path]).await?;
         // The next change to a role may have begun, and removed the file to write it again.
-        let is_complete = || verifier.as_deref().and_then(Verifier::parse).is_some();
+        let is_complete = || {
+            verifier.as_deref().and_then(|it| Verifier::parse(split_verifier_file(it).0)).is_some()
+        };
         if marker.is_some() || (publication_count > 0 && is_complete()) {
             return Ok(verifier);
         }

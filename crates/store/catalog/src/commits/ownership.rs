@@ -121,13 +121,15 @@ impl Catalog {
         let snapshot = tenant.open_snapshot(&request, self.get_time())?;
         let timeline = &tenant.timelines.get_unpacked()[&snapshot.timeline.id];
         let owner = tenant.get_owner(timeline).cloned();
-        let is_throwaway = timeline.branch.as_ref().is_some_and(|it| it.state.is_throwaway());
+        let (_, branch) = tenant.get_named_timeline(snapshot.timeline.id);
         Ok(OwnerInfo {
             branch_name: request.branch,
             snapshot,
             owner,
             owner_lease: NodeLeaseState::Expired,
-            is_throwaway,
+            is_throwaway: branch.state.is_throwaway(),
+            branch_created_at: branch.created_at,
+            tenant_created_at: tenant.created_at,
         })
     }
 

@@ -1,0 +1,26 @@
+# A fork's role password also opened its protected parent
+
+Found by a model tester of access control. A job logged in as `shop~job~~app`, changed the user name to `shop~main~~app`, and deleted the rows of `main`.
+
+## Cause
+
+A verifier is part of the branch's pages, and nothing recorded on which branch it was set.
+
+## Fix
+
+The server's library stores an origin with each password: the token, the creation times of the tenant and the branch, and the branch's protection.
+A login refuses an inherited password if its branch was protected, or if a branch between the two is. Creating or starting a fork writes nothing for this.
+
+Branch IDs lost against creation times, because a restore assigns new ones.
+
+## Test
+
+`passwords::refuse_passwords_of_a_protected_parent` and `passwords::keep_own_passwords_after_a_restore` in `tests/system/postgres`.
+
+## Cost and limits
+
+A role's login takes one more lookup in the catalog, and one for each ancestor if it has an unprotected branch's password. Neither was timed.
+Each role with a password has a second file.
+
+A password that an earlier release with role logins set has no origin, and still opens forks. Its pages do not distinguish a new fork from an old one on which an
+application depends.
