@@ -353,3 +353,19 @@ pub async fn connect_reader_during_a_grant(major_version: u8) -> TestResult {
     assert_eq!(run_query(&reader.unwrap(), "SELECT current_user").await, "pagefork_reader");
     Ok(())
 }
+
+pub async fn keep_read_token_from_writing_through_extensions(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let schema = "CREATE EXTENSION postgis; CREATE EXTENSION pg_prewarm;
+        CREATE FUNCTION autoprewarm_status() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'";
+    run_query(&fixture.connect(0, "main").await, schema).await;
+    let token = fixture.create_token(TokenAccess::Read, None).await.token;
+    let reader = connect_url(&fixture.format_url(0, "main"), &token).await.unwrap();
+    for function in ["gettransactionid", "autoprewarm_dump_now", "autoprewarm_start_worker"] {
+        let result = try_query(&reader, &format!("BEGIN; SELECT {function}()")).await;
+        assert_contains(&describe_error(result), "25006");
+        run_query(&reader, "ROLLBACK").await;
+    }
+    run_query(&reader, "SELECT st_point(1, 2), pg_prewarm('pg_class'), autoprewarm_status()").await;
+    Ok(())
+}

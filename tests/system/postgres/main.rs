@@ -87,6 +87,7 @@ fn main() -> ExitCode {
         shutdown::omit_a_draining_node_with_a_public_url: [15],
         access::refuse_tokens_without_access: [15],
         access::keep_read_token_from_writing: [15, 18],
+        access::keep_read_token_from_writing_through_extensions: [15],
         access::close_sessions_of_invalid_tokens: [15],
         access::connect_reader_without_the_public_privilege: [15, 18],
         access::connect_reader_during_a_grant: [15, 18],

@@ -18,6 +18,9 @@ const WRITING_COMMANDS: &[&CStr] =
     &[c"ANALYZE", c"CHECKPOINT", c"CLUSTER", c"NOTIFY", c"REINDEX", c"VACUUM"];
 /// These take a transaction ID, although they are not volatile.
 const WRITING_STABLE_FUNCTIONS: &[&CStr] = &[c"pg_current_xact_id", c"txid_current"];
+/// The C functions of the default extensions that `PUBLIC` may execute, and that take a transaction ID,
+/// write a file or start a process.
+const WRITING_EXTENSION_FUNCTIONS: &[&CStr] = &[c"autoprewarm_*", c"gettransactionid"];
 /// Every other volatile built-in function is refused.
 #[rustfmt::skip]
 const READING_VOLATILE_FUNCTIONS: &[&CStr] = &[
@@ -120,5 +123,21 @@ pub unsafe fn check_function(function_id: Oid) {
                 refuse_write(name);
             }
         });
+    } else if is_superuser_function(function_id) {
+        inspect_function_name(function_id, |name| {
+            if matches_any_pattern(name, WRITING_EXTENSION_FUNCTIONS) {
+                refuse_write(name);
+            }
+        });
     }
+}
+
+/// An extension's function belongs to the superuser, so no tenant can rename it.
+unsafe fn is_superuser_function(function_id: Oid) -> bool {
+    let Some(tuple) = SearchSysCache1(PROCOID as _, function_id as _).as_mut() else {
+        return false;
+    };
+    let owner_id = get_fixed_columns::<FormData_pg_proc>(tuple).proowner;
+    ReleaseSysCache(tuple);
+    owner_id == BOOTSTRAP_SUPERUSERID
 }
