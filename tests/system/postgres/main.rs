@@ -199,6 +199,7 @@ fn main() -> ExitCode {
         passwords::disable_the_passwords_of_a_revoked_token: [15, 18],
         passwords::keep_the_passwords_of_an_expired_token: [18],
         passwords::disable_the_passwords_of_a_retired_key: [18],
+        passwords::disable_the_passwords_of_a_revoked_admin_token: [18],
         passwords::accept_only_the_passwords_that_an_earlier_release_accepted: [15, 18],
         passwords::keep_own_passwords_after_a_restore: [18],
         former_recovery::start_unrecoverable_positions: [15, 18],

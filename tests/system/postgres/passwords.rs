@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use pagefork_sdk::{CreateTokenRequest, TokenAccess};
+use pagefork_sdk::{AdminRole, CreateAdminTokenRequest, CreateTokenRequest, TokenAccess};
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success};
 use tokio_postgres::Client;
 
@@ -81,7 +81,7 @@ pub async fn disable_the_passwords_of_a_revoked_token(major_version: u8) -> Test
         wait_until_closed(&session).await;
         wait_until_disabled(&fixture, role).await;
     }
-    run_query(&application, "SELECT").await;
+    run_query(&application, "SELECT 1").await;
     run_query(&owner, "ALTER ROLE direct PASSWORD 'secret'").await;
     connect_role(&fixture, "main", "direct", "secret").await.unwrap();
 
@@ -121,6 +121,21 @@ pub async fn disable_the_passwords_of_a_retired_key(major_version: u8) -> TestRe
         wait_until_closed(&session).await;
         wait_until_disabled(&fixture, kind).await;
     }
+    Ok(())
+}
+
+pub async fn disable_the_passwords_of_a_revoked_admin_token(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let request = CreateAdminTokenRequest { name: "ada".into(), role: AdminRole::Full };
+    let admin = fixture.admin.create_admin_token(&request).await.unwrap();
+    let owner = connect_url(&fixture.format_url(0, "main"), &admin.token.unwrap()).await.unwrap();
+    run_query(&owner, "CREATE ROLE app LOGIN PASSWORD 'secret'").await;
+    fixture.admin.delete_tenant(TENANT, false).await.unwrap();
+    fixture.admin.undelete_tenant(TENANT, &Default::default()).await.unwrap();
+    let session = connect_role(&fixture, "main", "app", "secret").await.unwrap();
+    fixture.admin.revoke_admin_token(admin.id).await.unwrap();
+    wait_until_closed(&session).await;
+    wait_until_disabled(&fixture, "app").await;
     Ok(())
 }
 
