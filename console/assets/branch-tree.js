@@ -1,6 +1,6 @@
 // Orders branches as a tree, without recursion and without the DOM.
 //
-// A branch's parent may be deleted, and a reset from a distant descendant can form a cycle. Each branch
+// A branch's parent may be deleted, and the parents of earlier releases can form a cycle. Each branch
 // appears exactly once.
 
 /**

@@ -166,18 +166,21 @@ declareBrowserTest("list each branch once despite a cycle and a reused name", as
   await createTenant("shapes");
   for (const [name, parent] of [
     ["a", "main"],
-    ["former", "a"],
-    ["b", "former"],
+    ["middle", "a"],
+    ["b", "middle"],
     ["reused", "main"],
     ["orphan", "reused"],
   ]) {
     await createBranch("shapes", name, { parent });
   }
-  // A reset does not find an ancestor that was both reset and renamed, and so closes a cycle.
-  await callApi("POST", "/v1/tenants/shapes/branches/former/reset", { source: "a" });
-  await callApi("DELETE", "/v1/tenants/shapes/branches/former");
-  await callApi("POST", "/v1/tenants/shapes/branches/former/undelete", { new_name: "middle" });
-  await callApi("POST", "/v1/tenants/shapes/branches/a/reset", { source: "b" });
+  // Earlier releases could store a descendant as the parent.
+  const { id: descendantId } = await getBranch("shapes", "b");
+  await page.route(/\/v1\/tenants\/shapes\/branches(\?|$)/, async (route) => {
+    const json = await (await route.fetch()).json();
+    const branch = json.branches.find(({ name }) => name === "a");
+    if (branch) Object.assign(branch, { parent: "b", parent_id: descendantId });
+    await route.fulfill({ json });
+  });
   await callApi("DELETE", "/v1/tenants/shapes/branches/reused");
   await createBranch("shapes", "reused");
   await signIn(page, adminToken, "#/tenants/shapes/branches");

@@ -15,3 +15,10 @@ An undelete of a replaced timeline records its original branch, and a reset of t
 
 **Cost.** A new rule. A reset from an unrelated branch behind a purged one keeps the parent too. A copy that was undeleted before the upgrade, or restored from a backup,
 counts as an ordinary branch.
+
+## A regression of the first fix
+
+A model tester of that fix found that a reset from an unrelated branch kept the old parent if one of the source's ancestors had expired, so the
+next reset without a source copied the wrong rows. The fix had counted every inconclusive search as a descendant. The search now continues
+through the timelines' links, which outlive a purge, and its bound rose from 64 to 1,024 steps. `adopt_a_source_whose_parent_is_removed`,
+`restore_a_parent_whose_parent_is_purged` and `adopt_a_source_with_many_ancestors` failed before, and pass now.

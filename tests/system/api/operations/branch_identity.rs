@@ -34,12 +34,11 @@ async fn keep_the_parent_after_a_reset_from_a_descendant() {
 }
 
 #[tokio::test]
-async fn list_each_branch_of_a_cycle_once() {
-    // A reset does not find an ancestor that was both reset and renamed, and so closes a cycle.
+async fn keep_the_parent_after_a_reset_from_the_child_of_a_renamed_child() {
     let commands = "create acme a, create acme former --parent a, create acme c --parent former,
         reset acme former --source a, delete acme former, undelete acme former --new-name b,
         reset acme a --source c";
-    assert_tree(commands, "main\na (from c)\n└── b\n    └── c\n").await;
+    assert_tree(commands, "main\n└── a\n    └── b\n        └── c\n").await;
 }
 
 #[tokio::test]

@@ -276,14 +276,13 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         let (timeline, branch) = self.find_branch(principal, name, Permission::Reset)?;
         check_is_unprotected(branch)?;
-        let (source_timeline, source_branch) =
-            self.find_branch(principal, source, Permission::Fork)?;
+        let (source_timeline, _) = self.find_branch(principal, source, Permission::Fork)?;
         let fork_point =
             self.resolve_position(source_timeline, position, context.now, context.rules_version)?;
 
         let (replaced_timeline_id, mut branch) = (timeline.link.id, branch.clone());
         if source != name {
-            self.update_parent(&mut branch, source_branch, context.rules_version);
+            branch = self.update_parent(timeline, source_timeline, context.rules_version);
             self.restored_copies.remove(&branch.id);
         }
         let mut restorable_until = context.now + self.get_retention_period();

@@ -1,14 +1,34 @@
 //! Identifies a branch's parent, whose name may have passed to an unrelated branch.
 
-use std::collections::HashMap;
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use pagefork_protocol::tenant::Principal;
 use pagefork_types::{BranchId, Result, TimelineId, error};
 
-use crate::{RulesVersion, Tenant, access::Permission, branches::timeline::Branch};
+use crate::{
+    RulesVersion, Tenant,
+    access::Permission,
+    branches::timeline::{Branch, Timeline},
+};
 
 /// Bounds the work of a reset. A chain of parents can be as long as `max_branches`, or cyclic.
-const MAX_INSPECTED_ANCESTORS: usize = 64;
+const MAX_INSPECTED_ANCESTORS: usize = 1024;
+/// The bound under the rules before `AcyclicParents`.
+const LEGACY_MAX_INSPECTED_ANCESTORS: usize = 64;
+
+struct Lineage {
+    /// A branch and its ancestors, nearest first.
+    branch_ids: Vec<BranchId>,
+    /// Whether the search has ended at `MAX_INSPECTED_ANCESTORS`.
+    is_truncated: bool,
+}
+
+fn get_branch(timeline: &Timeline) -> &Branch {
+    timeline.branch.as_ref().expect("the timeline has a branch")
+}
 
 impl Tenant {
     /// Returns the current name of the live parent of the branch `name`, which `principal` may reset.
@@ -41,83 +61,108 @@ impl Tenant {
         Ok(parent.name.to_string())
     }
 
-    /// Updates the parent of `branch`, which is being reset from another branch, `source`.
+    /// Returns the branch of `timeline` with the parent that it has after a reset from another branch, that of
+    /// `source_timeline`.
     pub(super) fn update_parent(
         &self,
-        branch: &mut Branch,
-        source: &Branch,
+        timeline: &Timeline,
+        source_timeline: &Timeline,
         rules_version: RulesVersion,
-    ) {
+    ) -> Branch {
+        let (mut branch, source) = (get_branch(timeline).clone(), get_branch(source_timeline));
         let records_parent_id = rules_version.records_parent_ids();
-        if self.restored_copies.get(&source.id) == Some(&branch.id) {
-            // The reset undoes an earlier one, which may have changed the parent.
-            if !self.may_descend_from(source, branch, rules_version) {
-                (branch.parent_name, branch.parent_id) =
-                    (source.parent_name.clone(), source.parent_id);
-            }
-            return;
-        }
         let keeps_parent = if rules_version.keeps_parents_acyclic() {
-            self.may_descend_from(source, branch, rules_version)
+            self.is_descendant(source_timeline, timeline, rules_version)
         } else {
+            let find_parent = |child: &Branch| self.find_parent(child, rules_version);
             records_parent_id
-                && self
-                    .list_lineage(source, rules_version)
+                && std::iter::successors(Some(source.clone()), find_parent)
+                    .take(LEGACY_MAX_INSPECTED_ANCESTORS)
                     .any(|it| it.parent_id.get_value() == Some(branch.id.0))
         };
-        if !keeps_parent {
+        if keeps_parent {
+            return branch;
+        }
+        if self.restored_copies.get(&source.id) == Some(&branch.id) {
+            // The reset undoes an earlier one, which may have changed the parent.
+            (branch.parent_name, branch.parent_id) = (source.parent_name.clone(), source.parent_id);
+        } else {
             branch.parent_name = Some(source.name.clone());
             branch.parent_id = records_parent_id.then_some(source.id.0).into();
         }
+        branch
     }
 
-    /// Returns false only if the parents of `source` lead to a root or to an ancestor of `branch`, without
-    /// passing `branch` or a restored copy of it.
-    fn may_descend_from(
+    /// Returns whether the branch of `source` descends from that of `timeline`, or from a restored copy of it.
+    /// A search that is truncated before a common ancestor also gives true.
+    fn is_descendant(
         &self,
-        source: &Branch,
-        branch: &Branch,
+        source: &Timeline,
+        timeline: &Timeline,
         rules_version: RulesVersion,
     ) -> bool {
-        let ancestors = self.list_lineage(branch, rules_version);
-        let ancestor_ids = Vec::from_iter(ancestors.filter_map(|it| it.parent_id.get_value()));
-        if ancestor_ids.contains(&source.id.0) {
+        let branch_id = get_branch(timeline).id;
+        let is_branch =
+            |id: &BranchId| *id == branch_id || self.restored_copies.get(id) == Some(&branch_id);
+        let lineage_ids: HashSet<_> =
+            self.list_lineage(timeline, rules_version).branch_ids.into_iter().collect();
+        if lineage_ids.contains(&get_branch(source).id) {
             return false;
         }
-        for child in self.list_lineage(source, rules_version) {
-            let Some(parent_id) = child.parent_id.get_value().map(BranchId) else {
-                return child.parent_name.is_some();
-            };
-            if parent_id == branch.id || self.restored_copies.get(&parent_id) == Some(&branch.id) {
-                return true;
-            }
-            if ancestor_ids.contains(&parent_id.0) {
-                return false;
-            }
-        }
-        true
+        let Lineage { branch_ids, is_truncated } = self.list_lineage(source, rules_version);
+        let mut ancestor_ids = branch_ids.iter().skip(1);
+        ancestor_ids
+            .find(|id| is_branch(id) || lineage_ids.contains(id))
+            .map_or(is_truncated, is_branch)
     }
 
-    /// Lists `branch` and its live and deleted ancestors, up to `MAX_INSPECTED_ANCESTORS`.
-    fn list_lineage(
-        &self,
-        branch: &Branch,
-        rules_version: RulesVersion,
-    ) -> impl Iterator<Item = Branch> {
-        std::iter::successors(Some(branch.clone()), move |child| {
-            self.find_parent(child, rules_version)
-        })
-        .take(MAX_INSPECTED_ANCESTORS)
+    /// Follows the parents of the branch of `timeline`. If one cannot be found, as after its purge, the search
+    /// continues with the ancestors of its child's timeline.
+    fn list_lineage(&self, timeline: &Timeline, rules_version: RulesVersion) -> Lineage {
+        let mut branch_ids = vec![get_branch(timeline).id];
+        let mut visited_ids = HashSet::from([branch_ids[0]]);
+        let (mut child, mut base_id) = (timeline.branch.clone(), timeline.link.parent_id);
+        for _ in 0..MAX_INSPECTED_ANCESTORS {
+            let (ancestor_id, ancestor) = if let Some(child) = child.take() {
+                if child.parent_name.is_none() {
+                    return Lineage { branch_ids, is_truncated: false };
+                }
+                let Some(parent_id) = child.parent_id.get_value() else { continue };
+                (BranchId(parent_id), self.find_parent_timeline(&child, rules_version))
+            } else {
+                let Some(base) = base_id.and_then(|id| self.find_timeline(id)) else {
+                    return Lineage { branch_ids, is_truncated: false };
+                };
+                base_id = base.link.parent_id;
+                // A branch has the ID of its first timeline.
+                let id = base.branch.as_ref().map_or(BranchId(base.link.id.0), |it| it.id);
+                let current = self.find_branch_timeline(self.names.locate_branch(id), id);
+                (id, current.or(Some(base)))
+            };
+            if visited_ids.insert(ancestor_id) {
+                branch_ids.push(ancestor_id);
+                if let Some(ancestor) = ancestor {
+                    (child, base_id) = (ancestor.branch.clone(), ancestor.link.parent_id);
+                }
+            }
+        }
+        Lineage { branch_ids, is_truncated: true }
+    }
+
+    fn find_parent(&self, child: &Branch, rules_version: RulesVersion) -> Option<Branch> {
+        self.find_parent_timeline(child, rules_version)?.branch.clone()
     }
 
     /// Deleted branches have no index by ID. Of those, this tries the parent's first timeline, and the newest
     /// restorable timeline with its name.
-    fn find_parent(&self, child: &Branch, rules_version: RulesVersion) -> Option<Branch> {
+    fn find_parent_timeline(
+        &self,
+        child: &Branch,
+        rules_version: RulesVersion,
+    ) -> Option<Arc<Timeline>> {
         let (name, parent_id) = (child.parent_name.as_ref()?, child.parent_id.get_value()?);
-        let match_parent = |timeline_id: &TimelineId| {
-            let branch = self.find_timeline(*timeline_id)?.branch.clone();
-            branch.filter(|branch| branch.id.0 == parent_id && !branch.state.is_replaced())
-        };
+        let match_parent =
+            |timeline_id: &TimelineId| self.find_branch_timeline(*timeline_id, BranchId(parent_id));
         let timeline_id = match rules_version.keeps_parents_acyclic() {
             true => self.names.locate_branch(BranchId(parent_id)),
             false => TimelineId(parent_id),
@@ -125,6 +170,17 @@ impl Tenant {
         (self.names.get_live().get(name).and_then(match_parent))
             .or_else(|| match_parent(&timeline_id))
             .or_else(|| match_parent(&self.names.get_restorable().find_last_created(name)?))
+    }
+
+    /// Returns the timeline if it is the current one of the live or deleted branch `branch_id`.
+    fn find_branch_timeline(
+        &self,
+        timeline_id: TimelineId,
+        branch_id: BranchId,
+    ) -> Option<Arc<Timeline>> {
+        self.find_timeline(timeline_id).filter(|timeline| {
+            timeline.branch.as_ref().is_some_and(|it| it.id == branch_id && !it.state.is_replaced())
+        })
     }
 
     /// Sets `parent_id` where only `parent_name` is known: after `RulesVersion::Initial`, and in a backup.

@@ -101,3 +101,47 @@ fn report_a_lost_fork_point_from_a_forced_recovery_until_a_reset() {
         assert!(!fixture.open_snapshot(name, Position::Head).unwrap().has_lost_fork_point);
     }
 }
+
+/// Creates main -> base -> release, and `staging` before and `preview` after them. Then it removes `base`.
+fn create_branches_without_base(is_purged: bool) -> (Fixture, BranchId) {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("staging", "main").unwrap();
+    fixture.fork_branch("base", "main").unwrap();
+    reset_branch(&mut fixture, "base", "main");
+    let release_id = fixture.fork_branch("release", "base").unwrap().id;
+    fixture.fork_branch("preview", "main").unwrap();
+    fixture.delete_branch("base", is_purged).unwrap();
+    fixture.fork_branch("base", "main").unwrap();
+    fixture.delete_branch("base", is_purged).unwrap();
+    (fixture, release_id)
+}
+
+#[test]
+fn adopt_a_source_whose_parent_is_removed() {
+    for is_purged in [false, true] {
+        let (mut fixture, release_id) = create_branches_without_base(is_purged);
+        for name in ["staging", "preview"] {
+            assert_eq!(reset_branch(&mut fixture, name, "release"), Some(release_id));
+        }
+    }
+}
+
+#[test]
+fn restore_a_parent_whose_parent_is_purged() {
+    let (mut fixture, release_id) = create_branches_without_base(true);
+    fixture.fork_branch("feature", "release").unwrap();
+    reset_branch(&mut fixture, "feature", "main");
+    undelete_branch(&mut fixture, "feature", "restored");
+    assert_eq!(reset_branch(&mut fixture, "feature", "restored"), Some(release_id));
+}
+
+#[test]
+fn adopt_a_source_with_many_ancestors() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("staging", "main").unwrap();
+    let mut source_id = fixture.fork_branch("0", "main").unwrap().id;
+    for depth in 1..=200 {
+        source_id = fixture.fork_branch(&depth.to_string(), &(depth - 1).to_string()).unwrap().id;
+    }
+    assert_eq!(reset_branch(&mut fixture, "staging", "200"), Some(source_id));
+}

@@ -1,4 +1,4 @@
-//! `branch tree`. A branch's parent may be deleted, and a reset from a distant descendant can form a cycle.
+//! `branch tree`. A branch's parent may be deleted, and the parents that earlier releases stored can form a cycle.
 //! Each branch appears once.
 
 use std::{
@@ -26,21 +26,25 @@ pub fn print_tree(branches: &[Branch], output: &mut Output) -> io::Result<()> {
     if output.is_json {
         return output.print_json(&entries);
     }
-    let branch_ids: HashSet<_> = branches.iter().map(|branch| Some(branch.id)).collect();
+    write_tree(entries, &mut output.writer)
+}
+
+fn write_tree(entries: Vec<TreeEntry>, writer: &mut impl Write) -> io::Result<()> {
+    let branch_ids: HashSet<_> = entries.iter().map(|entry| Some(entry.branch.id)).collect();
     let mut indentation = Vec::new();
     for TreeEntry { branch, depth, is_last_child } in entries {
         indentation.truncate(depth.saturating_sub(1));
         let name = escape_text(&branch.name);
         match (depth, &branch.parent) {
-            (0, None) => writeln!(output.writer, "{name}")?,
+            (0, None) => writeln!(writer, "{name}")?,
             (0, Some(parent)) => {
                 let prefix = if branch_ids.contains(&branch.parent_id) { "" } else { "a former " };
-                writeln!(output.writer, "{name} (from {prefix}{})", escape_text(parent))?;
+                writeln!(writer, "{name} (from {prefix}{})", escape_text(parent))?;
             }
             _ => {
                 let (connector, child_indentation) =
                     if is_last_child { ("└── ", "    ") } else { ("├── ", "│   ") };
-                writeln!(output.writer, "{}{connector}{name}", indentation.concat())?;
+                writeln!(writer, "{}{connector}{name}", indentation.concat())?;
                 indentation.push(child_indentation);
             }
         }
@@ -78,4 +82,28 @@ fn order_depth_first(branches: &[Branch]) -> Vec<TreeEntry<'_>> {
         }
     }
     entries
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn list_each_branch_of_a_cycle_once() {
+        let names = ["main", "a", "b", "c"];
+        let parent_ids = [None, Some(3), Some(1), Some(2)];
+        let branches = Vec::from_iter(parent_ids.into_iter().enumerate().map(|(id, parent_id)| {
+            let branch = json!({
+                "id": id, "name": names[id], "parent_id": parent_id, "parent": parent_id.map(|id: usize| names[id]),
+                "tenant_id": 1, "timeline_id": id, "fork_lsn": 0, "head_lsn": 0, "logical_bytes": 0,
+                "protected": false, "created_at": "2027-01-01T00:00:00Z", "url": "",
+            });
+            serde_json::from_value::<Branch>(branch).unwrap()
+        }));
+        let mut tree = Vec::new();
+        write_tree(order_depth_first(&branches), &mut tree).unwrap();
+        assert_eq!(String::from_utf8(tree).unwrap(), "main\na (from c)\n└── b\n    └── c\n");
+    }
 }
