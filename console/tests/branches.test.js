@@ -177,7 +177,7 @@ declareBrowserTest("list each branch once despite a cycle and a reused name", as
   const { id: descendantId } = await getBranch("shapes", "b");
   await page.route(/\/v1\/tenants\/shapes\/branches(\?|$)/, async (route) => {
     const json = await (await route.fetch()).json();
-    const branch = json.branches.find(({ name }) => name === "a");
+    const branch = json.branches.find((/** @type {{ name: string }} */ { name }) => name === "a");
     if (branch) Object.assign(branch, { parent: "b", parent_id: descendantId });
     await route.fulfill({ json });
   });
