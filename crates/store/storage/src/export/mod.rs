@@ -17,6 +17,8 @@ pub(crate) use self::table::Exports;
 use crate::{node::Node, repair::choose_paying_tenant};
 
 const MAX_EXPORTS: usize = 64;
+/// How long a source waits for records that the copying node has received before it.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 /// An export of small segments holds up to this many times `small_rewrite_bytes`.
 const BATCH_SIZE_FACTOR: u64 = 4;
@@ -69,11 +71,15 @@ impl Node {
         keys.enumerate().map(select_key).collect()
     }
 
-    /// Returns at once if the segment lacks records up to `min_lsn`.
+    /// Returns at once if the segment does not exist, and after `DELIVERY_TIMEOUT` if it lacks records up to `min_lsn`.
     async fn wait_until_durable(&self, key: SegmentKey, min_lsn: Lsn) {
         let is_durable = |segment: &Segment| segment.get_summary().durable_lsn >= min_lsn;
-        let segment = self.store.get_segment(key);
-        if segment.is_some_and(|it| it.get_applied_lsn() >= min_lsn && !is_durable(&it)) {
+        if self.store.get_segment(key).is_none() {
+            return;
+        }
+        let is_applied = |segment: &Segment| segment.get_applied_lsn() >= min_lsn;
+        let segment = self.wait_for_segment(key, DELIVERY_TIMEOUT, is_applied).await;
+        if segment.is_some_and(|it| !is_durable(&it)) {
             self.request_flush(key);
             self.wait_for_segment(key, FLUSH_TIMEOUT, is_durable).await;
         }

@@ -2,7 +2,7 @@ use std::{ops::Range, time::Duration};
 
 use pagefork_layers::tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID};
 use pagefork_platform::IoMode;
-use pagefork_protocol::storage::{RepairSegments, SegmentRepair};
+use pagefork_protocol::storage::{IngestRecords, RepairSegments, SegmentRepair};
 use pagefork_simulated_platform::{DiskOperation, run_simulation};
 use pagefork_storage::admin::{CompactEverything, DropCaches, FlushEverything};
 use pagefork_types::{ErrorCode, SegmentIndex};
@@ -164,6 +164,27 @@ fn fail_a_read_of_a_corrupt_block_and_repair_the_segment() {
         wait_for_repair(&cluster, 0).await;
         cluster.restart_node(0).await;
         cluster.read_position(0, 1, position).await.unwrap();
+    });
+}
+
+#[test]
+fn repair_a_corrupt_block_from_a_source_that_receives_each_commit_later() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let position = write_to_both_nodes(&cluster).await;
+        cluster.overwrite_pages(1, 0..1);
+        cluster.deliver_records(0, 1).await;
+        corrupt_data_file(&cluster, 0, 5000);
+        cluster.read_position(0, 1, position).await.unwrap_err();
+        for _ in 0..100 {
+            time::sleep(Duration::from_millis(100)).await;
+            let records = cluster.get_tenant(1).records.values().flatten().cloned().collect();
+            cluster.overwrite_pages(1, 0..1);
+            cluster.deliver_records(0, 1).await;
+            cluster.call(1, &IngestRecords { records, leader_partition: None }).await.unwrap();
+        }
+        assert_eq!(cluster.get_statistics(0).await.repair_count, 1);
+        cluster.check_retained_positions(0, 1).await;
     });
 }
 
