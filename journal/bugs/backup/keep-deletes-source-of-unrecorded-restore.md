@@ -14,4 +14,4 @@
 
 **Test.** `failed_tenants::keep_the_source_of_an_unrecorded_restore_for_a_day` in the backup tests.
 
-**Limit.** A restore with read-only credentials writes no marker.
+**Limit.** A restore with read-only credentials [can write no marker](keep-deletes-source-of-read-only-restore.md).

@@ -1,18 +1,15 @@
 """An HTTP proxy that can delay requests, a minimal S3 server, and PostgreSQL helpers."""
 
 import http.client
-import json
 import socketserver
 import subprocess
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
-from urllib.parse import parse_qs, unquote, urlsplit
+from urllib.parse import urlsplit
 
 from harness import Cluster
 
@@ -73,55 +70,7 @@ def start_proxy(target_url: str, before_request: Callable[[str], None]) -> Any:
     return serve_requests(Handler)
 
 
-def start_s3_server(before_put: Callable[[str], None] = lambda key: None) -> Any:
-    """Serves PUT, GET, DELETE and ListObjectsV2 from memory. Yields the endpoint's URL."""
-    objects: dict[str, tuple[bytes, float]] = {}
-
-    class Handler(QuietHandler):
-        def get_key(self) -> str:
-            return unquote(urlsplit(self.path).path)[1:].partition("/")[2]
-
-        def do_PUT(self) -> None:
-            body = self.read_body()
-            before_put(self.get_key())
-            objects[self.get_key()] = (body, time.time())
-            self.send_reply(200, headers={"ETag": '"0"'})
-
-        def do_DELETE(self) -> None:
-            objects.pop(self.get_key(), None)
-            self.send_reply(204)
-
-        def do_GET(self) -> None:
-            if not self.get_key():
-                prefix = parse_qs(urlsplit(self.path).query).get("prefix", [""])[0]
-                entries = "".join(
-                    f"<Contents><Key>{key}</Key><Size>{len(body)}</Size>"
-                    f"<LastModified>{time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(modified_at))}</LastModified></Contents>"
-                    for key, (body, modified_at) in sorted(objects.items())
-                    if key.startswith(prefix)
-                )
-                return self.send_reply(200, f"<ListBucketResult>{entries}</ListBucketResult>".encode())
-            if self.get_key() not in objects:
-                return self.send_reply(404)
-            body, modified_at = objects[self.get_key()]
-            headers = {"ETag": '"0"', "Last-Modified": formatdate(modified_at, usegmt=True)}
-            if "Range" not in self.headers:
-                return self.send_reply(200, body, headers)
-            first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
-            self.send_reply(206, body[first : last + 1], headers | {"Content-Range": f"bytes {first}-{last}/{len(body)}"})
-
-    return serve_requests(Handler)
-
-
-def create_s3_environment(endpoint_url: str) -> dict[str, str]:
-    return {"AWS_ENDPOINT_URL": endpoint_url, "AWS_ALLOW_HTTP": "true", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
-
-
 def start_command(cluster: Cluster, *arguments: str | Path, **environment: str) -> subprocess.Popen[str]:
     return subprocess.Popen(
         [cluster.binary, *arguments], env=cluster.environment | environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     )
-
-
-def run_json_command(cluster: Cluster, *arguments: str | Path) -> Any:
-    return json.loads(cluster.run_command(*arguments, "--json").stdout)

@@ -15,6 +15,9 @@ const CREATE_WITHOUT_VERIFICATION: &str = "create --verify-interval 1000000d";
 pub async fn read_no_shared_pack_until_its_verification_is_due() {
     let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
     load_tenant(&cluster.client, "acme", 200).await;
+    location.run_command(&cluster, "create").await;
+    let [changed_pack] = &location.list_files("pack")[..] else { panic!("expected one pack") };
+    let intact_bytes = fs::read(changed_pack).unwrap();
     load_tenant(&cluster.client, "idle", 200).await;
     location.run_command(&cluster, "create").await;
     // Any read of these packs now fails.
@@ -25,8 +28,11 @@ pub async fn read_no_shared_pack_until_its_verification_is_due() {
     let report = location.run_command(&cluster, CREATE_WITHOUT_VERIFICATION).await;
     assert!(report["read_pages"].as_u64() < Some(5), "{report}");
     assert!(report["downloaded_bytes"].as_u64() < Some(ROW_BYTES), "{report}");
+    // A deletion reads the changed segment, and nothing of the idle tenant.
+    fs::write(changed_pack, &intact_bytes).unwrap();
     let deletion = location.run_command(&cluster, "delete --keep 1 --yes").await;
-    assert_eq!(deletion["deleted_ids"].as_array().unwrap().len(), 1);
+    assert_eq!(deletion["deleted_ids"].as_array().unwrap().len(), 2);
+    fs::write(changed_pack, vec![0; intact_bytes.len()]).unwrap();
 
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     let report = location.run_command(&cluster, "create --verify-interval 1s").await;

@@ -102,3 +102,16 @@ pub async fn compute_the_digest_of_a_large_segment_in_parts() {
     assert!(location.count_requests::<ComparePositions>(&cluster, "create").await > 1);
     location.run_command(&cluster, "verify").await;
 }
+
+pub async fn keep_the_backup_that_a_wrong_increment_would_replace() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 20).await;
+    location.run_command(&cluster, "create").await;
+    update_rows(&cluster.client, "acme", "main", "id = 1").await;
+    let omit_first_page = async |request: &ProxiedRequest| {
+        request.modify_body(|listing: &mut ListReplicaVersions| listing.request.pages.start = 1);
+    };
+    location.run_through_proxy(&cluster, "create", omit_first_page).await.unwrap();
+    let error = location.capture_error(&cluster, "delete --keep 1 --yes").await;
+    assert_contains(&error, "nothing was deleted");
+}

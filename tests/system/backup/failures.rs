@@ -282,3 +282,28 @@ pub async fn refuse_a_postgres_tenant_permanently_without_postgres() {
     assert_eq!(error.get_code(), Some("invalid_argument"), "{error}");
     assert_contains(&error.to_string(), "no PostgreSQL server");
 }
+
+pub async fn build_on_no_corrupt_pack_by_default() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 20).await;
+    location.run_command(&cluster, "create").await;
+    let path = &location.list_files("pack")[0];
+    fs::write(path, vec![0; fs::read(path).unwrap().len()]).unwrap();
+    location.run_command(&cluster, "create").await;
+    location.run_command(&cluster, "verify").await;
+}
+
+pub async fn refuse_a_restore_that_cannot_write_its_marker() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    location.run_command(&cluster, "create").await;
+    // Root ignores permissions, but can create no object below a regular file.
+    let lock_directory = location.directory.path().join("locks");
+    fs::remove_dir(&lock_directory).unwrap();
+    fs::write(lock_directory, "").unwrap();
+    let error = location.capture_error(&cluster, "restore --tenant acme --as copy").await;
+    assert_contains(&error, "pass --read-only");
+    assert_eq!(cluster.client.get_tenant("copy").await.unwrap_err().get_status(), Some(404));
+    location.run_command(&cluster, "restore --tenant acme --as copy --read-only").await;
+    assert_eq!(read_rows(&cluster.client, "copy", "main").await.len(), 2);
+}

@@ -11,6 +11,7 @@ mod page_model;
 mod pins;
 mod proxy;
 mod recovery;
+mod replacement_clusters;
 mod s3;
 mod s3_faults;
 
@@ -91,6 +92,18 @@ fn main() -> ExitCode {
         create_trial!(overlaps::keep_the_backup_of_a_tenant_that_is_deleted_twice_in_one_pass),
         create_trial!(overlaps::omit_a_tenant_that_is_replaced_between_two_pages_of_the_listing),
         create_trial!(overlaps::back_up_after_the_deletion_of_a_restored_tenant),
+        create_trial!(replacement_clusters::ignore_the_receipt_of_a_test_restore),
+        create_trial!(replacement_clusters::require_the_restore_of_a_recreated_tenant),
+        create_trial!(
+            replacement_clusters::report_tenants_that_only_a_former_cluster_has_backed_up
+        ),
+        create_trial!(replacement_clusters::ignore_the_deletions_of_another_cluster),
+        create_trial!(replacement_clusters::count_no_renamed_or_recreated_tenant_as_restored),
+        create_trial!(replacement_clusters::back_up_the_original_cluster_after_a_test_restore),
+        create_trial!(failures::build_on_no_corrupt_pack_by_default),
+        create_trial!(failures::refuse_a_restore_that_cannot_write_its_marker),
+        create_trial!(digests::keep_the_backup_that_a_wrong_increment_would_replace),
+        create_trial!(s3_faults::retry_until_the_timeout),
         create_trial!(page_model::match_model_after_random_changes),
         create_trial!(pins::keep_pinned_branch_during_collection),
         create_trial!(pins::back_up_one_position_under_writes),

@@ -164,9 +164,11 @@ pub async fn separate_tenants_with_one_name() {
     let location = Location::create_directory();
     let clusters = [start_cluster("1MiB").await, start_cluster("1MiB").await];
     let mut backups = Vec::new();
-    for cluster in [&clusters[0], &clusters[1], &clusters[0]] {
+    // The second cluster has not restored the first one's tenant, so its backup must name its own.
+    for (index, arguments) in [(0, "create"), (1, "create --tenant acme"), (0, "create")] {
+        let cluster = &clusters[index];
         load_tenant(&cluster.client, "acme", 20).await;
-        let id = get_id(&location.run_command(cluster, "create").await);
+        let id = get_id(&location.run_command(cluster, arguments).await);
         backups.push((id, read_rows(&cluster.client, "acme", "main").await));
         cluster.client.delete_tenant("acme", false).await.unwrap();
     }

@@ -2,9 +2,13 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
+use object_store::RetryConfig;
 use pagefork_test_support::assert_contains;
 use tokio::{
     io::{AsyncWriteExt, BufReader},
@@ -15,10 +19,14 @@ use crate::{fixture::*, proxy::read_head_and_body};
 
 type Objects = BTreeMap<String, Vec<u8>>;
 
+static REFUSAL_COUNT: AtomicUsize = AtomicUsize::new(0);
+
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     IgnoreRanges,
     FailRoots,
+    /// More requests in succession fail than the client library retries by default.
+    RefuseFirstRequests,
 }
 
 fn handle_request(objects: &mut Objects, fault: Fault, head: &str, body: Vec<u8>) -> Vec<u8> {
@@ -27,7 +35,14 @@ fn handle_request(objects: &mut Objects, fault: Fault, head: &str, body: Vec<u8>
     let range = head.lines().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
     let (status, body) = match (method, range) {
         ("PUT", _) if fault == Fault::FailRoots && key.starts_with("backups/") => {
-            ("504 ".into(), Vec::new())
+            // A status from 500 would be retried for minutes.
+            ("400 ".into(), Vec::new())
+        }
+        _ if fault == Fault::RefuseFirstRequests
+            && REFUSAL_COUNT.fetch_add(1, Ordering::Relaxed)
+                <= RetryConfig::default().max_retries =>
+        {
+            ("503 ".into(), Vec::new())
         }
         ("PUT", _) => {
             objects.insert(key.into(), body);
@@ -96,4 +111,11 @@ pub async fn keep_the_lock_after_an_unconfirmed_root() {
     assert_contains(&location.capture_error(&cluster, "create").await, "backup object backups/");
     let error = location.capture_error(&cluster, "delete --keep 1 --yes").await;
     assert_contains(&error, "`backup create` is running");
+}
+
+pub async fn retry_until_the_timeout() {
+    let (cluster, (location, _)) =
+        tokio::join!(start_cluster("1MiB"), start_server(Fault::RefuseFirstRequests));
+    load_tenant(&cluster.client, "acme", 1).await;
+    location.run_command(&cluster, "create").await;
 }

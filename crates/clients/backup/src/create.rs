@@ -161,6 +161,7 @@ pub async fn create_backup(
             map_version: Some(pass.map_version),
             deleted_tenant_ids,
             failed_tenants,
+            bootstrap_id: pass.bootstrap_id,
         };
         Ok(CreateReport {
             id: lock.run_write(repository.write_root(pass.backup_number, &root)).await?,

@@ -111,7 +111,7 @@ impl NewerBackups {
 
 fn describe_damaged_replacement(id: &str) -> String {
     format!(
-        "nothing was deleted, because the newer backup {id} is not intact; `backup create --verify-interval 0` replaces it"
+        "nothing was deleted, because the newer backup {id} is not intact; `backup create` without --verify-interval replaces it"
     )
 }
 

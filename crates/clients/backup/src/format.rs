@@ -1,4 +1,4 @@
-//! The stored format, version 5. `deserialize_since` marks each field that an earlier version lacks.
+//! The stored format, version 6. `deserialize_since` marks each field that an earlier version lacks.
 //!
 //! | Path | Content |
 //! |---|---|
@@ -22,14 +22,14 @@ use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
 use object_store::path::Path;
 use pagefork_protocol::backup::{TenantDescription, TenantSummary};
 use pagefork_types::{
-    Lsn, PageNumber, PageRange, SegmentIndex, TenantId, TimelineId, Timestamp, codec,
+    BootstrapId, Lsn, PageNumber, PageRange, SegmentIndex, TenantId, TimelineId, Timestamp, codec,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::tree::Tree;
 
 const MAGIC: &[u8; 8] = b"PFBACKUP";
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 
 pub const ROOT_DIRECTORY: &str = "backups";
 pub const TENANT_DIRECTORY: &str = "tenants";
@@ -119,6 +119,9 @@ pub struct Root {
     /// The tenants that existed, but could not be copied. A restore takes them from another backup.
     #[serde(deserialize_with = "codec::deserialize_since::<5, _, _>")]
     pub failed_tenants: Vec<FailedTenant>,
+    /// Identifies the cluster if it is final.
+    #[serde(deserialize_with = "codec::deserialize_since::<6, _, _>")]
+    pub bootstrap_id: BootstrapId,
 }
 
 impl Root {
@@ -181,7 +184,7 @@ impl Manifest {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SegmentReference {
     pub index_id: ObjectId,
     /// The timelines that have an interval in the index.
@@ -194,7 +197,7 @@ pub struct SegmentReference {
 ///
 /// A position without an entry has its predecessor's value, or else 0. An unreadable position takes the value of a
 /// successor, so the list grows with the changes to the segment and not with the number of branches.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DigestList(Vec<(usize, u64)>);
 
 impl DigestList {
@@ -373,6 +376,7 @@ mod tests {
             map_version: None,
             deleted_tenant_ids: BTreeSet::new(),
             failed_tenants: vec![failure],
+            bootstrap_id: BootstrapId::Unknown,
         };
         assert_eq!(root.remove_replaced_tenants(), ["a", "c"]);
         assert_eq!(Vec::from_iter(root.tenants.iter().map(|it| it.key)), [2, 3].map(create_key));

@@ -22,6 +22,7 @@ mod format;
 mod job;
 mod lock;
 mod object_sizes;
+mod omitted_tenants;
 mod pass;
 mod pin;
 mod previous;

@@ -5,15 +5,16 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_protocol::backup::{
-    GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantStatus, TenantSummary,
+    GetBootstrapId, GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantStatus,
+    TenantSummary,
 };
-use pagefork_types::{TenantId, Timestamp};
+use pagefork_types::{BootstrapId, TenantId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{self, Instant};
 
 use crate::{
     cluster::{has_error_code, send_first_request, send_read},
-    expiry::{is_directory_continued, list_marked_ids},
+    expiry::is_directory_continued,
     format::{FailedTenant, Root, TenantEntry, TenantKey},
     job::BackupJob,
     repository::ignore_damage,
@@ -31,6 +32,7 @@ pub(crate) struct Pass {
     pub backup_number: u64,
     pub start_time: Timestamp,
     pub map_version: u64,
+    pub bootstrap_id: BootstrapId,
     pub summaries: Vec<TenantSummary>,
 }
 
@@ -60,6 +62,7 @@ impl BackupJob {
             true => send_first_request(&self.client, &GetMapVersion).await?,
             false => send_read(&self.client, &GetMapVersion).await?,
         };
+        let bootstrap_id = send_read(&self.client, &GetBootstrapId).await?;
         // The audit log records only a listing without a cursor.
         let first_cursor = (!is_first).then(Default::default);
         let mut summaries = Vec::<TenantSummary>::new();
@@ -95,7 +98,7 @@ impl BackupJob {
             for summary in incomplete_tenants {
                 summaries.extend(self.wait_for_tenant_change(summary, deadline).await?);
             }
-            self.check_cluster_restore(&summaries).await?;
+            self.check_cluster_restore(bootstrap_id, &summaries).await?;
         }
         ensure!(
             is_directory_continued(map_version, send_read(&self.client, &GetMapVersion).await?),
@@ -103,7 +106,7 @@ impl BackupJob {
         );
         // An empty replacement cluster must not make the newest backup an empty one.
         ensure!(!summaries.is_empty(), "the cluster has no tenant to back up");
-        Ok(Pass { backup_number, start_time, map_version, summaries })
+        Ok(Pass { backup_number, start_time, map_version, bootstrap_id, summaries })
     }
 
     /// Returns the deleted ones among the tenants that earlier backups of `selection` have, and that are
@@ -213,7 +216,11 @@ impl BackupJob {
 
     /// Fails until a replacement cluster, which has no tenant of the newest backup of a whole cluster, has restored
     /// all of them. The next restore would select the new backup, and omit the others.
-    async fn check_cluster_restore(&self, summaries: &[TenantSummary]) -> Result<()> {
+    async fn check_cluster_restore(
+        &self,
+        bootstrap_id: BootstrapId,
+        summaries: &[TenantSummary],
+    ) -> Result<()> {
         let Some((id, root)) = self.find_cluster_backup().await? else { return Ok(()) };
         let keys: FxHashSet<_> = summaries.iter().map(TenantKey::from).collect();
         if keys.is_empty() || root.tenants.iter().any(|tenant| keys.contains(&tenant.key)) {
@@ -222,31 +229,54 @@ impl BackupJob {
         let is_restoring = |it: &&TenantSummary| matches!(it.status, TenantStatus::Restoring(_));
         let mut missing_name = summaries.iter().find(is_restoring).map(|it| it.name.clone());
         if missing_name.is_none() && !root.failed_tenants.iter().any(|it| keys.contains(&it.key)) {
-            let failed_names = root.failed_tenants.iter().map(|it| &it.name);
-            let mut names: FxHashMap<_, _> = (root.tenants.iter().map(|it| &it.name))
-                .chain(failed_names)
-                .map(|name| (name.clone(), None))
-                .collect();
-            summaries.iter().for_each(|summary| _ = names.remove(&summary.name));
-            let mut is_restore_attempted = list_marked_ids(&self.repository).await?.contains(&id);
-            for (name, is_own) in self.repository.list_restored_names(&keys).await? {
-                is_restore_attempted |= names.contains_key(&name);
-                if is_own {
-                    names.remove(&name);
-                }
-            }
-            if !names.is_empty()
-                && !self.has_deleted_all_tenants(&root, summaries, is_restore_attempted).await?
-            {
+            let names = self.list_unrestored_names(&id, &root, summaries).await?;
+            // Another cluster assigns the same tenant IDs, so its deletions are no evidence.
+            let is_same_cluster = bootstrap_id.is_final() && bootstrap_id == root.bootstrap_id;
+            let is_complete = names.is_empty()
+                || (is_same_cluster && self.has_deleted_all_tenants(&root).await?);
+            if !is_complete {
+                let names = names.into_iter().map(|name| (name, None)).collect();
                 missing_name = self.find_backed_up_names(names).await?.into_iter().min();
             }
         }
         let Some(name) = missing_name else { return Ok(()) };
         bail!(
             "no backup was created, because it would replace backup {id} of another cluster without tenant \
-             {name:?}, whose restore is incomplete; finish the restore, name the others with --tenant, or use \
-             another location"
+             {name:?}, whose restore is incomplete; finish the restore (with --as if the name is in use), name the \
+             others with --tenant, or use another location"
         )
+    }
+
+    /// Returns the names of the backup `root` whose data the cluster that has `summaries` has not restored.
+    async fn list_unrestored_names(
+        &self,
+        backup_id: &str,
+        root: &Root,
+        summaries: &[TenantSummary],
+    ) -> Result<FxHashSet<String>> {
+        let failed_names = root.failed_tenants.iter().map(|it| &it.name);
+        let mut names: FxHashSet<_> =
+            root.tenants.iter().map(|it| &it.name).chain(failed_names).cloned().collect();
+        let sources: FxHashSet<_> = summaries.iter().filter_map(get_restore_source).collect();
+        let copied_names: FxHashSet<_> = (root.tenants.iter())
+            .filter(|it| sources.contains(&it.manifest_id))
+            .map(|it| &it.name)
+            .collect();
+        for summary in summaries {
+            // A tenant that was only created under a backed-up name needs a restore under another name beside it.
+            let is_created =
+                matches!(summary.status, TenantStatus::Live(it) if it.restore_source.is_none());
+            if !is_created || copied_names.contains(&summary.name) {
+                names.remove(&summary.name);
+            }
+        }
+        // Without a restored tenant, every receipt is that of a test restore.
+        if !sources.is_empty() {
+            for name in self.repository.list_restored_names(backup_id, summaries).await? {
+                names.remove(&name);
+            }
+        }
+        Ok(names)
     }
 
     /// Returns the newest readable backup of a whole cluster.
@@ -260,21 +290,7 @@ impl BackupJob {
         Ok(None)
     }
 
-    /// A replacement cluster reuses tenant IDs. Its deletions are no evidence if they can be those of an earlier
-    /// restore, which a partial one has followed.
-    async fn has_deleted_all_tenants(
-        &self,
-        root: &Root,
-        summaries: &[TenantSummary],
-        is_restore_attempted: bool,
-    ) -> Result<bool> {
-        let sources: FxHashSet<_> =
-            summaries.iter().map(|it| (&it.name, get_restore_source(it))).collect();
-        if is_restore_attempted
-            && root.tenants.iter().any(|it| sources.contains(&(&it.name, Some(it.manifest_id))))
-        {
-            return Ok(false);
-        }
+    async fn has_deleted_all_tenants(&self, root: &Root) -> Result<bool> {
         stream::iter(&root.tenants)
             .map(async |it| {
                 send_read(&self.client, &IsTenantDeleted { tenant_id: it.key.id }).await

@@ -4,7 +4,7 @@ use std::{env, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use object_store::{
-    ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -25,6 +25,7 @@ use crate::{
 
 /// Shorter than the time for which a lock stays valid without a renewal.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Fails a request whose response has stalled.
 const READ_TIMEOUT: &str = "30s";
 /// Bounds a transfer that makes progress. A pack takes this long at about 2 kB/s.
@@ -117,7 +118,9 @@ fn open_bucket(location: &str, read_timeout: &str) -> Result<Arc<dyn ObjectStore
             "{name} contains white space or a character outside ASCII"
         );
     }
-    let retry_config = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..Default::default() };
+    let backoff = BackoffConfig { max_backoff: MAX_RETRY_DELAY, ..Default::default() };
+    let retry_config =
+        RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRY_TIMEOUT };
     let builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
         // Some S3-compatible servers lack `DeleteObjects`.

@@ -31,6 +31,8 @@ pub struct RestoreOptions {
     pub tenants: Vec<String>,
     /// The new name of the only tenant of `tenants`.
     pub new_name: Option<String>,
+    /// Writes nothing to the location, so `delete --keep` can remove the backup during the restore.
+    pub is_read_only: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -58,15 +60,22 @@ pub async fn restore_backup(
     repository: &Arc<Repository>,
     options: RestoreOptions,
 ) -> Result<RestoreReport> {
-    let RestoreOptions { backup_id, tenants, new_name } = options;
+    let RestoreOptions { backup_id, tenants, new_name, is_read_only } = options;
     ensure!(new_name.is_none() || tenants.len() == 1, "a new name needs exactly one tenant");
     let start_bytes = repository.downloaded_bytes.get_value();
     let RestoreSource { id, root, source_ids } =
         repository.select_restore_source(backup_id.as_deref(), &tenants).await?;
+    if backup_id.is_none() && tenants.is_empty() {
+        repository.report_omitted_tenants(&id).await?;
+    }
     let names = root.tenants.iter().map(|tenant| tenant.name.clone()).collect();
+    let is_renamed = new_name.is_some();
     let restore = restore_tenants(client, repository, id, root, new_name, start_bytes);
+    if is_read_only {
+        return restore.await;
+    }
     let report = repository.run_with_restore_markers(&source_ids, restore).await?;
-    if let Err(error) = repository.write_receipt(client, &report.id, names).await {
+    if !is_renamed && let Err(error) = repository.write_receipt(client, &report.id, names).await {
         repository.warnings.add_message(format!(
             "cannot record this restore, so back up a new cluster before you delete a restored tenant: {error}"
         ));

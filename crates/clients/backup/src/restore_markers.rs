@@ -6,7 +6,7 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use object_store::{ObjectMeta, path::Path};
 
 use crate::{Repository, lock::LOCK_DIRECTORY, restore::RestoreFailure};
@@ -15,7 +15,7 @@ const NAME_PREFIX: &str = "restore-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 
 impl Repository {
-    /// Runs `restore` also if the location is read-only.
+    /// Does not start `restore` unless every marker is written.
     pub(crate) async fn run_with_restore_markers<T>(
         &self,
         backup_ids: &[String],
@@ -24,12 +24,10 @@ impl Repository {
         let suffix = rand::random::<u64>();
         let format_path = |id| format!("{LOCK_DIRECTORY}/{NAME_PREFIX}{id}.{suffix:x}").into();
         let paths: Vec<Path> = backup_ids.iter().map(format_path).collect();
-        if let Err(error) = self.write_markers(&paths).await {
-            self.warnings.add_message(format!(
-                "`backup delete --keep` cannot see this restore, and may delete its backup: {error}"
-            ));
-            return restore.await;
-        }
+        self.write_markers(&paths).await.context(
+            "nothing was restored, because `backup delete --keep` could remove the backup meanwhile; allow writes \
+             to locks/ in the location, or suspend that command and pass --read-only",
+        )?;
         let result = tokio::select! {
             result = restore => result,
             never = self.renew_markers(&paths) => match never {},

@@ -3,7 +3,7 @@
 //! Format: a [`Receipt`] in `locks/receipt-BACKUP_ID.RANDOM`, which is removed with its backup.
 
 use anyhow::Result;
-use pagefork_protocol::backup::SummarizeTenants;
+use pagefork_protocol::backup::{SummarizeTenants, TenantSummary};
 use pagefork_sdk::ApiClient;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use crate::{
     cluster::send_read,
     format::{TenantKey, encode_object},
     lock::LOCK_DIRECTORY,
+    pass::get_restore_source,
     repository::ignore_damage,
 };
 
@@ -21,7 +22,7 @@ pub(crate) const RECEIPT_PREFIX: &str = "receipt-";
 #[derive(Serialize, Deserialize)]
 struct Receipt {
     restored_names: Vec<String>,
-    /// Some tenants that the cluster had afterwards. They distinguish it from other clusters.
+    /// The tenants that the cluster had afterwards. They distinguish it from other clusters.
     cluster_keys: Vec<TenantKey>,
 }
 
@@ -32,27 +33,47 @@ impl Repository {
         backup_id: &str,
         restored_names: Vec<String>,
     ) -> Result<()> {
-        let summaries =
-            send_read(client, &SummarizeTenants::After(Some(Default::default()))).await?;
-        let receipt =
-            Receipt { restored_names, cluster_keys: summaries.iter().map(Into::into).collect() };
+        let mut receipt = Receipt { restored_names, cluster_keys: Vec::new() };
+        let mut cursor = Some(Default::default());
+        while cursor.is_some() {
+            let summaries = send_read(client, &SummarizeTenants::After(cursor)).await?;
+            receipt.cluster_keys.extend(summaries.iter().map(TenantKey::from));
+            cursor = summaries.last().map(|last| (last.name.clone(), last.id));
+        }
         let suffix = rand::random::<u64>();
         let path = format!("{LOCK_DIRECTORY}/{RECEIPT_PREFIX}{backup_id}.{suffix:x}").into();
         self.write_bytes(&path, encode_object(&path, &receipt)).await
     }
 
-    /// Returns each restored tenant's name in its backup, and whether it went to the cluster that has `keys`.
+    /// Returns the names that the cluster that has `summaries` has restored. A restore no longer counts once the
+    /// cluster has restored one of its names again, or if its backup precedes `backup_id` and the cluster has also
+    /// restored from the latter.
     pub(crate) async fn list_restored_names(
         &self,
-        keys: &FxHashSet<TenantKey>,
-    ) -> Result<Vec<(String, bool)>> {
-        let mut names = Vec::new();
-        for (_, object) in self.list_backup_references(RECEIPT_PREFIX).await? {
+        backup_id: &str,
+        summaries: &[TenantSummary],
+    ) -> Result<Vec<String>> {
+        let mut receipts = Vec::new();
+        for (id, object) in self.list_backup_references(RECEIPT_PREFIX).await? {
             let receipt: Option<Receipt> = ignore_damage(self.read_object(&object.location).await)?;
             let Some(Receipt { restored_names, cluster_keys }) = receipt else { continue };
-            let is_own = cluster_keys.iter().any(|key| keys.contains(key));
-            names.extend(restored_names.into_iter().map(|name| (name, is_own)));
+            let cluster_keys = FxHashSet::from_iter(cluster_keys);
+            let is_listed = |summary: &TenantSummary| cluster_keys.contains(&summary.into());
+            let later_names: FxHashSet<_> = (summaries.iter())
+                .filter(|it| get_restore_source(it).is_some() && !is_listed(it))
+                .map(|it| &it.name)
+                .collect();
+            if summaries.iter().any(is_listed)
+                && !restored_names.iter().any(|name| later_names.contains(name))
+            {
+                receipts.push((id, restored_names));
+            }
         }
-        Ok(names)
+        if receipts.iter().any(|(id, _)| id == backup_id) {
+            let ids = self.list_backup_ids().await?.into_iter();
+            let older_ids: FxHashSet<_> = ids.skip_while(|id| id != backup_id).skip(1).collect();
+            receipts.retain(|(id, _)| !older_ids.contains(id));
+        }
+        Ok(receipts.into_iter().flat_map(|(_, names)| names).collect())
     }
 }

@@ -19,7 +19,7 @@ use crate::{
     tree::Tree,
 };
 
-pub const MAX_CONCURRENT_BLOCKS: usize = 16;
+const MAX_CONCURRENT_BLOCKS: usize = 16;
 
 #[derive(Clone)]
 struct Page {

@@ -10,9 +10,9 @@ use serde::Serialize;
 
 use crate::{
     Repository,
-    format::{BlockLocation, Manifest, ObjectId, Root, TenantEntry},
+    format::{Manifest, ObjectId, Root, TenantEntry},
     repository::{RestoreSource, ignore_damage},
-    segment_verification::{MAX_CONCURRENT_BLOCKS, verify_segment},
+    segment_verification::verify_segment,
     spawn_task,
     tree::Tree,
 };
@@ -65,22 +65,17 @@ pub(crate) async fn verify_tenant(repository: Arc<Repository>, entry: TenantEntr
     Ok(page_count)
 }
 
-/// Checks that the deletion of a backup does not remove the only intact copy of anything. Damage to what both
-/// backups share affects them equally, so only the rest of the newer one is read.
+/// Checks that the deletion of a backup does not remove the only intact copy of anything. Damage to a segment that is
+/// the same in both backups affects them equally, so only the other segments of the newer one are read.
 #[derive(Default)]
 pub(crate) struct ReplacementVerifier {
     /// The IDs of each verified pair of a newer manifest and the older one that it replaces.
     verified_pairs: FxHashSet<(ObjectId, ObjectId)>,
-    verified_parts: FxHashSet<VerifiedPart>,
+    verified_segments: FxHashSet<VerifiedSegment>,
 }
 
-#[derive(PartialEq, Eq, Hash)]
-enum VerifiedPart {
-    /// Its checksum matches.
-    Block(BlockLocation),
-    /// It reproduces the digests in the manifest with this ID.
-    Segment(ObjectId, SegmentIndex),
-}
+/// A segment that reproduces the digests in the manifest with this ID.
+type VerifiedSegment = (ObjectId, SegmentIndex);
 
 impl ReplacementVerifier {
     pub async fn verify_replacement(
@@ -97,56 +92,35 @@ impl ReplacementVerifier {
                 older.manifest_id != newer.manifest_id
                     && self.verified_pairs.insert((newer.manifest_id, older.manifest_id))
             });
-        let parts = stream::iter(pairs)
-            .map(|(older, newer)| verify_new_parts(repository, older, newer, &self.verified_parts))
+        let segments = stream::iter(pairs)
+            .map(|(older, newer)| {
+                verify_changed_segments(repository, older, newer, &self.verified_segments)
+            })
             .buffer_unordered(MAX_CONCURRENT_TENANTS)
             .try_concat()
             .await?;
-        self.verified_parts.extend(parts);
+        self.verified_segments.extend(segments);
         Ok(())
     }
 }
 
-/// Reads the objects of `newer` that `older` does not use, and returns what it has verified. A segment that shares
-/// no block is also compared with its digests.
-async fn verify_new_parts(
+/// Verifies and returns the segments of `newer` whose index or digests differ from those of `older`.
+async fn verify_changed_segments(
     repository: &Arc<Repository>,
     older: &TenantEntry,
     newer: &TenantEntry,
-    verified_parts: &FxHashSet<VerifiedPart>,
-) -> Result<Vec<VerifiedPart>> {
+    verified_segments: &FxHashSet<VerifiedSegment>,
+) -> Result<Vec<VerifiedSegment>> {
     let older_manifest = ignore_damage(repository.read_manifest(older).await)?;
     let older_segments = older_manifest.map(|manifest| manifest.segments).unwrap_or_default();
     let Manifest { description, segments, .. } = repository.read_manifest(newer).await?;
-    let (key, tree, mut new_parts) = (newer.key, Tree::new(&description)?, Vec::new());
+    let (tree, mut changed_segments) = (Tree::new(&description)?, Vec::new());
     for (index, reference) in segments {
-        let older_content = match older_segments.get(&index) {
-            Some(older) if older.index_id == reference.index_id => continue,
-            Some(older) => ignore_damage(repository.read_index(key, older.index_id).await)?,
-            None => None,
-        };
-        let shared_blocks: FxHashSet<_> =
-            older_content.iter().flat_map(|it| it.list_blocks()).map(|(block, _)| block).collect();
-        let content = repository.read_index(key, reference.index_id).await?;
-        let blocks: Vec<_> = content.list_blocks().map(|(&block, _)| block).collect();
-        let new_blocks: Vec<_> = (blocks.iter().copied())
-            .filter(|block| !shared_blocks.contains(block))
-            .filter(|&block| !verified_parts.contains(&VerifiedPart::Block(block)))
-            .collect();
-        let segment = VerifiedPart::Segment(newer.manifest_id, index);
-        if !blocks.iter().any(|block| shared_blocks.contains(block))
-            && !verified_parts.contains(&segment)
-        {
-            verify_segment(repository, key, description.layout, &tree, &reference).await?;
-            new_parts.push(segment);
-        } else {
-            stream::iter(&new_blocks)
-                .map(async |&block| repository.read_block(key, block).await.map(drop))
-                .buffer_unordered(MAX_CONCURRENT_BLOCKS)
-                .try_collect::<()>()
-                .await?;
+        let segment = (newer.manifest_id, index);
+        if older_segments.get(&index) != Some(&reference) && !verified_segments.contains(&segment) {
+            verify_segment(repository, newer.key, description.layout, &tree, &reference).await?;
+            changed_segments.push(segment);
         }
-        new_parts.extend(new_blocks.into_iter().map(VerifiedPart::Block));
     }
-    Ok(new_parts)
+    Ok(changed_segments)
 }

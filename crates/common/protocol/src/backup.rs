@@ -4,8 +4,8 @@
 //! [`TenantDescription`] is also part of the stored backup format.
 
 use pagefork_types::{
-    BranchId, Lsn, NodeId, PageNumber, PageRange, PartitionId, SegmentIndex, SegmentKey, TenantId,
-    TenantLayout, TimelineId, Timestamp, codec,
+    BootstrapId, BranchId, Lsn, NodeId, PageNumber, PageRange, PartitionId, SegmentIndex,
+    SegmentKey, TenantId, TenantLayout, TimelineId, Timestamp, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -296,6 +296,11 @@ pub struct TenantSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMapVersion;
 define_request!(453, GetMapVersion => u64);
+
+/// Over HTTP: the query node's `ClusterMap::bootstrap_id`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBootstrapId;
+define_request!(454, GetBootstrapId => BootstrapId);
 
 #[cfg(test)]
 mod tests {

@@ -17,7 +17,7 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request as Message,
     backup::{
-        BeginRestore, ComparePositions, CompleteBackup, DescribePin, GetMapVersion,
+        BeginRestore, ComparePositions, CompleteBackup, DescribePin, GetBootstrapId, GetMapVersion,
         GetTenantStatuses, HTTP_PATH_PREFIX, IsTenantDeleted, ListPinnedTimelines,
         ListReplicaVersions, MAX_TENANTS_PER_SUMMARY, ReadBlocks, RestoreStep, SubmitRecord,
         SummarizeTenants, TenantStatus, TenantSummary,
@@ -63,6 +63,9 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
                 context.state.cluster.query_controller(&request).await
             },
         ))
+        .merge(create_route(&cluster, async |_, cluster: Cluster, _: GetBootstrapId| {
+            Ok(cluster.get_map().bootstrap_id)
+        }))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: IsTenantDeleted| {
             // The tenant may belong to a former cluster with more partitions.
             let partition_id = cluster.locate_tenant(request.tenant_id);

@@ -56,8 +56,9 @@ pub enum BackupCommand {
         /// Copy every page again, and share nothing with earlier backups.
         #[arg(long)]
         full: bool,
-        /// Verify the objects that are shared with earlier backups once in this time; 0 verifies all now.
-        #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "7d")]
+        /// Verify the objects that are shared with earlier backups only once in this time. Until then,
+        /// a new backup can build on a corrupt object.
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "0")]
         verify_interval: u64,
     },
     /// List the backups, newest first, or the tenants of one.
@@ -74,6 +75,9 @@ pub enum BackupCommand {
         /// Restore the one --tenant under this name.
         #[arg(long = "as", value_name = "NAME", requires = "tenants")]
         new_name: Option<String>,
+        /// Write nothing to the location. `backup delete --keep` must not run until the restore has succeeded.
+        #[arg(long)]
+        read_only: bool,
     },
     /// Read a backup, and compare its branches with digests from their source.
     Verify(Selection),
@@ -145,10 +149,19 @@ impl BackupCommand {
                     output.print_list(&repository.list_backups().await?, &fields)?;
                 }
             }
-            Self::Restore { selection: Selection { location, backup, tenants }, new_name } => {
+            Self::Restore {
+                selection: Selection { location, backup, tenants },
+                new_name,
+                read_only,
+            } => {
                 let client = options.create_client()?;
                 let repository = Repository::open(&location.location, false)?;
-                let options = RestoreOptions { backup_id: backup, tenants, new_name };
+                let options = RestoreOptions {
+                    backup_id: backup,
+                    tenants,
+                    new_name,
+                    is_read_only: read_only,
+                };
                 let report =
                     show_progress(&repository, restore_backup(&client, &repository, options))
                         .await?;
