@@ -22,9 +22,8 @@ use tokio::time::{self, Duration, Instant};
 use crate::{
     Service,
     client_kind::ClientKind,
-    forwarding::route_request,
     http_message::{HttpRequest, Reply},
-    http_stream::may_continue_transaction,
+    http_stream::{may_continue_transaction, serve_request},
     limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
     path::{
         DatabasePath, create_ambiguity_error, may_lack_last_segment, parse_database_path,
@@ -103,6 +102,7 @@ async fn serve_endpoint(
             Err(error) => return Err(error.into()),
         }
     }
+    service.homes.record_request(tenant_id);
     let branch = BranchAddress { tenant_id, principal, name: branch_name };
     let target = service.create_target(branch, position, token.unwrap_or_default());
     let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
@@ -129,7 +129,7 @@ async fn serve_endpoint(
         return Err(error.into());
     }
     let mut reply = match refusal {
-        None => route_request(service, request).await?,
+        None => serve_request(service, request).await?,
         Some(refusal) => {
             Box::pin(serve_refused_request(service, request, is_complete, refusal)).await?
         }
@@ -143,7 +143,12 @@ async fn serve_endpoint(
 }
 
 fn split_line_end(lines: &mut Bytes) -> Bytes {
-    lines.split_off(lines.len().saturating_sub("}\n".len()))
+    let mut length = lines.len().saturating_sub("}\n".len());
+    // A forwarded chunk can end anywhere in a line.
+    while length > 0 && lines[length - 1..=length].contains(&b'\n') {
+        length -= 1;
+    }
+    lines.split_off(length)
 }
 
 /// Sends the end of each chunk's last line with the next chunk, so that a cursor that is cut off ends in
@@ -223,13 +228,11 @@ async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<Req
 
 impl IntoResponse for Reply {
     fn into_response(self) -> Response {
-        let (content_type, body) = match self.remainder {
-            // `@libsql/client` reads an error only if the content type has no parameters.
-            None => ("application/json", Body::from(self.body)),
-            Some(remainder) => {
-                let chunks = stream::iter([Ok(self.body)]).chain(remainder);
-                ("application/x-ndjson", Body::from_stream(chunks))
-            }
+        // `@libsql/client` reads an error only if the content type has no parameters.
+        let content_type = if self.is_cursor { "application/x-ndjson" } else { "application/json" };
+        let body = match self.remainder {
+            None => Body::from(self.body),
+            Some(remainder) => Body::from_stream(stream::iter([Ok(self.body)]).chain(remainder)),
         };
         let status = StatusCode::from_u16(self.status).expect("a reply has a valid status");
         let mut response = Response::new(body);
@@ -243,5 +246,23 @@ impl IntoResponse for Reply {
             headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn end_no_chunk_with_a_complete_line() {
+        let text = Bytes::from_static(b"{\"a\":{}}\n{\"b\":1}\n{\"c\":2}\n");
+        for length in 3..=text.len() {
+            let mut lines = text.slice(..length);
+            let line_end = split_line_end(&mut lines);
+            assert_eq!([&lines[..], &line_end[..]].concat(), text[..length]);
+            let last_line = lines.rsplit(|&byte| byte == b'\n').next().unwrap();
+            let error = serde_json::from_slice::<serde_json::Value>(last_line).unwrap_err();
+            assert!(error.is_eof() && !last_line.is_empty(), "length={length}");
+        }
     }
 }

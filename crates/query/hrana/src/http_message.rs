@@ -33,6 +33,7 @@ impl HttpRequest {
 pub struct Reply {
     pub status: u16,
     pub lsn: Option<Lsn>,
+    pub is_cursor: bool,
     pub body: Bytes,
     /// Follows `body`.
     pub remainder: Option<BoxStream<'static, Result<Bytes>>>,
@@ -46,6 +47,6 @@ impl From<SqlError> for Reply {
             SqlError::Sql { .. } => 400,
             SqlError::Store(error) => get_http_status(&error.code),
         };
-        Self { status, lsn: None, body: json.0.into(), remainder: None }
+        Self { status, lsn: None, is_cursor: false, body: json.0.into(), remainder: None }
     }
 }

@@ -195,7 +195,7 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     });
     output.json.write_raw("],");
     write_baton_fields(&mut output.json, baton.as_deref(), base_url.as_deref());
-    Ok(Reply { status: 200, lsn, body: output.take_bytes(), remainder: None })
+    Ok(Reply { status: 200, lsn, is_cursor: false, body: output.take_bytes(), remainder: None })
 }
 
 /// Returns whether `requests` execute or describe `ROLLBACK`, and no other statement.
@@ -247,7 +247,13 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
     json.write_raw("{");
     write_baton_fields(&mut json, Some(&baton), None);
     json.write_raw("\n");
-    Ok(Reply { status: 200, lsn: None, body: json.0.into(), remainder: Some(read_chunks(reader)) })
+    Ok(Reply {
+        status: 200,
+        lsn: None,
+        is_cursor: true,
+        body: json.0.into(),
+        remainder: Some(read_chunks(reader)),
+    })
 }
 
 async fn run_cursor(

@@ -38,12 +38,11 @@ pub use limits::MAX_REQUEST_BYTES;
 use pagefork_auth::{Authenticator, TokenLease};
 use pagefork_membership::{Cluster, Homes};
 use pagefork_protocol::tenant::Position;
-use pagefork_rpc::{JoinSecret, Router};
+use pagefork_rpc::{JoinSecret, Router, RpcClient};
 use pagefork_sqlite::SqliteEngine;
 use pagefork_store_client::{BranchAddress, TenantQuota};
 use pagefork_types::RequestScope;
 pub use path::format_branch_path;
-use prometheus_client::metrics::counter::Counter;
 pub use session_url::PublicOrigin;
 use tokio::time::{self, Duration};
 use tokio_util::task::TaskTracker;
@@ -62,15 +61,13 @@ pub struct HranaConfig {
     pub authenticator: Authenticator,
     pub cluster: Cluster,
     pub homes: Arc<Homes>,
-    /// Counts the requests that this node forwards to their branch's home.
-    pub home_requests: Counter,
     /// The address at which other nodes reach this one.
     pub address: String,
     pub public_origin: PublicOrigin,
     pub join_secret: JoinSecret,
     /// Bounds requests, responses and stored SQL. One tenant may use half of it.
     pub memory_budget_bytes: u64,
-    /// Counts the streams that run a statement or have an open transaction.
+    /// Counts the streams that run a statement or have an open transaction, and the unsent forwarded replies.
     pub work_tracker: TaskTracker,
 }
 
@@ -80,7 +77,8 @@ struct Service {
     authenticator: Authenticator,
     cluster: Cluster,
     homes: Arc<Homes>,
-    home_requests: Counter,
+    /// Forwards long requests, so that they delay no other request between query nodes.
+    bulk_rpc_client: RpcClient,
     address: String,
     public_origin: PublicOrigin,
     baton_cipher: BatonCipher,
@@ -138,7 +136,6 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         authenticator,
         cluster,
         homes,
-        home_requests,
         address,
         public_origin,
         join_secret,
@@ -149,9 +146,9 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         activity,
         engine,
         authenticator,
+        bulk_rpc_client: cluster.get_rpc_client().create_separate_client(),
         cluster,
         homes,
-        home_requests,
         address,
         public_origin,
         baton_cipher: BatonCipher::new(&join_secret),

@@ -148,13 +148,9 @@ pub async fn start_query_node(
     };
     let homes =
         Homes::new(environment.clone(), cluster.clone(), address.clone(), load_source, router);
-    let home_requests = Counter::default();
-    let help = "SQLite requests that this node forwarded to their branch's home";
-    registry.register("pagefork_requests_forwarded_to_home", help, home_requests.clone());
     let hrana_config = HranaConfig {
         activity: Activity::new(&mut registry, router),
         homes: homes.clone(),
-        home_requests,
         engine: engine.clone(),
         authenticator: authenticator.clone(),
         cluster: cluster.clone(),
@@ -191,7 +187,7 @@ pub async fn start_query_node(
         postgres: postgres.clone(),
         public_url,
         url_prefix,
-        homes: homes.clone(),
+        homes,
         registry,
         readiness,
     };
@@ -210,7 +206,7 @@ pub async fn start_query_node(
         .merge(postgres_tunnel::create_router(postgres_routes.clone()))
         .merge(postgres_http::create_router(postgres_routes));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
-    Ok(QueryNode { cluster, homes, shutdown, postgres })
+    Ok(QueryNode { cluster, shutdown, postgres })
 }
 
 /// Returns `url` without a trailing slash.

@@ -3,9 +3,9 @@
 //! Nothing depends on it for safety: a node that is killed instead loses only its open transactions,
 //! and the rows of PostgreSQL's unlogged tables.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use pagefork_membership::{Cluster, Homes};
+use pagefork_membership::Cluster;
 use pagefork_postgres::PostgresService;
 use tokio::time;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -34,7 +34,6 @@ pub(crate) struct ShutdownState {
 /// A handle to a running query node. Dropping it does not stop the node.
 pub struct QueryNode {
     pub(crate) cluster: Cluster,
-    pub(crate) homes: Arc<Homes>,
     pub(crate) shutdown: ShutdownState,
     pub(crate) postgres: PostgresService,
 }
@@ -46,14 +45,10 @@ impl QueryNode {
         stopping.cancel();
         connections.close();
         sql_work.close();
-        let wait_for_transactions = async {
-            self.homes.wait_for_report_expiry().await;
-            sql_work.wait().await;
-        };
         // Without the announcement, the controller notices after its failure timeout.
         let _ = tokio::join!(
             time::timeout(ANNOUNCEMENT_TIMEOUT, self.cluster.announce_shutdown()),
-            time::timeout(TRANSACTION_TIMEOUT, wait_for_transactions),
+            time::timeout(TRANSACTION_TIMEOUT, sql_work.wait()),
         );
         closing.cancel();
         let wait_until_idle = async {

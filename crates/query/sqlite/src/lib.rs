@@ -72,7 +72,7 @@ pub use session::{
 };
 pub use spill_file::SpillFile;
 pub use sql_text::{
-    ControlStatement, classify_control_statement, is_query, is_repeatable, is_write, may_commit,
+    ControlStatement, classify_control_statement, is_query, is_write, may_commit,
     split_first_statement,
 };
 pub use statement::{Row, RowVisitor};

@@ -12,6 +12,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use bytes::Bytes;
 use pagefork_scheduler::MemoryUsage;
 use pagefork_types::{Result, TenantId, ensure, error};
 use parking_lot::Mutex;
@@ -152,6 +153,22 @@ impl Permit {
         if *usage == 0 {
             shard.remove(&self.tenant_id);
         }
+    }
+
+    /// Returns `bytes`, which hold this permit until their last clone is dropped.
+    pub fn attach_to_bytes(self, bytes: Bytes) -> Bytes {
+        struct ChargedBytes {
+            bytes: Bytes,
+            _permit: Permit,
+        }
+
+        impl AsRef<[u8]> for ChargedBytes {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+
+        Bytes::from_owner(ChargedBytes { bytes, _permit: self })
     }
 
     /// Moves the whole amount to a new permit.

@@ -122,19 +122,6 @@ pub fn may_commit(mut sql: &str) -> bool {
     false
 }
 
-/// Returns whether `sql` has only queries and the bounds of deferred transactions, so that running it twice
-/// outside a transaction changes no data and takes no lock.
-pub fn is_repeatable(mut sql: &str) -> bool {
-    use StatementKind::{BeginDeferred, EndTransaction, Query};
-    while let Some((statement, remainder)) = split_first_statement(sql) {
-        if !matches!(classify_statement(statement), Query | BeginDeferred { .. } | EndTransaction) {
-            return false;
-        }
-        sql = remainder;
-    }
-    true
-}
-
 pub fn is_query(sql: &str) -> bool {
     classify_statement(sql) == StatementKind::Query
 }

@@ -1,4 +1,4 @@
-//! Requests that a healthy query node forwards while their home fails or stops.
+//! Requests through a healthy query node while their tenant's nodes fail or stop.
 
 use std::{
     cell::{Cell, RefCell},
@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use pagefork_sdk::{ApiClient, ApiError, CreateBranchRequest, CreateTenantRequest, Value};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
 
-use crate::deployment::query_nodes::{count_forwarded_requests, start_cluster};
+use crate::deployment::query_nodes::start_cluster;
 
 const WRITER_COUNT: usize = 8;
 const READER_COUNT: usize = 4;
@@ -36,7 +36,7 @@ impl Fixture {
         Self { cluster, client, home_ids }
     }
 
-    /// Runs `fault` while requests are being forwarded, and returns the errors of the inserts. Asserts that every
+    /// Runs `fault` during the load, and returns the errors of the inserts. Asserts that every
     /// read succeeds and is current, and that each insert applies as its response says, and at most once.
     async fn run_load_during(&self, fault: impl Future<Output = ()>) -> Vec<ApiError> {
         let execute_sql = async |sql: &str| self.client.execute_sql("acme", "main", sql).await;
@@ -59,9 +59,10 @@ impl Fixture {
             }
         };
         let inject_fault = async {
-            wait_until(async || count_forwarded_requests(&self.client).await > 100, TEST_TIMEOUT)
-                .await;
+            wait_until(async || committed_ids.borrow().len() > 500, TEST_TIMEOUT).await;
             fault.await;
+            let last_initial_id = last_id.get();
+            wait_until(async || last_id.get() > last_initial_id + 100, TEST_TIMEOUT).await;
             is_finished.set(true);
         };
         let writers = join_all((0..WRITER_COUNT).map(run_writer));
@@ -81,20 +82,20 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn repeat_reads_and_no_write_when_the_homes_are_killed() {
+async fn fail_no_request_when_the_homes_are_killed() {
     let fixture = Fixture::start().await;
     let kill_homes = async {
         join_all(fixture.home_ids.iter().map(|&id| fixture.cluster.kill_node(id))).await;
     };
-    fixture.run_load_during(kill_homes).await;
+    assert_eq!(fixture.run_load_during(kill_homes).await, []);
 }
 
 #[tokio::test]
-async fn repeat_reads_and_no_write_when_the_homes_are_paused() {
+async fn fail_no_request_when_the_homes_are_paused() {
     let fixture = Fixture::start().await;
     let pause_homes =
         async { fixture.home_ids.iter().for_each(|&id| fixture.cluster.pause_node(id).unwrap()) };
-    fixture.run_load_during(pause_homes).await;
+    assert_eq!(fixture.run_load_during(pause_homes).await, []);
 }
 
 #[tokio::test]

@@ -52,15 +52,8 @@ async fn direct_a_tenant_to_the_same_two_of_five_nodes() {
     wait_until(async || is_ready(&clients[index]).await, TEST_TIMEOUT).await;
 }
 
-pub async fn count_forwarded_requests(client: &ApiClient) -> u64 {
-    let metrics = client.get_metrics().await.unwrap();
-    let prefix = "pagefork_requests_forwarded_to_home_total ";
-    metrics.lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse().unwrap()
-}
-
 #[tokio::test]
-async fn forward_to_a_home_and_avoid_a_failed_one() {
-    const INCREMENT_SQL: &str = "UPDATE counters SET value = value + 1";
+async fn avoid_a_failed_home() {
     let cluster = start_cluster(4).await;
     let description = cluster.get_description();
     let create_client = |index| cluster.create_client(index, &description.admin_token);
@@ -68,37 +61,8 @@ async fn forward_to_a_home_and_avoid_a_failed_one() {
     let home_urls = cluster.client.create_tenant(&request).await.unwrap().tenant.query_urls;
     let (home_indexes, other_indexes): (Vec<_>, Vec<_>) =
         (0..4).partition(|&index| home_urls.contains(&description.query_urls[index]));
-    let homes = [home_indexes[0], home_indexes[1]].map(create_client);
-    let client = create_client(other_indexes[0]);
-    homes[0]
-        .execute_sql("acme", "main", "CREATE TABLE counters AS SELECT 0 AS value")
-        .await
-        .unwrap();
-
-    // One of the tenant's nodes forwards the writes of a branch that is hot on both.
-    let mut write_count = 0;
-    let is_write_forwarded = async || {
-        let write_repeatedly = async |client: &ApiClient| {
-            for _ in 0..20 {
-                client.execute_sql("acme", "main", INCREMENT_SQL).await.unwrap();
-            }
-        };
-        tokio::join!(write_repeatedly(&homes[0]), write_repeatedly(&homes[1]));
-        write_count += 40;
-        count_forwarded_requests(&homes[0]).await + count_forwarded_requests(&homes[1]).await > 0
-    };
-    wait_until(is_write_forwarded, TEST_TIMEOUT).await;
-
-    // Any other node also forwards reads.
-    let assert_counter = async || {
-        let result = client.execute_sql("acme", "main", "SELECT value FROM counters").await;
-        assert_eq!(result.unwrap().rows, [[Value::Integer(write_count)]]);
-    };
-    let is_read_forwarded = async || {
-        assert_counter().await;
-        count_forwarded_requests(&client).await > 0
-    };
-    wait_until(is_read_forwarded, TEST_TIMEOUT).await;
+    let (home, client) = (create_client(home_indexes[0]), create_client(other_indexes[0]));
+    home.execute_sql("acme", "main", "CREATE TABLE counters AS SELECT 7 AS value").await.unwrap();
 
     let node_ids = cluster.list_node_ids(NodeRole::Query);
     cluster.pause_node(node_ids[home_indexes[0]]).unwrap();
@@ -108,7 +72,8 @@ async fn forward_to_a_home_and_avoid_a_failed_one() {
         !home_urls.iter().any(|home_url| home_url == url.split_once("/db/").unwrap().0)
     };
     wait_until(is_fork_placed_elsewhere, TEST_TIMEOUT).await;
-    assert_counter().await;
+    let result = client.execute_sql("acme", "main", "SELECT value FROM counters").await;
+    assert_eq!(result.unwrap().rows, [[Value::Integer(7)]]);
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ mod cut_link;
 mod deferred_transactions;
 mod equivalence;
 mod fixture;
+mod forwarded_replies;
 mod isolation;
 mod overload;
 mod pipelines;

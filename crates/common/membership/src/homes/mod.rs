@@ -1,8 +1,8 @@
 //! Chooses the query node that should serve a branch, its *home*. See journal/decisions/home-nodes.md.
 //!
 //! Invariants:
-//! - A home has no authority. Nodes that disagree about one lose only cache hits and group commits.
-//! - No fork is placed on a peer, and no request is forwarded to one, without a recent report from it.
+//! - A home has no authority. Nodes that disagree about one lose only cache hits.
+//! - No fork is placed on a peer without a recent report from it.
 
 mod placement;
 mod rate_window;
@@ -16,7 +16,6 @@ use pagefork_rpc::Router;
 use pagefork_types::{NodeId, TenantId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use tokio::time::Instant;
 
 pub use self::placement::ForkHome;
 use self::{rate_window::RateWindow, reports::Peer};
@@ -27,8 +26,6 @@ use crate::{
 
 /// In a cluster with at most this many query nodes, every node serves every tenant.
 const MAX_SMALL_CLUSTER_SIZE: usize = 3;
-/// A branch is *hot* on a node that receives this many of its writes in a [`RateWindow`]. A branch job has fewer.
-const MIN_HOT_WRITE_COUNT: u32 = 8;
 /// A node lists all of a tenant's nodes if it receives this many of its requests in a [`RateWindow`].
 const MIN_SPREAD_REQUEST_COUNT: u32 = 100;
 /// A node whose load exceeds another's by more than this loses work to it, although that costs cache misses.
@@ -59,14 +56,10 @@ pub struct Homes {
     local_node: Box<dyn LocalNode>,
     routes: RwLock<Arc<MapRoutes>>,
     peers: Mutex<FxHashMap<NodeId, Peer>>,
-    /// When this node last reported to a peer that it is in service.
-    report_time: Mutex<Option<Instant>>,
     /// By tenant ID.
     forks: Mutex<RateWindow>,
     /// By tenant ID. A small cluster counts none.
     requests: Mutex<RateWindow>,
-    /// By [`hash_branch`]. It excludes the writes that other nodes have forwarded.
-    writes: Mutex<RateWindow>,
 }
 
 /// What follows from one cluster map.
@@ -111,10 +104,8 @@ impl Homes {
             address,
             local_node: Box::new(local_node),
             peers: Mutex::default(),
-            report_time: Mutex::default(),
             forks: Mutex::default(),
             requests: Mutex::default(),
-            writes: Mutex::default(),
         });
         router.add_route(homes.clone(), |homes, request| {
             std::future::ready(Ok(homes.create_report(request)))
@@ -149,45 +140,10 @@ impl Homes {
         node_ids
     }
 
-    /// Returns the ID and address of the node to which a client's request should be forwarded, if any.
-    ///
-    /// A write goes to the first of the branch's nodes on which the branch is hot, so writes that all arrive at
-    /// one node stay there. Any request leaves a node that is not one of its tenant's.
-    pub fn find_forwarding_target(
-        self: &Arc<Self>,
-        tenant_id: TenantId,
-        branch_name: &str,
-        is_write: bool,
-    ) -> Option<(NodeId, String)> {
-        let branch_hash = hash_branch(tenant_id, branch_name);
-        let is_hot = is_write && self.writes.lock().add_event(branch_hash) >= MIN_HOT_WRITE_COUNT;
-        let MapRoutes { map, routes, own_id, is_small_cluster } = &*self.get_routes();
-        if *is_small_cluster && !is_hot {
-            return None;
-        }
-        if !is_small_cluster {
+    /// Counts a client's SQLite request.
+    pub fn record_request(&self, tenant_id: TenantId) {
+        if !self.is_small_cluster() {
             self.requests.lock().add_event(tenant_id.0);
         }
-        let mut node_ids = routes.list_nodes(tenant_id);
-        let is_cold = !is_small_cluster && own_id.is_none_or(|id| !node_ids.contains(&id));
-        if !is_cold && !is_hot {
-            return None;
-        }
-        sort_nodes_for_branch(&mut node_ids, branch_hash);
-        let list_reports = || {
-            let preceding_ids = node_ids.iter().take_while(|&&id| Some(id) != *own_id);
-            preceding_ids.filter_map(|&id| Some((id, self.poll_report(id)?)))
-        };
-        let find_writer = || {
-            let mut reports = is_hot.then(list_reports)?;
-            reports.find(|(_, report)| report.hot_branch_hashes.contains(&branch_hash))
-        };
-        let find_warm_node = || {
-            let own_load = is_cold.then(|| self.local_node.measure_load())?;
-            let max_level = own_load.map_or(f32::INFINITY, |load| load.level + LOAD_TOLERANCE);
-            list_reports().find(|(_, report)| report.load.level <= max_level)
-        };
-        let (node_id, _) = find_writer().or_else(find_warm_node)?;
-        Some((node_id, map.get_node(node_id)?.descriptor.address.clone()))
     }
 }

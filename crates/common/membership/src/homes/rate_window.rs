@@ -40,11 +40,6 @@ impl RateWindow {
         self.total_counts[0] + self.total_counts[1]
     }
 
-    pub fn list_frequent_keys(&mut self, min_count: u32) -> impl Iterator<Item = u64> {
-        self.advance_interval();
-        self.counts.iter().filter(move |(_, it)| it[0] + it[1] >= min_count).map(|(&key, _)| key)
-    }
-
     fn advance_interval(&mut self) {
         let elapsed = self.interval_start.elapsed();
         if elapsed < INTERVAL {
@@ -71,8 +66,8 @@ mod tests {
         tokio::time::advance(INTERVAL).await;
         assert_eq!((window.add_event(1), window.get_total_count()), (3, 4));
         assert_eq!([1, 2, 3].map(|key| window.get_count(key)), [3, 1, 0]);
-        assert_eq!(Vec::from_iter(window.list_frequent_keys(2)), [1]);
         tokio::time::advance(INTERVAL * 2).await;
-        assert_eq!(window.list_frequent_keys(0).count(), 0);
+        assert_eq!([1, 2].map(|key| window.get_count(key)), [0, 0]);
+        assert!(window.counts.is_empty());
     }
 }

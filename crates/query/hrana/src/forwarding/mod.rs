@@ -1,10 +1,13 @@
-//! Forwards an HTTP request to the query node that holds its stream, or to its branch's home.
+//! Forwards an HTTP request to the query node that holds its stream.
 //!
 //! The forwarding node polls for the parts of the reply, and cancels it when its client leaves. The other
 //! node also abandons a reply that is no longer polled, so a query stops when the forwarding node fails.
+//!
+//! Parts are short, so an unread reply stays charged to its tenant on the node that produced it.
 
-mod home;
 mod routes;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{
@@ -24,12 +27,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{self, Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
-pub use self::{home::route_request, routes::add_routes};
+pub use self::routes::add_routes;
 use crate::{
     Service,
     client_kind::ClientKind,
     http_message::{HttpRequest, Reply},
-    limits::TRANSACTION_IDLE_TIMEOUT,
+    limits::{Limiter, TRANSACTION_IDLE_TIMEOUT},
     path::Endpoint,
     session_url::SessionUrl,
 };
@@ -38,6 +41,9 @@ use crate::{
 const POLL_DURATION: Duration = Duration::from_secs(1);
 /// The longest between [`Part::Pending`] and the next poll.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A longer message would delay the other tenants' on its connection.
+const MAX_CHUNK_BYTES: usize = 64 * 1024;
+const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 struct StartRequest {
@@ -72,7 +78,7 @@ define_request!(402, CancelReply => ());
 #[derive(Serialize, Deserialize)]
 enum Part {
     Pending,
-    Head { status: u16, lsn: Option<Lsn>, body: Bytes, is_complete: bool },
+    Head { status: u16, lsn: Option<Lsn>, is_cursor: bool, body: Bytes, is_complete: bool },
     Chunk(Bytes),
     End,
 }
@@ -156,15 +162,6 @@ pub async fn forward_request(
 ) -> Result<Reply> {
     let partition_id = service.cluster.locate_tenant(request.target.branch.tenant_id);
     let node_address = service.cluster.find_node_route(node_address, partition_id).await;
-    send_request(service, node_address, request).await
-}
-
-/// Like [`forward_request`], without the search for a route.
-async fn send_request(
-    service: &Service,
-    node_address: String,
-    request: &HttpRequest,
-) -> Result<Reply> {
     let BranchAddress { tenant_id, principal, name } = request.target.branch.clone();
     let mut remote_reply = RemoteReply {
         cluster: service.cluster.clone(),
@@ -184,7 +181,10 @@ async fn send_request(
         session_url: request.session_url.clone(),
         body: request.body.clone(),
     };
-    let rpc_client = service.cluster.get_rpc_client();
+    let rpc_client = match request.body.len() > MAX_CHUNK_BYTES {
+        true => &service.bulk_rpc_client,
+        false => service.cluster.get_rpc_client(),
+    };
     let part = match rpc_client.send_request(&remote_reply.node_address, &start_request).await {
         Ok(Part::Pending) => remote_reply.fetch_part().await?,
         Ok(part) => part,
@@ -193,18 +193,30 @@ async fn send_request(
         }
         Err(error) => return Err(convert_lost_reply_error(error)),
     };
-    let Part::Head { status, lsn, body, is_complete } = part else {
+    let Part::Head { status, lsn, is_cursor, body, is_complete } = part else {
         return Err(error!(OutcomeUnknown, "the reply to a forwarded request has no head"));
     };
     remote_reply.is_complete = is_complete;
-    let fetch_chunk = |remote_reply: RemoteReply| async {
-        match remote_reply.fetch_part().await? {
-            Part::Chunk(bytes) => Ok(Some((bytes, remote_reply))),
-            _ => Ok(None),
-        }
+    let fetch_chunk = move |(remote_reply, limiter): (RemoteReply, Arc<Limiter>)| async move {
+        let Part::Chunk(bytes) = remote_reply.fetch_part().await? else { return Ok(None) };
+        Ok(Some((charge_chunk(&limiter, tenant_id, bytes).await?, (remote_reply, limiter))))
     };
-    let remainder = (!is_complete).then(|| stream::try_unfold(remote_reply, fetch_chunk).boxed());
-    Ok(Reply { status, lsn, body, remainder })
+    let remainder = (!is_complete).then(|| {
+        stream::try_unfold((remote_reply, service.memory_limiter.clone()), fetch_chunk).boxed()
+    });
+    Ok(Reply { status, lsn, is_cursor, body, remainder })
+}
+
+/// Waits for the tenant's memory, because the request has run and can no longer be refused.
+async fn charge_chunk(limiter: &Arc<Limiter>, tenant_id: TenantId, bytes: Bytes) -> Result<Bytes> {
+    let deadline = Instant::now() + TRANSACTION_IDLE_TIMEOUT;
+    loop {
+        match limiter.acquire_permit(tenant_id, bytes.len()) {
+            Ok(permit) => return Ok(permit.attach_to_bytes(bytes)),
+            Err(error) if Instant::now() >= deadline => return Err(error),
+            Err(_) => time::sleep(MEMORY_RETRY_DELAY).await,
+        }
+    }
 }
 
 struct RemoteReply {
@@ -248,8 +260,6 @@ fn convert_lost_reply_error(cause: Error) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use pagefork_fuzz::fuzz_request;
 
     use super::*;

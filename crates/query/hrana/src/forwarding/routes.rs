@@ -2,13 +2,16 @@
 
 use std::{panic::resume_unwind, sync::Arc};
 
-use futures_util::{StreamExt, stream};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_rpc::Router;
 use pagefork_store_client::BranchAddress;
-use pagefork_types::error;
+use pagefork_types::{Result, error};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{CancelReply, Part, Parts, PollReply, StartRequest, convert_lost_reply_error};
+use super::{
+    CancelReply, MAX_CHUNK_BYTES, Part, Parts, PollReply, StartRequest, convert_lost_reply_error,
+};
 use crate::{
     Service,
     http_message::{HttpRequest, Reply},
@@ -21,10 +24,15 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     router.add_route(service.clone(), |service, request: StartRequest| async move {
         let reply_id = request.reply_id;
         // A task of its own, because nothing polls `parts` between two requests for them.
-        let task = service.work_tracker.spawn(serve_forwarded_request(service.clone(), request));
+        let task = tokio::spawn(serve_forwarded_request(service.clone(), request));
+        // A stopping node waits until the last part has been fetched.
+        let work_token = service.work_tracker.token();
         let parts = stream::once(AbortOnDropHandle::new(task))
-            .flat_map(|parts| parts.unwrap_or_else(|error| resume_unwind(error.into_panic())));
-        // The sender runs the request itself after `Unavailable`, so only its RPC client may report that code.
+            .flat_map(|parts| parts.unwrap_or_else(|error| resume_unwind(error.into_panic())))
+            .inspect(move |_| {
+                let _work_token = &work_token;
+            });
+        // The sender takes the stream for lost after `Unavailable`, so only its RPC client may report that code.
         let part = service.forwarded_replies.produce_part(reply_id, parts.boxed()).await;
         part.map_err(convert_lost_reply_error)
     });
@@ -67,8 +75,22 @@ async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -
             Err(refusal) => Box::pin(serve_refused_request(&service, request, true, refusal)).await,
         }
     };
-    let Reply { status, lsn, body, remainder } = reply.await.unwrap_or_else(Reply::from);
-    let head = Part::Head { status, lsn, body, is_complete: remainder.is_none() };
-    let chunks = stream::iter(remainder).flatten().map(|chunk| chunk.map(Part::Chunk));
-    stream::iter([Ok(head)]).chain(chunks).boxed()
+    split_reply(reply.await.unwrap_or_else(Reply::from))
+}
+
+fn split_reply(Reply { status, lsn, is_cursor, mut body, remainder }: Reply) -> Parts {
+    // The forwarding node does not charge the head.
+    let head_body = body.split_to(body.len().min(REQUEST_OVERHEAD_BYTES));
+    let is_complete = body.is_empty() && remainder.is_none();
+    let head = Part::Head { status, lsn, is_cursor, body: head_body, is_complete };
+    let chunks = stream::iter([Ok(body)]).chain(stream::iter(remainder).flatten());
+    let parts = chunks.map_ok(|bytes| stream::iter(split_chunk(bytes))).try_flatten();
+    stream::iter([Ok(head)]).chain(parts).boxed()
+}
+
+fn split_chunk(bytes: Bytes) -> impl Iterator<Item = Result<Part>> {
+    let offsets = (0..bytes.len()).step_by(MAX_CHUNK_BYTES);
+    offsets.map(move |offset| {
+        Ok(Part::Chunk(bytes.slice(offset..bytes.len().min(offset + MAX_CHUNK_BYTES))))
+    })
 }
