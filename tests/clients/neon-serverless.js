@@ -41,6 +41,24 @@ for (const [text, parameters] of [
   assert.ok(summarizeResult(result) === expected, text);
 }
 
+const [{ value }] = await sql`SELECT convert_to(repeat('a', 7000000), 'UTF8') AS value`;
+assert.ok(value.equals(Buffer.alloc(7_000_000, "a")));
+const digits = Array(1_000_000).fill(1);
+assert.deepEqual(await sql`SELECT cardinality(${digits}::int[])`, [{ cardinality: digits.length }]);
+
+const postBody = (body) =>
+  fetch(`http://${new URL(connectionString).host}/sql`, {
+    method: "POST",
+    headers: {
+      "Neon-Array-Mode": "true",
+      "Neon-Connection-String": connectionString,
+      "Neon-Raw-Text-Output": "true",
+    },
+    body: JSON.stringify(body),
+  });
+const invalidResponse = await postBody({ query: "SELECT 1", params: "\x7f".repeat(1_000_000) });
+assert.match((await invalidResponse.json()).message, /^invalid type: string.{100,500}$/);
+
 const userSql = neon(connectionString, { authToken: "jwt" });
 await assert.rejects(userSql`SELECT 1`.then(), /authToken is not supported/);
 
@@ -77,16 +95,7 @@ await Promise.all(pools.map((pool) => pool.end()));
 const unreadResponses = [];
 do {
   assert.ok(unreadResponses.length < 25, "no request was refused");
-  const response = await fetch(`http://${new URL(connectionString).host}/sql`, {
-    method: "POST",
-    headers: {
-      "Neon-Array-Mode": "true",
-      "Neon-Connection-String": connectionString,
-      "Neon-Raw-Text-Output": "true",
-    },
-    body: JSON.stringify({ query: "SELECT repeat(chr(1), 3000000)::integer" }),
-  });
-  unreadResponses.push(response);
+  unreadResponses.push(await postBody({ query: "SELECT repeat(chr(1), 3000000)::integer" }));
 } while (Number(unreadResponses.at(-1).headers.get("Content-Length")) > 18_000_000);
 assert.match((await unreadResponses.pop().json()).message, /bytes of requests/);
 assert.ok(unreadResponses.length > 0);

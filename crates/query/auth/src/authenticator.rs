@@ -356,6 +356,19 @@ impl Authenticator {
         })
     }
 
+    /// Like [`Self::identify_actor`], but returns `None` for a token that has expired or is known to be revoked.
+    pub async fn identify_valid_actor(&self, token: &str) -> Option<Actor> {
+        let actor = self.identify_actor(token).await?;
+        let principal = self.verify_token(Some(token)).ok()?.get_principal();
+        let Actor::Token { tenant_id, .. } = actor else { return Some(actor) };
+        // Does not wait for the answer, because the request's handler may not need the catalog.
+        let status = self.get_revocation_status(tenant_id, principal);
+        if !status.is_confirmed(RENEWAL_AGE) {
+            status.start_lookup();
+        }
+        status.get_refusal().is_none().then_some(actor)
+    }
+
     /// Counts a request with an expired or revoked `token`, and returns its refusal after
     /// [`MAX_REFUSAL_COUNT`] of them. No quota limits such requests, so they could flood the audit log.
     pub async fn check_refusal_limit(&self, token: &str) -> Result<()> {

@@ -28,7 +28,7 @@ use crate::{
     output::{JsonBuffer, Output},
     path::Endpoint,
     pinned_streams::{Lease, StreamLookup},
-    request::{Batch, Operation, Request, SqlOperation, Text, check_operation_count, parse_json},
+    request::{Batch, Operation, Request, SqlOperation, Text, parse_json},
     sql_store::{SqlSource, SqlStore},
     stream::{Checkpoint, Stream, create_repeated_commit_error},
 };
@@ -125,7 +125,6 @@ pub fn find_pinned_baton(service: &Service, request: &HttpRequest) -> Option<Str
 
 async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<Reply> {
     let PipelineBody { baton, requests } = parse_json(&request.body)?;
-    check_operation_count(requests.iter().map(Request::count_operations).sum())?;
     let target = &request.target;
     let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
     let is_rollback =
@@ -225,7 +224,6 @@ fn closes_before_statement(requests: &[Request<'_>]) -> bool {
 /// with a small result gets the same baton as a pipeline would.
 async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult<Reply> {
     let CursorBody { baton, batch } = parse_json(&request.body)?;
-    check_operation_count(batch.steps.len())?;
     let may_commit = move |store: &_| batch.may_commit(store);
     let mut active = match resume_stream(service, &request, baton, may_commit, || false).await? {
         Ok(active) => active,

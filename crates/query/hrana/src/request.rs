@@ -3,10 +3,10 @@
 //! Each tagged object is read as a flat struct and then converted, because serde's internally
 //! tagged enums buffer their content. Unknown fields are ignored, as the protocol requires.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, cell::Cell};
 
 pub use pagefork_api::BorrowedText as Text;
-use pagefork_api::SqlValue;
+use pagefork_api::{SqlValue, parse_request_json};
 use pagefork_sqlite::Value;
 use pagefork_types::{Result, ensure, error};
 use serde::{Deserialize, Deserializer, de::Error as _};
@@ -17,21 +17,34 @@ use crate::{
     sql_store::{SqlSource, SqlStore},
 };
 
+thread_local! {
+    /// The operations and batch steps that the running [`parse_json`] has read. serde passes no state to a type.
+    static OPERATION_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Stops after [`MAX_OPERATION_COUNT`] operations and batch steps, which take more memory than their JSON.
 pub fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     let text = str::from_utf8(bytes)
         .map_err(|cause| error!(InvalidArgument, "the request is not UTF-8 JSON: {cause}"))?;
-    serde_json::from_str(text)
-        .map_err(|cause| error!(InvalidArgument, "the request is not valid Hrana JSON: {cause}"))
+    OPERATION_COUNT.set(0);
+    let result = parse_request_json(text);
+    ensure!(
+        OPERATION_COUNT.get() <= MAX_OPERATION_COUNT,
+        TooLarge,
+        "the request has more than {MAX_OPERATION_COUNT} operations and batch steps"
+    );
+    result.map_err(|cause| error!(InvalidArgument, "the request is not valid Hrana JSON: {cause}"))
 }
 
-pub fn check_operation_count(operation_count: usize) -> Result<()> {
-    ensure!(
-        operation_count <= MAX_OPERATION_COUNT,
-        TooLarge,
-        "the request has {operation_count} operations and batch steps, expected at most \
-         {MAX_OPERATION_COUNT}"
-    );
-    Ok(())
+/// Deserializes the field of which each operation or batch step has one.
+fn count_operation<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    OPERATION_COUNT.set(OPERATION_COUNT.get() + 1);
+    match OPERATION_COUNT.get() <= MAX_OPERATION_COUNT {
+        true => T::deserialize(deserializer),
+        false => Err(D::Error::custom("too many operations")),
+    }
 }
 
 #[derive(Deserialize)]
@@ -121,15 +134,6 @@ impl Request<'_> {
             _ => false,
         }
     }
-
-    pub fn count_operations(&self) -> usize {
-        match &self.operation {
-            Operation::Sql(SqlOperation::Batch(batch)) | Operation::OpenCursor { batch, .. } => {
-                1 + batch.steps.len()
-            }
-            _ => 1,
-        }
-    }
 }
 
 #[derive(Deserialize)]
@@ -153,6 +157,7 @@ enum RequestType {
 #[derive(Deserialize)]
 #[serde(bound(deserialize = "'de: 'a"))]
 struct RequestFields<'a> {
+    #[serde(deserialize_with = "count_operation")]
     r#type: RequestType,
     stream_id: Option<i32>,
     stmt: Option<Statement<'a>>,
@@ -290,7 +295,7 @@ pub struct Batch<'a> {
 #[derive(Deserialize)]
 pub struct BatchStep<'a> {
     condition: Option<Condition>,
-    #[serde(borrow, rename = "stmt")]
+    #[serde(borrow, rename = "stmt", deserialize_with = "count_operation")]
     pub statement: Statement<'a>,
 }
 
@@ -370,5 +375,32 @@ impl TryFrom<ConditionFields> for Condition {
             ConditionType::Or => Self::Or(require_field(conds, "conds")?),
             ConditionType::IsAutocommit => Self::IsAutocommit,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_types::ErrorCode;
+
+    use super::*;
+
+    #[test]
+    fn stop_parsing_at_the_operation_limit() {
+        for (prefix, element, suffix, max_count) in [
+            ("[", r#"{"type":"close"}"#, "]", MAX_OPERATION_COUNT),
+            (
+                r#"[{"type":"batch","batch":{"steps":["#,
+                r#"{"stmt":{"sql":""}}"#,
+                "]}}]",
+                MAX_OPERATION_COUNT - 1,
+            ),
+        ] {
+            let parse_elements = |count, suffix| {
+                let text = format!("{prefix}{}{suffix}", vec![element; count].join(","));
+                parse_json::<Vec<Request<'_>>>(text.as_bytes()).map(drop).map_err(|it| it.code)
+            };
+            assert_eq!(parse_elements(max_count + 1, " invalid"), Err(ErrorCode::TooLarge));
+            assert_eq!(parse_elements(max_count, suffix), Ok(()));
+        }
     }
 }

@@ -28,7 +28,7 @@ use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::{EngineConfig, SqliteEngine};
 use pagefork_store_client::Client;
 use pagefork_types::{Result, ensure};
-use prometheus_client::{metrics::counter::Counter, registry::Registry};
+use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 pub use crate::{
@@ -164,6 +164,7 @@ pub async fn start_query_node(
         memory_budget_bytes: get_share_bytes(REQUEST_SHARE),
     };
     client.start_storage_monitor(address.clone());
+    client.start_log_monitor(address.clone());
     let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
     let hrana = create_hrana_service(hrana_config, router);
     let server = HttpServer::new(
@@ -183,7 +184,7 @@ pub async fn start_query_node(
         client,
         authenticator,
         audit_queue,
-        engine,
+        engine: engine.clone(),
         postgres: postgres.clone(),
         public_url,
         url_prefix,
@@ -194,6 +195,8 @@ pub async fn start_query_node(
     let routes = rest::create_router(Arc::new(state));
     let postgres_routes = postgres_tunnel::PostgresRoutes {
         postgres: postgres.clone(),
+        engine,
+        password_hasher: Arc::new(postgres_http::PasswordHasher::new()),
         memory_limiter: hrana.get_memory_limiter(),
     };
     diff_runner.connector.get_or_init(|| LocalConnector {

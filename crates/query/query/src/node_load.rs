@@ -22,7 +22,7 @@ impl LocalNode for NodeLoadSource {
         self.readiness
             .check_is_in_service()
             .ok()
-            .filter(|()| self.client.is_storage_reachable())?;
+            .filter(|()| self.client.is_storage_reachable() && self.client.is_log_reachable())?;
         let load = self.engine.measure_load();
         Some(QueryLoad {
             level: load.level.max(self.postgres.measure_load()) as f32,

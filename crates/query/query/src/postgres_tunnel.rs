@@ -16,14 +16,16 @@ use pagefork_hrana::{
     ConnectionOwner, ConnectionSlot, InputAccount, WebSocket, accept_handshake, open_web_socket,
 };
 use pagefork_postgres::PostgresService;
-use pagefork_sqlite::Limiter;
+use pagefork_sqlite::{Limiter, SqliteEngine};
 use pagefork_types::TenantId;
 use tokio::{
     io::{AsyncWriteExt, DuplexStream},
     time::{self, Duration},
 };
 use tokio_tungstenite::tungstenite::Message;
-use tokio_util::io::ReaderStream;
+use tokio_util::{io::ReaderStream, task::task_tracker::TaskTrackerToken};
+
+use crate::postgres_http::PasswordHasher;
 
 /// The path that `@neondatabase/serverless` uses.
 pub(crate) const PATH: &str = "/v2";
@@ -36,11 +38,16 @@ const PING_INTERVAL: Duration = Duration::from_secs(15);
 pub(crate) struct ClientConnection {
     pub ip: IpAddr,
     pub slot: Arc<ConnectionSlot>,
+    /// Makes a stopping node wait for the session, also after an upgrade to a WebSocket.
+    pub _work_token: TaskTrackerToken,
 }
 
 #[derive(Clone)]
 pub(crate) struct PostgresRoutes {
     pub postgres: PostgresService,
+    /// Runs the parsing of a tenant's requests within its share of the CPU.
+    pub engine: SqliteEngine,
+    pub password_hasher: Arc<PasswordHasher>,
     pub memory_limiter: Arc<Limiter>,
 }
 

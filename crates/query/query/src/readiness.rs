@@ -1,6 +1,6 @@
 //! Whether a load balancer should send clients to the node.
 //!
-//! Readiness reverts only when the node drains, stops, is removed or is cut off from storage, or its cluster has been
+//! Readiness reverts only when the node drains, stops, is removed or is cut off from storage or the log, or its cluster has been
 //! rebuilt. An outage of a log partition or of storage affects many query nodes alike, and must not make a load
 //! balancer remove them all.
 
@@ -62,13 +62,18 @@ impl Readiness {
             "the node belongs to a former cluster; restart it on an empty data directory"
         );
         self.check_is_in_service()?;
-        ensure!(
-            client.is_storage_reachable()
-                || (self.cluster.get_map().list_nodes(NodeRole::Storage))
-                    .all(|node| node.state != NodeState::Healthy),
-            Unavailable,
-            "the node reaches no storage node, although the controller does"
-        );
+        for (role, name, is_reachable) in [
+            (NodeRole::Storage, "storage", client.is_storage_reachable()),
+            (NodeRole::Log, "log", client.is_log_reachable()),
+        ] {
+            ensure!(
+                is_reachable
+                    || (self.cluster.get_map().list_nodes(role))
+                        .all(|node| node.state != NodeState::Healthy),
+                Unavailable,
+                "the node reaches no {name} node, although the controller does"
+            );
+        }
         let mut probe_result = self.probe_result.clone();
         let _ =
             tokio::time::timeout(PROBE_WAIT_TIMEOUT, probe_result.wait_for(Result::is_ok)).await;

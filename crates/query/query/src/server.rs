@@ -173,7 +173,7 @@ impl HttpServer {
         else {
             return ConnectionOwner::Unauthenticated;
         };
-        match self.authenticator.identify_actor(token).await {
+        match self.authenticator.identify_valid_actor(token).await {
             Some(Actor::Admin { .. }) => ConnectionOwner::Admin,
             Some(Actor::Token { tenant_id, .. }) => ConnectionOwner::Tenant(tenant_id),
             None => ConnectionOwner::Unauthenticated,
@@ -215,7 +215,7 @@ async fn serve_connection(
         let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
         rustix::net::sockopt::set_socket_linger(socket, duration)
     };
-    let allowance = &HeaderAllowance::new();
+    let (allowance, work_tracker) = (&HeaderAllowance::new(), work_token.task_tracker().clone());
     let service = service_fn(|mut request: Request<Incoming>| {
         allowance.end_header();
         request.headers_mut().entry(header::HOST).or_insert_with(|| local_host.clone());
@@ -223,7 +223,11 @@ async fn serve_connection(
             request.extensions_mut().insert(slot.clone());
         }
         if matches!(request.uri().path(), postgres_http::PATH | postgres_tunnel::PATH) {
-            request.extensions_mut().insert(ClientConnection { ip: client_ip, slot: slot.clone() });
+            request.extensions_mut().insert(ClientConnection {
+                ip: client_ip,
+                slot: slot.clone(),
+                _work_token: work_tracker.token(),
+            });
         }
         let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIMEOUT, body)));
         async move {

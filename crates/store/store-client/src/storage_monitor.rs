@@ -1,4 +1,4 @@
-//! Whether this query node reaches storage. It pings one storage node, and others only if that one is silent.
+//! Whether this query node reaches storage and the log. It pings one node of each role, and others only if that one is silent.
 
 use std::{
     sync::{Arc, Weak},
@@ -26,6 +26,7 @@ pub(crate) struct StorageMonitor {
     /// Has its own connections, so that a busy link is not taken for a cut one. Node leases use them too.
     pub cluster: Cluster,
     state: watch::Sender<Reachability>,
+    log_state: watch::Sender<Reachability>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,11 +38,19 @@ pub(crate) struct Reachability {
 impl StorageMonitor {
     pub fn new(cluster: &Cluster) -> Arc<Self> {
         let cluster = cluster.with_rpc_client(cluster.get_rpc_client().create_separate_client());
-        Arc::new(Self { cluster, state: watch::Sender::default() })
+        Arc::new(Self {
+            cluster,
+            state: watch::Sender::default(),
+            log_state: watch::Sender::default(),
+        })
     }
 
     pub fn get_reachability(&self) -> Reachability {
         *self.state.borrow()
+    }
+
+    pub fn is_log_reachable(&self) -> bool {
+        !self.log_state.borrow().is_unreachable
     }
 
     pub async fn wait_until_reachable(&self) -> Result<()> {
@@ -88,17 +97,18 @@ impl StorageMonitor {
     }
 }
 
-pub(crate) async fn run_pings(monitor: Weak<StorageMonitor>, node_address: String) {
+pub(crate) async fn run_pings(monitor: Weak<StorageMonitor>, node_address: String, role: NodeRole) {
     let mut node_id = None;
     while let Some(monitor) = monitor.upgrade() {
         node_id = monitor.find_responding_node(node_id.as_slice(), PING_INTERVAL).await;
         if node_id.is_none() {
-            let node_ids = list_nearest_nodes(&monitor.cluster.get_map(), &node_address);
+            let node_ids = list_nearest_nodes(&monitor.cluster.get_map(), &node_address, role);
             node_id = monitor.find_responding_node(&node_ids, SEARCH_TIMEOUT).await;
             let is_unreachable = node_id.is_none() && !node_ids.is_empty();
-            monitor.state.send_modify(|state| {
+            let state = if role == NodeRole::Log { &monitor.log_state } else { &monitor.state };
+            state.send_modify(|state| {
                 if is_unreachable && !state.is_unreachable {
-                    tracing::warn!("this query node reaches no storage node");
+                    tracing::warn!(?role, "this query node reaches no node of a role");
                 }
                 state.is_unreachable = is_unreachable;
                 state.last_failure_time =
@@ -109,10 +119,10 @@ pub(crate) async fn run_pings(monitor: Weak<StorageMonitor>, node_address: Strin
     }
 }
 
-/// Prefers healthy storage nodes, and among them those in the cell of the node at `node_address`.
-fn list_nearest_nodes(map: &ClusterMap, node_address: &str) -> Vec<NodeId> {
+/// Prefers healthy nodes, and among them those in the cell of the node at `node_address`.
+fn list_nearest_nodes(map: &ClusterMap, node_address: &str, role: NodeRole) -> Vec<NodeId> {
     let cell_id = map.find_node(node_address).map(|node| node.assignment.cell_id);
-    let mut nodes = Vec::from_iter(map.list_nodes(NodeRole::Storage));
+    let mut nodes = Vec::from_iter(map.list_nodes(role));
     nodes.sort_by_key(|node| {
         (node.state != NodeState::Healthy, Some(node.assignment.cell_id) != cell_id)
     });

@@ -1,9 +1,11 @@
 //! Routing to preferred query nodes, and stopping one.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
+use futures_util::{SinkExt, StreamExt};
 use pagefork_sdk::{ApiClient, CreateBranchRequest, CreateTenantRequest, Method, Value};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
+use tokio_tungstenite::{connect_async, tungstenite::Message};
 
 use crate::deployment::support::*;
 
@@ -74,6 +76,35 @@ async fn avoid_a_failed_home() {
     wait_until(is_fork_placed_elsewhere, TEST_TIMEOUT).await;
     let result = client.execute_sql("acme", "main", "SELECT value FROM counters").await;
     assert_eq!(result.unwrap().rows, [[Value::Integer(7)]]);
+}
+
+#[tokio::test]
+async fn fail_the_health_check_while_no_log_node_is_reachable() {
+    let cluster = start_cluster(1).await;
+    // Without the controller, the node's map keeps the log node healthy, as behind a cut link.
+    let node_ids = [NodeRole::Controller, NodeRole::Log].map(|role| cluster.list_node_ids(role)[0]);
+    node_ids.iter().for_each(|&node_id| cluster.pause_node(node_id).unwrap());
+    wait_until(async || !is_ready(&cluster.client).await, TEST_TIMEOUT).await;
+    node_ids.iter().for_each(|&node_id| cluster.resume_node(node_id).unwrap());
+    wait_until(async || is_ready(&cluster.client).await, TEST_TIMEOUT).await;
+}
+
+#[tokio::test]
+async fn wait_for_a_postgres_tunnel_before_stopping() {
+    let cluster = start_cluster(1).await;
+    let url = format!("{}/v2", cluster.client.get_url().replace("http", "ws"));
+    let (mut socket, _) = connect_async(url).await.unwrap();
+    let begin_login = async {
+        wait_until(async || !is_ready(&cluster.client).await, TEST_TIMEOUT).await;
+        // An idle node would exit meanwhile.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let startup_message = &b"\0\0\0\x12\0\x03\0\0user\0a~b\0\0"[..];
+        socket.send(Message::binary(startup_message)).await.unwrap();
+        assert_eq!(socket.next().await.unwrap().unwrap().into_data()[0], b'R');
+        drop(socket);
+    };
+    let node_id = cluster.list_node_ids(NodeRole::Query)[0];
+    tokio::join!(cluster.stop_node(node_id), begin_login).0.unwrap();
 }
 
 #[tokio::test]

@@ -144,6 +144,30 @@ async fn assign_a_reused_connection_to_the_tenant_of_its_last_request() {
 }
 
 #[tokio::test]
+async fn assign_no_connection_to_the_tenant_of_a_revoked_token() {
+    // The node admits 512 connections.
+    let fixture =
+        Fixture::start_with_config(|config| config.query.memory_budget_bytes = Some(32 << 20))
+            .await;
+    let (client, (token, token_id)) =
+        (&fixture.clients[0], fixture.create_token(json!({"access": "read"})).await);
+    client.revoke_token("acme", &token_id).await.unwrap();
+    let revoked_client = fixture.cluster.create_client(0, &token);
+    assert_eq!(HttpStream::new(MAIN_PATH).post_pipeline(&revoked_client, &[]).await.status, 401);
+    let mut socket = Socket::open(client, &fixture.token).await;
+    let address = client.get_url().trim_start_matches("http://");
+    let mut connections = Vec::new();
+    for _ in 0..600 {
+        let mut connection = TcpStream::connect(address).await.unwrap();
+        let request = format!("HEAD /healthz HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        connection.write_all(request.as_bytes()).await.unwrap();
+        connection.read_u8().await.unwrap();
+        connections.push(connection);
+    }
+    assert_eq!(socket.query_rows(1, "SELECT 1").await, json!([["1"]]));
+}
+
+#[tokio::test]
 async fn charge_unfinished_websocket_messages_to_their_tenant() {
     const FRAME_BYTES: u64 = 15 << 20;
     let fixture = Fixture::start().await;

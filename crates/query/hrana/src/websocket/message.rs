@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 
 use crate::{
     control_statements::is_prerequisite,
-    request::{Operation, Request, Text, check_operation_count, parse_json},
+    request::{Operation, Request, Text, parse_json},
     sql_store::SqlSource,
 };
 
@@ -74,7 +74,6 @@ pub fn parse_message(bytes: &Bytes) -> Result<ClientMessage> {
 
 fn parse_route(json: &[u8]) -> Result<Route> {
     let request: Request<'_> = parse_json(json)?;
-    check_operation_count(request.count_operations())?;
     let may_have_prerequisite =
         request.operation.list_sources().iter().any(|source| match source {
             SqlSource::Text(sql) => is_prerequisite(sql),

@@ -1,5 +1,7 @@
 //! `POST /sql`, the HTTP protocol of `@neondatabase/serverless`. Each request is one session and one transaction.
 
+mod password_hashing;
+mod request;
 mod session;
 
 use std::{io, sync::OnceLock};
@@ -12,43 +14,19 @@ use axum::{
     response::{IntoResponse, Response},
     routing::post,
 };
-use futures_util::TryStreamExt;
 use pagefork_auth::parse_bearer_token;
-use pagefork_hrana::MAX_REQUEST_BYTES;
 use pagefork_sqlite::Permit;
 use pagefork_types::{TenantId, error};
-use serde::Deserialize;
 use tokio::io::DuplexStream;
 
-use self::session::{QueryError, Session, Statement};
+pub(crate) use self::password_hashing::PasswordHasher;
+use self::{
+    request::{QueryRequest, read_request},
+    session::{QueryError, Session, Statement},
+};
 use crate::postgres_tunnel::{ClientConnection, PostgresRoutes};
 
 pub(crate) const PATH: &str = "/sql";
-/// The body, its parsed strings, and their protocol messages.
-const REQUEST_COPY_COUNT: usize = 3;
-/// An upper bound for an element of a vector, with its unused capacity.
-const VALUE_OVERHEAD_BYTES: usize = 96;
-
-/// Has either `query` or `queries`.
-#[derive(Deserialize)]
-struct QueryRequest {
-    query: Option<String>,
-    #[serde(default)]
-    params: Vec<Option<String>>,
-    queries: Option<Vec<Statement>>,
-}
-
-/// Holds its permit until it has been sent.
-struct ResponseBody {
-    bytes: Vec<u8>,
-    _permit: Option<Permit>,
-}
-
-impl AsRef<[u8]> for ResponseBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
 
 pub(crate) fn create_router(routes: PostgresRoutes) -> Router {
     Router::new().route(PATH, post(handle_request)).with_state(routes)
@@ -65,12 +43,18 @@ async fn handle_request(
     let result = routes.run_session(&connection, |id| _ = tenant_id.set(id), run_client).await;
     let (status, body) = match result {
         Ok(body) => (StatusCode::OK, body),
-        Err(QueryError { body, permit }) => (
-            StatusCode::BAD_REQUEST,
-            ResponseBody { bytes: body.to_string().into(), _permit: permit },
-        ),
+        Err(QueryError { body, permit }) => {
+            (StatusCode::BAD_REQUEST, create_body(body.to_string().into(), permit))
+        }
     };
-    (status, [(header::CONTENT_TYPE, "application/json")], Bytes::from_owner(body)).into_response()
+    (status, [(header::CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+fn create_body(bytes: Vec<u8>, permit: Option<Permit>) -> Bytes {
+    match permit {
+        Some(permit) => permit.attach_to_bytes(bytes.into()),
+        None => bytes.into(),
+    }
 }
 
 async fn run_request(
@@ -79,7 +63,7 @@ async fn run_request(
     tenant_id: &OnceLock<TenantId>,
     headers: &HeaderMap,
     body: Body,
-) -> Result<ResponseBody, QueryError> {
+) -> Result<Bytes, QueryError> {
     for name in ["Neon-Raw-Text-Output", "Neon-Array-Mode"] {
         if get_header(headers, name) != "true" {
             return Err(error!(InvalidArgument, "the header {name} must be true").into());
@@ -91,12 +75,13 @@ async fn run_request(
         return Err(error!(InvalidArgument, "{message}").into());
     }
     let begin_statement = format_begin_statement(headers)?;
-    let mut session = open_session(stream, get_header(headers, "Neon-Connection-String")).await?;
+    let mut session =
+        open_session(routes, stream, get_header(headers, "Neon-Connection-String")).await?;
     let tenant_id = *tenant_id.get().expect("a login sets the tenant");
     let [mut request_permit, response_permit] =
         [(); 2].map(|()| routes.memory_limiter.create_empty_permit(tenant_id));
     session.permit = Some(response_permit);
-    match read_request(body, &mut request_permit).await? {
+    match read_request(&routes.engine, tenant_id, body, &mut request_permit).await? {
         QueryRequest { query: Some(query), params, queries: None } => {
             session.execute_statement(Statement { query, params }).await?;
             session.synchronize_session().await?;
@@ -117,7 +102,7 @@ async fn run_request(
             );
         }
     }
-    Ok(ResponseBody { bytes: session.response, _permit: session.permit })
+    Ok(create_body(session.response, session.permit))
 }
 
 fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> &'a str {
@@ -148,7 +133,11 @@ fn format_begin_statement(headers: &HeaderMap) -> pagefork_types::Result<String>
 }
 
 /// Ignores the URL's host and its TLS parameters. An error does not quote the URL, which holds a password.
-async fn open_session(stream: DuplexStream, url: &str) -> Result<Session, QueryError> {
+async fn open_session(
+    routes: &PostgresRoutes,
+    stream: DuplexStream,
+    url: &str,
+) -> Result<Session, QueryError> {
     let url = url::Url::parse(url).map_err(|cause| {
         io::Error::other(format!("the header Neon-Connection-String is invalid: {cause}"))
     })?;
@@ -161,21 +150,8 @@ async fn open_session(stream: DuplexStream, url: &str) -> Result<Session, QueryE
     let mut parameters =
         vec![("user", &*user), ("database", &*database), ("client_encoding", "UTF8")];
     parameters.extend(settings.iter().map(|(name, value)| (&**name, &**value)));
-    Session::log_in(stream, &parameters, password.as_bytes()).await
-}
-
-async fn read_request(body: Body, permit: &mut Permit) -> Result<QueryRequest, QueryError> {
-    let (mut chunks, mut bytes, mut value_count) = (body.into_data_stream(), Vec::new(), 0);
-    while let Some(chunk) = chunks.try_next().await? {
-        let size_bytes = bytes.len() + chunk.len();
-        if size_bytes > MAX_REQUEST_BYTES {
-            return Err(
-                error!(TooLarge, "the request body exceeds {MAX_REQUEST_BYTES} bytes").into()
-            );
-        }
-        value_count += chunk.iter().filter(|&&byte| byte == b',').count();
-        permit.grow_to(size_bytes * REQUEST_COPY_COUNT + value_count * VALUE_OVERHEAD_BYTES)?;
-        bytes.extend_from_slice(&chunk);
-    }
-    Ok(serde_json::from_slice(&bytes)?)
+    // The server checks the user name before it asks for a password.
+    let tenant_name = user.split('~').next().unwrap_or_default();
+    Session::log_in(stream, &parameters, password.as_bytes(), &routes.password_hasher, tenant_name)
+        .await
 }

@@ -17,6 +17,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
+use super::PasswordHasher;
+
 const READ_BYTES: usize = 16 * 1024;
 /// Each field of an `ErrorResponse`, with its name in JSON.
 const ERROR_FIELDS: [(u8, &str); 14] = [
@@ -76,6 +78,17 @@ fn parse_error(body: ErrorResponseBody) -> io::Result<Value> {
     Ok(error)
 }
 
+/// The binary lengths of a message's values cover the JSON around each of them.
+fn count_max_json_bytes(message: &[u8]) -> usize {
+    let get_length = |byte: &u8| match byte {
+        b'"' | b'\\' | b'\n' | b'\t' | b'\r' => 2,
+        // 0xff is in the length of a NULL, and in no UTF-8 text.
+        ..0x20 | 0xff => MAX_ESCAPE_BYTES,
+        _ => 1,
+    };
+    message.iter().map(get_length).sum()
+}
+
 #[derive(Deserialize)]
 pub(super) struct Statement {
     pub query: String,
@@ -98,6 +111,8 @@ impl Session {
         stream: DuplexStream,
         parameters: &[(&str, &str)],
         password: &[u8],
+        hasher: &PasswordHasher,
+        tenant_name: &str,
     ) -> Result<Self, QueryError> {
         let mut session = Self {
             stream,
@@ -106,20 +121,24 @@ impl Session {
             response: Vec::new(),
             permit: None,
         };
-        let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
+        let mut scram = None;
         frontend::startup_message(parameters.iter().copied(), &mut session.output)?;
         loop {
             match session.receive_message().await? {
                 Message::AuthenticationCleartextPassword => {
                     frontend::password_message(password, &mut session.output)?
                 }
-                Message::AuthenticationSasl(_) => frontend::sasl_initial_response(
-                    SCRAM_SHA_256,
-                    scram.message(),
-                    &mut session.output,
-                )?,
+                Message::AuthenticationSasl(_) => {
+                    let password = password.to_vec();
+                    // Normalizes the password, which takes long for some characters.
+                    let begin = move || ScramSha256::new(&password, ChannelBinding::unsupported());
+                    let message = scram.insert(hasher.run_task(tenant_name, begin).await).message();
+                    frontend::sasl_initial_response(SCRAM_SHA_256, message, &mut session.output)?
+                }
                 Message::AuthenticationSaslContinue(body) => {
-                    scram.update(body.data())?;
+                    let mut scram = scram.take().expect("the node's server begins the exchange");
+                    let update = move || scram.update(body.data()).map(|()| scram);
+                    let scram = hasher.run_task(tenant_name, update).await?;
                     frontend::sasl_response(scram.message(), &mut session.output)?;
                 }
                 Message::ReadyForQuery(_) => return Ok(session),
@@ -132,7 +151,10 @@ impl Session {
     async fn receive_message(&mut self) -> Result<Message, QueryError> {
         loop {
             if let (Some(permit), Some(header)) = (&mut self.permit, Header::parse(&self.input)?) {
-                let message_bytes = header.len() as usize * (1 + MAX_ESCAPE_BYTES);
+                // The message's JSON is charged once the message has arrived.
+                let length = header.len() as usize;
+                let json_bytes = self.input.get(..=length).map_or(0, count_max_json_bytes);
+                let message_bytes = length + json_bytes;
                 permit.grow_to(
                     (self.response.capacity() + message_bytes).next_multiple_of(READ_BYTES),
                 )?;

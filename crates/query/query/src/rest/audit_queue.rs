@@ -1,6 +1,6 @@
 //! Delivers audit events to the controller. See journal/bugs/access/audit-log-misses-deletion.md.
 //!
-//! Invariants, unless the disk fails or the queue overflows:
+//! Invariants, unless the disk fails or stalls, or the queue overflows:
 //! - An event has a slot or a file from before its request runs until the controller has stored it. A restarted
 //!   node delivers the remaining ones, so a crash can repeat an event, but does not lose it.
 //! - Before the response, the controller has stored the event, or its file is synced.
@@ -13,6 +13,7 @@ mod slot_file;
 use std::{
     io,
     path::{Path, PathBuf},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -29,7 +30,7 @@ use tokio::{
 
 use self::{
     event_buffer::EventBuffer,
-    slot_file::{SlotFile, open_or_create_file},
+    slot_file::{SlotFile, WRITE_TIMEOUT, open_or_create_file},
 };
 
 const MAX_BATCH_EVENTS: usize = 512;
@@ -116,10 +117,18 @@ impl AuditQueue {
             let (completion, final_version): (EventCompletion, _) = oneshot::channel();
             drop(start_sender.send(completion));
             let mut pending_delivery = None;
-            if let Ok((event, _durability_sender)) = final_version.await {
+            if let Ok((event, durability_sender)) = final_version.await {
                 let mut delivery = self.enqueue_event(event.clone());
                 if time::timeout(DELIVERY_TIMEOUT, &mut delivery).await.is_err() {
-                    pending_delivery = Some((self.write_event_file(&event).await, delivery));
+                    let mut write = pin!(self.write_event_file(&event));
+                    let file_name = match time::timeout(WRITE_TIMEOUT, &mut write).await {
+                        Ok(file_name) => file_name,
+                        Err(_) => {
+                            drop(durability_sender);
+                            write.await
+                        }
+                    };
+                    pending_delivery = Some((file_name, delivery));
                 }
             }
             self.slots.free_slot(slot_index);

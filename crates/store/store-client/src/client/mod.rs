@@ -10,6 +10,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
+    cluster::NodeRole,
     lookup::{LockRequest, OpenSnapshot, SnapshotInfo, SnapshotResponse},
     quota::Rate,
     record::{AppendRecord, IdempotencyKey, Record, RecordOutcome},
@@ -301,7 +302,25 @@ impl Client {
 
     /// Without this call, storage always counts as reachable. `node_address` is this node's RPC address.
     pub fn start_storage_monitor(&self, node_address: String) {
-        tokio::spawn(run_pings(Arc::downgrade(&self.0.storage_monitor), node_address));
+        tokio::spawn(run_pings(
+            Arc::downgrade(&self.0.storage_monitor),
+            node_address,
+            NodeRole::Storage,
+        ));
+    }
+
+    /// Like [`Self::start_storage_monitor`], for [`Self::is_log_reachable`].
+    pub fn start_log_monitor(&self, node_address: String) {
+        tokio::spawn(run_pings(
+            Arc::downgrade(&self.0.storage_monitor),
+            node_address,
+            NodeRole::Log,
+        ));
+    }
+
+    /// Returns whether some log node has answered the last round of pings.
+    pub fn is_log_reachable(&self) -> bool {
+        self.0.storage_monitor.is_log_reachable()
     }
 
     /// Returns whether some storage node has answered the last round of pings.

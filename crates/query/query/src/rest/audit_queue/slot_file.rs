@@ -2,26 +2,34 @@
 //!
 //! Format: slots of [`SLOT_BYTES`]. The first line of a slot is an event in JSON, or empty if the slot is free.
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc, time::Duration};
 
 use pagefork_platform::{Environment, File, FileSystem, IoMode};
 use pagefork_protocol::audit::AuditEvent;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{oneshot, watch},
+    time,
+};
 
 /// Exceeds the longest event of a running request, which has no `detail`, with every byte escaped.
 const SLOT_BYTES: usize = 4096;
-const MAX_BATCH_WRITES: usize = 1024;
+/// A request proceeds after this wait for the disk, as it does after a failed write.
+pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct SlotWrite {
-    slot_index: usize,
     line: Vec<u8>,
     /// Closes after the write.
     _completion: Option<oneshot::Sender<()>>,
 }
 
+/// The latest unwritten content of each slot, by index, so that a stalled disk cannot make a queue grow.
+type PendingWrites = Arc<Mutex<BTreeMap<usize, SlotWrite>>>;
+
 pub(super) struct SlotFile {
-    writes: mpsc::UnboundedSender<SlotWrite>,
+    writes: PendingWrites,
+    /// Wakes the writer.
+    sender: watch::Sender<()>,
     allocation: Mutex<SlotAllocation>,
 }
 
@@ -45,13 +53,16 @@ impl SlotFile {
             }
         }
         events.sort_by_key(|(_, event): &(_, AuditEvent)| event.time);
-        let (writes, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run_writer(environment, path, receiver));
+        let (writes, (sender, receiver)) = (PendingWrites::default(), watch::channel(()));
+        tokio::spawn(run_writer(environment, path, writes.clone(), receiver));
         let slot_count = content.len().div_ceil(SLOT_BYTES);
-        (Self { writes, allocation: SlotAllocation { slot_count, free_indexes }.into() }, events)
+        (
+            Self { writes, sender, allocation: SlotAllocation { slot_count, free_indexes }.into() },
+            events,
+        )
     }
 
-    /// Returns the index of a slot, once it holds `event`. The write is not synced.
+    /// Returns the index of a slot, once it holds `event` or after [`WRITE_TIMEOUT`]. The write is not synced.
     pub async fn insert_event(&self, event: &AuditEvent) -> usize {
         let slot_index = {
             let allocation = &mut *self.allocation.lock();
@@ -68,30 +79,38 @@ impl SlotFile {
             return slot_index;
         }
         let (sender, completion) = oneshot::channel();
-        let _ = self.writes.send(SlotWrite { slot_index, line, _completion: Some(sender) });
-        let _ = completion.await;
+        self.queue_write(slot_index, SlotWrite { line, _completion: Some(sender) });
+        if let Err(elapsed) = time::timeout(WRITE_TIMEOUT, completion).await {
+            log_error(&elapsed.into());
+        }
         slot_index
     }
 
     pub fn free_slot(&self, slot_index: usize) {
         // Queued before the slot can be reused, because the writes run in order.
-        let _ = self.writes.send(SlotWrite { slot_index, line: b"\n".into(), _completion: None });
+        self.queue_write(slot_index, SlotWrite { line: b"\n".into(), _completion: None });
         self.allocation.lock().free_indexes.push(slot_index);
+    }
+
+    fn queue_write(&self, slot_index: usize, write: SlotWrite) {
+        self.writes.lock().insert(slot_index, write);
+        self.sender.send_replace(());
     }
 }
 
 async fn run_writer(
     environment: Environment,
     path: PathBuf,
-    mut receiver: mpsc::UnboundedReceiver<SlotWrite>,
+    writes: PendingWrites,
+    mut receiver: watch::Receiver<()>,
 ) {
-    let (mut writes, mut open_file) = (Vec::new(), None);
-    while receiver.recv_many(&mut writes, MAX_BATCH_WRITES).await > 0 {
+    let mut open_file = None;
+    while receiver.changed().await.is_ok() {
         let (file_system, path) = (environment.file_system.clone(), path.clone());
-        let (writes, file) = (std::mem::take(&mut writes), open_file.take());
+        let (writes, file) = (std::mem::take(&mut *writes.lock()), open_file.take());
         let write_slots = move || {
             let file = file.map_or_else(|| open_or_create_file(&*file_system, &path), Ok)?;
-            for SlotWrite { slot_index, line, .. } in &writes {
+            for (slot_index, SlotWrite { line, .. }) in &writes {
                 file.write_all_at(line, (slot_index * SLOT_BYTES) as u64)?;
             }
             Ok(file)
@@ -108,7 +127,35 @@ pub(super) fn open_or_create_file(
         .or_else(|_| file_system.create_file(path, IoMode::Buffered))
 }
 
-/// A full disk must not prevent deletions and revocations.
+/// A full or stalled disk must not prevent deletions and revocations.
 fn log_error(error: &io::Error) {
     tracing::warn!(%error, "cannot access the audit events of running requests");
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_types::Timestamp;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn proceed_in_bounded_memory_while_no_write_completes() {
+        let (writes, (sender, _receiver)) = (PendingWrites::default(), watch::channel(()));
+        let allocation = SlotAllocation { slot_count: 0, free_indexes: Vec::new() }.into();
+        let slots = SlotFile { writes, sender, allocation };
+        let event = AuditEvent {
+            time: Timestamp(1),
+            actor_tenant_id: None,
+            actor: "admin:1".into(),
+            tenant: None,
+            action: "DELETE /v1/tenants/acme".into(),
+            detail: None,
+            outcome: "outcome_unknown".into(),
+        };
+        for _ in 0..100 {
+            let insertion = time::timeout(2 * WRITE_TIMEOUT, slots.insert_event(&event));
+            slots.free_slot(insertion.await.unwrap());
+        }
+        assert_eq!(slots.writes.lock().len(), 1);
+    }
 }
