@@ -21,6 +21,17 @@ No fix keeps all promises. A branch must answer like unmodified SQLite, where a 
 values, so its pages must contain them. An export without them would protect nothing, because every token that can export can run that `SELECT`. It would also
 differ from its branch in those tables and in its query plans, and a contentless full-text index cannot be rebuilt.
 
-**Test.** `tests/known_issues/deleted_rows_stay_in_export.py`, an expected failure.
+**Test.** A script in `tests/known_issues` showed it until the refusal below.
 
 **Later.** [export-without-deleted-values.md](../../decisions/export-without-deleted-values.md) decides what was open here.
+
+## The REST export
+
+**Found by** a model that reviewed the recorded limits. The command removed those values, but `GET B/database` returned them without any sign.
+
+**Fix.** The route refuses a position whose schema has a full-text table, an R-tree or a table of samples, and names it. `raw=true` accepts the values.
+Cleaning on the node was not built: it would rewrite every such index in a spill file before the first byte of the response.
+
+**Test.** `deleted_terms::refuse_a_download_that_can_contain_deleted_values`.
+
+**Cost.** One query of the schema. A download of such a database needs the parameter, and so do the commands of earlier releases.

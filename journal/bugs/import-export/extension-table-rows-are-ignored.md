@@ -4,7 +4,7 @@
 
 **Cause.** The diff skipped an extension's tables, and `pg_dump` omits their built-in rows.
 
-**Fix.** The diff compares them. A copy replaces the rows of each one whose hash differs, and rebuilds materialized views and indexes on expressions. An export still omits such an update, as `pg_dump` does. No fix of that was attempted.
+**Fix.** The diff compares them. A copy replaces the rows of each one whose hash differs, and rebuilds materialized views and indexes on expressions. [An export now has those rows](export-omits-updated-extension-row.md), which replaced that step.
 
 **Test.** `copies::copy_and_compare_the_rows_of_an_extension`.
 

@@ -20,13 +20,23 @@ file or dump. A `PUT` rebuilds a table that stores its content, and otherwise na
 
 | Still open | Reason |
 |---|---|
-| A contentless table | The file has no values to compare |
+| A contentless table or a content view, if no table has the number under the document's rowid | The index equals one of that text, as `'3.3'` for `1.1 * 3`, so no check can tell them apart |
 | A tokenizer of the application | Neither the command nor a node can compute its tokens |
-| A content view that converts the number to text | The index equals one that lags a text column, which must be accepted |
 | Without `detail=full`, repeating digits whose old text has every trigram of the new one | The remaining trigram could belong to another column |
 | In a `PUT`, an FTS3 or FTS4 column whose first 1,000 such numbers are not stale | Each lookup reads a whole document list, so checking all rows takes quadratic time on a node |
 
-`import_accepts_stale_fts5_index.py` in `tests/known_issues` shows the first, and the `expect_failure_*` tests of the file below show the others.
+The `expect_failure_*` tests of the file below show them.
 
 **Tests.** `refuse_only_stale_real_tokens_of_external_content` and `rebuild_stale_real_tokens_of_an_upload_with_stored_content` in
 `tests/system/sqlite/transfer/full_text.rs`. Both failed without the fix.
+
+## Contentless indexes and content views
+
+**Found by** a model tester of the known issues. Such an index returns no numbers, so the check had none to compare.
+
+**Fix.** It is compared with each number of the row that has the document's rowid, in every ordinary table. A text of under 12 characters also occurs in prose, so it
+counts only in a column that has an indexed column's name. Refusing every index with a term of 15 digits lost: it refuses card numbers, and misses `3.3`.
+
+**Tests.** `refuse_only_stale_real_tokens_of_a_contentless_index` and `refuse_stale_tokens_behind_a_content_view`.
+
+**Cost.** One scan of every table for each such index. It was not measured.

@@ -6,6 +6,6 @@
 
 **Fix.** Roles' settings are stored after the imports, without being applied. Diagnostic settings are not applied, and the tenant's text search configuration applies only to statements that load, index or validate rows. The first version omitted `CREATE INDEX`, and a model tester found that such an index missed its rows.
 
-**Test.** `copies::copy_settings_that_an_empty_database_refuses`.
+**Test.** `copies::copy_settings_that_an_empty_database_refuses` and `copies::build_indexes_with_the_text_search_configuration`.
 
 **Cost.** None was measured.

@@ -326,6 +326,63 @@ pub async fn copy_and_compare_the_rows_of_an_extension(major_version: u8) -> Tes
     Ok(())
 }
 
+pub async fn export_the_changed_rows_of_an_extension(major_version: u8) -> TestResult {
+    let setup = "CREATE EXTENSION postgis; DELETE FROM spatial_ref_sys WHERE srid = 2001;
+        UPDATE spatial_ref_sys SET proj4text = E'é\\n\\\\.', srtext = repeat('x', 2000) WHERE srid = 2000;
+        INSERT INTO spatial_ref_sys (srid) VALUES (990001);
+        CREATE MATERIALIZED VIEW systems AS SELECT srid, proj4text FROM spatial_ref_sys WHERE srid IN (2000, 2001, 990001)";
+    let query = "SELECT string_agg(concat(srid, proj4text), ' ' ORDER BY srid) FROM systems";
+    check_every_copy(major_version, setup, query, "2000é\n\\. 990001").await
+}
+
+pub async fn build_indexes_with_the_text_search_configuration(major_version: u8) -> TestResult {
+    let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); SET default_text_search_config = words;
+        ALTER DATABASE postgres SET default_text_search_config = 'public.words';
+        CREATE FUNCTION list_terms(text) RETURNS tsvector IMMUTABLE RETURN to_tsvector($1);
+        CREATE TABLE items AS SELECT unnest('{shoes,shoe}'::text[]) AS name;
+        CREATE INDEX ON items USING gin (list_terms(name))";
+    let query = "SET enable_seqscan = off; SELECT count(*) FROM items WHERE list_terms(name) @@ 'shoes'::tsquery";
+    check_every_copy(major_version, setup, query, "1").await
+}
+
+pub async fn copy_the_large_object_of_a_role(major_version: u8) -> TestResult {
+    let setup =
+        "CREATE ROLE app ROLE postgres; SET LOCAL ROLE app; SELECT lo_from_bytea(7, 'invoice');
+        SET LOCAL ROLE NONE; REVOKE app FROM postgres";
+    let query = "SELECT concat(lomowner::regrole, ' ', encode(data, 'escape'))
+        FROM pg_largeobject_metadata JOIN pg_largeobject ON loid = oid";
+    check_every_copy(major_version, setup, query, "app invoice").await
+}
+
+pub async fn list_the_obstacles_of_one_transaction(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let setup = "CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (state state)";
+    run_query(&fixture.connect(0, "main").await, setup).await;
+    let enum_script = "ALTER TYPE state ADD VALUE 'draft';\nALTER TABLE orders ALTER state SET DEFAULT 'draft';\n";
+    for (script, expected_texts) in [
+        (enum_script, &["unsafe use"][..]),
+        (
+            &format!("{enum_script}DROP TABLE a;\nDROP TABLE b;\n"),
+            &["unsafe use", "\"a\"", "\"b\""],
+        ),
+        ("BEGIN;\nCREATE TABLE teams ();\n", &["ends inside a transaction"]),
+        ("CREATE TABLE teams ();\nDROP TABLE a;\n", &["\"a\""]),
+    ] {
+        let path = directory.path().join("script.sql");
+        std::fs::write(&path, script).unwrap();
+        let arguments = ["import", TENANT, "main", "-", "--check", "--json"];
+        let mut command = fixture.create_pagefork_command(&arguments);
+        let output = command.stdin(std::fs::File::open(path).unwrap()).output().await.unwrap();
+        let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let obstacles = result["obstacles"].as_array().unwrap();
+        assert_eq!(obstacles.len(), expected_texts.len(), "{script}: {obstacles:?}");
+        for (obstacle, expected_text) in obstacles.iter().zip(expected_texts) {
+            assert_contains(obstacle.as_str().unwrap(), expected_text);
+        }
+    }
+    Ok(())
+}
+
 pub async fn require_an_option_for_each_omission(major_version: u8) -> TestResult {
     let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
     let (main, reader) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);

@@ -1,6 +1,6 @@
 //! `branch diff` on PostgreSQL.
 
-use pagefork_sdk::BranchDiff;
+use pagefork_sdk::{BranchDiff, TokenAccess};
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 
 use crate::fixture::*;
@@ -13,7 +13,7 @@ const SCHEMA: &str = "CREATE ROLE app; CREATE ROLE analyst; GRANT app TO postgre
     CREATE TRIGGER audit AFTER UPDATE ON users FOR EACH ROW EXECUTE FUNCTION audit()";
 
 /// Each statement, with the type of the only object that it changes.
-const CHANGES: [(&str, &str); 38] = [
+const CHANGES: [(&str, &str); 43] = [
     ("GRANT SELECT (name) ON users TO PUBLIC", "table"),
     ("ALTER TABLE users REPLICA IDENTITY FULL", "table"),
     ("ALTER TABLE users ALTER name SET STORAGE PLAIN", "table"),
@@ -52,6 +52,11 @@ const CHANGES: [(&str, &str); 38] = [
     ("ALTER ROLE app SET work_mem = '8MB'", "setting"),
     ("ALTER ROLE app IN DATABASE postgres SET work_mem = '8MB'", "setting"),
     ("REVOKE TEMP ON DATABASE postgres FROM PUBLIC", "database"),
+    ("ALTER COLLATION bytes OWNER TO app", "collation"),
+    ("CREATE CONVERSION latin FOR 'UTF8' TO 'LATIN1' FROM utf8_to_iso8859_1", "conversion"),
+    ("GRANT SET ON PARAMETER session_replication_role TO app", "privileges"),
+    ("CREATE DATABASE other", "database"),
+    ("ALTER DATABASE other SET work_mem = '8MB'", "setting"),
 ];
 
 async fn compare_with_main(fixture: &Fixture) -> BranchDiff {
@@ -115,12 +120,63 @@ pub async fn read_one_state_beside_a_migration(major_version: u8) -> TestResult 
 pub async fn report_only_the_changed_sequences(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let setup = "CREATE SEQUENCE unused; CREATE SEQUENCE used; CREATE SEQUENCE advanced; CREATE SEQUENCE assigned;
+        CREATE SEQUENCE shared; CREATE UNLOGGED SEQUENCE unlogged;
         SELECT nextval('used'), nextval('advanced')";
     run_query(&fixture.connect(0, "main").await, setup).await;
     fixture.fork_branch("main", "feature", None).await;
-    let sql = "SELECT nextval('advanced'), setval('assigned', 1000)";
-    run_query(&fixture.connect(0, "feature").await, sql).await;
+    let shared_sql = "SELECT nextval('shared'), nextval('unlogged')";
+    run_query(&fixture.connect(0, "main").await, shared_sql).await;
+    let sql =
+        format!("SELECT nextval('advanced'), setval('assigned', 1000); {shared_sql}; {shared_sql}");
+    run_query(&fixture.connect(0, "feature").await, &sql).await;
     let tables = compare_with_main(&fixture).await.tables;
-    assert_eq!(Vec::from_iter(tables.iter().map(|table| &*table.name)), ["advanced", "assigned"]);
+    assert_eq!(
+        Vec::from_iter(tables.iter().map(|table| &*table.name)),
+        ["advanced", "assigned", "shared", "unlogged"]
+    );
+    Ok(())
+}
+
+pub async fn count_added_columns_and_large_objects(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let setup =
+        "CREATE TABLE keyed (id integer PRIMARY KEY); INSERT INTO keyed VALUES (1), (2), (3);
+        CREATE TABLE keyless AS TABLE keyed; CREATE TABLE unchanged AS TABLE keyed;
+        SELECT lo_from_bytea(id, 'text') FROM generate_series(1, 4) AS id";
+    run_query(&fixture.connect(0, "main").await, setup).await;
+    fixture.fork_branch("main", "feature", None).await;
+    let changes = r"ALTER TABLE keyed ADD name text DEFAULT 'a\b';
+        UPDATE keyed SET name = nullif('c', chr(id + 98)) WHERE id < 3;
+        ALTER TABLE keyless ADD name text; UPDATE keyless SET name = '' WHERE id = 1;
+        ALTER TABLE unchanged ADD twice integer GENERATED ALWAYS AS (id * 2) STORED;
+        ALTER TABLE unchanged ADD name text, ADD tags text[] DEFAULT '{a,b}', ADD is_new bool DEFAULT true,
+            ADD created_at timestamptz DEFAULT now(), ADD options json DEFAULT '{}', ADD code char(3) DEFAULT '';
+        SELECT lo_put(1, 0, 'n'), lo_unlink(2), lo_create(5); GRANT SELECT ON LARGE OBJECT 3 TO PUBLIC";
+    run_query(&fixture.connect(0, "feature").await, changes).await;
+    let read_token = fixture.create_token(TokenAccess::Read, None).await.token;
+    for (token, options) in [(&fixture.token, &[][..]), (&read_token, &["--base", "main"])] {
+        let mut command = fixture.create_pagefork_command(&["branch", "diff", TENANT, "feature"]);
+        let output = run_command(command.args(options).env("PAGEFORK_TOKEN", token)).await;
+        let expected = [
+            "Rows of keyed: 0 inserted, 2 updated, 0 deleted",
+            "Rows of keyless: 0 inserted, 1 updated, 0 deleted",
+            "Rows of pg_catalog.pg_largeobject: 1 inserted, 2 updated, 1 deleted",
+        ];
+        assert_eq!(Vec::from_iter(output.lines().filter(|it| it.starts_with("Rows"))), expected);
+    }
+    Ok(())
+}
+
+pub async fn report_changed_passwords(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE ROLE app PASSWORD 'first'").await;
+    fixture.fork_branch("main", "feature", None).await;
+    assert_eq!(compare_with_main(&fixture).await.schema, []);
+    run_query(&fixture.connect(0, "feature").await, "ALTER ROLE app PASSWORD 'second'").await;
+    let mut command =
+        fixture.create_pagefork_command(&["branch", "diff", TENANT, "feature", "--base", "main"]);
+    assert_eq!(run_command(&mut command).await, "Changed password app\n  PASSWORD '********'\n");
+    let read_token = fixture.create_token(TokenAccess::Read, None).await.token;
+    run_command(command.env("PAGEFORK_TOKEN", read_token)).await;
     Ok(())
 }

@@ -37,6 +37,10 @@ pub(crate) struct Table {
 pub(crate) struct Column {
     pub quoted_name: String,
     pub is_key: bool,
+    /// An SQL expression for the value that `ADD COLUMN` gives the existing rows, unless that is `NULL`.
+    pub initial_value: Option<String>,
+    #[serde(default)]
+    pub is_generated: bool,
 }
 
 pub(crate) type TablePair<'a> = [Option<&'a Table>; 2];
@@ -86,6 +90,16 @@ pub(crate) fn list_compared_columns(tables: TablePair<'_>) -> (Vec<&str>, Vec<&s
     let ([base_key, key], [base_names, mut names]) = (list_names(true), list_names(false));
     names.retain(|name| base_names.contains(name));
     (if base_key == key { key } else { Vec::new() }, names)
+}
+
+/// Returns the columns that only the branch's table has, except generated ones. A row is updated if one of them
+/// differs from its `initial_value`.
+pub(crate) fn list_added_columns(tables: TablePair<'_>) -> Vec<&Column> {
+    let [Some(base), Some(branch)] = tables else { return Vec::new() };
+    let is_added = |column: &&Column| {
+        !column.is_generated && base.columns.iter().all(|it| it.quoted_name != column.quoted_name)
+    };
+    branch.columns.iter().filter(is_added).collect()
 }
 
 #[derive(PartialEq, Eq, Hash)]

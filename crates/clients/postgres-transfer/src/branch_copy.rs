@@ -13,7 +13,6 @@ use tokio_postgres::Client;
 
 use crate::{
     export::{ExportSource, export_dump, list_unlogged_relations, select_database},
-    extension_tables::copy_extension_tables,
     import::{PostgresImportOptions, import_dump},
     name_resolution::{ReferenceKind, decode_pairs, list_references},
     properties::{connect_for_catalog_queries, list_role_settings, quote_identifier},
@@ -68,13 +67,8 @@ pub async fn copy_postgres_branch(
     run_statements(connect_to_target().await?, role_settings).await?;
     for database in &databases {
         report_progress(&format!("Checking database {database}"));
-        let result = async {
-            if !copy.is_schema_only {
-                copy_extension_tables(copy, database).await?;
-            }
-            compare_databases(copy, database).await
-        };
-        result.await.with_context(|| format!("cannot copy database {database:?}"))?;
+        (compare_databases(copy, database).await)
+            .with_context(|| format!("cannot copy database {database:?}"))?;
     }
     run_statements(connect_to_target().await?, final_statements).await
 }
@@ -147,10 +141,9 @@ async fn compare_databases(copy: &BranchCopy<'_>, database: &str) -> Result<()> 
         let client = connect_for_catalog_queries(copy.client, &url).await?;
         let rows = match copy.is_schema_only {
             true => Vec::new(),
-            false => client
-                .query(include_str!("hash_tables.sql"), &[&false])
-                .await
-                .map_err(convert_error)?,
+            false => {
+                client.query(include_str!("hash_tables.sql"), &[]).await.map_err(convert_error)?
+            }
         };
         Ok((list_references(&client, ReferenceKind::Any).await?, decode_pairs(&rows)?))
     };

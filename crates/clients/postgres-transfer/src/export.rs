@@ -1,7 +1,7 @@
 //! `pagefork export` of a branch of a PostgreSQL tenant, with `pg_dump`.
 
 use std::{
-    fs,
+    env, fs,
     os::fd::AsFd,
     path::{Path, PathBuf},
     process::Stdio,
@@ -22,6 +22,8 @@ use tokio_postgres::Client;
 
 use crate::{
     export_snapshot::{EnumLabels, ExportSnapshot},
+    extension_tables::dump_extension_rows,
+    name_resolution::dump_directives,
     properties::{connect_for_catalog_queries, dump_properties, dump_script_header, mark_archive},
 };
 
@@ -199,11 +201,21 @@ async fn start_dump(
             // pg_dump 15 ignores a failure of its last write to standard output, so a script is piped.
             None => command.arg("--format=plain").stdout(Stdio::piped()),
         };
+        // Only such a session can read the large objects of every role.
+        let mut options = env::var_os("PGOPTIONS").unwrap_or_default();
+        options.push(" -c pagefork.read_only=on");
+        command.env("PGOPTIONS", options);
         client.set_libpq_target(command.as_std_mut(), source.url);
         connection.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
-        let properties = dump_properties(&connection, archive.is_some()).await?;
-        let prefix =
-            if archive.is_none() { dump_script_header(&connection).await? } else { Vec::new() };
+        let mut directives = dump_directives(&connection).await?;
+        if !source.is_schema_only {
+            directives += &dump_extension_rows(&connection).await?;
+        }
+        let properties = dump_properties(&connection, archive.is_some(), &directives).await?;
+        let prefix = match archive {
+            Some(_) => Vec::new(),
+            None => dump_script_header(&connection, &directives).await?,
+        };
         let enum_labels = EnumLabels::read_labels(&connection).await?;
         let snapshot = ExportSnapshot::export_snapshot(connection).await?;
         let enum_labels = enum_labels.filter(|_| snapshot.is_some());

@@ -1,62 +1,123 @@
-//! A dump omits the rows that an extension's script inserts, even if they were updated or deleted since.
+//! `pg_dump` omits the rows that an extension's script inserts, even if they were updated or deleted since. An
+//! export has them in comments, and an import applies them directly after `CREATE EXTENSION`, before any
+//! expression has read them.
 
 use std::pin::pin;
 
 use anyhow::{Context, Result};
-use futures_util::{SinkExt, TryStreamExt};
-use pagefork_sqlite_transfer::BranchCopy;
-use tokio::try_join;
+use futures_util::TryStreamExt;
+use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
 
-use crate::{
-    export::select_database,
-    name_resolution::decode_pairs,
-    properties::connect_for_catalog_queries,
-    session::{convert_error, enable_writes},
-};
+use crate::{properties::escape_identifier, session::convert_error, splitter::list_tokens};
 
-/// An import creates each materialized view after those that it reads.
-const LIST_REBUILD_STATEMENTS: &str = "SELECT format(
-        CASE relkind WHEN 'm' THEN 'REFRESH MATERIALIZED VIEW %s;' ELSE 'REINDEX INDEX %s;' END, oid::regclass)
-    FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
-    WHERE relkind = 'm' AND relispopulated OR relkind = 'i' AND coalesce(indexprs, indpred) IS NOT NULL
-    ORDER BY relkind, oid";
+const DIRECTIVE_PREFIX: &str = "-- Pagefork extension rows: ";
+/// Keeps a directive shorter than the longest line that an import reads at once.
+const MAX_PART_CHARACTERS: usize = 16 << 10;
+/// The rollback releases the tables' locks. See `ExportSnapshot`.
+const BEGIN_READ: &str = "SAVEPOINT pagefork_rows;
+    SET LOCAL extra_float_digits = 3; SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres";
+const END_READ: &str = "ROLLBACK TO pagefork_rows; RELEASE pagefork_rows";
 
-/// Gives each extension's table in the target the source's rows, and rebuilds what may have read the former ones.
-pub async fn copy_extension_tables(copy: &BranchCopy<'_>, database: &str) -> Result<()> {
-    let hash_tables = async |branch_url: &str| -> Result<_> {
-        let url = select_database(branch_url, Some(database));
-        let client = connect_for_catalog_queries(copy.client, &url).await?;
-        let rows = client.query(include_str!("hash_tables.sql"), &[&true]).await;
-        Ok((client, decode_pairs(&rows.map_err(convert_error)?)?))
-    };
-    let ((source, mut source_hashes), (target, target_hashes)) =
-        try_join!(hash_tables(&copy.source.url), hash_tables(&copy.target.url))?;
-    source_hashes.retain(|name, hash| target_hashes.get(name) != Some(hash));
-    if source_hashes.is_empty() {
-        return Ok(());
-    }
-    enable_writes(&target).await?;
-    for name in source_hashes.keys() {
-        (replace_rows(&source, &target, name).await.map_err(convert_error))
-            .with_context(|| format!("cannot copy the rows of the extension's table {name}"))?;
-    }
-    let statements = target.query_scalar::<String, _>(LIST_REBUILD_STATEMENTS, &[]).await;
-    let script = format!("RESET search_path; {}", statements.map_err(convert_error)?.concat());
-    target.batch_execute(&script).await.map_err(convert_error)
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Directive {
+    Table(ExtensionTable),
+    /// Continues the `script` of the preceding table.
+    Script(String),
 }
 
-async fn replace_rows(
-    source: &Client,
-    target: &Client,
-    table: &str,
-) -> Result<(), tokio_postgres::Error> {
-    target.batch_execute(&format!("DELETE FROM ONLY {table}")).await?;
-    let mut chunks =
-        pin!(source.copy_out(&format!("COPY {table} TO STDOUT (FORMAT binary)")).await?);
-    let mut sink = pin!(target.copy_in(&format!("COPY {table} FROM STDIN (FORMAT binary)")).await?);
-    while let Some(chunk) = chunks.try_next().await? {
-        sink.feed(chunk).await?;
+#[derive(Serialize, Deserialize)]
+pub struct ExtensionTable {
+    pub extension: String,
+    pub name: String,
+    /// Returns `hash` if the table has the exported rows.
+    hash_query: String,
+    hash: String,
+    /// Replaces the table's rows with the exported ones.
+    #[serde(skip)]
+    pub script: String,
+}
+
+impl ExtensionTable {
+    pub async fn has_exported_rows(&self, client: &Client) -> Result<bool> {
+        Ok(query_hash(client, &self.hash_query).await? == self.hash)
     }
-    sink.finish().await.map(drop)
+}
+
+async fn query_hash(client: &Client, sql: &str) -> Result<String> {
+    Ok(client.query_typed_one(sql, &[]).await.map_err(convert_error)?.try_get(0)?)
+}
+
+/// `client` must come from [`crate::properties::connect_for_catalog_queries`], and be in a transaction.
+pub async fn dump_extension_rows(client: &Client) -> Result<String> {
+    let mut output = String::new();
+    let mut add_directive = |directive: Directive| {
+        output += &format!("{DIRECTIVE_PREFIX}{}\n", serde_json::to_string(&directive)?);
+        anyhow::Ok(())
+    };
+    let rows = client.query(include_str!("list_extension_tables.sql"), &[]).await;
+    for row in rows.map_err(convert_error)? {
+        let [schema, table] = [row.try_get(1)?, row.try_get(2)?].map(escape_identifier);
+        let columns = row.try_get::<_, Vec<&str>>(3)?.into_iter().map(escape_identifier);
+        let (name, columns) = (format!("{schema}.{table}"), Vec::from_iter(columns).join(", "));
+        let dump_filter: &str = row.try_get(4)?;
+        let source =
+            format!("ONLY {name} WHERE ctid NOT IN (SELECT ctid FROM ONLY {name} {dump_filter})");
+        let hash_query = format!(
+            "SELECT concat(count(*), ' ', sum(hashtextextended(ROW({columns})::text COLLATE \"C\", 0))) FROM {source}"
+        );
+        let mut script = format!(
+            "DELETE FROM {source};\nCOPY {name} ({columns}) FROM stdin (ENCODING 'UTF8');\n"
+        );
+
+        client.batch_execute(BEGIN_READ).await.map_err(convert_error)?;
+        let hash = query_hash(client, &hash_query).await?;
+        let copy_sql = format!("COPY (SELECT {columns} FROM {source}) TO STDOUT");
+        let mut lines = pin!(client.copy_out(&copy_sql).await.map_err(convert_error)?);
+        while let Some(line) = lines.try_next().await.map_err(convert_error)? {
+            script += str::from_utf8(&line)?;
+        }
+        script += "\\.\n";
+        client.batch_execute(END_READ).await.map_err(convert_error)?;
+
+        let extension = row.try_get(0)?;
+        let table = ExtensionTable { extension, name, hash_query, hash, script: String::new() };
+        add_directive(Directive::Table(table))?;
+        for line in script.split_inclusive('\n') {
+            for part in Vec::from_iter(line.chars()).chunks(MAX_PART_CHARACTERS) {
+                add_directive(Directive::Script(String::from_iter(part)))?;
+            }
+        }
+    }
+    Ok(output)
+}
+
+/// The directives of the dump that an import is reading.
+#[derive(Default)]
+pub struct ExtensionTables(Vec<ExtensionTable>);
+
+impl ExtensionTables {
+    /// Returns whether `line` is a directive.
+    pub fn parse_line(&mut self, line: &[u8]) -> Result<bool> {
+        const MESSAGE: &str = "a comment of the export is truncated or corrupt";
+        let Some(json) = line.strip_prefix(DIRECTIVE_PREFIX.as_bytes()) else { return Ok(false) };
+        match serde_json::from_slice(json).context(MESSAGE)? {
+            Directive::Table(table) => self.0.push(table),
+            Directive::Script(part) => self.0.last_mut().context(MESSAGE)?.script += &part,
+        }
+        Ok(true)
+    }
+
+    /// Removes and returns the tables of the extension that `sql`, a statement of `pg_dump`, creates.
+    pub fn take_tables(&mut self, sql: &str) -> Vec<ExtensionTable> {
+        let name = parse_extension_name(sql);
+        self.0.extract_if(.., |table| Some(&*table.extension) == name).collect()
+    }
+}
+
+/// Returns the name of the extension that `sql`, a statement of `pg_dump`, creates.
+pub fn parse_extension_name(sql: &str) -> Option<&str> {
+    let name = list_tokens(sql.strip_prefix("CREATE EXTENSION IF NOT EXISTS ")?).next()?;
+    Some(name.trim_matches('"'))
 }

@@ -1,4 +1,4 @@
--- Returns the name of each table, and the count and a hash of its rows, as bytea. With $1, only for the tables of extensions.
+-- Returns the name of each table, and the count and a hash of its rows, as bytea.
 WITH tables AS MATERIALIZED (
     -- A dump can reorder inherited columns, so the hash takes them in the order of their names.
     SELECT format('%s.%I', relnamespace::regnamespace, relname) AS name, (
@@ -7,7 +7,6 @@ WITH tables AS MATERIALIZED (
     ) AS column_list, (SELECT reset_val FROM pg_settings WHERE name = 'search_path') AS session_path
     FROM pg_class
     WHERE relkind = 'r' AND relpersistence = 'p' AND oid >= 16384
-        AND (NOT $1 OR EXISTS (SELECT FROM pg_depend WHERE classid = pg_class.tableoid AND objid = pg_class.oid AND deptype = 'e'))
 )
 SELECT convert_to(name, getdatabaseencoding()), convert_to(query_to_xml(format(
     'SELECT pg_catalog.count(*), pg_catalog.sum(pg_catalog.hashtextextended(

@@ -13,5 +13,6 @@ mod splitter;
 pub use branch_copy::copy_postgres_branch;
 pub use export::{ExportSource, export_dump, select_database};
 pub use import::{PostgresImportOptions, check_dump, import_dump};
+pub use properties::connect_for_catalog_queries;
 pub use session::{convert_error, take_statement};
 pub use splitter::{EncodedStatement, PostgresSplitter};

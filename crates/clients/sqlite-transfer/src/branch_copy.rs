@@ -43,8 +43,8 @@ pub async fn copy_sqlite_branch(copy: &BranchCopy<'_>) -> Result<()> {
             (BranchSchema::read_branch(client, source_tenant, &source.name).await?, path.clone());
         spawn_blocking(move || schema.write_database(&path)).await??;
     } else {
-        let export =
-            client.export_database(source_tenant, &source.name, &ExportOptions::default()).await?;
+        let options = ExportOptions { raw: true, ..Default::default() };
+        let export = client.export_database(source_tenant, &source.name, &options).await?;
         export_to_file(export, ExportFormat::Vacuumed, &path, false, &progress).await?;
         let path = path.clone();
         spawn_blocking(move || rebuild_external_content_indexes(&path)).await??;

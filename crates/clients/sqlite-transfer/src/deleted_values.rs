@@ -2,24 +2,21 @@
 //!
 //! Invariant: every table of the application keeps its rows and their rowids.
 
-use std::{fs::File, io::Write, os::unix::fs::FileExt, path::Path};
+use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use pagefork_sqlite::quote_identifier;
-use rusqlite::{Connection, config::DbConfig, functions::FunctionFlags, types::ValueRef};
+use rusqlite::{Connection, config::DbConfig, functions::FunctionFlags};
 
 use crate::{
-    error_kinds::is_sql_error, fts4_segments::merge_fts4_segments,
-    fts5_segments::merge_fts5_segments, full_text::list_virtual_tables,
-    integrity::find_reference_conflict, source::DatabaseFile,
+    fts4_segments::merge_fts4_segments, fts5_segments::merge_fts5_segments,
+    full_text::list_virtual_tables, tree_copy::copy_trees,
 };
 
 /// The source is a private copy, so it needs no journal.
 const SETTINGS: &str = "PRAGMA journal_mode = off; PRAGMA synchronous = off;
     PRAGMA locking_mode = exclusive; PRAGMA secure_delete = on; PRAGMA cache_size = -32768";
 const SAMPLE_TABLES: [&str; 3] = ["sqlite_stat2", "sqlite_stat3", "sqlite_stat4"];
-const SCHEMA_FORMAT_OFFSET: u64 = 44;
-const DESCENDING_INDEX_FORMAT: u32 = 4;
 
 /// Modifies the database of `connection`, which is at `input_path`. `output_path` must not exist.
 pub(crate) fn copy_without_deleted_values(
@@ -46,32 +43,7 @@ pub(crate) fn copy_without_deleted_values(
             connection.execute_batch(&format!("DELETE FROM {table}"))?;
         }
     }
-    // An earlier format ignores `DESC`. The output's indexes would differ, so SQLite would renumber their tables' rows.
-    // The file stays open, because closing it releases the lock of `connection`.
-    let (input, mut schema_format) = (File::open(input_path)?, [0; 4]);
-    input.read_exact_at(&mut schema_format, SCHEMA_FORMAT_OFFSET)?;
-    if (1..DESCENDING_INDEX_FORMAT).contains(&u32::from_be_bytes(schema_format)) {
-        return copy_erased_pages(connection, input_path, output_path);
-    }
-    // Unlike `VACUUM`, this keeps implicit rowids.
-    let output_name = ValueRef::Text(output_path.as_os_str().as_encoded_bytes());
-    match connection.execute("VACUUM INTO ?", [output_name]) {
-        // The schema needs a collation or a function of the application.
-        Err(error) if is_sql_error(&error) => {
-            copy_erased_pages(connection, input_path, output_path)
-        }
-        result => Ok(result.map(drop)?),
-    }
-}
-
-/// Writes zeros in place of the free space, as an import does.
-fn copy_erased_pages(connection: &Connection, input_path: &Path, output_path: &Path) -> Result<()> {
-    let input = DatabaseFile::new(File::open(input_path)?)?;
-    if let Some(conflict) = find_reference_conflict(connection, &input.free_space)? {
-        bail!("the database is corrupt: {conflict}");
-    }
-    let mut output = File::create(output_path)?;
-    input.read_chunks().try_for_each(|chunk| Ok(output.write_all(&chunk?)?))
+    copy_trees(connection, input_path, output_path)
 }
 
 /// A node of an R-tree has a fixed size, and keeps deleted cells after its last live one. Its bytes 2

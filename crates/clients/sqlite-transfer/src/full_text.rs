@@ -19,9 +19,18 @@ pub(crate) fn find_stale_fts5_table(connection: &Connection) -> Result<Option<St
     for table in query_texts(connection, FTS5_TABLE_QUERY, [])? {
         let table_sql = read_table_sql(connection, &table)?;
         let sql = "SELECT name FROM pragma_table_info(?, 'main')";
-        for column in ignore_sql_error(query_texts(connection, sql, [&table]))?.unwrap_or_default()
-        {
-            for sql in format_stale_row_queries(FullTextModule::Fts5, &table, &table_sql, &column) {
+        let columns = ignore_sql_error(query_texts(connection, sql, [&table]))?.unwrap_or_default();
+        let module = FullTextModule::Fts5;
+        let mut checks = Vec::from_iter(
+            columns.iter().map(|it| format_stale_row_queries(module, &table, &table_sql, it)),
+        );
+        if let Some(query) = module.format_source_query(&table_sql, &columns) {
+            let sources = ignore_sql_error(query_texts(connection, &query, []))?;
+            checks
+                .extend(sources.iter().flatten().map(|it| module.format_queries(&table, None, it)));
+        }
+        for queries in checks {
+            for sql in queries {
                 match ignore_sql_error(query_texts(connection, &sql, []))? {
                     Some(rows) if rows.is_empty() => break,
                     Some(_) => return Ok(Some(table)),

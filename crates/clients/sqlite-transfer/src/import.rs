@@ -123,7 +123,7 @@ impl Import {
         drop((self._lock, self.file, self._temporary_directory));
 
         let verify = async {
-            let options = ExportOptions { lsn: Some(lsn), timestamp: None };
+            let options = ExportOptions { lsn: Some(lsn), timestamp: None, raw: true };
             let export = client.export_database(tenant, branch, &options).await?;
             let stored_checksum = read_checksum(export, &progress).await?;
             ensure!(
@@ -151,7 +151,8 @@ impl Import {
         tenant: &str,
         branch: &str,
     ) -> Result<Option<TransferSummary>> {
-        let mut export = client.export_database(tenant, branch, &ExportOptions::default()).await?;
+        let options = ExportOptions { raw: true, ..Default::default() };
+        let mut export = client.export_database(tenant, branch, &options).await?;
         let (lsn, size_bytes) = (export.lsn, export.size_bytes);
         if size_bytes != self.file.size_bytes {
             return Ok(None);

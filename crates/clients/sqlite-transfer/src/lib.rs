@@ -21,6 +21,7 @@ mod signals;
 mod source;
 pub mod sql_splitter;
 mod summary;
+mod tree_copy;
 
 pub use branch_copy::{BranchCopy, copy_sqlite_branch};
 pub use export::{ExportFormat, export_to_file, export_to_writer, write_output_file};

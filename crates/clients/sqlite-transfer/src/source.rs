@@ -327,7 +327,7 @@ impl DatabaseLock {
                 Some(table) => bail!(
                     "the full-text table {table:?} has indexed real numbers with other digits than \
                      SQLite {} gives them; import with --skip-integrity-check, and then run the \
-                     table's 'rebuild' command",
+                     table's 'rebuild' command, or refill a contentless one",
                     rusqlite::version()
                 ),
                 None => self.check_unverifiable_indexes().map(|()| true),

@@ -33,6 +33,10 @@ pub struct ExportOptions {
     /// Resolves to a position at most a second before this time.
     #[param(value_type = Option<String>, format = DateTime)]
     pub timestamp: Option<Timestamp>,
+    /// Accepts the deleted values that the pages of full-text indexes, R-trees and statistics can contain.
+    /// Without it, the export of such a database is refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub raw: bool,
 }
 
 /// Computes [`ImportOptions::checksum`].

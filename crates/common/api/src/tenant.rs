@@ -39,6 +39,10 @@ pub struct CreateTenantRequest {
     /// An absent field has its default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quota: Option<QuotaUpdate>,
+    /// Creates an unprotected branch with this name instead of `main`, so that `main` can be forked from it once it
+    /// is filled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub initial_branch: Option<String>,
 }
 
 impl CreateTenantRequest {

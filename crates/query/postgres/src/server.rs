@@ -95,8 +95,11 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
     if is_dump || !can_read {
         settings.push(("pagefork.can_read_verifiers".into(), can_read.to_string().into()));
     }
-    // It also permits reading every large object, so no client may enable it.
-    settings.push(("pagefork.read_only".into(), (token_role == Role::Reader).to_string().into()));
+    // It also permits reading every large object, so only a token may enable it, as an export does.
+    if token_role == Role::Reader || request.role_login.is_some() {
+        settings
+            .push(("pagefork.read_only".into(), (token_role == Role::Reader).to_string().into()));
+    }
     if token_role == Role::Reader {
         settings.push(("default_transaction_read_only".into(), "on".into()));
     }

@@ -12,6 +12,7 @@ pub(crate) const FTS4_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema
     WHERE type = 'table' AND rootpage = 0 AND name || '_segdir' IN (SELECT name FROM sqlite_schema)";
 /// FTS3 and FTS4 read a term's whole document list to match one row.
 const MAX_FTS4_LOOKUP_COUNT: i32 = 1000;
+const MIN_UNAMBIGUOUS_TEXT_LENGTH: usize = 12;
 const MAX_REAL_TEXT_LENGTH: usize = "-1.2345678901234567e-100".len();
 /// FTS5 takes a name for the first of these options that begins with it.
 const FTS5_OPTIONS: [&str; 10] = [
@@ -46,45 +47,93 @@ pub fn format_stale_row_queries(
     if is_unindexed_column(module, table_sql, column) {
         return Vec::new();
     }
-    let (table, column) = (quote_identifier(table), quote_identifier(column));
-    let format_query = |format_pattern: &dyn Fn(&str) -> String, row_limit: i32| {
-        let [old_match, new_match] = ["candidate.old_text", "candidate.new_text"].map(|text| {
-            format!(
-                "EXISTS (SELECT 1 FROM main.{table} AS entry
+    let column = quote_identifier(column);
+    let source = format!(
+        "SELECT _rowid_ AS id, {column} AS value, 0 AS min_length FROM main.{}",
+        quote_identifier(table)
+    );
+    module.format_queries(table, Some(&column), &source)
+}
+
+impl FullTextModule {
+    /// Returns a query for the `source` of [`Self::format_queries`] of each ordinary table, if `table` does not
+    /// return the numbers that a deletion passes to it: it is contentless, or its content is a view.
+    ///
+    /// Such an index is compared with every number of the row that has its rowid. A short text can occur in
+    /// another value, so it counts only in a column that has the name of one of `columns`, and is indexed.
+    pub fn format_source_query(self, table_sql: &str, columns: &[String]) -> Option<String> {
+        let quote_text = |text: &str| format!("'{}'", text.replace('\'', "''"));
+        let content = parse_option(table_sql, "content")?;
+        let deletes_by_value = self == Self::Fts5
+            && parse_option(table_sql, "contentless_delete").as_deref() != Some("1");
+        let condition = match &*content {
+            "" if deletes_by_value => "true".to_owned(),
+            "" => return None,
+            name => format!(
+                "{} COLLATE NOCASE IN (SELECT name FROM sqlite_schema WHERE type = 'view')",
+                quote_text(name)
+            ),
+        };
+        let names = columns.iter().filter(|it| !is_unindexed_column(self, table_sql, it));
+        let names = Vec::from_iter(names.map(|it| quote_text(it))).join(", ");
+        Some(format!(
+            r#"SELECT format('SELECT source._rowid_ AS id, CASE field.column1 %s END AS value,
+                    field.column2 AS min_length FROM main."%w" AS source CROSS JOIN (VALUES %s) AS field',
+                group_concat(format('WHEN %d THEN source."%w"', cid, field.name), ' '), entry.name,
+                group_concat(format('(%d, %d)', cid,
+                    iif(field.name COLLATE NOCASE IN ({names}), 0, {MIN_UNAMBIGUOUS_TEXT_LENGTH}))))
+            FROM sqlite_schema AS entry, pragma_table_info(entry.name) AS field
+            WHERE entry.type = 'table' AND rootpage > 0 AND {condition}
+                AND entry.name NOT IN (SELECT name FROM pragma_table_list WHERE wr OR type = 'shadow')
+            GROUP BY entry.name"#
+        ))
+    }
+
+    /// Like [`format_stale_row_queries`]. `source` returns the `id` and a `value` of each document, and the
+    /// `min_length` of an earlier text that counts. `column` is quoted.
+    pub fn format_queries(self, table: &str, column: Option<&str>, source: &str) -> Vec<String> {
+        let table = quote_identifier(table);
+        let format_query = |format_pattern: &dyn Fn(&str) -> String, row_limit: i32| {
+            let [old_match, new_match] = ["candidate.old_text", "candidate.new_text"].map(|text| {
+                format!(
+                    "EXISTS (SELECT 1 FROM main.{table} AS entry
                     WHERE entry.{table} MATCH {} AND entry._rowid_ = candidate.id)",
-                format_pattern(text)
-            )
-        });
-        format!(
+                    format_pattern(text)
+                )
+            });
+            format!(
             "SELECT old_text FROM (
-                SELECT * FROM (SELECT _rowid_ AS id, printf('%!.15g', {column}) AS old_text,
-                    {column} || '' AS new_text FROM main.{table} WHERE typeof({column}) = 'real')
-                WHERE old_text != new_text LIMIT {row_limit}
+                SELECT * FROM (SELECT id, printf('%!.15g', value) AS old_text, value || '' AS new_text,
+                    min_length FROM ({source}) WHERE typeof(value) = 'real')
+                WHERE old_text != new_text AND length(old_text) >= min_length LIMIT {row_limit}
             ) AS candidate WHERE {old_match} AND NOT {new_match} LIMIT 1"
         )
-    };
-    let format_phrase = |text: &str| format!(r#"'"' || {text} || '"'"#);
-    let format_column_phrase =
-        |text: &str| format!("'{}:' || {}", column.replace('\'', "''"), format_phrase(text));
-    let format_terms = |text: &str| {
-        format_phrase(&format!(
-            r#"replace(replace(replace(ltrim({text}, '-'), '.', '" "'), '-', '" "'), '+', '" "')"#
-        ))
-    };
-    // Without `detail=full`, the tokenizer `trigram` accepts only phrases of one token.
-    let format_trigrams = |text: &str| {
-        let format_trigram =
-            |start| format_phrase(&format!("substr({text}, min({start}, length({text}) - 2), 3)"));
-        Vec::from_iter((1..=MAX_REAL_TEXT_LENGTH - 2).map(format_trigram)).join(" || ' ' || ")
-    };
-    match module {
-        FullTextModule::Fts4 => vec![format_query(&format_phrase, MAX_FTS4_LOOKUP_COUNT)],
-        FullTextModule::Fts5 => vec![
-            format_query(&format_column_phrase, -1),
-            format_query(&format_phrase, -1),
-            format_query(&format_terms, -1),
-            format_query(&format_trigrams, -1),
-        ],
+        };
+        let format_phrase = |text: &str| format!(r#"'"' || {text} || '"'"#);
+        let column_filter = column.map(|name| name.replace('\'', "''") + ":").unwrap_or_default();
+        let format_column_phrase =
+            |text: &str| format!("'{column_filter}' || {}", format_phrase(text));
+        let format_terms = |text: &str| {
+            format_phrase(&format!(
+                r#"replace(replace(replace(ltrim({text}, '-'), '.', '" "'), '-', '" "'), '+', '" "')"#
+            ))
+        };
+        // Without `detail=full`, the tokenizer `trigram` accepts only phrases of one token.
+        let format_trigrams = |text: &str| {
+            let format_trigram = |start| {
+                format_phrase(&format!("substr({text}, min({start}, length({text}) - 2), 3)"))
+            };
+            Vec::from_iter((1..=MAX_REAL_TEXT_LENGTH - 2).map(format_trigram)).join(" || ' ' || ")
+        };
+        match self {
+            Self::Fts4 => vec![format_query(&format_phrase, MAX_FTS4_LOOKUP_COUNT)],
+            Self::Fts5 => vec![
+                format_query(&format_column_phrase, -1),
+                format_query(&format_phrase, -1),
+                format_query(&format_terms, -1),
+                format_query(&format_trigrams, -1),
+            ],
+        }
     }
 }
 

@@ -42,7 +42,7 @@ pub(crate) async fn rebuild_stale_indexes(connection: &mut FileConnection<'_>) -
             // A rebuild would add the rows that the application has left out of the index.
             if query_texts(connection, &content_query).await?.is_empty() {
                 let message = "has indexed real numbers with the digits of an earlier SQLite; use \
-                    pagefork import --skip-integrity-check, and then run its 'rebuild' command";
+                    pagefork import --skip-integrity-check, and then run its 'rebuild' command, or refill a contentless one";
                 return Err(
                     error!(InvalidArgument, "the full-text table {name:.128} {message}").into()
                 );
@@ -120,8 +120,16 @@ async fn has_stale_tokens(
         format!("SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = '{name}'");
     let table_sql = query_texts(connection, &sql_query).await?.concat();
     let column_query = format!("SELECT name FROM pragma_table_info('{name}')");
-    for column in query_texts(connection, &column_query).await? {
-        for sql in format_stale_row_queries(module, table, &table_sql, &column) {
+    let columns = query_texts(connection, &column_query).await?;
+    let mut checks = Vec::from_iter(
+        columns.iter().map(|column| format_stale_row_queries(module, table, &table_sql, column)),
+    );
+    if let Some(query) = module.format_source_query(&table_sql, &columns) {
+        let sources = query_texts(connection, &query).await?;
+        checks.extend(sources.iter().map(|source| module.format_queries(table, None, source)));
+    }
+    for queries in checks {
+        for sql in queries {
             match try_query_texts(connection, &sql).await? {
                 Some(rows) if rows.is_empty() => break,
                 Some(_) => return Ok(true),

@@ -26,8 +26,9 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Arguments, OverflowScan, Permit, SqlError, SqliteEngine, engine_tag::generate_import_tag,
-    file_session::check_engine, import_writer::ImportWriter, upload_spool::UploadSpool,
+    Arguments, OverflowScan, Permit, SqlError, SqliteEngine, Value,
+    engine_tag::generate_import_tag, file_session::check_engine, import_writer::ImportWriter,
+    upload_spool::UploadSpool,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,6 +39,11 @@ const CONCURRENT_READ_COUNT: usize = 6;
 const MAX_BUFFER_BYTES: u64 = 8 << 20;
 /// The B-tree header of `sqlite_schema` begins like this if it is a leaf without cells.
 const EMPTY_SCHEMA_PREFIX: [u8; 5] = [13, 0, 0, 0, 0];
+/// Selects a table of samples, or by its shadow table an FTS3, FTS4 or FTS5 table or an R-tree.
+const RETAINING_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema WHERE type = 'table'
+    AND (name IN ('sqlite_stat2', 'sqlite_stat3', 'sqlite_stat4') OR rootpage = 0 AND EXISTS (
+        SELECT 1 FROM (VALUES ('_segdir'), ('_idx'), ('_node'))
+        WHERE name || column1 IN (SELECT name FROM sqlite_schema))) LIMIT 1";
 
 /// The right to import into a branch that is empty. Other writers wait until it is dropped or stalls.
 pub struct DatabaseImport {
@@ -80,6 +86,33 @@ impl SqliteEngine {
             Err(SqlError::Store(error)) => Err(error),
             Err(SqlError::Sql { .. }) => Ok(false),
         }
+    }
+
+    /// Fails if the schema at `snapshot` has a table whose live rows keep the values of deleted ones.
+    pub async fn check_no_deleted_values(
+        &self,
+        branch: BranchAddress,
+        snapshot: Snapshot,
+    ) -> Result<()> {
+        check_engine(&snapshot)?;
+        let tenant_id = branch.tenant_id;
+        let mut file = self.open_scratch_file(branch, snapshot);
+        let find_table = async move {
+            let mut rows = Vec::new();
+            file.run_query(RETAINING_TABLE_QUERY, &mut rows).await?;
+            Ok(rows.into_iter().flatten().next())
+        };
+        let quota = self.get_tenant_quota(tenant_id);
+        let reason = match self.run_task(tenant_id, &quota, find_table).await {
+            Ok(Some(Value::Text(name))) => format!("table {name:.128} can contain deleted values"),
+            Ok(_) => return Ok(()),
+            Err(SqlError::Store(error)) => return Err(error),
+            Err(error) => format!("the schema cannot be checked for deleted values: {error}"),
+        };
+        Err(error!(
+            InvalidArgument,
+            "{reason}; pagefork export removes them, and raw=true exports the pages as they are"
+        ))
     }
 
     /// Returns the size of the snapshot's database file, and its content.

@@ -159,6 +159,19 @@ async fn count_the_rows_of_changes_that_leave_pages_or_json_equal() {
             vec![[0, 1, 0]],
         ));
     }
+    for (definition, new_value) in [
+        ("", "0"),
+        ("REAL DEFAULT 1", "NULL"),
+        ("TEXT DEFAULT -1", "1"),
+        ("COLLATE NOCASE DEFAULT 'it''s'", "'IT''S'"),
+        ("DEFAULT body", "body"),
+        ("DEFAULT \"body\"", "body"),
+    ] {
+        let change =
+            format!("ALTER TABLE a ADD extra {definition}; ALTER TABLE a ADD copy AS (id);");
+        let update = format!("UPDATE a SET extra = {new_value} WHERE id = 7");
+        cases.push((tables.to_owned() + &insert, change + &update, vec![[0, 1, 0]]));
+    }
     let mut failures = Vec::new();
     for (index, (setup, change, expected_counts)) in cases.into_iter().enumerate() {
         let (base, branch) = (format!("base-{index}"), format!("branch-{index}"));
@@ -221,14 +234,17 @@ async fn report_schema_changes_and_the_exit_code() {
     let fixture = Fixture::start().await;
     let script = r#"pagefork branch create acme a >&2; pagefork branch diff acme a --exit-code
         pagefork sql acme a "CREATE TABLE rebuilt (name NOT NULL, age); INSERT INTO rebuilt SELECT name, 1 FROM users;
-            DROP TABLE users; ALTER TABLE rebuilt RENAME TO users; CREATE INDEX ages ON users (age)"
+            DROP TABLE users; ALTER TABLE rebuilt RENAME TO users; CREATE INDEX ages ON users (age); PRAGMA user_version = 2"
         pagefork branch diff acme a --exit-code || echo "status $?"; pagefork branch diff acme main | tail -1"#;
     let expected = r#"No differences.
 Added index ages
 + CREATE INDEX ages ON users (age)
+Added pragma user_version
++ PRAGMA user_version = 2
 Changed table users
 - CREATE TABLE users(name)
 + CREATE TABLE "users" (name NOT NULL, age)
+Rows of users: 0 inserted, 1 updated, 0 deleted
 status 1
 Rows of users: 1 inserted, 0 updated, 0 deleted
 "#;

@@ -1,7 +1,7 @@
 //! `branch create --detach`, `--schema-only` and `tenant create --template` on SQLite.
 
 use pagefork_sdk::Value;
-use pagefork_test_support::assert_contains;
+use pagefork_test_support::{TEST_TIMEOUT, assert_contains, wait_until};
 
 use crate::operations::fixture::*;
 
@@ -95,4 +95,26 @@ async fn leave_nothing_after_a_failed_copy() {
     }
     fixture.assert_no_change().await;
     assert_eq!(fixture.admin.list_all_tenants(false).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn create_main_only_from_a_complete_template_copy() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admin;
+    // The quota keeps the first copy from finishing.
+    let script = "pagefork sql acme main 'CREATE TABLE files AS SELECT randomblob(8 << 20)'
+        pagefork tenant create killed --template acme --quota write_bytes_per_second=1024 &
+        until pagefork tenant show killed; do kill -0 $!; done; kill -KILL $!
+        pagefork tenant create copy --template acme --default-ttl 1h";
+    fixture.run_script(script).await.unwrap();
+    let is_main_missing = async || {
+        let result = admin.execute_sql("killed", "main", "SELECT 1").await;
+        result.is_err_and(|error| error.get_status() == Some(404))
+    };
+    wait_until(is_main_missing, TEST_TIMEOUT).await;
+
+    let branches = admin.list_all_branches("copy", false).await.unwrap();
+    let states = branches.iter().map(|it| (&*it.name, it.protected, it.expires_at));
+    assert_eq!(Vec::from_iter(states), [("main", true, None)]);
+    assert_eq!(admin.get_tenant("copy").await.unwrap().default_ttl_seconds, Some(3600));
 }

@@ -5,8 +5,11 @@ use std::{
     process::{Command, Stdio},
 };
 
-use pagefork_sdk::{ApiClient, CreateTenantRequest, Value};
-use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, retry_until_success};
+use pagefork_diff::{MemoryLimit, diff_sqlite_branch};
+use pagefork_sdk::{ApiClient, CreateBranchRequest, CreateTenantRequest, Value};
+use pagefork_test_support::{
+    NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, retry_until_success,
+};
 
 fn copy_directory(source: &Path, destination: &Path) {
     assert!(Command::new("cp").arg("-aT").args([source, destination]).status().unwrap().success());
@@ -70,6 +73,37 @@ async fn hide_lost_commits_and_tenants_that_storage_still_holds() {
     cluster.restart_node(cluster.list_node_ids(NodeRole::Query)[0]).await.unwrap();
     assert_eq!(read_markers(client, "old").await, "kept,new".into());
     assert_eq!(read_markers(client, "new").await, "own".into());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refuse_a_diff_against_a_discarded_fork_point() {
+    let cluster = TestCluster::start_with_config(env!("CARGO_BIN_EXE_pagefork"), |_| {}).await;
+    let client = &cluster.client;
+    create_tenant(client, "acme", "kept").await;
+    let fork_and_change = async |name| {
+        client.create_branch("acme", &CreateBranchRequest::new(name, "main")).await.unwrap();
+        client.execute_sql("acme", name, "DROP TABLE b").await.unwrap();
+    };
+    fork_and_change("earlier").await;
+    let node_ids = cluster.list_node_ids(NodeRole::Log);
+    // This commit needs the survivor, which therefore has all earlier ones.
+    cluster.kill_node(node_ids[1]).await;
+    client.execute_sql("acme", "main", "INSERT INTO a VALUES ('last')").await.unwrap();
+    cluster.kill_nodes(&[node_ids[0], node_ids[2]]).await;
+    let survivor = cluster.get_node(node_ids[0]);
+    let mut command = tokio::process::Command::new(&survivor.command[0]);
+    command.args(&survivor.command[1..]).arg(format!("--force-recovery={}", survivor.address));
+    let _process =
+        command.stdin(Stdio::piped()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    read_markers(client, "acme").await;
+    fork_and_change("later").await;
+    let count_changes = async |name, base| {
+        let diff = diff_sqlite_branch(client, "acme", name, base, false, MemoryLimit::UNLIMITED);
+        diff.await.map(|diff| diff.schema.len()).map_err(|error| error.to_string())
+    };
+    assert_contains(&count_changes("earlier", None).await.unwrap_err(), "position_not_retained");
+    assert_eq!(count_changes("earlier", Some("main")).await, Ok(1));
+    assert_eq!(count_changes("later", None).await, Ok(1));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

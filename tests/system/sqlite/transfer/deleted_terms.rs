@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use pagefork_sdk::ExportOptions;
+use pagefork_test_support::assert_contains;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rusqlite::Connection;
 
@@ -95,5 +97,31 @@ async fn rebuild_external_content_with_any_spelling_of_its_option() {
         fixture.run_pagefork(&["branch", "create", tenant, "copy", "--detach"]).await.unwrap();
         fixture.run_pagefork(&["export", tenant, "copy", tenant, "--raw"]).await.unwrap();
         assert!(!has_deleted_term(&fixture, tenant), "{module}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_download_that_can_contain_deleted_values() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    for (tenant, script) in [
+        ("fts3", "CREATE VIRTUAL TABLE t USING fts3(body)"),
+        ("fts5", "CREATE VIRTUAL TABLE t USING fts5(body, content='')"),
+        ("rtree", "CREATE VIRTUAL TABLE t USING rtree(id, x, y)"),
+        ("samples", "CREATE TABLE t (body UNIQUE); INSERT INTO t VALUES (1); ANALYZE"),
+    ] {
+        fixture.create_tenant(tenant).await;
+        let export = async |lsn, raw| {
+            let options = ExportOptions { lsn, timestamp: None, raw };
+            client.export_database(tenant, "main", &options).await.map(|export| export.lsn)
+        };
+        export(None, false).await.unwrap();
+        let script_without_index = "CREATE TABLE notes (body); CREATE TABLE notes_idx (body)";
+        client.execute_script(tenant, "main", script_without_index).await.unwrap();
+        let lsn = export(None, false).await.unwrap();
+        client.execute_script(tenant, "main", script).await.unwrap();
+        assert_contains(&export(None, false).await.expect_err(tenant).to_string(), "raw=true");
+        export(None, true).await.unwrap();
+        export(Some(lsn), false).await.unwrap();
     }
 }

@@ -88,7 +88,41 @@ async fn refuse_only_stale_trigrams_of_an_index_without_positions() {
     }
 }
 
-/// For the open cases of journal/bugs/import-export/import-accepts-stale-fts5-index.md. `final_sql` indexes a stale text.
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_only_stale_real_tokens_of_a_contentless_index() {
+    const PRODUCT_SQL: &str = r#"UPDATE "it's" SET rating = 1.1 * 3 WHERE rowid = 3;
+        INSERT INTO search (rowid, name, rating) VALUES (3, 'sofa', '3.3');"#;
+    let fixture = Fixture::start().await;
+    let rename_sql = r#"ALTER TABLE "it's" RENAME rating TO score;"#;
+    for (name, options, rating_text, sql, is_stale) in [
+        ("stale", "", OLD_TEXT, "", true),
+        ("terms", ", detail=none", OLD_TEXT, "", true),
+        ("renamed", "", OLD_TEXT, rename_sql, true),
+        ("short", "", "rating", PRODUCT_SQL, true),
+        ("current", "", "rating", "", false),
+        ("unrelated", "", "rating", &format!("{PRODUCT_SQL} {rename_sql}"), false),
+        ("deletable", ", contentless_delete=1", OLD_TEXT, "", false),
+    ] {
+        let module = format!("fts5(name, rating, content=''{options})");
+        create_sources(&fixture, name, &module, rating_text, sql);
+        let import_result = fixture.import_file(name, name).await.map(drop);
+        for result in [import_result, upload_file(&fixture, name).await] {
+            match is_stale {
+                true => assert_contains(&result.expect_err(name), "has indexed real numbers"),
+                false => result.expect(name),
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the stale index was accepted")]
+async fn expect_failure_contentless_index_of_another_database_hides_stale_tokens() {
+    let sql = "INSERT INTO search (rowid, rating) VALUES (4, printf('%!.15g', 2 / 3.0));";
+    assert_upload_is_refused("fts5(name, rating, content='')", sql).await;
+}
+
+/// Also for the open cases of journal/bugs/import-export/import-accepts-stale-fts5-index.md. `final_sql` indexes a stale text.
 async fn assert_upload_is_refused(module: &str, final_sql: &str) {
     let fixture = Fixture::start().await;
     create_sources(&fixture, "app", module, "rating", final_sql);
@@ -96,8 +130,7 @@ async fn assert_upload_is_refused(module: &str, final_sql: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the stale index was accepted")]
-async fn expect_failure_content_view_hides_stale_tokens() {
+async fn refuse_stale_tokens_behind_a_content_view() {
     let sql = format!(
         r#"CREATE VIEW labels AS SELECT rowid, name, rating || ' stars' AS rating FROM "it's";
         INSERT INTO search (rowid, name, rating)

@@ -186,3 +186,47 @@ async fn keep_rowids_in_a_legacy_schema_format() {
     let copy = Connection::open(fixture.get_path("copy.db")).unwrap();
     assert_eq!(copy.query_row("SELECT rowid FROM t", [], |row| row.get(0)), Ok(7));
 }
+
+/// An interior page of a table keeps the rowids of deleted rows as separators.
+#[tokio::test(flavor = "multi_thread")]
+async fn omit_deleted_rowids_with_any_schema() {
+    // The varint of each deleted rowid ends in these bytes.
+    const SUFFIX: [u8; 4] = [0xd5, 0xaa, 0xd5, 0x2a];
+    let fixture = Fixture::start().await;
+    let suffix = SUFFIX.iter().fold(0, |value, byte| value << 7 | i64::from(byte & 0x7f));
+    let open_database = |name: &str| {
+        let connection = Connection::open(fixture.get_path(name)).unwrap();
+        connection.create_collation("reversed", |left, right| right.cmp(left)).unwrap();
+        connection
+    };
+    for (name, is_legacy, settings, collation) in [
+        ("legacy", true, "", "binary"),
+        ("collation", false, "", "reversed"),
+        ("auto-vacuum", false, "PRAGMA auto_vacuum = full; PRAGMA encoding = utf16;", "reversed"),
+    ] {
+        let local = open_database(name);
+        let option = rusqlite::config::DbConfig::SQLITE_DBCONFIG_LEGACY_FILE_FORMAT;
+        local.set_db_config(option, is_legacy).unwrap();
+        let script = format!(
+            "{settings} CREATE TABLE cards (number INTEGER PRIMARY KEY, note);
+            WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 2000)
+            INSERT INTO cards SELECT (i << 28) + {suffix} * (i * i / 97 % 2), format('%.*c', 100 + i % 7, 'x') FROM n;
+            CREATE TABLE words (word COLLATE {collation} PRIMARY KEY, body) WITHOUT ROWID;
+            CREATE INDEX by_body ON words (body DESC);
+            INSERT INTO words SELECT 'w' || (number >> 28), note || (number >> 28) FROM cards"
+        );
+        local.execute_batch(&script).unwrap();
+        fixture.import_file(name, name).await.unwrap();
+        let sql = "DELETE FROM cards WHERE number & 0xfffffff";
+        fixture.cluster.client.execute_sql(name, "main", sql).await.unwrap();
+        for (options, has_deleted_rowid) in [(&["--raw"][..], true), (&[], false)] {
+            let arguments = [&["export", name, "main", "copy.db", "--force"], options].concat();
+            fixture.run_pagefork(&arguments).await.unwrap();
+            let bytes = fs::read(fixture.get_path("copy.db")).unwrap();
+            assert_eq!(bytes.windows(4).any(|it| it == SUFFIX), has_deleted_rowid, "{name}");
+            let sql = "SELECT group_concat(integrity_check) || (SELECT count(*) FROM words) FROM pragma_integrity_check";
+            let result = open_database("copy.db").query_row(sql, [], |row| row.get(0));
+            assert_eq!(result, Ok("ok2000".to_owned()), "{name}");
+        }
+    }
+}

@@ -6,7 +6,7 @@ WITH schemas AS (
 ), roles AS (
     SELECT * FROM pg_roles WHERE oid >= 16384 OR rolname = 'postgres'
 ), database AS (
-    SELECT * FROM pg_database WHERE datname = current_database()
+    SELECT * FROM pg_database WHERE datname NOT IN ('template0', 'template1') AND datconnlimit <> -2 OR datname = current_database()
 ), states (code, state) AS (
     VALUES ('D', ' DISABLED'), ('R', ' ENABLED ON REPLICAS'), ('A', ' ENABLED ALWAYS')
 ), relations AS (
@@ -28,7 +28,8 @@ WITH schemas AS (
             ' OPTIONS ' || attfdwoptions::text,
             ' PRIVILEGES ' || (SELECT array_agg(item ORDER BY item::text) FROM unnest(attacl) AS item)::text),
             E'\n' ORDER BY attnum) AS definition,
-        json_agg(json_build_object('quoted_name', quote_ident(attname), 'is_key', coalesce(attnum = ANY (conkey), false))
+        json_agg(json_build_object('quoted_name', quote_ident(attname), 'is_key', coalesce(attnum = ANY (conkey), false),
+            'initial_value', quote_literal(array_to_string(attmissingval, '')), 'is_generated', attgenerated <> '')
             ORDER BY attnum) AS descriptions
     FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
     LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
@@ -41,6 +42,31 @@ WITH schemas AS (
     UNION ALL SELECT tableoid, oid, typowner, typacl, acldefault('T', typowner) FROM pg_type
     UNION ALL SELECT tableoid, oid, nspowner, nspacl, acldefault('n', nspowner) FROM pg_namespace
     UNION ALL SELECT 'pg_database'::regclass, oid, datdba, datacl, acldefault('d', datdba) FROM database
+    UNION ALL SELECT tableoid, oid, fdwowner, fdwacl, acldefault('F', fdwowner) FROM pg_foreign_data_wrapper
+    UNION ALL SELECT tableoid, oid, srvowner, srvacl, acldefault('S', srvowner) FROM pg_foreign_server
+    UNION ALL SELECT tableoid, oid, lanowner, lanacl, acldefault('l', lanowner) FROM pg_language
+    UNION ALL SELECT classid, objid, refobjid, NULL, NULL FROM pg_shdepend
+    WHERE dbid = (SELECT oid FROM database WHERE datname = current_database()) AND deptype = 'o' AND classid = ANY (
+        '{pg_operator,pg_collation,pg_statistic_ext,pg_ts_dict,pg_ts_config,pg_publication,pg_event_trigger,pg_opclass,pg_opfamily,pg_conversion}'::regclass[])
+), other_objects (class_id, object_id, properties) AS (
+    -- The objects that one of these depends on are part of its definition.
+    SELECT tableoid, oid, concat('FOR TYPE ', opcintype::regtype, ' STORAGE ' || nullif(opckeytype, 0)::regtype, CASE WHEN opcdefault THEN ' DEFAULT' END) FROM pg_opclass
+    UNION ALL SELECT tableoid, oid, ARRAY(
+        SELECT format('OPERATOR %s %s %s', amopstrategy, amopopr::regoperator, amoppurpose) FROM pg_amop WHERE amopfamily = pg_opfamily.oid
+        UNION ALL SELECT format('FUNCTION %s (%s, %s) %s', amprocnum, amproclefttype::regtype, amprocrighttype::regtype, amproc::regprocedure)
+        FROM pg_amproc WHERE amprocfamily = pg_opfamily.oid ORDER BY 1)::text FROM pg_opfamily
+    UNION ALL SELECT tableoid, oid, concat_ws(' ', pg_encoding_to_char(conforencoding), pg_encoding_to_char(contoencoding), conproc, CASE WHEN condefault THEN 'DEFAULT' END) FROM pg_conversion
+    UNION ALL SELECT tableoid, oid, 'OPTIONS ' || fdwoptions::text FROM pg_foreign_data_wrapper
+    UNION ALL SELECT tableoid, oid, concat_ws(' ', 'TYPE ' || srvtype, 'VERSION ' || srvversion, 'OPTIONS ' || srvoptions::text) FROM pg_foreign_server
+    -- An option can be a password, so only a hash of the values is shown.
+    UNION ALL SELECT tableoid, oid, concat('OPTIONS ', ARRAY(SELECT option_name FROM pg_options_to_table(umoptions) ORDER BY 1),
+        ' HASH ' || left(md5(ARRAY(SELECT unnest(umoptions) ORDER BY 1)::text), 6)) FROM pg_user_mapping
+    UNION ALL SELECT tableoid, oid, NULL FROM pg_language
+    UNION ALL SELECT tableoid, oid, NULL FROM pg_transform
+    UNION ALL SELECT tableoid, oid, NULL FROM pg_am
+    UNION ALL SELECT tableoid, oid, NULL FROM pg_ts_parser
+    UNION ALL SELECT tableoid, oid, NULL FROM pg_ts_template
+    UNION ALL SELECT tableoid, oid, concat_ws(' ', subpublications, CASE WHEN subenabled THEN 'ENABLED' END) FROM pg_subscription
 ), objects (class_id, object_id, object_type, name, definition, "table") AS (
     SELECT 'pg_class'::regclass, oid, CASE relkind WHEN 'v' THEN 'view' WHEN 'm' THEN 'materialized view' WHEN 'c' THEN 'type' ELSE 'table' END, name,
         concat_ws(E'\n', definition, pg_get_viewdef(oid), 'PARTITION BY ' || pg_get_partkeydef(oid),
@@ -125,6 +151,16 @@ WITH schemas AS (
         concat('ON ', evtevent, ' WHEN TAG IN ' || evttags::text, ' EXECUTE FUNCTION ', evtfoid::regprocedure,
             (SELECT state FROM states WHERE code = evtenabled::text)), NULL
     FROM pg_event_trigger
+    UNION ALL SELECT class_id, object_id, type, identity, concat_ws(E'\n', properties,
+        (SELECT string_agg(DISTINCT item, E'\n' ORDER BY item)
+            FROM pg_depend, concat('DEPENDS ON ', pg_describe_object(refclassid, refobjid, refobjsubid)) AS item
+            WHERE (classid, objid) = (class_id, object_id))), NULL
+    FROM (SELECT * FROM other_objects WHERE object_id >= 16384) AS _, pg_identify_object(class_id, object_id, 0)
+    -- Each large object counts as a row, whose columns are these expressions.
+    UNION ALL SELECT NULL, NULL, 'table', 'pg_catalog.pg_largeobject', '', json_build_object('quoted_name', 'pg_largeobject_metadata', 'columns', (
+        SELECT json_agg(json_build_object('quoted_name', expression, 'is_key', expression = 'oid')) FROM unnest(ARRAY['oid', 'lomowner::regrole',
+            $$ARRAY(SELECT unnest(coalesce(lomacl, acldefault('L', lomowner)))::text ORDER BY 1)$$,
+            '(SELECT sum(hashtextextended(concat(pageno, sha256(data)), 0)) FROM pg_largeobject WHERE loid = pg_largeobject_metadata.oid)']) AS expression))
     UNION ALL SELECT NULL, NULL, 'default privileges', (pg_identify_object(tableoid, oid, 0)).identity,
         ARRAY(SELECT item::text FROM unnest(defaclacl) AS item ORDER BY 1)::text, NULL
     FROM pg_default_acl
@@ -135,6 +171,9 @@ WITH schemas AS (
     FROM owners LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class_id, object_id, 0)
     WHERE NOT (acl @> coalesce(initprivs, default_acl) AND acl <@ coalesce(initprivs, default_acl))
         AND (class_id, object_id) IN (TABLE extension_members)
+    -- The tenant can grant no other parameter.
+    UNION ALL SELECT NULL, NULL, 'privileges', 'parameter ' || parname, ARRAY(SELECT item::text FROM unnest(paracl) AS item ORDER BY 1)::text, NULL
+    FROM pg_parameter_acl WHERE parname = 'session_replication_role'
     UNION ALL SELECT NULL, NULL, 'role', rolname, concat_ws(E'\n',
         to_jsonb(roles) - '{oid,rolname,rolpassword,rolconfig}'::text[], 'COMMENT ' || shobj_description(oid, 'pg_authid'),
         (SELECT string_agg(DISTINCT item, E'\n' ORDER BY item) FROM pg_auth_members AS membership,
@@ -142,16 +181,17 @@ WITH schemas AS (
             WHERE member = roles.oid)), NULL
     FROM roles
     UNION ALL SELECT NULL, NULL, 'setting', concat(name, ' of role ' || nullif(setrole, 0)::regrole,
-        CASE setdatabase WHEN 0 THEN ' in every database' END), substr(assignment, length(name) + 2), NULL
+        CASE setdatabase WHEN 0 THEN ' in every database' END,
+        (SELECT ' in database ' || datname FROM database WHERE oid = setdatabase AND datname <> current_database())), substr(assignment, length(name) + 2), NULL
     FROM pg_db_role_setting, unnest(setconfig) AS assignment, split_part(assignment, '=', 1) AS name
-    WHERE setdatabase IN (0, (SELECT oid FROM database)) AND (setrole = 0 OR setrole IN (SELECT oid FROM roles))
+    WHERE setrole = 0 OR setrole IN (SELECT oid FROM roles)
     UNION ALL SELECT 'pg_database'::regclass, oid, 'database', datname, concat_ws(E'\n',
         jsonb_strip_nulls(to_jsonb(database) - '{oid,datname,datdba,datacl,datfrozenxid,datminmxid,dattablespace,datcollversion,dathasloginevt}'::text[]),
         'COMMENT ' || shobj_description(oid, 'pg_database')), NULL
     FROM database
     UNION ALL SELECT NULL, NULL, 'comment', pg_describe_object(classoid, objoid, objsubid), description, NULL
     FROM pg_description
-    WHERE (objoid >= 16384 OR classoid = 'pg_namespace'::regclass) AND (classoid, objoid) NOT IN (TABLE extension_members)
+    WHERE (objoid >= 16384 OR classoid IN ('pg_namespace'::regclass, 'pg_largeobject'::regclass)) AND (classoid, objoid) NOT IN (TABLE extension_members)
 )
 SELECT left(json_build_object('object_type', object_type, 'name', coalesce(name, ''), 'table', "table", 'definition', concat_ws(E'\n', definition,
     'OWNER ' || nullif(owner_id::regrole::text, 'postgres'),

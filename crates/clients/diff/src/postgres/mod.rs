@@ -1,5 +1,6 @@
 //! Compares two PostgreSQL databases. Each server scans its tables, and returns two hashes for each row.
 
+mod passwords;
 mod sequences;
 
 use anyhow::{Context, Result, anyhow};
@@ -9,11 +10,15 @@ use pagefork_sdk::{ApiClient, BranchDiff};
 use tokio::try_join;
 use tokio_postgres::{Client, error::SqlState};
 
-use self::sequences::{SequenceValues, compare_sequences, read_sequences};
+use self::{
+    passwords::compare_passwords,
+    sequences::{SequenceValues, compare_sequences, read_sequences},
+};
 use crate::{
     MemoryLimit,
     comparison::{
-        RowHash, SchemaObject, Table, compare_rows, compare_schemas, list_compared_columns,
+        Column, RowHash, SchemaObject, Table, compare_rows, compare_schemas, list_added_columns,
+        list_compared_columns,
     },
 };
 
@@ -46,15 +51,21 @@ pub async fn diff_postgres_databases(
     )?;
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
     let mut diff = BranchDiff { schema, tables: Vec::new() };
+    if head_schema.iter().any(|it| it.object_type == "role" && it.name != "postgres") {
+        diff.schema.extend(compare_passwords(client, base_url, url).await?);
+    }
     for (name, pair) in tables.into_iter().filter(|_| !is_schema_only) {
         let (key, columns) = list_compared_columns(pair);
-        let hashes = [if key.is_empty() { &columns } else { &key }, &columns]
-            .map(|names| {
-                format!("hashtextextended(ROW({})::text COLLATE \"C\", 0)", names.join(", "))
-            })
-            .join(", ");
+        let conditions = list_added_columns(pair).into_iter().map(format_update_condition);
+        let [base_hashes, hashes] = [String::new(), String::from_iter(conditions)].map(|suffix| {
+            let key = if key.is_empty() { &columns } else { &key };
+            let [key_hash, hash] = [key, &columns].map(|it| {
+                format!("hashtextextended(ROW({})::text COLLATE \"C\", 0)", it.join(", "))
+            });
+            format!("{key_hash}, {hash} # (false{suffix})::integer")
+        });
         let streams =
-            try_join!(read_rows(&base, pair[0], &hashes), read_rows(&head, pair[1], &hashes))?;
+            try_join!(read_rows(&base, pair[0], &base_hashes), read_rows(&head, pair[1], &hashes))?;
         diff.tables.extend(
             compare_rows(name, streams.into(), limit)
                 .await
@@ -63,6 +74,17 @@ pub async fn diff_postgres_databases(
     }
     diff.tables.extend(compare_sequences(&base_sequences, &head_sequences));
     Ok(diff)
+}
+
+/// Returns a disjunct that holds if `column` differs from its initial value.
+fn format_update_condition(column: &Column) -> String {
+    let name = &column.quoted_name;
+    match &column.initial_value {
+        Some(value) => {
+            format!(" OR num_nulls({name}) = 1 OR format('%s', {name}) COLLATE \"C\" <> {value}")
+        }
+        None => format!(" OR num_nulls({name}) = 0"),
+    }
 }
 
 /// Also returns the session, whose transaction stays open.

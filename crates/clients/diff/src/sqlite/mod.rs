@@ -5,13 +5,13 @@ mod rows;
 use std::{hash::RandomState, time::Duration};
 
 use anyhow::{Context, Result};
-use pagefork_sdk::{ApiClient, BranchDiff, ChangedPagesOptions, SqlStream};
+use pagefork_sdk::{ApiClient, ApiError, BranchDiff, ChangedPagesOptions, SqlStream};
 use tokio::{time::Instant, try_join};
 
 use self::rows::{RowQuery, read_rows};
 use crate::{
     MemoryLimit,
-    comparison::{SchemaObject, compare_rows, compare_schemas},
+    comparison::{SchemaObject, TablePair, compare_rows, compare_schemas, list_added_columns},
 };
 
 /// Less than the server's timeout for an idle transaction.
@@ -51,9 +51,11 @@ async fn compare_positions(
     let hash_builder = RandomState::new();
     let mut last_resume_time = Instant::now();
     for (name, pair) in tables {
-        let query = RowQuery::new(pair);
+        let update_condition = format_update_condition(head, pair).await?;
+        let base_query = RowQuery::new(pair, update_condition.as_ref().map(|_| "0"));
+        let query = RowQuery::new(pair, update_condition.as_deref());
         let streams = try_join!(
-            read_rows(pair[0].and(Some(&mut *base)), &query, &hash_builder),
+            read_rows(pair[0].and(Some(&mut *base)), &base_query, &hash_builder),
             read_rows(pair[1].and(Some(&mut *head)), &query, &hash_builder)
         )?;
         diff.tables.extend(
@@ -67,6 +69,37 @@ async fn compare_positions(
         }
     }
     Ok(diff)
+}
+
+/// Returns a condition on the row `source` that holds if an added column differs from its default.
+async fn format_update_condition(
+    head: &mut SqlStream,
+    pair: TablePair<'_>,
+) -> Result<Option<String>> {
+    let mut conditions = Vec::new();
+    for column in list_added_columns(pair) {
+        let value = match &column.initial_value {
+            Some(expression) => evaluate_default(head, expression).await?,
+            None => "NULL".to_owned(),
+        };
+        conditions.push(format!("source.{} IS NOT {value} COLLATE BINARY", column.quoted_name));
+    }
+    Ok((!conditions.is_empty()).then(|| format!("(1 IN ({}))", conditions.join(", "))))
+}
+
+/// Returns a literal. As in a table's definition, an identifier stands for its own text.
+async fn evaluate_default(stream: &mut SqlStream, expression: &str) -> Result<String> {
+    match stream.execute(format!("SELECT quote(({expression}\n))")).await {
+        Ok(result) => Ok(result.rows[0][0].as_text().context("a default is not UTF-8")?.to_owned()),
+        // An expression that needs the application's function equals no stored value as text either.
+        Err(error @ ApiError::Sql(_))
+            if error.get_code().is_some_and(|it| it.starts_with("SQL")) =>
+        {
+            let text = expression.trim_matches(['"', '`', '[', ']']);
+            Ok(format!("'{}'", text.replace('\'', "''")))
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Begins another transaction at the same position, if this one has expired while the other side was read.

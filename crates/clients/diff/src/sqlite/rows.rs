@@ -29,7 +29,8 @@ fn format_numbers(count: usize) -> String {
 }
 
 impl RowQuery {
-    pub fn new(pair: TablePair<'_>) -> Self {
+    /// `extra_value` is an expression on the row `source` that is compared like a column.
+    pub fn new(pair: TablePair<'_>, extra_value: Option<&str>) -> Self {
         let (mut key, mut columns) = list_compared_columns(pair);
         let tables = Vec::from_iter(pair.into_iter().flatten());
         let is_unused = |name: &&str| {
@@ -46,6 +47,7 @@ impl RowQuery {
         columns.retain(|name| !key.contains(name));
         let mut values =
             Vec::from_iter(key.iter().chain(&columns).map(|name| format!("source.{name}")));
+        values.extend(extra_value.map(str::to_owned));
         if values.is_empty() {
             values.push("0".to_owned());
         }

@@ -26,6 +26,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pagefork_sdk::ApiClient;
 use pagefork_sqlite_transfer::{SignalListener, run_until_signal};
+use tokio::{fs::File, io};
 use tokio_postgres::Client;
 
 use self::{
@@ -115,20 +116,39 @@ pub async fn check_dump(
     options: &PostgresImportOptions,
 ) -> Result<Vec<String>> {
     let url = &select_database(branch_url, options.database.as_deref());
-    let source = DumpSource::open_path(path).await?;
+    // The check reads the dump twice.
+    let copy = tempfile::NamedTempFile::new()?;
+    let path = match path {
+        Some(path) if path.is_file() || path.is_dir() => path,
+        _ => {
+            let mut output = File::from_std(copy.reopen()?);
+            match path {
+                Some(path) => io::copy(&mut File::open(path).await?, &mut output).await?,
+                None => io::copy(&mut io::stdin(), &mut output).await?,
+            };
+            copy.path()
+        }
+    };
+    let source = DumpSource::open_path(Some(path)).await?;
     let target = TargetDatabase::read_state(api_client, url).await?;
-    let locale_result = apply_locale(&source, &target, options).await;
-    let connection = ImportConnection::connect(api_client, url).await?;
-    let mut transaction = ImportTransaction::begin(&connection).await?;
-    transaction.obstacles = Some(Vec::new());
-    transaction.handle_result(locale_result.map(drop)).await?;
-    let last_error = load_dump(&mut transaction, source, &target, options).await.err();
-    Ok(transaction
-        .obstacles
-        .into_iter()
-        .flatten()
-        .chain(last_error.map(|error| format!("{error:#}")))
-        .collect())
+    let locale_error = apply_locale(&source, &target, options).await.err();
+    let run_pass = async |source, obstacles| {
+        let connection = ImportConnection::connect(api_client, url).await?;
+        let mut transaction = ImportTransaction::begin(&connection).await?;
+        (transaction.skips_rows, transaction.obstacles) = (true, obstacles);
+        let last_error = load_dump(&mut transaction, source, &target, options).await.err();
+        let obstacles = transaction.obstacles.into_iter().flatten();
+        anyhow::Ok(Vec::from_iter(obstacles.chain(last_error.map(|error| format!("{error:#}")))))
+    };
+    // The first pass is one uncommitted transaction, so it fails exactly where the import would.
+    let mut obstacles = run_pass(source, None).await?;
+    if !obstacles.is_empty() {
+        let all_obstacles =
+            run_pass(DumpSource::open_path(Some(path)).await?, Some(Vec::new())).await?;
+        obstacles.retain(|first| !all_obstacles.iter().any(|it| first.ends_with(it)));
+        obstacles.extend(all_obstacles);
+    }
+    Ok(locale_error.map(|error| format!("{error:#}")).into_iter().chain(obstacles).collect())
 }
 
 /// Returns whether it has replaced the database.
@@ -187,12 +207,13 @@ async fn load_dump(
                 );
                 transaction.handle_result(Err(error)).await?;
             }
-            run_adapted_script(transaction, input, database.map(|it| (it, &*target.name))).await
+            run_adapted_script(transaction, input, database.map(|it| (it, &*target.name))).await?;
         }
         DumpSource::Archive(archive) => {
-            run_archive(transaction, &archive, target, &options.skipped_settings).await
+            run_archive(transaction, &archive, target, &options.skipped_settings).await?;
         }
     }
+    transaction.check_block_end()
 }
 
 /// A dump has no planner statistics before version 18.
@@ -224,6 +245,7 @@ async fn run_archive(
     apply_stored_settings(transaction).await?;
     for line in properties.split(|&byte| byte == b'\n') {
         transaction.name_resolution.parse_line(line)?;
+        transaction.extension_tables.parse_line(line)?;
     }
 
     let mut command = create_tool_command("pg_restore", None);

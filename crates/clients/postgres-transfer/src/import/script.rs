@@ -19,6 +19,7 @@ use super::{
     transaction::ImportTransaction,
 };
 use crate::{
+    extension_tables::{ExtensionTable, parse_extension_name},
     properties::{EXPORT_HEADER, EXPORT_TRAILER, list_session_statements, quote_identifier},
     session::{convert_error, read_setting, take_statement},
     splitter::{EncodedStatement, PostgresSplitter, list_tokens},
@@ -86,6 +87,7 @@ pub async fn run_adapted_script(
                     transaction.handle_result(result).await?;
                     line = b"\n".into();
                 }
+                text if transaction.extension_tables.parse_line(text)? => line = b"\n".into(),
                 text => transaction.name_resolution.parse_line(text)?,
             }
         }
@@ -104,8 +106,9 @@ pub async fn run_adapted_script(
                     None if is_cluster_dump => adapt_role_statement(&sql, &mut memberships),
                     None => add_extension_version(&sql, &transaction.extension_versions),
                 };
-                match replacement {
-                    None if transaction.obstacles.is_some() && is_row_load(&sql) => {
+                let tables = list_tables_to_restore(transaction, &sql).await?;
+                let line_count = match replacement {
+                    None if transaction.skips_rows && is_row_load(&sql) => {
                         skip_rows(&sql, &mut input).await
                     }
                     None => run_encoded_statement(transaction, &bytes, &mut input).await,
@@ -117,7 +120,8 @@ pub async fn run_adapted_script(
                         );
                         run_encoded_statement(transaction, replacement.as_bytes(), &mut input).await
                     }
-                }
+                }?;
+                restore_extension_rows(transaction, tables).await.map(|()| line_count)
             };
             let result =
                 run_adapted_statement.await.map(|line_count| data_line_count += line_count);
@@ -152,9 +156,40 @@ async fn run_psql_command(
     Ok(())
 }
 
+/// Returns the tables of the extension that `sql` creates. The rows of an existing extension must not change.
+async fn list_tables_to_restore(
+    transaction: &mut ImportTransaction<'_>,
+    sql: &str,
+) -> Result<Vec<ExtensionTable>> {
+    const FIND_EXTENSION: &str =
+        "SELECT FROM pg_catalog.pg_extension WHERE extname OPERATOR(pg_catalog.=) $1";
+    let (client, tables) = (transaction.client, transaction.extension_tables.take_tables(sql));
+    for table @ ExtensionTable { extension, name, .. } in &tables {
+        let rows = client.query_typed(FIND_EXTENSION, &[(extension, Type::NAME)]).await;
+        ensure!(
+            rows.map_err(convert_error)?.is_empty() || table.has_exported_rows(client).await?,
+            "the target already has extension {extension:?}, with other built-in rows in {name} than the \
+             export\nhint: drop the extension first, or import into a new database"
+        );
+    }
+    Ok(if transaction.skips_rows { Vec::new() } else { tables })
+}
+
+async fn restore_extension_rows(
+    transaction: &mut ImportTransaction<'_>,
+    tables: Vec<ExtensionTable>,
+) -> Result<()> {
+    for table in tables {
+        if !table.has_exported_rows(transaction.client).await? {
+            (run_script(transaction, table.script.as_bytes()).await)
+                .with_context(|| format!("in the rows of the extension's table {}", table.name))?;
+        }
+    }
+    Ok(())
+}
+
 fn add_extension_version(sql: &str, versions: &BTreeMap<String, String>) -> Option<String> {
-    let name = list_tokens(sql.strip_prefix("CREATE EXTENSION IF NOT EXISTS ")?).next()?;
-    let version = quote_identifier(versions.get(name.trim_matches('"'))?);
+    let version = quote_identifier(versions.get(parse_extension_name(sql)?)?);
     Some(format!("{} VERSION {version}", sql.trim_end_matches(';')))
 }
 

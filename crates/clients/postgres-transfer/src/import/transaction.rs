@@ -17,6 +17,7 @@ use super::{
     roles::{check_syntax, execute_statement, run_with_roles},
 };
 use crate::{
+    extension_tables::ExtensionTables,
     name_resolution::{NameResolution, set_local_setting},
     session::convert_error,
     splitter::{list_tokens, split_keywords},
@@ -58,9 +59,12 @@ pub struct ImportTransaction<'a> {
     /// Whether that block has had no query or savepoint, so that it can still become read-write.
     is_at_block_start: bool,
     series: Option<DataSeries>,
-    /// Present for `--check`, which loads no rows, commits each statement and continues after an error.
+    /// Set for `--check`.
+    pub skips_rows: bool,
+    /// Present for the second pass of `--check`, which commits each statement and continues after an error.
     pub obstacles: Option<Vec<String>>,
     pub name_resolution: NameResolution,
+    pub extension_tables: ExtensionTables,
     /// See `PostgresImportOptions::extension_versions`.
     pub extension_versions: BTreeMap<String, String>,
 }
@@ -91,15 +95,22 @@ impl<'a> ImportTransaction<'a> {
             is_in_block: false,
             is_at_block_start: false,
             series: None,
+            skips_rows: false,
             obstacles: None,
+            extension_tables: ExtensionTables::default(),
             name_resolution: NameResolution::default(),
             extension_versions: BTreeMap::new(),
         })
     }
 
+    /// Follows the script's last statement.
+    pub fn check_block_end(&self) -> Result<()> {
+        ensure!(!self.is_in_block, "the script ends inside a transaction; end it with COMMIT");
+        Ok(())
+    }
+
     /// Returns a position that contains the import.
     pub async fn commit(self) -> Result<u64> {
-        ensure!(!self.is_in_block, "the script ends inside a transaction; end it with COMMIT");
         let result = self.client.batch_execute("COMMIT").await;
         result.map_err(|error| match error.as_db_error().map(|error| error.severity()) {
             Some("ERROR") => convert_error(error),

@@ -16,7 +16,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use tokio_postgres::Client;
 
 pub use self::locale::DatabaseLocale;
-use crate::{name_resolution::dump_directives, session::convert_error};
+use crate::session::convert_error;
 
 /// The first and the last line of a plain export.
 pub const EXPORT_HEADER: &[u8] = b"-- Pagefork export";
@@ -79,10 +79,9 @@ async fn query_script(client: &Client, sql: &str) -> Result<String> {
 }
 
 /// Returns the bytes that precede a script of `pg_dump`.
-pub async fn dump_script_header(client: &Client) -> Result<Vec<u8>> {
+pub async fn dump_script_header(client: &Client, directives: &str) -> Result<Vec<u8>> {
     let comment = DatabaseLocale::read_current(client).await?.format_comment()?;
     let statements = list_session_statements(client).await?;
-    let directives = dump_directives(client).await?;
     let text = format!(
         "\n{comment}{directives}SET client_encoding = 'UTF8';\nSET array_nulls = on;\n{statements}"
     );
@@ -90,10 +89,14 @@ pub async fn dump_script_header(client: &Client) -> Result<Vec<u8>> {
 }
 
 /// Returns the bytes that follow the output of `pg_dump`.
-pub async fn dump_properties(client: &Client, is_archive: bool) -> Result<Vec<u8>> {
+pub async fn dump_properties(
+    client: &Client,
+    is_archive: bool,
+    directives: &str,
+) -> Result<Vec<u8>> {
     let mut statements = list_property_statements(client).await?;
     if is_archive {
-        statements += &dump_directives(client).await?;
+        statements += directives;
     }
     if is_archive && statements.is_empty() {
         return Ok(Vec::new());

@@ -7,7 +7,7 @@ use pagefork_api::{ChangedPages, ChangedPagesOptions};
 use pagefork_auth::Access;
 use pagefork_protocol::{lookup::GetWrittenPages, tenant::Position};
 use pagefork_store_client::BranchAddress;
-use pagefork_types::{Lsn, PageNumber, Result, TimelineId, validate_branch_name};
+use pagefork_types::{Lsn, PageNumber, Result, TimelineId, error, validate_branch_name};
 
 use super::{
     RestState,
@@ -28,7 +28,8 @@ struct Ancestor {
 
 struct Ancestry {
     head_lsn: Lsn,
-    fork_lsn: Lsn,
+    /// `None` if a forced recovery has replaced the fork point.
+    fork_lsn: Option<Lsn>,
     /// Begins with the branch's own timeline, and can end before the root.
     ancestors: Vec<Ancestor>,
 }
@@ -60,7 +61,14 @@ async fn compare_branches(
             (base.head_lsn, merge_page_lists(&branch.ancestors, &base.ancestors))
         }
         None => {
-            (branch.fork_lsn, branch.ancestors.into_iter().next().and_then(|own| own.page_numbers))
+            let fork_lsn = branch.fork_lsn.ok_or_else(|| {
+                error!(
+                    PositionNotRetained,
+                    "a forced recovery has discarded the fork point of branch {name:?}; name \
+                     another branch as the base"
+                )
+            })?;
+            (fork_lsn, branch.ancestors.into_iter().next().and_then(|own| own.page_numbers))
         }
     };
     Ok(ChangedPages { lsn: branch.head_lsn.0, base_lsn: base_lsn.0, page_numbers })
@@ -85,7 +93,8 @@ async fn fetch_ancestry(
             visible_lsn: std::mem::replace(&mut lsn, list.link.fork_lsn).min(list.head_lsn),
             page_numbers: list.page_numbers,
         });
-    Ok(Ancestry { head_lsn, fork_lsn: link.fork_lsn, ancestors: ancestors.collect() })
+    let fork_lsn = (!snapshot.get_info().has_lost_fork_point).then_some(link.fork_lsn);
+    Ok(Ancestry { head_lsn, fork_lsn, ancestors: ancestors.collect() })
 }
 
 /// Returns the pages of every timeline of which the two sides see different commits.

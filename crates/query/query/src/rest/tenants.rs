@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use axum::{Json, http::StatusCode};
 use pagefork_api::{
     CreateTenantRequest, CreatedTenant, DeleteOptions, Engine, ListOptions, MoveTenantRequest,
@@ -9,17 +11,21 @@ use pagefork_protocol::{
         CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, ListTenants, PurgeTenant,
         RestoreTenant,
     },
+    lookup::{GetBranch, GetTenant},
     quota::Quota,
-    record::{Record, RecordOutcome},
-    tenant::{self, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
+    record::{Fork, Record, RecordOutcome},
+    tenant::{self, Position, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
     tenant_moves::MoveTenant,
 };
 use pagefork_types::{
-    Error, MAIN_BRANCH, PartitionId, Result, TenantId, error, validate_tenant_name,
+    Error, ErrorCode, MAIN_BRANCH, PartitionId, RequestScope, Result, TenantId, error,
+    validate_branch_name, validate_tenant_name,
 };
 
 use super::{
+    RestState,
     error::{RestResult, create_outcome_error},
+    idempotency::append_record_once,
     paging::PageRequest,
     request::{NoFields, RequestContext, RestRequest},
     request_key::{create_request_key, find_legacy_key},
@@ -43,8 +49,10 @@ pub(super) async fn create_tenant(
         retention_seconds,
         default_ttl_seconds,
         quota,
+        initial_branch,
     } = body;
     validate_tenant_name(&name)?;
+    initial_branch.as_deref().map_or(Ok(()), validate_branch_name)?;
     let engine = match engine.unwrap_or_default() {
         Engine::Sqlite if postgres_version.is_some() => {
             return Err(error!(InvalidArgument, "postgres_version needs engine=postgres").into());
@@ -61,15 +69,58 @@ pub(super) async fn create_tenant(
     let request_key = create_request_key(&context, &("create", &name, engine, &settings)).await?;
     let creators = list_admin_creators(&context)?;
     let request = CreateTenant { request_key, name, engine, settings };
-    let entry = context.state.cluster.submit_to_controller(&request).await?;
-    if engine != tenant::Engine::Sqlite {
-        context.state.postgres.initialize_tenant(entry.id).await.map_err(|cause| {
-            error!(OutcomeUnknown, "the tenant was created, but its database cannot start: {cause}")
-        })?;
-    }
+    // A task, so that a disconnect does not leave `main` in place of `initial_branch`.
+    let creation = submit_creation(context.state.clone(), request, initial_branch);
+    let entry = (tokio::spawn(RequestScope::new(creation)).await)
+        .map_err(|cause| error!(OutcomeUnknown, "the creation failed: {cause}"))??;
     let (token_id, token) = create_initial_token(&context, entry.id, &entry.name, 0, creators);
     let tenant = describe_changed_tenant(&context, entry).await?;
     Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, token, token_id })))
+}
+
+async fn submit_creation(
+    state: Arc<RestState>,
+    request: CreateTenant,
+    initial_branch: Option<String>,
+) -> Result<DirectoryEntry> {
+    let entry = state.cluster.submit_to_controller(&request).await?;
+    if let Some(name) = initial_branch.filter(|name| name != MAIN_BRANCH) {
+        replace_main_branch(&state, entry.id, name).await.map_err(|cause| {
+            error!(OutcomeUnknown, "the tenant was created, but may still have main: {cause}")
+        })?;
+    } else if request.engine != tenant::Engine::Sqlite {
+        state.postgres.initialize_tenant(entry.id).await.map_err(|cause| {
+            error!(OutcomeUnknown, "the tenant was created, but its database cannot start: {cause}")
+        })?;
+    }
+    Ok(entry)
+}
+
+/// A repeated request must not delete a `main` that was created since.
+async fn replace_main_branch(state: &RestState, tenant_id: TenantId, name: String) -> Result<()> {
+    let (principal, main) = (Principal::Admin, || MAIN_BRANCH.to_owned());
+    let (info, _) = state.cluster.query_tenant(&GetTenant { tenant_id, principal }).await?;
+    match state.cluster.query_tenant(&GetBranch { tenant_id, principal, name: main() }).await {
+        Ok(branch) if branch.created_at == info.created_at => {}
+        Err(error) if error.code != ErrorCode::BranchNotFound => return Err(error),
+        _ => return Ok(()),
+    }
+    let fork = Fork {
+        name: Some(name),
+        parent: main(),
+        position: Position::Head,
+        ttl_seconds: None,
+        if_not_exists: true,
+    };
+    for record in [
+        Record::Fork(fork),
+        Record::UpdateBranch { name: main(), ttl_seconds: None, protected: Some(false) },
+        Record::DeleteBranch { name: main(), purge: true },
+    ] {
+        let access = Access { tenant_id, principal, expires_at: None };
+        append_record_once(state, access, &record, None).await?;
+    }
+    Ok(())
 }
 
 /// List live or restorable tenants (admin)

@@ -140,6 +140,10 @@ pub(super) async fn export_database(
     };
     let (access, snapshot) = context.run_with_access(&tenant, open_snapshot).await?;
     let lsn = snapshot.get_info().lsn.0;
+    if !query.raw {
+        let branch = create_address(access, &name);
+        context.state.engine.check_no_deleted_values(branch, snapshot.clone()).await?;
+    }
     let (size_bytes, chunks) = context.state.engine.export_database(snapshot).await?;
     let chunks = supervise_stream(chunks, context.create_token_lease(access))
         .inspect_err(move |error| tracing::warn!(tenant, lsn, %error, "an export failed"));

@@ -74,10 +74,15 @@ pub async fn compute_diff(
         let diff = diff_postgres_databases(client, &base_url, &url, schema_only, limit);
         select(Box::pin(diff), pin!(interruption)).await.factor_first().0
     };
-    let fork_point = PositionOptions { lsn: Some(branch.fork_lsn), timestamp: None };
     match &base {
         Some(base) => compare_with(&client.get_branch(tenant, base).await?).await,
-        None => run_at_position(client, tenant, &branch, fork_point, compare_with).await,
+        None => {
+            // Unlike `branch.fork_lsn`, this fails if a forced recovery has replaced the fork point.
+            let changes =
+                client.list_changed_pages(tenant, &branch.name, &Default::default()).await?;
+            let fork_point = PositionOptions { lsn: Some(changes.base_lsn), timestamp: None };
+            run_at_position(client, tenant, &branch, fork_point, compare_with).await
+        }
     }
 }
 

@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use pagefork_postgres_transfer::copy_postgres_branch;
 use pagefork_sdk::{
-    ApiClient, Branch, CreateBranchRequest, CreateTenantRequest, CreatedTenant, is_postgres_url,
+    ApiClient, Branch, CreateBranchRequest, CreateTenantRequest, CreatedTenant, Tenant,
+    UpdateBranchRequest, UpdateTenantRequest, is_postgres_url,
 };
 use pagefork_sqlite_transfer::{BranchCopy, SignalListener, copy_sqlite_branch};
 use pagefork_types::{MAIN_BRANCH, validate_branch_name};
@@ -12,6 +13,9 @@ use super::{
     confirmation::restrict_to_tenant, output::escape_text,
     temporary_branch::run_on_temporary_branch,
 };
+
+/// Receives the copy of a template.
+const STAGING_BRANCH: &str = "incomplete-template-copy";
 
 /// The branch appears only once it is complete, and its history begins there.
 pub async fn create_detached_branch(
@@ -65,7 +69,7 @@ pub async fn create_detached_branch(
     run_on_temporary_branch(client, tenant, source_request, copy_source).await
 }
 
-/// Purges the new tenant if the copy fails. Nobody has its token yet.
+/// `main` appears only once it is complete. Purges the new tenant if the copy fails. Nobody has its token yet.
 pub async fn create_tenant_from_template(
     client: &ApiClient,
     mut request: CreateTenantRequest,
@@ -78,12 +82,16 @@ pub async fn create_tenant_from_template(
         "--engine differs from the engine of template {template_name:?}"
     );
     request.postgres_version = request.postgres_version.or(template.postgres_version);
+    request.initial_branch = Some(STAGING_BRANCH.to_owned());
+    // It must apply neither to the staging branch nor to `main`.
+    let default_ttl_seconds = request.default_ttl_seconds.take();
     let signals = SignalListener::new()?;
     let copy_source = async |source: &Branch| {
-        let created = client.create_tenant(&request).await?;
+        let mut created = client.create_tenant(&request).await?;
+        let target_client = restrict_to_tenant(client, created.tenant.id);
         let copy = async {
             let (source_tenant, target_tenant) = (template_name, &request.name);
-            let target = &client.get_branch(target_tenant, MAIN_BRANCH).await?;
+            let target = &client.get_branch(target_tenant, STAGING_BRANCH).await?;
             copy_branch(
                 signals,
                 skips_unlogged_rows,
@@ -96,24 +104,38 @@ pub async fn create_tenant_from_template(
                     is_schema_only: false,
                 },
             )
-            .await
+            .await?;
+            created.tenant =
+                create_main_branch(&target_client, target_tenant, default_ttl_seconds).await?;
+            anyhow::Ok(())
         };
         if let Err(error) = copy.await {
-            (restrict_to_tenant(client, created.tenant.id)
-                .delete_tenant(&request.name, true)
-                .await)
-                .with_context(|| {
-                    format!(
-                        "cannot delete the incomplete tenant {:?} after: {error:#}",
-                        request.name
-                    )
-                })?;
+            (target_client.delete_tenant(&request.name, true).await).with_context(|| {
+                format!("cannot delete the incomplete tenant {:?} after: {error:#}", request.name)
+            })?;
             return Err(error);
         }
         Ok(created)
     };
     run_on_temporary_branch(client, template_name, CreateBranchRequest::default(), copy_source)
         .await
+}
+
+async fn create_main_branch(
+    client: &ApiClient,
+    tenant: &str,
+    default_ttl_seconds: Option<u64>,
+) -> Result<Tenant> {
+    let request = CreateBranchRequest::new(MAIN_BRANCH, STAGING_BRANCH);
+    client.create_branch(tenant, &CreateBranchRequest { orphan: true, ..request }).await?;
+    let request = UpdateBranchRequest { protected: Some(true), ..Default::default() };
+    client.update_branch(tenant, MAIN_BRANCH, &request).await?;
+    client.delete_branch(tenant, STAGING_BRANCH, true).await?;
+    let request = UpdateTenantRequest {
+        default_ttl_seconds: Some(default_ttl_seconds),
+        ..Default::default()
+    };
+    Ok(client.update_tenant(tenant, &request).await?)
 }
 
 async fn copy_branch(

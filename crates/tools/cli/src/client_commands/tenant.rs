@@ -227,6 +227,7 @@ impl TenantCommand {
                     retention_seconds: retention,
                     default_ttl_seconds: default_ttl,
                     quota: Some(create_quota_update(quota)?),
+                    initial_branch: None,
                 };
                 let fields = [TENANT_FIELDS, &["token_id", "token"]].concat();
                 let tenant = match template {

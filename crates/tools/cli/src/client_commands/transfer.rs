@@ -218,7 +218,7 @@ impl ExportCommand {
         provide_math_functions();
         let format = if raw { ExportFormat::Raw } else { ExportFormat::Vacuumed };
         let PositionOptions { lsn, timestamp } = position;
-        let options = ExportOptions { lsn, timestamp };
+        let options = ExportOptions { lsn, timestamp, raw: true };
         let export = client.export_database(&tenant, &branch, &options).await?;
         let progress = create_progress_bar();
         if is_standard_stream(&file) {

@@ -1,0 +1,11 @@
+# A diff after a forced recovery reported no change
+
+**Found by** a model tester of forced recoveries. A fork had dropped a table, and `branch diff --exit-code` exited with 0.
+
+**Cause.** The recovery gives each branch a new timeline whose fork point is its head, and that is the diff's default base.
+
+**Fix.** The catalog marks those timelines. `changed-pages` without `base` fails on them with 410, and both engines' diffs take their base from it.
+
+**Test.** `forced_recovery::refuse_a_diff_against_a_discarded_fork_point` in the cluster tests.
+
+**Cost.** One more request in a PostgreSQL diff. A recovery under an earlier release left no mark, so its branches need `--base` without being told.
