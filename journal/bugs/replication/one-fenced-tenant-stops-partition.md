@@ -12,4 +12,5 @@
 
 **Test.** `replay_a_superseded_commit_that_precedes_nested_forks` and `accept_commits_of_other_tenants_if_a_recovery_fences_a_segment` in `crates/testing/simulator/tests/faults/segment_replicas.rs`.
 
-**Not covered.** LSNs mark only a tenant's first recovery, so a fence that a later recovery causes still stops the partition until that tenant is deleted.
+**Later.** LSNs marked only a tenant's first recovery, so a fence that a later one caused still stopped the partition. The check now uses the last LSN that survived the latest
+recovery. `accept_commits_of_other_tenants_if_a_second_recovery_fences_a_segment` failed before.

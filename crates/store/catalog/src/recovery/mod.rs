@@ -10,6 +10,7 @@ mod tail;
 
 use std::collections::BTreeSet;
 
+use pagefork_protocol::storage::MIN_RECOVERED_LSN;
 use pagefork_types::{Lsn, TimelineId, Timestamp};
 
 use crate::{
@@ -84,6 +85,13 @@ impl Tenant {
             self.remove_unread_timelines(timeline_id, context);
         }
         dropped_lsns
+    }
+
+    /// Returns whether the record at `lsn` precedes a forced recovery. Under the rules before
+    /// `packs_restorable_timelines`, only the first recovery counts.
+    pub fn precedes_recovery(&self, lsn: Lsn) -> bool {
+        lsn <= self.last_surviving_lsn
+            || (lsn < MIN_RECOVERED_LSN && self.last_lsn >= MIN_RECOVERED_LSN)
     }
 
     /// Unpacks the timelines that were created or written after `lsn`.

@@ -69,8 +69,7 @@ fn has_lost_entries(
     // A backlog that spans a forced recovery can diverge through a superseded record, and no
     // complete log can return after that recovery.
     let first_record = segment.list_records_after(segment.trimmed_lsn).next();
-    let spans_recovery = first_record.is_some_and(|record| record.lsn < MIN_RECOVERED_LSN)
-        && tenant.get_last_lsn() >= MIN_RECOVERED_LSN;
+    let spans_recovery = first_record.is_some_and(|record| tenant.precedes_recovery(record.lsn));
     let node_ids = segment.list_serving_replicas();
     !spans_recovery && 2 * node_ids.iter().filter(|&&id| is_diverged(id)).count() > node_ids.len()
 }

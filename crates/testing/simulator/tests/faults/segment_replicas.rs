@@ -419,6 +419,21 @@ fn accept_commits_of_other_tenants_if_a_recovery_fences_a_segment() {
     });
 }
 
+#[test]
+fn accept_commits_of_other_tenants_if_a_second_recovery_fences_a_segment() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let mut other_tenant = fixture.create_tenant_in_same_partition().await;
+        fixture.force_recovery(&fixture.copy_log_disks()).await;
+        time::sleep(SETTLING_DURATION).await;
+        fixture.recover_superseded_staged_commit().await;
+        let snapshot = fixture.tenant.open_head().await.unwrap();
+        let error = snapshot.read_page_uncached(0).await.unwrap_err();
+        assert!(error.message.contains("diverged"), "{error}");
+        other_tenant.write_pages(0..1, 1).await.unwrap();
+    });
+}
+
 /// Only old copies of every log disk can supersede a confirmed commit. The recovery trusts it, so it is not replayed.
 #[test]
 fn fence_only_the_tenant_whose_confirmed_commit_was_superseded() {
