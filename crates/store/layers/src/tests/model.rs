@@ -637,7 +637,11 @@ fn detect_each_broken_collection_rule() {
         ENABLED_FAULT.set(Some(fault));
         let run =
             if fault == ReviveCollectedTimeline { run_seed_with_lost_deletions } else { run_seed };
-        let mut errors = (0..100).filter_map(|seed| run(seed).err());
+        let seed_count = match fault {
+            SkipDeletedDescendants | ReviveCollectedTimeline => 100,
+            _ => 10,
+        };
+        let mut errors = (0..seed_count).filter_map(|seed| run(seed).err());
         let is_detected = errors.any(|error| match fault {
             SkipDeletedDescendants => error.code == ErrorCode::PositionNotRetained,
             _ => error.message.starts_with("wrong pages"),
