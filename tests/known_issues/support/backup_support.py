@@ -14,7 +14,6 @@ from urllib.parse import urlsplit
 from harness import Cluster
 
 SINGLE_NODES = ("--log-nodes", "1", "--storage-nodes", "1", "--controller-nodes", "1")
-# `backup create` sends this request after it has pinned a tenant and before it reads pages.
 
 
 class QuietServer(ThreadingHTTPServer):

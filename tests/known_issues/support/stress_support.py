@@ -3,16 +3,13 @@
 import json
 import os
 import signal
-import subprocess
-import sys
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from pathlib import Path
 from typing import Any
 
-from harness import Cluster, Node, SqlError, wait_until
+from harness import Cluster, SqlError
 
 THROTTLE_INTERVAL_SECONDS = 0.002
 THROTTLE_BURST_SECONDS = 0.1
@@ -97,35 +94,3 @@ def run_branch_jobs(cluster: Cluster, urls: list[str], *flags: str) -> tuple[dic
     if not result.stdout.strip():
         raise RuntimeError(f"bench branch-jobs exited with {result.returncode}: {result.stderr[-500:]}")
     return json.loads(result.stdout), [line for line in result.stderr.splitlines() if " job-" in line]
-
-
-def count_written_megabytes(pids: list[int]) -> int:
-    """Returns what the processes have passed to write and writev, for sockets and files."""
-    return sum(int(Path(f"/proc/{pid}/io").read_text().split("wchar:")[1].split()[0]) for pid in pids) // 10**6
-
-
-def enter_network_namespace() -> None:
-    """Executes the script again in a new network namespace. Needs root."""
-    if not os.environ.get("PAGEFORK_TEST_NAMESPACE"):
-        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"PAGEFORK_TEST_NAMESPACE": "1"})
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-
-
-def limit_bandwidth(cluster: Cluster, nodes: list[Node], megabits_per_second: int) -> None:
-    """Limits what each of nodes sends, as its network interface would. Each is restarted with its own group ID, which selects an HTB class."""
-    commands = [
-        "tc qdisc add dev lo root handle 1: htb",
-        "nft add table inet links",
-        "nft add chain inet links output { type filter hook output priority 0 ; }",
-    ]
-    for index, node in enumerate(nodes, 1):
-        commands.append(
-            f"tc class add dev lo parent 1: classid 1:{index} htb rate {megabits_per_second}mbit burst 256k cburst 256k quantum 65536"
-        )
-        commands.append(f"nft add rule inet links output meta skgid {FIRST_GROUP_ID + index} meta priority set 1:{index}")
-        cluster.kill_node(node)
-        with open(node["log_file"], "a") as log_file:
-            node["pid"] = subprocess.Popen(node["command"], stdout=log_file, stderr=log_file, group=FIRST_GROUP_ID + index).pid
-    for command in commands:
-        subprocess.run(command.split(), check=True)
-    wait_until(lambda: cluster.run_command("cluster", "status", "--wait", check=False).returncode == 0, 60, "the restart of the nodes")

@@ -186,7 +186,11 @@ impl Cluster {
     /// leader delays by the heartbeat interval. Its retries slow down as the cluster grows.
     pub async fn wait_on_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
         let interval = self.get_map().get_heartbeat_interval();
-        let policy = RetryPolicy { expected_wait: interval, max_retry_delay: interval / 10 };
+        let policy = RetryPolicy {
+            expected_wait: interval,
+            max_retry_delay: interval / 10,
+            ..Default::default()
+        };
         self.call_controller(request, policy).await.into_read_result()
     }
 
@@ -248,12 +252,24 @@ impl Cluster {
     }
 
     /// Sends `request` to the leader of a log partition until its outcome is definite or `attempts` times out.
-    pub async fn call_partition<R: Request>(
+    pub fn call_partition<R: Request>(
         &self,
         partition_id: PartitionId,
         request: &R,
         attempts: &mut Attempts,
+    ) -> impl Future<Output = Outcome<R::Response>> {
+        self.call_partition_with_probes(partition_id, request, false, attempts)
+    }
+
+    /// Like [`Self::call_partition`]. With `uses_probes`, no follower receives copies of a request that the leader delays.
+    pub async fn call_partition_with_probes<R: Request>(
+        &self,
+        partition_id: PartitionId,
+        request: &R,
+        uses_probes: bool,
+        attempts: &mut Attempts,
     ) -> Outcome<R::Response> {
+        let probed_partition_id = uses_probes.then_some(partition_id);
         let list_addresses = || self.get_map().list_replica_addresses(partition_id);
         let route = self.0.partition_routes.read().get(&partition_id).cloned();
         let route = route.unwrap_or_else(|| {
@@ -265,7 +281,7 @@ impl Cluster {
             &self.0.route_searches,
             (list_addresses, list_relays),
             request,
-            RetryPolicy::default(),
+            RetryPolicy { probed_partition_id, ..Default::default() },
             attempts,
         );
         name_unreachable_group(response.await, format_args!("log partition {partition_id}"))

@@ -4,9 +4,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
-use pagefork_protocol::Request;
+use pagefork_protocol::{Request, record::GetSessionGeneration};
 use pagefork_rpc::{Attempts, Outcome, RpcClient, split_relayed_address};
-use pagefork_types::{ErrorCode, error};
+use pagefork_types::{Error, ErrorCode, PartitionId, Result, error};
 use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
@@ -30,12 +30,33 @@ pub(crate) struct RetryPolicy {
     /// While a request is unanswered, it is also sent to another member at twice this interval. That
     /// member either names the same leader, or is the successor of a leader that is paused or cut off.
     pub max_retry_delay: Duration,
+    /// For a request to this partition that is large, or that its leader may delay for long. While a copy is unanswered, another goes only to a member that has
+    /// answered a small request as the leader.
+    pub probed_partition_id: Option<PartitionId>,
 }
 
 impl Default for RetryPolicy {
     fn default() -> Self {
-        Self { expected_wait: Duration::ZERO, max_retry_delay: MAX_RETRY_DELAY }
+        Self {
+            expected_wait: Duration::ZERO,
+            max_retry_delay: MAX_RETRY_DELAY,
+            probed_partition_id: None,
+        }
     }
+}
+
+/// Succeeds if `address` leads the partition. No error is `OutcomeUnknown`.
+async fn probe_leader(
+    rpc: &RpcClient,
+    address: Arc<str>,
+    partition_id: PartitionId,
+) -> (Arc<str>, Result<()>) {
+    let probe = rpc.send_request(&address, &GetSessionGeneration { partition_id });
+    let result = probe.await.map(drop).map_err(|error| match error.code {
+        ErrorCode::NotLeader { .. } => error,
+        _ => Error::new(ErrorCode::Unavailable, error.message),
+    });
+    (address, result)
 }
 
 /// Remembers the address, direct or relayed, that last answered as leader.
@@ -55,14 +76,16 @@ impl LeaderRoute {
             impl Fn() -> Vec<String>,
         ),
         request: &R,
-        RetryPolicy { mut expected_wait, max_retry_delay }: RetryPolicy,
+        RetryPolicy { mut expected_wait, max_retry_delay, probed_partition_id }: RetryPolicy,
         &mut Attempts { start_time, timeout, ref mut may_be_applied }: &mut Attempts,
     ) -> Outcome<R::Response> {
         let probe_rpc = &route_searches.rpc;
         let deadline = start_time + timeout;
         let known_leader = self.leader_address.read().clone();
         let mut next_address = known_leader.clone();
-        let mut attempts = FuturesUnordered::new();
+        let send_request =
+            |address: Arc<str>| rpc.send_request(&address, request).map(|result| (address, result));
+        let (mut attempts, mut leader_probes) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut pending_addresses, mut failed_addresses) = (Vec::new(), Vec::new());
         let mut relay_probe = None;
         let (mut member_index, mut retry_delay) = (0, Duration::ZERO);
@@ -94,7 +117,10 @@ impl LeaderRoute {
             });
             if let Some(address) = address.filter(|address| !pending_addresses.contains(address)) {
                 pending_addresses.push(address.clone());
-                attempts.push(rpc.send_request(&address, request).map(|result| (address, result)));
+                match probed_partition_id.filter(|_| !attempts.is_empty()) {
+                    Some(id) => leader_probes.push(probe_leader(rpc, address, id).boxed()),
+                    None => attempts.push(send_request(address)),
+                }
             }
 
             let mut wake_time =
@@ -103,6 +129,13 @@ impl LeaderRoute {
                 let (address, result) = tokio::select! {
                     biased;
                     Some(attempt) = attempts.next() => attempt,
+                    Some((address, result)) = leader_probes.next() => match result {
+                        Ok(()) => {
+                            attempts.push(send_request(address));
+                            continue;
+                        }
+                        Err(error) => (address, Err(error)),
+                    },
                     Some(responding_address) = OptionFuture::from(relay_probe.as_mut()) => {
                         relay_probe = None;
                         let Some(address): Option<Arc<str>> = responding_address else { continue };

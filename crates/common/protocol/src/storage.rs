@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pagefork_types::{
     Error, Lsn, NodeId, PageBatch, PageNumber, PageRange, PartitionId, SegmentKey, StageId,
-    TenantId, TenantLayout, codec, compute_page_checksum,
+    TenantId, TenantLayout, codec, compute_page_checksum, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,19 @@ use crate::{
 /// A forced recovery continues each tenant's LSNs from the time in microseconds, which exceeds this. A
 /// tenant with a lower LSN has had none, so its replicas hold no record that the log has lost.
 pub const MIN_RECOVERED_LSN: Lsn = Lsn(1 << 48);
+
+/// The refusal of a read by a replica that lacks records.
+pub fn create_lag_error(key: SegmentKey, wait_lsn: Lsn, applied_lsn: Lsn) -> Error {
+    error!(
+        Unavailable,
+        "segment {key} has not reached wait_lsn={wait_lsn}, only applied_lsn={applied_lsn}"
+    )
+}
+
+/// Returns the `applied_lsn` of an error from [`create_lag_error`].
+pub fn parse_applied_lsn(error: &Error) -> Option<Lsn> {
+    error.message.rsplit_once(", only applied_lsn=")?.1.parse().ok().map(Lsn)
+}
 
 /// The part of a committed log record that concerns one segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use pagefork_layers::{FileRange, PageRead, ReadError, Segment, convert_read_erro
 use pagefork_platform::AlignedBuffer;
 use pagefork_protocol::{
     retention::GetAncestry,
-    storage::{MAX_PAGES_PER_READ, ReadPages, RequestDelivery},
+    storage::{MAX_PAGES_PER_READ, ReadPages, RequestDelivery, create_lag_error},
 };
 use pagefork_types::{
     Error, ErrorCode, Lsn, PageBatch, Result, TenantId, TimelineId, ensure, error,
@@ -55,7 +55,7 @@ impl Node {
             };
         }
         let segment = segment.ok_or_else(|| {
-            error!(Unavailable, "segment {key} has not reached wait_lsn={wait_lsn}")
+            create_lag_error(key, wait_lsn, self.store.get_status(key).applied_lsn)
         })?;
         let segment_pages = segment.layout.get_segment_pages(key.index);
         ensure!(

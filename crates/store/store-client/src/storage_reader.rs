@@ -3,12 +3,12 @@
 //! Bulk reads have their own connections and hedging state, so that a scan neither delays small reads
 //! with its frames nor uses up their hedges.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagefork_membership::Cluster;
-use pagefork_protocol::storage::{MAX_PAGES_PER_READ, ReadPages};
+use pagefork_protocol::storage::{MAX_PAGES_PER_READ, ReadPages, parse_applied_lsn};
 use pagefork_types::{
     ErrorCode, NodeId, PageBatch, Result, SegmentKey, TenantLayout, ensure, error,
     verify_page_checksum,
@@ -25,6 +25,7 @@ use crate::{
     metrics::ClientMetrics,
 };
 
+/// It restarts whenever a replica that lacks records has applied more of them.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The delay before another round, once every replica has been tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -176,9 +177,12 @@ impl ReadChannel {
         // The node and the send time of each attempt, oldest first.
         let mut pending_sends = SmallVec::<[_; 4]>::from_iter([(replicas[0], start_time)]);
         let (mut last_error, mut round_time) = (None, Some(start_time));
+        let (mut progress_time, mut applied_lsns) = (start_time, BTreeMap::new());
 
-        let has_time = |_: &_| start_time.elapsed() < READ_TIMEOUT;
-        for (index, &node_id) in replicas.iter().enumerate().cycle().take_while(has_time) {
+        for (index, &node_id) in replicas.iter().enumerate().cycle() {
+            if progress_time.elapsed() >= READ_TIMEOUT {
+                break;
+            }
             let send_time = round_time.take().unwrap_or_else(Instant::now);
             if pending_sends.iter().all(|&(pending_id, _)| pending_id != node_id) {
                 if !pending_sends.is_empty() {
@@ -227,6 +231,13 @@ impl ReadChannel {
                             request.segment,
                             DEMOTION_DURATION,
                         );
+                        if let Some(lsn) = parse_applied_lsn(&error)
+                            && applied_lsns
+                                .insert(node_id, lsn)
+                                .is_some_and(|last_lsn| last_lsn < lsn)
+                        {
+                            progress_time = Instant::now();
+                        }
                         last_error = Some(error);
                         if !is_last_replica {
                             break;

@@ -37,7 +37,8 @@ impl Partition {
         self.admission.0.try_acquire_permit(create_permit_request(command, Priority::Low))
     }
 
-    /// Refuses new work with `Overloaded`, and the rest with `Unavailable`, which the client retries.
+    /// Refuses new work with `Overloaded`. So it does a record that continues a stage, which the client repeats
+    /// without a timeout. The rest gets `Unavailable`, which the client retries.
     pub async fn admit_record(&self, command: &RecordCommand) -> Result<Permit> {
         if let Some(permit) = self.try_admit_record(command) {
             return Ok(permit);
@@ -57,11 +58,16 @@ impl Partition {
                 Err(_) => format!("the log is overloaded, and the record waited {WAIT_TIMEOUT:?}"),
             };
         let is_new_work = match record {
-            Record::Commit(commit) => commit.stage_id.is_none() && tolerates_io_errors,
-            Record::CommitGroup(_) | Record::BeginStage { .. } => tolerates_io_errors,
+            Record::Commit(_) | Record::CommitGroup(_) | Record::BeginStage { .. } => {
+                tolerates_io_errors
+            }
             record => record.is_branch_operation(),
         };
-        let code = if is_new_work { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
+        let code = if is_new_work || record.continues_stage() {
+            ErrorCode::Overloaded
+        } else {
+            ErrorCode::Unavailable
+        };
         Err(Error::new(code, message))
     }
 }

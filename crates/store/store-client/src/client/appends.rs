@@ -1,6 +1,8 @@
 //! The one loop that sends a record until its outcome is final.
 //!
-//! Invariant: a record gets a new request ID only after the catalog has rejected the previous one.
+//! Invariant: a record gets a new request ID only after the log has rejected the previous one.
+
+pub(crate) mod staging_window;
 
 use std::time::Duration;
 
@@ -22,6 +24,9 @@ const MAX_SMALL_RECORD_BYTES: usize = 64 * 1024;
 const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RESEND_DURATION: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The pause before a record of an admitted stage is sent to an overloaded leader again.
+const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(100);
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(2);
 
 /// The failures that an append outlasts. Each variant includes the earlier ones.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -96,7 +101,16 @@ impl Client {
         append: &mut Append,
         policy: RetryPolicy,
     ) -> Result<AppendResponse> {
-        let (tenant_id, start_time) = (append.get_record().tenant_id, Instant::now());
+        let tenant_id = append.get_record().tenant_id;
+        let _permit = match append.get_record().record {
+            Record::AddStageChunk { stage_id, .. } => {
+                let window = self.get_request_ids(partition_id);
+                Some(Box::pin(window.staging_window.acquire_permit(tenant_id, stage_id)).await)
+            }
+            _ => None,
+        };
+        let (mut start_time, mut overload_delay) = (Instant::now(), MIN_OVERLOAD_DELAY);
+        let continues_stage = append.get_record().record.continues_stage();
         let is_branch_operation = append.get_record().record.is_branch_operation();
         let mut guard = self.begin_request(partition_id).await?;
         let (mut attempts, mut is_first_attempt) = (Attempts::default(), true);
@@ -125,6 +139,15 @@ impl Client {
                     time::sleep(RETRY_DELAY).await;
                     guard = self.begin_request(partition_id).await?;
                     attempts = Attempts::default();
+                }
+                // Only an overloaded leader rejects a record with this code.
+                Outcome::Rejected(error)
+                    if continues_stage && error.code == ErrorCode::Unavailable =>
+                {
+                    time::sleep(overload_delay).await;
+                    overload_delay = MAX_OVERLOAD_DELAY.min(overload_delay * 2);
+                    guard = self.begin_request(partition_id).await?;
+                    (attempts, start_time) = (Attempts::default(), Instant::now());
                 }
                 Outcome::Unknown(_) if may_resend => {
                     time::sleep(RETRY_DELAY).await;
@@ -166,6 +189,8 @@ impl Client {
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
         // A staged commit waits for a second entry, which would delay the rest of its batch.
         let is_staged = request.record.list_commits().any(|commit| commit.stage_id.is_some());
+        // While a copy to a follower is unanswered, an overloaded leader's refusal would not be definite.
+        let uses_probes = is_bulk || request.record.continues_stage();
         match append {
             _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
                 let request =
@@ -177,11 +202,23 @@ impl Client {
             }
             Append::Record(request) => {
                 let request = Routed { partition_id, request: request.clone() };
-                Box::pin(cluster.call_partition(partition_id, &request, attempts)).await
+                Box::pin(cluster.call_partition_with_probes(
+                    partition_id,
+                    &request,
+                    uses_probes,
+                    attempts,
+                ))
+                .await
             }
             Append::WithLock(request) => {
                 let request = Routed { partition_id, request: request.clone() };
-                Box::pin(cluster.call_partition(partition_id, &request, attempts)).await
+                Box::pin(cluster.call_partition_with_probes(
+                    partition_id,
+                    &request,
+                    uses_probes,
+                    attempts,
+                ))
+                .await
             }
         }
     }

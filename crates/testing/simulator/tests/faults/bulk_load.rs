@@ -1,12 +1,26 @@
-//! The throughput of one tenant's large commits on a network with delay.
+//! Large commits on a network with delay, and on nodes that they saturate.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use futures_util::future::join_all;
-use pagefork_protocol::tenant::{Position, Principal, TimelineAttributes};
-use pagefork_simulated_platform::run_simulation;
+use pagefork_controller::PartitionCount;
+use pagefork_protocol::{
+    cluster::GetPartitionStatus,
+    record::{AppendRecord, GetSessionGeneration},
+    routing::Routed,
+    tenant::{Position, Principal, TimelineAttributes},
+};
+use pagefork_rpc::Router;
+use pagefork_simulated_platform::{Simulation, run_simulation};
 use pagefork_store_client::{BranchAddress, CommitBuilder};
-use tokio::time::Instant;
+use pagefork_types::ErrorCode;
+use tokio::time::{self, Instant};
 
 use crate::{
     cluster::TestCluster,
@@ -52,4 +66,88 @@ fn load_100_megabytes_per_second_in_one_commit_or_many() {
         println!("branch_count={branch_count}: {rate:.0} MB/s");
         assert!(rate > 100.0, "branch_count={branch_count} loaded {rate} MB/s");
     }
+}
+
+async fn start_single_partition(simulation: &Simulation) -> TestCluster {
+    TestCluster::start_with_configuration(simulation, |node| {
+        node.config.memory_budget_bytes = 4 << 30;
+        node.controller_config.partition_count = PartitionCount::Fixed(1);
+    })
+    .await
+}
+
+#[test]
+fn slow_120_concurrent_loads_and_fail_none() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_single_partition(&simulation).await;
+        let mut tenants = join_all((0..120).map(|index| TestTenant::create(&cluster, index))).await;
+        let client = tenants[0].client.clone();
+        // The log then admits about 5 MB a second.
+        let delay = Duration::from_millis(100);
+        simulation.set_network_delay(delay..=delay);
+        let loads = tenants.iter_mut().map(async |tenant| {
+            tenant.client = client.clone();
+            tenant.write_pages(0..500, 1).await
+        });
+        let errors = Vec::from_iter(join_all(loads).await.into_iter().filter_map(Result::err));
+        assert!(errors.is_empty(), "error_count={}: {}", errors.len(), errors[0]);
+    });
+}
+
+#[test]
+fn wait_for_a_commit_only_while_its_delivery_advances() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_single_partition(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 0).await.unwrap();
+        let delay_delivery = |delay| {
+            for (log_node, node) in (cluster.log_nodes.iter())
+                .flat_map(|it| cluster.storage_nodes.iter().map(move |node| (it, node)))
+            {
+                simulation.delay_responses(&log_node.host, &node.host, delay);
+            }
+        };
+        delay_delivery(Duration::from_millis(600));
+        tenant.write_pages(0..4000, 1).await.unwrap();
+        let start_time = Instant::now();
+        tenant.verify_pages().await;
+        assert!(start_time.elapsed() > Duration::from_secs(12), "{:?}", start_time.elapsed());
+
+        tenant.write_pages(0..4000, 2).await.unwrap();
+        let snapshot = tenant.open_head().await.unwrap();
+        cluster.log_nodes.iter().for_each(|node| node.host.crash_process());
+        let read = time::timeout(Duration::from_secs(15), snapshot.read_page_uncached(0));
+        assert_eq!(read.await.unwrap().unwrap_err().code, ErrorCode::Unavailable);
+    });
+}
+
+#[test]
+fn send_a_large_record_to_no_follower_while_the_leader_holds_it() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_single_partition(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..64, 0).await.unwrap();
+        let base = tenant.open_head().await.unwrap();
+        // The followers become mock servers, which count records. The leader commits nothing without them.
+        let record_count = Arc::new(AtomicUsize::new(0));
+        let partition_id = tenant.get_main_address().tenant_id.get_initial_partition_id();
+        for node in &cluster.log_nodes {
+            let (address, request) =
+                (&node.config.descriptor.address, GetPartitionStatus { partition_id });
+            let response = cluster.cluster.get_rpc_client().send_request(address, &request);
+            let Err(refusal) = response.await else { continue };
+            let mut router = Router::default();
+            router.add_route(refusal.clone(), async |error, _: GetSessionGeneration| Err(error));
+            let state = (refusal, record_count.clone());
+            router.add_route(state, async |(error, count), _: Routed<AppendRecord>| {
+                count.fetch_add(1, Ordering::Relaxed);
+                Err(error)
+            });
+            let listener = node.host.start_process().network.listen(address).await.unwrap();
+            node.host.spawn_task(router.serve(listener));
+        }
+        let commit = tenant.commit_pages(base, 0..64, 1);
+        time::timeout(Duration::from_millis(450), commit).await.unwrap_err();
+        assert_eq!(record_count.load(Ordering::Relaxed), 0);
+    });
 }

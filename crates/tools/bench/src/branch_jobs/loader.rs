@@ -16,8 +16,6 @@ use super::{
 };
 
 const MAX_CONCURRENT_TENANT_COUNT: usize = 12;
-/// Of all shards. With 120, a log leader refused writes for longer than their timeout.
-const MAX_TOTAL_CONCURRENT_TENANT_COUNT: usize = 36;
 /// The largest table has a fifth of the rows, so more connections would not finish sooner.
 const MAX_CONNECTIONS_PER_TENANT: u64 = 5;
 const MIN_ROWS_PER_CONNECTION: u64 = 500_000;
@@ -41,9 +39,7 @@ pub async fn load_tenants(
         let result = load_tenant(backend, tenant, node_index).await;
         result.map_err(|error| error.add_context(format_args!("loading {}", tenant.name)))
     });
-    let concurrent_count =
-        (MAX_TOTAL_CONCURRENT_TENANT_COUNT / shard.count).clamp(1, MAX_CONCURRENT_TENANT_COUNT);
-    let sizes = loads.buffer_unordered(concurrent_count).inspect(|_| progress.inc(1));
+    let sizes = loads.buffer_unordered(MAX_CONCURRENT_TENANT_COUNT).inspect(|_| progress.inc(1));
     Ok(sizes.try_collect::<Vec<_>>().await?.into_iter().sum())
 }
 
