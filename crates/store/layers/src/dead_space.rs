@@ -13,7 +13,10 @@ use pagefork_platform::DIRECT_IO_ALIGNMENT;
 use pagefork_types::{Result, SegmentKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{FileId, SegmentManifest, Store, data_file::DataFile};
+use crate::{
+    FileId, SegmentManifest, Store,
+    data_file::{DataFile, FileRange},
+};
 
 const BLOCK_BYTES: u64 = DIRECT_IO_ALIGNMENT as u64;
 
@@ -38,8 +41,14 @@ fn list_gaps(mut used_ranges: Vec<Range<u64>>, length: u64) -> Vec<Range<u64>> {
 
 impl Store {
     /// Chooses the files to empty, so that dead space is at most `max_dead_ratio` of the live bytes, and all
-    /// with data of a removed tenant. Those with the largest dead share come first. Blocks.
+    /// with data of a removed tenant. Those with the largest dead share come first. With a ratio of 0, no dead object
+    /// remains, however small. Blocks.
     pub fn plan_relocation(&self, max_dead_ratio: f64) -> Vec<SparseFile> {
+        let mut required_ids = if max_dead_ratio == 0.0 {
+            self.list_files_with_used_padding()
+        } else {
+            FxHashSet::default()
+        };
         let manifest = self.manifest.lock();
         let mut candidates: Vec<_> = (self.files.files.lock().iter())
             .filter_map(|(&file_id, file)| {
@@ -51,7 +60,7 @@ impl Store {
             .collect();
         candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
         let max_dead_bytes = manifest.live_bytes.values().sum::<u64>() as f64 * max_dead_ratio;
-        let required_ids: FxHashSet<_> = manifest.list_files_of_removed_tenants().collect();
+        required_ids.extend(manifest.list_files_of_removed_tenants());
         let (mut files, mut kept_dead_bytes) = (Vec::new(), 0);
         for (_, file_id, dead_bytes) in candidates {
             kept_dead_bytes += dead_bytes;
@@ -73,6 +82,21 @@ impl Store {
             }
         }
         files
+    }
+
+    /// Returns the files whose dead objects are too small to add a block to their length. Padding is zeros.
+    fn list_files_with_used_padding(&self) -> FxHashSet<FileId> {
+        let file_ids = Vec::from_iter(self.files.files.lock().keys().copied());
+        let has_used_padding = |&file_id: &FileId| {
+            let live_bytes = self.manifest.lock().live_bytes.get(&file_id).copied().unwrap_or(0);
+            let range = FileRange::new(file_id, live_bytes, live_bytes);
+            // The scrubber reports an unreadable file.
+            range.length > 0
+                && self.files.read_range(range).is_ok_and(|block| {
+                    block[(live_bytes - range.offset) as usize..].iter().any(|&byte| byte != 0)
+                })
+        };
+        file_ids.into_iter().filter(has_used_padding).collect()
     }
 
     /// Frees the blocks that neither the manifest nor a reader refers to. Returns the first error after trying

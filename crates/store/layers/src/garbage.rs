@@ -38,6 +38,7 @@ pub struct GarbageScan {
     is_deep: bool,
     has_oldest_layer: bool,
     ambiguous_bytes: u64,
+    purged_layer_index: Option<usize>,
     /// The discards that are the last one of a scanned page at a retained position.
     visible_discards: BTreeSet<Discard>,
     dependencies: ScanDependencies,
@@ -63,6 +64,7 @@ impl GarbageScan {
             is_deep: false,
             has_oldest_layer: true,
             ambiguous_bytes: 0,
+            purged_layer_index: None,
             visible_discards: BTreeSet::new(),
             dependencies: ScanDependencies::default(),
         }
@@ -84,6 +86,11 @@ impl GarbageScan {
     /// Returns the most garbage that a deep scan could add to the estimates.
     pub fn get_ambiguous_bytes(&self) -> u64 {
         self.ambiguous_bytes
+    }
+
+    /// Returns the oldest layer with garbage, or an unread ambiguous run, of a timeline without a branch.
+    pub fn get_purged_layer_index(&self) -> Option<usize> {
+        self.purged_layer_index
     }
 
     /// Returns one estimate for each layer, oldest first. They are final once the job has finished.
@@ -108,6 +115,7 @@ impl Job for GarbageScan {
             is_deep,
             has_oldest_layer,
             ambiguous_bytes,
+            purged_layer_index,
             visible_discards,
             dependencies,
         } = self;
@@ -117,8 +125,14 @@ impl Job for GarbageScan {
             None => scan.insert(PageScan::new(files.clone(), layers)?),
         };
         while scan.load_next_page(history, Some(rules))? {
-            *ambiguous_bytes +=
-                add_page_garbage(history, rules, is_deep.then_some(scan), estimates, dependencies)?;
+            *ambiguous_bytes += add_page_garbage(
+                history,
+                rules,
+                is_deep.then_some(scan),
+                estimates,
+                dependencies,
+                purged_layer_index,
+            )?;
             if history.has_changed_discards {
                 visible_discards.extend(history.discards.iter().filter(|discard| {
                     let lifetime = history.get_lifetime(discard.timeline_id, discard.lsn, Lsn::MAX);
@@ -160,6 +174,7 @@ fn add_page_garbage(
     mut deep_scan: Option<&mut PageScan>,
     estimates: &mut [GarbageEstimate],
     dependencies: &mut ScanDependencies,
+    purged_layer_index: &mut Option<usize>,
 ) -> Result<u64> {
     let mut ambiguous_bytes = 0;
     for runs in history.list_series() {
@@ -171,6 +186,7 @@ fn add_page_garbage(
             let last_lsn = Lsn(run.key.lsn.0.saturating_add(entry.lsn_span));
             let mut next_lsn = runs.get(index + 1).map_or(Lsn::MAX, |next_run| next_run.key.lsn);
             let garbage_bytes = &mut estimates[run.layer_index].garbage_bytes;
+            let initial_bytes = *garbage_bytes + ambiguous_bytes;
             if !dependencies.is_needed(&rule, run.key.lsn..last_lsn, &history.masks) {
                 let lifetime = get_lifetime(last_lsn, next_lsn);
                 *garbage_bytes += if dependencies.is_needed(&rule, lifetime, &history.masks) {
@@ -193,6 +209,10 @@ fn add_page_garbage(
                 }
             } else {
                 ambiguous_bytes += u64::from(entry.trailing_bytes);
+            }
+            if !rule.is_live() && *garbage_bytes + ambiguous_bytes > initial_bytes {
+                *purged_layer_index =
+                    Some(purged_layer_index.unwrap_or(usize::MAX).min(run.layer_index));
             }
         }
     }

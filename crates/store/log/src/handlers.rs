@@ -194,6 +194,7 @@ async fn wait_until_writable(partition: &Partition, command: &RecordCommand) -> 
             "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
         );
         partition.machine.check_divergence()?;
+        partition.check_disk_reserve(record)?;
         partition.machine.check_disk_space(tenant_id, record).await?;
         // Only the catalog may refuse the record for good: an earlier attempt of it may still be applied.
         let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;

@@ -6,17 +6,20 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use pagefork_catalog::{Catalog, Command, Effects, MoveStep, RecordCommand, RulesVersion};
 use pagefork_protocol::{
     lookup::TenantUpdate,
     record::{Record, RecordOutcome},
+    storage::MAX_SMALL_DELETION_BYTES,
     tenant_moves::TenantMove,
 };
 use pagefork_replication::{Group, StateMachine};
 use pagefork_types::{Error, ErrorCode, Lsn, PartitionId, Result, TenantId, Timestamp};
 use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
 
 use crate::{
     admission::Admission,
@@ -28,6 +31,11 @@ use crate::{
     quotas::Accounts,
     tenant_loads::TenantLoads,
 };
+
+const MAX_RESERVE_BACKLOG_BYTES: u64 = 1 << 20;
+/// A node's files keep the pages of a commit for this long, unless they are still in the backlog. Their branch may
+/// have been purged.
+const PAGE_ERASURE_DELAY: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Partition {
     pub id: PartitionId,
@@ -50,6 +58,16 @@ impl Partition {
     pub fn check_is_serving(&self) -> Result<()> {
         self.group.check_leadership()?;
         self.require_checked_locations()
+    }
+
+    /// While the disks are nearly full, admits a small deletion only if the snapshots stay within the disks' reserve.
+    pub fn check_disk_reserve(&self, record: &Record) -> Result<()> {
+        if is_small_deletion(record)
+            && self.machine.0.read().catalog.get_backlog_bytes() >= MAX_RESERVE_BACKLOG_BYTES
+        {
+            self.group.check_disk_space()?;
+        }
+        Ok(())
     }
 
     /// Returns once the catalog applies this release's rules. It precedes the proposal of each record.
@@ -79,6 +97,10 @@ pub(crate) struct PartitionState {
     pub checks_invariants: bool,
     /// Whether this node's files may hold pages of a purged tenant that no erasure covers yet.
     needs_erasure: AtomicBool,
+    /// Whether an entry with pages was applied since the last call of `take_erasure_request`.
+    has_new_pages: AtomicBool,
+    /// When the pages in this node's files are due for erasure.
+    page_erasure_time: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct LeaderState {
@@ -124,6 +146,14 @@ impl PartitionState {
     }
 }
 
+/// Every small commit of PostgreSQL counts, because the start of an instance needs some. Its query node refuses
+/// other statements than `DROP` and `TRUNCATE` by the tenant's storage state.
+fn is_small_deletion(record: &Record) -> bool {
+    matches!(record, Record::Commit(_) | Record::CommitGroup(_))
+        && record.list_commits().all(|it| it.may_use_storage_reserve && it.stage_id.is_none())
+        && record.get_page_bytes() <= Some(MAX_SMALL_DELETION_BYTES)
+}
+
 /// Returns the tenant whose pages `command` contains.
 fn get_writing_tenant(command: &Command) -> Option<TenantId> {
     let Command::Record(command) = command else { return None };
@@ -149,18 +179,20 @@ impl StateMachine for PartitionMachine {
         let Command::Record(RecordCommand { record, .. }) = command else {
             return !matches!(command, Command::MoveTenant(MoveStep::StoreChunk(_)));
         };
-        !matches!(
-            record.strip_precondition(),
-            Record::Commit(_)
-                | Record::CommitGroup(_)
-                | Record::BeginStage { .. }
-                | Record::AddStageChunk { .. }
-                | Record::Fork(_)
-                | Record::ReplaceBranch(_)
-                | Record::CreateOrphan { .. }
-                | Record::ResetBranch { .. }
-                | Record::ResetToParent { .. }
-        )
+        // `Partition::check_disk_reserve` bounds these.
+        is_small_deletion(record)
+            || !matches!(
+                record.strip_precondition(),
+                Record::Commit(_)
+                    | Record::CommitGroup(_)
+                    | Record::BeginStage { .. }
+                    | Record::AddStageChunk { .. }
+                    | Record::Fork(_)
+                    | Record::ReplaceBranch(_)
+                    | Record::CreateOrphan { .. }
+                    | Record::ResetBranch { .. }
+                    | Record::ResetToParent { .. }
+            )
     }
 
     fn get_upgrade_command(&self) -> Option<Command> {
@@ -169,8 +201,9 @@ impl StateMachine for PartitionMachine {
     }
 
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {
-        let PartitionState { catalog, leader, needs_erasure, checks_invariants } =
-            &mut *self.0.write();
+        let PartitionState {
+            catalog, leader, needs_erasure, has_new_pages, checks_invariants, ..
+        } = &mut *self.0.write();
         let mut effects = Effects::default();
         let previous_catalog = checks_invariants.then(|| catalog.clone());
         catalog.start_entry(time, &commands, &mut effects);
@@ -180,6 +213,7 @@ impl StateMachine for PartitionMachine {
                 let writer_id = get_writing_tenant(&command);
                 let output = catalog.apply_command(command, &mut effects);
                 // A rejected or repeated record is in the WAL too.
+                *has_new_pages.get_mut() |= writer_id.is_some();
                 *needs_erasure.get_mut() |= writer_id.is_some_and(|id| {
                     catalog.is_purged(id) || catalog.check_residence(id).is_err()
                 });
@@ -219,7 +253,16 @@ impl StateMachine for PartitionMachine {
     }
 
     fn take_erasure_request(&self) -> bool {
-        self.0.read().needs_erasure.swap(false, Ordering::Relaxed)
+        let (state, now) = (self.0.read(), Instant::now());
+        let mut erasure_time = state.page_erasure_time.lock();
+        let is_due = erasure_time.take_if(|time| *time <= now).is_some();
+        // A snapshot keeps the pages of the backlog.
+        if state.has_new_pages.swap(false, Ordering::Relaxed)
+            || state.catalog.get_backlog_bytes() > 0
+        {
+            erasure_time.get_or_insert(now + PAGE_ERASURE_DELAY);
+        }
+        state.needs_erasure.swap(false, Ordering::Relaxed) || is_due
     }
 
     fn capture_snapshot(&self) -> Catalog {
@@ -230,8 +273,12 @@ impl StateMachine for PartitionMachine {
         // A restart may have interrupted an erasure, a leader's snapshot may contain purges, and a removed
         // replica learns of no later purge.
         let checks_invariants = self.0.read().checks_invariants;
-        let state =
-            PartitionState { catalog, leader: None, needs_erasure: true.into(), checks_invariants };
+        let state = PartitionState {
+            catalog,
+            needs_erasure: true.into(),
+            checks_invariants,
+            ..Default::default()
+        };
         let previous_state = std::mem::replace(&mut *self.0.write(), state);
         drop(previous_state);
     }

@@ -51,6 +51,11 @@ impl<S: StateMachine> Group<S> {
         self.proposer.group.confirm_with_followers(confirmation_ids).await
     }
 
+    /// Fails as the proposal of a command without `StateMachine::may_use_disk_reserve` would.
+    pub fn check_disk_space(&self) -> Result<()> {
+        self.proposer.group.check_disk_space()
+    }
+
     /// Reports this node's belief without asking any other.
     pub fn check_leadership(&self) -> Result<()> {
         self.proposer.group.get_leader_term().map(drop)

@@ -22,7 +22,7 @@ use pagefork_protocol::{
     tenant::TenantInfo,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Result, TenantId};
+use pagefork_types::{ErrorCode, Result, TenantId};
 use tokio::{
     task,
     time::{self, Instant},
@@ -45,6 +45,8 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
 
 async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Result<QuotaGrant>>> {
     let partition = node.confirm_partition(request.partition_id).await?;
+    let is_log_full =
+        partition.group.check_disk_space().is_err_and(|error| error.code == ErrorCode::StorageFull);
     let mut accounts = partition.accounts.0.lock();
     let (state, now) = (partition.machine.0.read(), Instant::now());
     let apply_report = |report: &UsageReport| {
@@ -56,8 +58,9 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Re
             .and_then(|delivery| delivery.find_write_limit(report.tenant_id)))
         .filter(|&limit| limit < quota.write_bytes_per_second);
         quota.write_bytes_per_second = write_limit.unwrap_or(quota.write_bytes_per_second).max(1);
-        let is_rationed =
-            delivery.is_some_and(|delivery| delivery.is_tenant_rationed(report.tenant_id, tenant));
+        let is_rationed = is_log_full
+            || delivery
+                .is_some_and(|delivery| delivery.is_tenant_rationed(report.tenant_id, tenant));
         // PostgreSQL cannot abandon a refused commit, so a `DELETE` or `VACUUM FULL` that used up the share
         // for deletions would block `DROP` and `TRUNCATE`.
         let storage_state =

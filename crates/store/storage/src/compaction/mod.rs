@@ -161,13 +161,19 @@ impl Node {
             }
         };
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
+        // A log that has lost a purge, with or without a forced recovery, has begun a new term.
+        if let Some(nonce) = initial_nonce
+            && self.retention.get_term_nonce(tenant_id).is_none_or(|it| !Arc::ptr_eq(&nonce, &it))
+        {
+            drop((guard, merged_layers));
+            self.release_resources().await;
+            return Ok(());
+        }
         let size_bytes = guard.get_summary().memory_bytes;
         let plan = RewritePlan { key, merge_from: None, size_bytes };
         let mut request = self.create_rewrite_request(RewriteKind::Flush, guard, &plan, 1);
-        // A forced recovery begins a new term.
-        let nonces = initial_nonce.zip(self.retention.get_term_nonce(tenant_id));
-        merged_layers.may_span_recovery =
-            nonces.is_none_or(|(initial, last)| !Arc::ptr_eq(&initial, &last));
+        // A forced recovery would have begun a new term.
+        merged_layers.may_span_recovery = false;
         request.merged_layers = Some(merged_layers);
         let tenant_id = Some(tenant_id).filter(|_| self.is_large_rewrite(&plan));
         self.run_rewrite(kind, tenant_id, vec![request], Arc::default()).await

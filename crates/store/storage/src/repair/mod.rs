@@ -220,6 +220,8 @@ impl Node {
                     self.report_error(key, &error);
                 }
             }
+            // An erasure can rewrite as much as a scrub reads, so both have the same pace.
+            self.swept_segments.request_erasure();
         }
     }
 }

@@ -38,13 +38,15 @@ impl Node {
         loop {
             time::sleep(self.config.sweep_interval).await;
             self.reclaim_space(0).await;
+            let is_erasing = self.swept_segments.begin_erasure();
             for segments in self.store.list_segments().chunks(SEGMENTS_PER_GROUP) {
                 let result = self.sweep_segments(segments).await;
                 if let Err(error) = result.and(self.remove_replaced_segments(segments).await) {
                     tracing::warn!(%error, "the sweep skipped some segments");
                 }
             }
-            if let Err(error) = self.relocate_objects(self.config.max_dead_ratio).await {
+            let max_dead_ratio = if is_erasing { 0.0 } else { self.config.max_dead_ratio };
+            if let Err(error) = self.relocate_objects(max_dead_ratio).await {
                 tracing::debug!(%error, "cannot empty sparse data files");
             }
             self.swept_segments
@@ -93,8 +95,9 @@ impl Node {
     fn is_deep_scan_due(&self, swept: &SweptSegment) -> bool {
         let total_bytes = self.swept_segments.deep_scan_bytes.load(Ordering::Relaxed);
         let interval = Duration::from_secs(total_bytes / self.config.scrub_bytes_per_second);
-        swept.deep_scan_bytes > 0
-            && swept.deep_scan_time.elapsed() >= interval.max(self.config.idle_duration)
+        swept.is_erasure_due
+            || (swept.deep_scan_bytes > 0
+                && swept.deep_scan_time.elapsed() >= interval.max(self.config.idle_duration))
     }
 
     /// Returns `None` if the segment needed no collection in its current state, or cannot have one.
@@ -111,6 +114,8 @@ impl Node {
             last_scan: None,
             deep_scan_bytes: 0,
             deep_scan_time: Instant::now(),
+            has_purged_data: false,
+            is_erasure_due: false,
         };
         let mut swept_segments = self.swept_segments.by_key.lock();
         let swept = swept_segments.entry(key).or_insert_with(new_entry);
@@ -166,7 +171,16 @@ impl Node {
         let divisor = if state.is_idle { IDLE_GARBAGE_DIVISOR } else { 1.0 };
         let estimates = scan.get_estimates();
         let max_garbage_ratio = self.config.max_garbage_ratio / divisor;
-        let Some(index) = choose_collection(estimates, max_garbage_ratio) else {
+        let purged_index = {
+            let mut swept_segments = self.swept_segments.by_key.lock();
+            let swept = swept_segments.get_mut(&key)?;
+            swept.has_purged_data = scan.get_purged_layer_index().is_some();
+            let is_erasing = is_deep && std::mem::take(&mut swept.is_erasure_due);
+            scan.get_purged_layer_index().filter(|_| is_erasing)
+        };
+        let Some(index) =
+            choose_collection(estimates, max_garbage_ratio).into_iter().chain(purged_index).min()
+        else {
             if segment.has_outdated_collected_set(&rules) {
                 let size_bytes = segment.get_summary().memory_bytes;
                 return Some(RewritePlan { key, merge_from: None, size_bytes });

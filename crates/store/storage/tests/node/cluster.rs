@@ -55,6 +55,7 @@ pub struct LogState {
     pub replaced_segments: BTreeSet<SegmentKey>,
     /// Retention versions are shifted left by this many bits.
     pub version_shift: u32,
+    pub term_nonce: u64,
     /// Delays the response to `GetRetention`.
     pub retention_delay: Duration,
     /// Delays the response to `ListReplacedSegments`.
@@ -120,9 +121,17 @@ fn create_map() -> ClusterMap {
 }
 
 /// Sends a few hundred timelines at a time, and starts again after every change.
-fn describe_retention(snapshot: RetentionSnapshot, cursor: RetentionCursor) -> Retention {
+fn describe_retention(
+    snapshot: RetentionSnapshot,
+    cursor: RetentionCursor,
+    term_nonce: u64,
+) -> Retention {
     let RetentionSnapshot { version, lsn, timelines, leases } = snapshot;
-    let base_cursor = if cursor.version == version { cursor } else { RetentionCursor::default() };
+    let base_cursor = if (cursor.version, cursor.term_nonce) == (version, term_nonce) {
+        cursor
+    } else {
+        RetentionCursor::default()
+    };
     if base_cursor.end_id.0 > lsn.0 {
         return Retention::Unchanged;
     }
@@ -131,7 +140,7 @@ fn describe_retention(snapshot: RetentionSnapshot, cursor: RetentionCursor) -> R
     let end_id = new_timelines.next().map_or(TimelineId(lsn.0 + 1), |timeline| timeline.link.id);
     Retention::Changed(RetentionUpdate {
         base_cursor,
-        cursor: RetentionCursor { version, end_id, ..Default::default() },
+        cursor: RetentionCursor { version, end_id, term_nonce, ..Default::default() },
         lsn,
         timelines: sent_timelines,
         removed_ids: Vec::new(),
@@ -159,7 +168,7 @@ fn create_log_router(log: &SharedLog) -> Router {
             false => {
                 let mut snapshot = log.tenants[&id].create_snapshot();
                 snapshot.version <<= log.version_shift;
-                describe_retention(snapshot, cursor)
+                describe_retention(snapshot, cursor, log.term_nonce)
             }
         };
         Ok((tenants.into_iter().map(get_retention).collect(), None))

@@ -377,3 +377,50 @@ fn remove_the_dead_objects_of_a_purged_tenant_from_a_shared_file() {
         cluster.check_retained_positions(0, 1).await;
     });
 }
+
+/// A branch's page is too small a part of its segment for a collection. The smallest fits in a file's padding.
+#[test]
+fn erase_the_pages_of_a_purged_branch_after_a_scrub() {
+    for (main_page_count, has_child) in [(1, false), (250, false), (250, true)] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, |config| {
+                config.scrub_interval = Duration::from_secs(30);
+            })
+            .await;
+            let pages = generate_pages(1000, 0..1);
+            let marker = pages[&0].slice(..16);
+            let position = cluster.overwrite_pages(1, 0..main_page_count);
+            let branch_id = cluster.get_tenant(1).fork_timeline(position);
+            if has_child {
+                let position = cluster.get_tenant(1).edit_pages(branch_id, 0..1);
+                cluster.get_tenant(1).fork_timeline(position);
+            }
+            let commit = ModelCommit { pages, ..ModelCommit::default() };
+            cluster.get_tenant(1).apply_commit(branch_id, commit);
+            // This tenant shares the file if the other is small.
+            cluster.overwrite_pages(0, 0..1);
+            for tenant in [0, 1] {
+                cluster.deliver_records(0, tenant).await;
+            }
+            cluster.wait_until_durable(0, 1).await;
+            let has_marker = || {
+                let file_system = cluster.hosts[0].get_disk().get_file_system();
+                cluster.list_data_files(0).iter().any(|(path, _)| {
+                    let content = file_system.read_file(path).unwrap().unwrap();
+                    content.windows(marker.len()).any(|window| window == marker)
+                })
+            };
+            assert!(has_marker());
+            cluster.get_tenant(1).set_retained_from(branch_id, None);
+            wait_for_sweeps(&cluster, 65).await;
+            assert!(!has_marker(), "main_page_count={main_page_count}, has_child={has_child}");
+
+            let written_bytes = cluster.get_statistics(0).await.store.written_bytes;
+            wait_for_sweeps(&cluster, 65).await;
+            assert_eq!(cluster.get_statistics(0).await.store.written_bytes, written_bytes);
+            for tenant in [0, 1] {
+                cluster.check_retained_positions(0, tenant).await;
+            }
+        });
+    }
+}

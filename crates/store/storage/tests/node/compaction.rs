@@ -204,3 +204,37 @@ fn install_a_collection_that_lasts_for_millions_of_retention_versions() {
         cluster.check_retained_positions(0, 0).await;
     });
 }
+
+/// A log that returns to old disks begins a new term, but does not raise the retention version as a recovery does.
+#[test]
+fn discard_a_collection_during_which_the_log_has_lost_a_purge() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |config| {
+            (config.min_merge_layers, config.compaction_bytes_per_second) = (usize::MAX, 32 << 10);
+            config.max_unflushed_bytes = Some(16 << 20);
+        })
+        .await;
+        let position = cluster.overwrite_pages(0, 0..PAGES_PER_LAYER);
+        let branch_id = cluster.get_tenant(0).fork_timeline(position);
+        let pages = generate_pages(1000, 0..PAGES_PER_LAYER);
+        let commit = ModelCommit { pages, ..ModelCommit::default() };
+        let branch_head = cluster.get_tenant(0).apply_commit(branch_id, commit);
+        cluster.deliver_records(0, 0).await;
+        cluster.wait_until_durable(0, 0).await;
+        let mut model = cluster.get_tenant(0).clone();
+        let file_count = cluster.list_data_files(0).len();
+        cluster.get_tenant(0).set_retained_from(branch_id, None);
+        wait_until("the merge begins", async || cluster.list_data_files(0).len() > file_count)
+            .await;
+
+        let fork_id = model.fork_timeline(branch_head);
+        let [_, (_, head_lsn)] = [(); 2].map(|()| model.edit_pages(fork_id, 0..1));
+        model.set_retained_from(fork_id, Some(head_lsn));
+        *cluster.get_tenant(0) = model;
+        cluster.log.lock().term_nonce += 1;
+        cluster.deliver_records(0, 0).await;
+        time::sleep(Duration::from_secs(60)).await;
+        cluster.read_position(0, 0, (fork_id, head_lsn)).await.unwrap();
+        cluster.check_retained_positions(0, 0).await;
+    });
+}

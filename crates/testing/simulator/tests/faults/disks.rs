@@ -98,6 +98,41 @@ fn refuse_only_writes_while_most_log_disks_are_full() {
     }
 }
 
+/// The start of a PostgreSQL instance is such a commit, even for a login that only reads.
+#[test]
+fn admit_small_deletions_while_the_log_disks_are_full() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..PAGES_PER_COMMIT, 0).await.unwrap();
+        tenant.fork_branch("job").await.unwrap();
+        // The nodes write their reserve files meanwhile.
+        time::sleep(Duration::from_secs(20)).await;
+        for disk in cluster.log_nodes.iter().map(|node| node.host.get_disk()) {
+            disk.set_capacity(disk.get_used_bytes());
+        }
+        time::sleep(MAX_RESUMPTION_DELAY).await;
+        // These exceed the WAL's preallocated space.
+        for round_index in 0..40 {
+            for version in 0.. {
+                let result = commit_deletion(&tenant, 0..PAGES_PER_COMMIT, version).await;
+                if let Err(error) = result {
+                    assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+                    assert!((8..32).contains(&version), "{round_index}: version={version}");
+                    break;
+                }
+            }
+            time::sleep(Duration::from_secs(17)).await;
+        }
+        let error = tenant.write_pages(0..1, 1).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+        let quota = tenant.client.get_tenant_quota(tenant.get_main_address().tenant_id);
+        time::sleep(MAX_RESUMPTION_DELAY).await;
+        assert_eq!(quota.get_storage_state(), StorageState::ReserveExhausted);
+        tenant.delete_branch("job").await.unwrap();
+    });
+}
+
 #[test]
 fn read_and_delete_after_a_reboot_with_no_free_space() {
     for role_count in 1..=3 {

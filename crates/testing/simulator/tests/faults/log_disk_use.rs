@@ -3,8 +3,12 @@
 use std::{path::PathBuf, time::Duration};
 
 use futures_util::future::{join_all, try_join_all};
-use pagefork_protocol::directory::DeleteTenant;
+use pagefork_protocol::{
+    directory::DeleteTenant,
+    tenant::{Position, Principal},
+};
 use pagefork_simulated_platform::{Simulation, run_simulation};
+use pagefork_store_client::{BranchAddress, CommitBuilder};
 use pagefork_types::ErrorCode;
 use tokio::time;
 
@@ -119,6 +123,31 @@ fn erase_a_purged_tenant_from_an_idle_log() {
         join_all(cluster.log_nodes.iter().map(TestNode::start_process)).await;
         cluster.wait_until_serving().await;
         other_tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn erase_a_purged_branch_from_idle_log_and_storage_nodes() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        time::sleep(ERASURE_DEADLINE).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..200, 1).await.unwrap();
+        tenant.fork_branch("job").await.unwrap();
+        let address = BranchAddress { name: "job".into(), ..tenant.get_main_address() };
+        let base = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
+        let attributes = base.get_info().attributes;
+        let mut commit = CommitBuilder::new(base, Principal::Admin, Vec::new());
+        commit.write_page(0, generate_page(0, PURGED_VERSION)).await.unwrap();
+        commit.commit(attributes, None).await.unwrap();
+        time::sleep(ERASURE_DEADLINE).await;
+        tenant.delete_branch("job").await.unwrap();
+        let nodes = [&cluster.log_nodes[..], &cluster.storage_nodes].concat();
+        assert_eq!(find_purged_page(&nodes).len(), 6);
+
+        time::sleep(Duration::from_secs(3600) + ERASURE_DEADLINE).await;
+        assert_eq!(find_purged_page(&nodes), Vec::<PathBuf>::new());
+        tenant.verify_pages().await;
     });
 }
 
