@@ -204,13 +204,16 @@ impl StateMachine for PartitionMachine {
         let PartitionState {
             catalog, leader, needs_erasure, has_new_pages, checks_invariants, ..
         } = &mut *self.0.write();
-        let mut effects = Effects::default();
+        let (mut effects, mut arrived_ids) = (Effects::default(), Vec::new());
         let previous_catalog = checks_invariants.then(|| catalog.clone());
         catalog.start_entry(time, &commands, &mut effects);
         let outputs = commands
             .into_iter()
             .map(|command| {
                 let writer_id = get_writing_tenant(&command);
+                if let Command::MoveTenant(MoveStep::Activate { tenant_move, .. }) = &command {
+                    arrived_ids.push(tenant_move.tenant_id);
+                }
                 let output = catalog.apply_command(command, &mut effects);
                 // A rejected or repeated record is in the WAL too.
                 *has_new_pages.get_mut() |= writer_id.is_some();
@@ -239,6 +242,9 @@ impl StateMachine for PartitionMachine {
                 .into_iter()
                 .for_each(|tenant_id| change_feed.remove_tenant(tenant_id));
             delivery.announce_records(&effects.segment_records);
+            for tenant in arrived_ids.into_iter().filter_map(|id| catalog.get_tenant(id)) {
+                delivery.request_tenant_check(tenant);
+            }
         }
         outputs
     }

@@ -30,7 +30,7 @@ use std::{
     time::Duration,
 };
 
-use pagefork_catalog::Segment;
+use pagefork_catalog::{Segment, Tenant};
 use pagefork_membership::Cluster;
 use pagefork_protocol::cluster::NodeState;
 use pagefork_protocol::storage::SegmentRecord;
@@ -84,6 +84,7 @@ struct NodeQueue {
     unsent_bytes: AtomicUsize,
     /// Ends the pause between two batches.
     delivery_requested: Notify,
+    is_status_requested: AtomicBool,
     /// Whether the last request to the node failed.
     is_failing: AtomicBool,
     is_relayed: AtomicBool,
@@ -124,6 +125,17 @@ impl Delivery {
         self.is_scan_requested.store(true, Ordering::Relaxed);
     }
 
+    /// Checks the replicas of a tenant that has arrived, at once. It may leave again before the next full check.
+    pub fn request_tenant_check(&self, tenant: &Tenant) {
+        for (key, segment) in tenant.list_segments() {
+            self.track_replicas(key, segment);
+            for queue in segment.replicas.iter().map(|&node_id| self.get_queue(node_id)) {
+                queue.is_status_requested.store(true, Ordering::Relaxed);
+                queue.work_added.notify_one();
+            }
+        }
+    }
+
     /// Makes the next status reports check every replica of the segment.
     fn track_replicas(&self, key: SegmentKey, segment: &Segment) {
         for &node_id in &segment.replicas {
@@ -153,6 +165,7 @@ impl Delivery {
                 work_added: Notify::new(),
                 unsent_bytes: AtomicUsize::new(0),
                 delivery_requested: Notify::new(),
+                is_status_requested: false.into(),
                 is_failing: false.into(),
                 is_relayed: false.into(),
                 limits: Mutex::default(),

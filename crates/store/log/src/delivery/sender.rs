@@ -82,7 +82,8 @@ impl Sender {
     pub async fn run(mut self) {
         let mut is_failing = false;
         loop {
-            let result = if Instant::now() >= self.next_status_time {
+            let is_status_requested = self.queue.is_status_requested.swap(false, Ordering::Relaxed);
+            let result = if is_status_requested || Instant::now() >= self.next_status_time {
                 self.poll_status().await
             } else {
                 self.send_batch().await

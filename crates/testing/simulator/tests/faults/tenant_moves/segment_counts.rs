@@ -69,3 +69,22 @@ fn keep_quarantined_files_while_their_tenant_moves() {
         }
     });
 }
+
+#[test]
+fn repair_the_segment_of_an_idle_tenant_at_its_arrival() {
+    run_simulation(0, async |simulation| {
+        let (fixture, _) = Fixture::start(&simulation).await;
+        time::sleep(SETTLING_DURATION).await;
+        let node = &fixture.nodes.storage_nodes[0];
+        for move_index in 0..4 {
+            node.host.get_disk().wipe_content();
+            fixture.move_tenant().await.unwrap();
+            node.start_process().await.unwrap();
+            time::sleep(Duration::from_secs(3)).await;
+            let files = node.host.get_disk().list_files();
+            let has_layers =
+                files.iter().any(|(path, _)| path.extension() == Some("layers".as_ref()));
+            assert!(has_layers, "move_index={move_index}");
+        }
+    });
+}
