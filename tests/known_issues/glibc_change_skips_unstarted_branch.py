@@ -1,4 +1,4 @@
-"""A branch of 0.1.0 keeps a stale index on its own function if glibc changes before its first start under a later release.
+"""A branch of 0.1.0 keeps a stale index on a PL/pgSQL function if glibc changes before its first start under a later release.
 
 glibc 2.39 replaces Debian 12's 2.36 in a private mount namespace. Only the former classifies U+11F04 as a letter.
 With --control, the branch starts once before that change.
@@ -15,7 +15,7 @@ from harness import (
 )
 from postgres_support import run_sql
 
-SCHEMA = """CREATE FUNCTION has_letter(text) RETURNS bool IMMUTABLE RETURN $1 ~ '[[:alpha:]]';
+SCHEMA = """CREATE FUNCTION has_letter(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN $1 ~ '[[:alpha:]]'; END $$;
 CREATE TABLE users (name text); CREATE INDEX ON users (name) WHERE has_letter(name);
 INSERT INTO users VALUES ('\U00011f04')"""
 COUNT_ROWS = "SELECT count(*) FROM users WHERE has_letter(name)"

@@ -8,7 +8,7 @@
 [locked branches out and disabled working indexes](upgrade-rebuild-locks-out-branch.md), so it was undone.
 
 **Partial fix.** The first start verifies the B-trees on text with `amcheck`, and rebuilds only those that it reports as corrupt. A unique one whose rows
-are duplicates is marked invalid. This cannot lock a branch out: it runs none of the tenant's code, it ignores other errors, and the versions are persisted
+are duplicates is marked invalid. This cannot lock a branch out: it runs none of the tenant's code that can depend on a setting, it ignores other errors, and the versions are persisted
 before it begins, so that even a crash of the server does not repeat it.
 
 **Test.** `collations::verify_indexes_without_recorded_versions` in `tests/system/postgres`. The original case, with glibc 2.36 and 2.39, passes too.
@@ -19,9 +19,14 @@ before it begins, so that even a crash of the server does not repeat it.
 
 | Not checked | Reason |
 |---|---|
-| An expression with the tenant's function, operator or type, or with a cast through text | Its keys can depend on a session's settings, so a difference is no evidence |
+| An expression that reaches a function whose body is text, a function that is not immutable, a domain, a table or a cast through text | Its keys can depend on a session's settings, so a difference is no evidence |
 | Other access methods, container types, and entries that no longer satisfy a predicate | `amcheck` misses the first and the last. A container has no collation of its own |
 | Partition bounds and constraints | The only response is a refusal, and no versions are known with which the tenant could correct the row |
 | Indexes that remain after 30 s or a crash | Usually no library has changed, and connections are waiting |
 
 `amcheck` uses a Bloom filter, so it can also miss a single absent entry.
+
+## Functions with a parsed body
+
+The verification first skipped every function of the tenant. It now follows the calls through parsed bodies, which resolve no name when they run, and includes extensions' C functions.
+The test's `by_key` has such a body, and is now rebuilt. `by_call` and `by_body` depend on a setting, and stay. The known issue's script has moved to PL/pgSQL.

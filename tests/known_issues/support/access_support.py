@@ -1,8 +1,5 @@
 """Helpers for the scripts of tokens, roles and quotas."""
 
-import http.client
-import json
-from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -49,26 +46,3 @@ def try_sql(cluster: Cluster, user_name: str, password: str, *statements: str) -
 
 def list_audit_actions(cluster: Cluster, tenant: str, actor: str) -> list[str]:
     return [event["action"] for event in cluster.call_api("GET", f"/v1/audit?tenant={tenant}")["events"] if event["actor"] == actor]
-
-
-def create_neon_headers(user_name: str, password: str) -> dict[str, str]:
-    """Returns the headers of POST /sql. The node ignores the host of the connection string."""
-    return {
-        "Neon-Raw-Text-Output": "true",
-        "Neon-Array-Mode": "true",
-        "Neon-Connection-String": f"postgresql://{user_name}:{password}@localhost/postgres",
-    }
-
-
-def open_unread_response(cluster: Cluster, method: str, path: str, body: Any, headers: dict[str, str]) -> http.client.HTTPResponse:
-    """Reads only the response's headers. The connection stays open while the caller keeps the result."""
-    connection = http.client.HTTPConnection(urlsplit(cluster.url).netloc, timeout=60)
-    connection.request(method, path, body and json.dumps(body), headers)
-    return connection.getresponse()
-
-
-def measure_query_node_mebibytes(cluster: Cluster) -> int:
-    """Returns the anonymous resident memory of the query node at cluster.url."""
-    node = cluster.list_nodes("query")[cluster.query_urls.index(cluster.url)]
-    lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("RssAnon")) >> 10

@@ -1,15 +1,13 @@
 """An HTTP proxy that can delay requests, a minimal S3 server, and PostgreSQL helpers."""
 
-import http.client
 import socketserver
 import subprocess
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
 from harness import Cluster
 
@@ -49,24 +47,6 @@ def serve_requests(handler: type[socketserver.BaseRequestHandler]) -> Iterator[s
         yield f"http://127.0.0.1:{server.server_port}"
     finally:
         server.shutdown()
-
-
-def start_proxy(target_url: str, before_request: Callable[[str], None]) -> Any:
-    """Forwards each request unchanged, after before_request(path) has returned. Yields the proxy's URL."""
-
-    class Handler(QuietHandler):
-        def forward_request(self) -> None:
-            body = self.read_body()
-            before_request(self.path)
-            connection = http.client.HTTPConnection(urlsplit(target_url).netloc, timeout=120)
-            connection.request(self.command, self.path, body, dict(self.headers))
-            response = connection.getresponse()
-            self.send_reply(response.status, response.read(), {"Content-Type": response.getheader("Content-Type", "")})
-            connection.close()
-
-        do_GET = do_POST = forward_request
-
-    return serve_requests(Handler)
 
 
 def start_command(cluster: Cluster, *arguments: str | Path, **environment: str) -> subprocess.Popen[str]:

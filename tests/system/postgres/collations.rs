@@ -444,6 +444,9 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
         CREATE INDEX by_lower ON words (lower(word)); CREATE INDEX by_upper ON words (upper(word));
         CREATE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN 1; CREATE INDEX by_key ON words (get_key(word));
         CREATE OR REPLACE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN 2;
+        CREATE FUNCTION read_setting(text) RETURNS text IMMUTABLE RETURN current_setting('work_mem') || $1;
+        CREATE FUNCTION parse_body(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.read_setting($1)';
+        SET work_mem = '7MB'; CREATE INDEX by_call ON words (read_setting(word)); CREATE INDEX by_body ON words (parse_body(word));
         SET bytea_output = escape; CREATE INDEX by_setting ON words (lower(word::bytea::text));
         CREATE TABLE users AS TABLE words; CREATE UNIQUE INDEX with_duplicates ON users (lower(word));
         CREATE TABLE other_users AS SELECT unnest('{b,B}'::text[]) AS word"#;
@@ -464,7 +467,7 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
     let session = fixture.connect(0, "main").await;
     assert_eq!(
         run_query(&session, LIST_REBUILT_INDEXES).await,
-        "{by_icu,by_libc,by_lower,by_upper}"
+        "{by_icu,by_key,by_libc,by_lower,by_upper}"
     );
     assert_eq!(list_previous_lsns(&fixture).await, expected_lsns);
     run_query(&session, "SET enable_seqscan = off").await;
@@ -517,6 +520,7 @@ pub async fn serve_what_cannot_be_verified(major_version: u8) -> TestResult {
     assert_eq!(run_query(&session, LIST_INVALID_INDEXES).await, "{by_validity}");
     assert_eq!(run_query(&session, LIST_INVALID_CONSTRAINTS).await, "{valid_email}");
     assert_eq!(run_query(&session, "SELECT email FROM users WHERE is_valid(email)").await, "a@b");
+    assert_eq!(run_query(&session, "SELECT email FROM emails").await, "a@b");
     run_query(&session, "ALTER TABLE users VALIDATE CONSTRAINT valid_email").await;
     assert_eq!(run_query(&session, LIST_INVALID_CONSTRAINTS).await, "{}");
     Ok(())
@@ -602,8 +606,21 @@ pub async fn find_rows_of_an_unverified_partition(major_version: u8) -> TestResu
     let session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
     let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
-    let sql = "SET search_path = app; SELECT name FROM users WHERE is_name(name)";
-    assert_eq!(run_query(&session, sql).await, "a");
+    run_query(&session, "CREATE DATABASE copy TEMPLATE postgres").await;
+    let url = fixture.format_url(0, "main").replace("/postgres", "/copy");
+    let query = "SELECT name FROM users WHERE is_name(name)";
+    for session in [connect_url(&url, &fixture.token).await.unwrap(), session] {
+        run_query(&session, "SET search_path = app").await;
+        assert_contains(
+            &describe_error(try_query(&session, query).await),
+            "partition_check_required",
+        );
+        let repair = "CREATE TABLE names PARTITION OF users FOR VALUES IN (true);
+            WITH moved AS (DELETE FROM other_users RETURNING *) INSERT INTO users TABLE moved;
+            DROP POLICY partition_check_required ON users";
+        run_query(&session, repair).await;
+        assert_eq!(run_query(&session, query).await, "a");
+    }
     Ok(())
 }
 

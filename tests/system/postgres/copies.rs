@@ -289,6 +289,67 @@ pub async fn keep_the_operators_of_row_comparisons(major_version: u8) -> TestRes
     check_every_copy(major_version, setup, query, "Zoe t f t").await
 }
 
+pub async fn copy_a_scalar_comparison_with_a_subquery(major_version: u8) -> TestResult {
+    let setup = "CREATE EXTENSION citext; CREATE TABLE users AS SELECT 'a'::citext AS email, ARRAY[1] AS tags, 2 AS score;
+        CREATE VIEW top_users AS SELECT email FROM users WHERE email <> '' AND tags @> '{1}'
+            AND mod(score, 3) >= (SELECT min(score) FROM users) AND score + 1 > (SELECT 0);
+        CREATE EXTENSION intarray";
+    check_every_copy(major_version, setup, "TABLE top_users", "a").await
+}
+
+pub async fn export_the_settings_of_the_role_postgres(major_version: u8) -> TestResult {
+    let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple);
+        SET default_text_search_config = words; SET timezone = 'Asia/Tokyo';
+        ALTER ROLE postgres SET default_text_search_config FROM CURRENT; ALTER ROLE postgres SET timezone FROM CURRENT;
+        ALTER DATABASE postgres SET timezone = 'UTC';
+        ALTER ROLE postgres SET work_mem = '5MB'; ALTER ROLE postgres IN DATABASE postgres SET work_mem = '6MB';
+        CREATE MATERIALIZED VIEW terms AS SELECT concat(to_tsvector('shoes'), extract(hour FROM 'epoch'::timestamptz))";
+    let query =
+        "SELECT concat_ws(' ', (TABLE terms), to_tsvector('hats'), current_setting('work_mem'))";
+    check_every_copy(major_version, setup, query, "'shoes':19 'hats':1 6MB").await
+}
+
+pub async fn apply_the_owner_and_grants_of_an_archive(major_version: u8) -> TestResult {
+    const QUERY: &str = "SELECT concat_ws(' ', datdba::regrole, has_database_privilege('app', oid, 'CONNECT'),
+        has_database_privilege('public', oid, 'CONNECT')) FROM pg_database WHERE datname = 'postgres'";
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, "CREATE ROLE app; CREATE ROLE migrator ROLE postgres").await;
+    for name in ["empty", "used"] {
+        fixture.fork_branch("main", name, None).await;
+    }
+    run_query(&fixture.connect(0, "used").await, "CREATE TABLE notes ()").await;
+    run_query(&main, "CREATE DATABASE shop OWNER migrator").await;
+    run_query(
+        &main,
+        "REVOKE ALL ON DATABASE shop FROM PUBLIC; GRANT CONNECT ON DATABASE shop TO app",
+    )
+    .await;
+    let arguments =
+        ["--format=custom", "--file=dump", &(fixture.format_url(0, "main") + "?dbname=shop")];
+    run_command(fixture.create_command("pg_dump").args(arguments).current_dir(&directory)).await;
+    for (branch, expected) in [("empty", "migrator t f"), ("used", "postgres t t")] {
+        run_pagefork(&fixture, &directory, &format!("import acme {branch} dump")).await.unwrap();
+        assert_eq!(run_query(&fixture.connect(0, branch).await, QUERY).await, expected);
+    }
+    Ok(())
+}
+
+pub async fn copy_compressed_values_with_little_temporary_space(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let setup = "CREATE TABLE documents AS SELECT repeat('status=active ', 1 << 20)";
+    run_query(&fixture.connect(0, "main").await, setup).await;
+    // The limit on a file's size is in units of 512 bytes.
+    let script = "ulimit -f 4096; exec \"$0\" branch create acme copy --detach";
+    let pagefork = fixture.create_pagefork_command(&[]);
+    let variables = pagefork.as_std().get_envs().filter_map(|(name, value)| Some((name, value?)));
+    run_command(
+        tokio::process::Command::new("sh").args(["-c", script, BINARY_PATH]).envs(variables),
+    )
+    .await;
+    Ok(())
+}
+
 pub async fn copy_literals_that_run_a_domain_check(major_version: u8) -> TestResult {
     let setup = "CREATE EXTENSION unaccent;
         CREATE FUNCTION is_plain(text) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1) = $1';

@@ -8,11 +8,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
+use async_compression::{Level, tokio::write::ZstdEncoder};
 use pagefork_sqlite_transfer::BranchCopy;
+use tokio::{fs::File, io::AsyncWriteExt};
 use tokio_postgres::Client;
 
 use crate::{
-    export::{ExportSource, export_dump, list_unlogged_relations, select_database},
+    export::{ExportSource, export_script, list_unlogged_relations, select_database},
     import::{PostgresImportOptions, import_dump},
     name_resolution::{ReferenceKind, decode_pairs, list_references},
     properties::{connect_for_catalog_queries, list_role_settings, quote_identifier},
@@ -113,17 +115,20 @@ async fn copy_database(
         )
     };
     let directory = tempfile::tempdir()?;
-    // A script, because an archive would spend most of the time on compression.
-    let path = directory.path().join("dump.sql");
+    // Uncompressed, a script can be many times larger than its database. An archive's compression is much slower.
+    let path = directory.path().join("dump.sql.zst");
+    let mut output = ZstdEncoder::with_quality(File::create(&path).await?, Level::Precise(1));
     report_progress(&format!("Exporting database {database}"));
     let source = ExportSource {
         url: &source.url,
         is_temporary_fork: false,
         is_schema_only,
         skips_invalid_indexes: false,
+        omits_role_settings: true,
     };
     let report_warning = |message: &str| report_progress(&format!("warning: {message}"));
-    export_dump(client, source, Some(database), Some(&path), false, report_warning).await?;
+    export_script(client, source, Some(database), &mut output, report_warning).await?;
+    output.shutdown().await?;
     report_progress(&format!("Importing database {database}"));
     let url = select_database(&target.url, Some(database));
     let options = PostgresImportOptions::with_extension_versions(extension_versions);

@@ -24,7 +24,10 @@ use crate::{
     export_snapshot::{EnumLabels, ExportSnapshot},
     extension_tables::dump_extension_rows,
     name_resolution::dump_directives,
-    properties::{connect_for_catalog_queries, dump_properties, dump_script_header, mark_archive},
+    properties::{
+        connect_for_catalog_queries, dump_properties, dump_script_header, list_inherited_settings,
+        mark_archive,
+    },
 };
 
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -47,6 +50,8 @@ pub struct ExportSource<'a> {
     pub is_temporary_fork: bool,
     pub is_schema_only: bool,
     pub skips_invalid_indexes: bool,
+    /// Set by a copy, which stores them itself.
+    pub omits_role_settings: bool,
 }
 
 /// Returns a branch's `url` for another of its databases.
@@ -89,15 +94,12 @@ pub async fn export_dump(
     may_overwrite: bool,
     report_warning: impl FnOnce(&str),
 ) -> Result<()> {
-    let url = &select_database(source.url, database);
-    let connection = connect_for_catalog_queries(client, url).await?;
-    check_database(&connection, &source, database.is_some(), report_warning).await?;
-    let source = &ExportSource { url, ..source };
     let Some(path) = path else {
-        let mut dump = start_dump(client, connection, source, None).await?;
-        dump.write_dump(client, url, &mut io::stdout()).await?;
-        return Ok(io::copy(&mut &dump.properties[..], &mut io::stdout()).await.map(drop)?);
+        return export_script(client, source, database, &mut io::stdout(), report_warning).await;
     };
+    let url = &select_database(source.url, database);
+    let source = &ExportSource { url, ..source };
+    let connection = connect_to_source(client, source, database.is_some(), report_warning).await?;
     let is_archive = !path.extension().is_some_and(|it| it.eq_ignore_ascii_case("sql"));
     let write = async |file: &mut File| {
         let archive =
@@ -114,17 +116,34 @@ pub async fn export_dump(
     write_output_file(path, may_overwrite, write).await
 }
 
+pub(crate) async fn export_script(
+    client: &ApiClient,
+    source: ExportSource<'_>,
+    database: Option<&str>,
+    output: &mut (impl AsyncWrite + Unpin),
+    report_warning: impl FnOnce(&str),
+) -> Result<()> {
+    let url = &select_database(source.url, database);
+    let source = &ExportSource { url, ..source };
+    let connection = connect_to_source(client, source, database.is_some(), report_warning).await?;
+    let mut dump = start_dump(client, connection, source, None).await?;
+    dump.write_dump(client, url, output).await?;
+    Ok(io::copy(&mut &dump.properties[..], output).await.map(drop)?)
+}
+
 pub(crate) async fn list_unlogged_relations(connection: &Client) -> Result<Option<String>> {
     let names: Option<Vec<u8>> = connection.query_one_scalar(LIST_UNLOGGED_RELATIONS, &[]).await?;
     Ok(names.map(|names| String::from_utf8_lossy(&names).into_owned()))
 }
 
-async fn check_database(
-    connection: &Client,
+/// Fails if a dump would be incomplete.
+async fn connect_to_source(
+    client: &ApiClient,
     source: &ExportSource<'_>,
     has_database_option: bool,
     report_warning: impl FnOnce(&str),
-) -> Result<()> {
+) -> Result<Client> {
+    let connection = connect_for_catalog_queries(client, source.url).await?;
     let list_names = async |sql| connection.query_one_scalar::<Option<String>, _>(sql, &[]).await;
     if !has_database_option && let Some(names) = list_names(LIST_OTHER_DATABASES).await? {
         bail!(
@@ -133,7 +152,7 @@ async fn check_database(
         );
     }
     if source.is_temporary_fork
-        && let Some(names) = list_unlogged_relations(connection).await?
+        && let Some(names) = list_unlogged_relations(&connection).await?
     {
         bail!(
             "the contents of unlogged tables and sequences are not kept for a past position: \
@@ -166,7 +185,7 @@ async fn check_database(
             String::from_utf8_lossy(&names)
         ));
     }
-    Ok(())
+    Ok(connection)
 }
 
 /// A `pg_dump` whose snapshot can read every table.
@@ -211,7 +230,12 @@ async fn start_dump(
         if !source.is_schema_only {
             directives += &dump_extension_rows(&connection).await?;
         }
-        let properties = dump_properties(&connection, archive.is_some(), &directives).await?;
+        let settings = match source.omits_role_settings {
+            true => String::new(),
+            false => list_inherited_settings(&connection).await?,
+        };
+        let properties =
+            dump_properties(&connection, archive.is_some(), &directives, &settings).await?;
         let prefix = match archive {
             Some(_) => Vec::new(),
             None => dump_script_header(&connection, &directives).await?,

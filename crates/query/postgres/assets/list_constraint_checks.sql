@@ -1,6 +1,6 @@
 -- For each partition bound, and each CHECK constraint of a table or domain, that may depend on libc or ICU,
 -- returns a transaction that formats its check. Formatting locks the table, and the lock table cannot hold all.
--- A check is the constraint's OID, or 0 for a bound, and a query that describes a violating row. The planner would skip that row.
+-- A check is the constraint's OID, or for a bound 0 and the partition's OID, and a query that describes a violating row. The planner would skip that row.
 WITH RECURSIVE byte_orders (collations) AS (SELECT ARRAY[0, '"C"'::regcollation, '"POSIX"'::regcollation]::oid[]),
 containers (container_type, element_type) AS MATERIALIZED (
     SELECT oid, greatest(typbasetype, typelem) FROM pg_type
@@ -89,7 +89,7 @@ SELECT format('BEGIN READ ONLY; SET LOCAL extra_float_digits = 3; SET LOCAL Date
         WHERE expression IS NOT NULL; ROLLBACK',
     -- A function may name objects of the schema that "$user" is for the table's owner. It comes last,
     -- so that it hides no object that "postgres" finds.
-    constraint_id::text || format($$ SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
+    concat(constraint_id, CASE constraint_id WHEN 0 THEN relation END) || format($$ SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
             concat_ws(', ', search_path, CASE WHEN strpos(search_path, '"$user"') > 0 THEN %L END), true);
         SELECT FROM set_config('pagefork.violating_rows', ARRAY(SELECT ctid FROM %s WHERE NOT ($$,
         relowner::regrole, source),

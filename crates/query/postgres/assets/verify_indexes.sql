@@ -13,11 +13,17 @@ BEGIN
             AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
             AND (expressions ~ ':inputcollid [1-9]'
                 OR NOT indcollation::oid[] <@ ARRAY[0, '"C"'::regcollation, '"POSIX"'::regcollation]::oid[])
-            -- A cast through text, or the tenant's code, can return other keys without its session's settings.
-            AND expressions NOT LIKE '%{COERCEVIAIO %'
+            -- Such code can return other keys without its session's settings, so a difference would be no evidence.
             AND NOT EXISTS (
-                SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
-                    AND refclassid = ANY ('{pg_proc,pg_operator,pg_type}'::regclass[]))
+                WITH RECURSIVE trees (tree, is_transparent) AS (
+                    SELECT expressions COLLATE "C", true
+                    UNION
+                    SELECT prosqlbody::text COLLATE "C", provolatile = 'i' AND (pg_proc.oid < 16384 OR prosqlbody IS NOT NULL
+                        OR prolang IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')))
+                    FROM trees, regexp_matches(tree, ':(?:op)?funcid ([0-9]+)', 'g') AS match
+                    JOIN pg_proc ON pg_proc.oid = match[1]::oid)
+                SELECT FROM trees
+                WHERE NOT is_transparent OR tree ~ '[{](COERCEVIAIO|COERCETODOMAIN|SQLVALUEFUNCTION|XMLEXPR|JSON[A-Z]*|RANGETBLENTRY|RTE) ')
         ORDER BY has_text_function DESC, relpages
     LOOP
         BEGIN

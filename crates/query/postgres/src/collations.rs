@@ -5,7 +5,7 @@
 //! all its indexes, or matches no library. No session starts before it names this machine's.
 //!
 //! The planner must not rely on what cannot be verified, so such an index is marked invalid, such a `CHECK`
-//! constraint `NOT VALID`, and such a partition's database prunes no partitions.
+//! constraint `NOT VALID`, and such a partition's ancestors refuse queries.
 //! Only rows that conflict with a key or with their partition's bound fail the start.
 //! A table whose key cannot be enforced in the new order accepts no new rows.
 
@@ -29,11 +29,13 @@ const FIND_OUTDATED_COLLATION: &str = "SELECT collname FROM pg_collation
     WHERE collname = 'und-x-icu' AND collversion <> pg_collation_actual_version(oid)";
 const DROP_CHECKER_ROLE: &str = include_str!("../assets/drop_checker_role.sql");
 const REFUSE_NEW_KEYS: &str = include_str!("../assets/refuse_new_keys.sql");
-/// Queries then read every partition, and so also find a row that is outside its partition's bound.
-const DISABLE_PARTITION_PRUNING: &str = "DO $$ BEGIN
-    EXECUTE format('ALTER DATABASE %I SET enable_partition_pruning = off', current_database()); END $$";
-/// `assets/list_constraint_checks.sql` has it in place of a constraint's OID for a partition bound.
-const PARTITION_BOUND_ID: &str = "0";
+/// Adds every schema to `search_path`, unless two of them have a function of the same name.
+const EXTEND_SEARCH_PATH: &str = "SELECT FROM set_config('search_path', concat_ws(', ',
+    nullif(current_setting('search_path'), ''),
+    (SELECT string_agg(oid::regnamespace::text, ', ') FROM pg_namespace WHERE oid >= 16384 AND NOT EXISTS (
+        SELECT FROM pg_proc WHERE oid >= 16384 GROUP BY proname HAVING min(pronamespace) <> max(pronamespace)))), true);";
+/// In `assets/list_constraint_checks.sql`, it precedes a partition's OID in place of a constraint's.
+const PARTITION_ID_PREFIX: char = '0';
 /// The SQLSTATE classes of a lack of resources, a shutdown and an I/O error. The next start can succeed.
 const TRANSIENT_ERROR_CLASSES: [&str; 3] = ["53", "57", "58"];
 /// Bounds the delay of a start without recorded versions, for which usually no library has changed.
@@ -100,7 +102,7 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     volume.persist_files().await.map(drop)
 }
 
-/// Changes only indexes that `amcheck` finds corrupt before `deadline`, and runs none of the tenant's code.
+/// Changes only indexes that `amcheck` finds corrupt before `deadline`, and runs no code that can depend on a session's settings.
 async fn rebuild_stale_indexes(server: &Server, database: &Bytes, deadline: Instant) -> Result<()> {
     let timeout_millis = deadline.saturating_duration_since(Instant::now()).as_millis();
     if timeout_millis == 0 {
@@ -194,17 +196,28 @@ async fn check_constraints(server: &Server, database: &Bytes, apply_settings: &s
         let (constraint_id, query) =
             (String::from_utf8_lossy(&check[..id_length]), &check[id_length..]);
         // The server parses the whole script before it applies the settings, and the rollback resets them.
-        let prefix = format!(
-            "BEGIN READ ONLY; SET constraint_exclusion = off; SELECT FROM {apply_settings};"
-        );
-        let result = session.run_sql(&[prefix.as_bytes(), query].concat()).await?;
-        session.run_sql(b"ROLLBACK").await??;
-        let is_partition_bound = constraint_id == PARTITION_BOUND_ID;
+        let mut run_check = async |setup_sql: &str| -> Result<_> {
+            let prefix = format!(
+                "BEGIN READ ONLY; SET constraint_exclusion = off; SELECT FROM {apply_settings}; {setup_sql}"
+            );
+            let result = session.run_sql(&[prefix.as_bytes(), query].concat()).await?;
+            session.run_sql(b"ROLLBACK").await??;
+            Ok(result)
+        };
+        let result = run_check("").await?;
+        let partition_id = constraint_id.strip_prefix(PARTITION_ID_PREFIX);
+        // The key's function may need the `search_path` of its sessions.
+        if partition_id.is_some()
+            && result.is_err()
+            && run_check(EXTEND_SEARCH_PATH).await?.is_ok_and(|violations| violations.is_empty())
+        {
+            continue;
+        }
         let cause = match result {
             Ok(violations) => {
                 let Some(violation) = violations.first() else { continue };
                 let error = error!(Unavailable, "{}", String::from_utf8_lossy(violation));
-                if is_partition_bound {
+                if partition_id.is_some() {
                     return Err(error);
                 }
                 error
@@ -212,9 +225,11 @@ async fn check_constraints(server: &Server, database: &Bytes, apply_settings: &s
             Err(error) if error.has_class(&TRANSIENT_ERROR_CLASSES) => return Err(error.into()),
             Err(error) => error.into(),
         };
-        if is_partition_bound {
-            tracing::warn!(?database, ?cause.message, "cannot check a partition's bound; disabling pruning");
-            server.run_sql(Role::Admin, database, DISABLE_PARTITION_PRUNING).await?;
+        if let Some(partition_id) = partition_id {
+            tracing::warn!(?database, ?cause.message, "cannot check a partition's bound; refusing its table's queries");
+            let sql = include_str!("../assets/mark_unchecked_partition.sql")
+                .replace("{partition_id}", partition_id);
+            server.run_sql(Role::Admin, database, sql).await?;
         } else {
             tracing::warn!(?database, ?cause.message, "marking a constraint NOT VALID");
             let sql = include_str!("../assets/invalidate_constraint.sql")

@@ -1,14 +1,18 @@
 //! `branch diff` on SQLite, and the example pipeline.
 
-use std::{collections::BTreeMap, task::Poll};
+use std::{collections::BTreeMap, pin::Pin, task::Poll};
 
 use pagefork_diff::{MemoryLimit, diff_sqlite_branch};
 use pagefork_sdk::{
     ApiClient, BranchDiff, ChangedPagesOptions, CreateBranchRequest, Method, TableChange,
     UpdateTenantRequest, Value,
 };
-use pagefork_test_support::{TEST_TIMEOUT, assert_contains, wait_until};
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, assert_contains, wait_until};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use crate::operations::fixture::*;
 
@@ -194,6 +198,17 @@ async fn count_the_rows_of_changes_that_leave_pages_or_json_equal() {
     assert_eq!(failures, []);
 }
 
+/// Each table takes a round trip, so a diff of 300 tables has then opened its positions and is unfinished.
+async fn start_diff(mut diff: Pin<&mut impl Future>) {
+    let mut poll_count = 0;
+    std::future::poll_fn(|context| {
+        assert!(diff.as_mut().poll(context).is_pending());
+        poll_count += 1;
+        if poll_count < 100 { Poll::Pending } else { Poll::Ready(()) }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn keep_the_position_of_a_diff_without_retention() {
     let fixture = Fixture::start().await;
@@ -205,16 +220,9 @@ async fn keep_the_position_of_a_diff_without_retention() {
         async || admin.execute_script("acme", "a", "INSERT INTO users VALUES (1)").await.unwrap();
     let lsn = insert_row().await.unwrap();
 
-    // Each table takes a round trip, so the diff has opened its position and is unfinished.
     let mut diff =
         Box::pin(diff_sqlite_branch(admin, "acme", "a", None, false, MemoryLimit::UNLIMITED));
-    let mut poll_count = 0;
-    std::future::poll_fn(|context| {
-        assert!(diff.as_mut().poll(context).is_pending());
-        poll_count += 1;
-        if poll_count < 100 { Poll::Pending } else { Poll::Ready(()) }
-    })
-    .await;
+    start_diff(diff.as_mut()).await;
     insert_row().await;
     let request = UpdateTenantRequest { retention_seconds: Some(0), ..Default::default() };
     admin.update_tenant("acme", &request).await.unwrap();
@@ -227,6 +235,53 @@ async fn keep_the_position_of_a_diff_without_retention() {
     };
     wait_until(is_expired, TEST_TIMEOUT).await;
     assert_eq!(diff.await.unwrap().tables[0].inserted_rows, 1);
+}
+
+#[tokio::test]
+async fn continue_a_diff_after_a_restart_of_the_query_node() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admin;
+    let script = String::from_iter((0..300).map(|index| format!("CREATE TABLE t{index} (id);")));
+    admin.execute_script("acme", "main", &format!("BEGIN; {script} COMMIT")).await.unwrap();
+    admin.create_branch("acme", &CreateBranchRequest::new("a", "main")).await.unwrap();
+    admin.execute_script("acme", "a", "INSERT INTO users VALUES (1)").await.unwrap();
+
+    let mut diff =
+        Box::pin(diff_sqlite_branch(admin, "acme", "a", None, false, MemoryLimit::UNLIMITED));
+    start_diff(diff.as_mut()).await;
+    for node_id in fixture.cluster.list_node_ids(NodeRole::Query) {
+        fixture.cluster.restart_node(node_id).await.unwrap();
+    }
+    assert_eq!(diff.await.unwrap().tables[0].inserted_rows, 1);
+}
+
+#[tokio::test]
+async fn bound_the_unread_responses_of_diffs() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admin;
+    admin.create_branch("acme", &CreateBranchRequest::new("a", "main")).await.unwrap();
+    // Each of these characters takes six bytes in JSON, so the response exceeds the sockets' buffers.
+    for index in 0..2 {
+        let sql = format!("CREATE VIEW v{index} AS SELECT '{}'", "\u{1}".repeat(650_000));
+        admin.execute_sql("acme", "a", sql).await.unwrap();
+    }
+    let token = &fixture.cluster.get_description().admin_token;
+    let request = format!(
+        "GET /v1/tenants/acme/branches/a/diff HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n"
+    );
+    let mut responses = Vec::new();
+    loop {
+        let address = admin.get_url().trim_start_matches("http://").to_owned();
+        let (mut socket, mut status) = (TcpStream::connect(address).await.unwrap(), [0; 12]);
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.read_exact(&mut status).await.unwrap();
+        if !responses.is_empty() && &status == b"HTTP/1.1 429" {
+            break;
+        }
+        assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 200");
+        responses.push(socket);
+        assert!(responses.len() <= 5, "the node buffers every unread response");
+    }
 }
 
 #[tokio::test]

@@ -5,8 +5,11 @@ mod rows;
 use std::{hash::RandomState, time::Duration};
 
 use anyhow::{Context, Result};
-use pagefork_sdk::{ApiClient, ApiError, BranchDiff, ChangedPagesOptions, SqlStream};
-use tokio::{time::Instant, try_join};
+use pagefork_sdk::{ApiClient, ApiError, BranchDiff, ChangedPagesOptions, SqlStream, TableChange};
+use tokio::{
+    time::{Instant, sleep},
+    try_join,
+};
 
 use self::rows::{RowQuery, read_rows};
 use crate::{
@@ -16,6 +19,9 @@ use crate::{
 
 /// Less than the server's timeout for an idle transaction.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
+/// For each table. Both positions are immutable, so a retry reads the same rows.
+const MAX_RETRY_COUNT: u32 = 30;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Without `base`, compares the head of `branch` with its fork point.
 pub async fn diff_sqlite_branch(
@@ -43,6 +49,9 @@ async fn compare_positions(
     limit: MemoryLimit,
 ) -> Result<BranchDiff> {
     let (base_schema, head_schema) = try_join!(read_schema(base), read_schema(head))?;
+    for schema in [&base_schema, &head_schema] {
+        limit.check_size(schema.iter().map(|object| object.definition.len()).sum())?;
+    }
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
     let mut diff = BranchDiff { schema, tables: Vec::new() };
     if is_schema_only {
@@ -51,24 +60,56 @@ async fn compare_positions(
     let hash_builder = RandomState::new();
     let mut last_resume_time = Instant::now();
     for (name, pair) in tables {
-        let update_condition = format_update_condition(head, pair).await?;
-        let base_query = RowQuery::new(pair, update_condition.as_ref().map(|_| "0"));
-        let query = RowQuery::new(pair, update_condition.as_deref());
-        let streams = try_join!(
-            read_rows(pair[0].and(Some(&mut *base)), &base_query, &hash_builder),
-            read_rows(pair[1].and(Some(&mut *head)), &query, &hash_builder)
-        )?;
-        diff.tables.extend(
-            compare_rows(name, streams.into(), limit)
-                .await
-                .with_context(|| format!("in table {name:?}"))?,
-        );
+        let mut retry_count = 0;
+        let change = loop {
+            let attempt = async {
+                if retry_count > 0 {
+                    sleep(RETRY_DELAY).await;
+                    try_join!(restart_transaction(base), restart_transaction(head))?;
+                }
+                compare_tables([&mut *base, &mut *head], name, pair, &hash_builder, limit).await
+            };
+            match attempt.await {
+                Err(error) if retry_count < MAX_RETRY_COUNT && is_interruption(&error) => {
+                    retry_count += 1
+                }
+                result => break result.with_context(|| format!("in table {name:?}"))?,
+            }
+        };
+        diff.tables.extend(change);
         if last_resume_time.elapsed() > MAX_IDLE_DURATION {
-            try_join!(resume_transaction(base), resume_transaction(head))?;
+            // After a failure, the next table's retry begins the transactions.
+            let _ = tokio::join!(resume_transaction(base), resume_transaction(head));
             last_resume_time = Instant::now();
         }
     }
     Ok(diff)
+}
+
+async fn compare_tables(
+    [base, head]: [&mut SqlStream; 2],
+    name: &str,
+    pair: TablePair<'_>,
+    hash_builder: &RandomState,
+    limit: MemoryLimit,
+) -> Result<Option<TableChange>> {
+    let update_condition = format_update_condition(head, pair).await?;
+    let base_query = RowQuery::new(pair, update_condition.as_ref().map(|_| "0"));
+    let query = RowQuery::new(pair, update_condition.as_deref());
+    let streams = try_join!(
+        read_rows(pair[0].and(Some(base)), &base_query, hash_builder),
+        read_rows(pair[1].and(Some(head)), &query, hash_builder)
+    )?;
+    compare_rows(name, streams.into(), limit).await
+}
+
+/// Returns whether a query node has failed, or has lost the stream in a restart.
+fn is_interruption(error: &anyhow::Error) -> bool {
+    const CODES: [&str; 3] = ["STREAM_EXPIRED", "TRANSACTION_ABORTED", "UNAVAILABLE"];
+    error.downcast_ref::<ApiError>().is_some_and(|error| {
+        matches!(error, ApiError::Connect { .. } | ApiError::Transport(_) | ApiError::Proxy { .. })
+            || error.get_code().is_some_and(|code| CODES.contains(&&*code.to_uppercase()))
+    })
 }
 
 /// Returns a condition on the row `source` that holds if an added column differs from its default.
@@ -105,10 +146,14 @@ async fn evaluate_default(stream: &mut SqlStream, expression: &str) -> Result<St
 /// Begins another transaction at the same position, if this one has expired while the other side was read.
 async fn resume_transaction(stream: &mut SqlStream) -> Result<()> {
     if stream.execute("SELECT 1").await.is_err() {
-        stream.set_baton(None);
-        read_schema(stream).await?;
+        restart_transaction(stream).await?;
     }
     Ok(())
+}
+
+async fn restart_transaction(stream: &mut SqlStream) -> Result<()> {
+    stream.set_baton(None);
+    read_schema(stream).await.map(drop)
 }
 
 /// Leaves a transaction open, which retains the position.

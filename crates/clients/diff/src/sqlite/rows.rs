@@ -2,9 +2,9 @@
 
 use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher, RandomState};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use futures_util::{Stream, stream};
-use pagefork_sdk::{Batch, CursorEntry, SqlStream, Value};
+use pagefork_sdk::{ApiError, Batch, CursorEntry, SqlStream, Value};
 
 use crate::comparison::{RowHash, TablePair, list_compared_columns};
 
@@ -165,7 +165,7 @@ pub(super) async fn read_rows<'a>(
                     return Ok(cursor.read_entry().await.map(|_| None)?);
                 }
                 CursorEntry::StepEnd { .. } => is_chunked = true,
-                CursorEntry::StepError { error, .. } => bail!("{}", error.message),
+                CursorEntry::StepError { error, .. } => return Err(ApiError::Sql(error).into()),
             }
         }
         let hash = RowHash { key: row.key_hash, values: row.hasher.finish() };

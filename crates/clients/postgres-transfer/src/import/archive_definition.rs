@@ -1,4 +1,4 @@
-//! The locale and the settings of an archive's database, which `pg_restore` emits only with `--create`.
+//! The locale, settings, owner and grants of an archive's database, which `pg_restore` emits only with `--create`.
 
 use std::path::Path;
 
@@ -17,6 +17,8 @@ pub struct ArchiveDefinition {
     /// The `SET` statements that select the encoding and the syntax of `settings`.
     pub preamble: Vec<u8>,
     pub settings: Vec<StoredSetting>,
+    /// The statements for the owner and the grants, each split at the keyword `DATABASE` and the name.
+    access_statements: Vec<Vec<Vec<u8>>>,
 }
 
 /// An `ALTER DATABASE ... SET` or an `ALTER ROLE ... IN DATABASE ... SET`.
@@ -30,8 +32,8 @@ pub struct StoredSetting {
 impl ArchiveDefinition {
     pub async fn read_archive(path: &Path) -> Result<Self> {
         let mut command = create_tool_command("pg_restore", None);
-        // An empty list selects no object in the database.
-        command.args(["--create", "--use-list=/dev/null", "--file=-", "--"]).arg(path);
+        // No object in the database is in this schema.
+        command.args(["--create", "--schema=", "--file=-", "--"]).arg(path);
         let output =
             command.output().await.context("cannot run pg_restore; install postgresql-client")?;
         let message = String::from_utf8_lossy(output.stderr.trim_ascii());
@@ -41,7 +43,7 @@ impl ArchiveDefinition {
 
     fn parse_script(script: &[u8]) -> Result<Self> {
         let (mut definition, mut splitter) = (Self::default(), PostgresSplitter::default());
-        let mut setting_separator = None;
+        let mut separator = None;
         for line in script.split_inclusive(|&byte| byte == b'\n') {
             if splitter.is_between_statements() && line.starts_with(b"\\") {
                 continue;
@@ -53,19 +55,40 @@ impl ArchiveDefinition {
                         .context("its CREATE DATABASE names no template")?;
                     let options = str::from_utf8(options).context("its locale is not UTF-8")?;
                     definition.locale = Some(DatabaseLocale::parse_options(options)?);
-                    setting_separator = Some([b" DATABASE ", name, b" SET "].concat());
-                } else if let Some(separator) = &setting_separator {
-                    let parts = split_bytes(&bytes, separator);
-                    definition.settings.extend(parts.map(|(command, assignment)| StoredSetting {
-                        command: command.into(),
-                        assignment: assignment.into(),
-                    }));
+                    separator = Some([b" DATABASE ", name, b" "].concat());
+                } else if let Some(separator) = &separator {
+                    definition.add_statement(&bytes, separator);
                 } else if bytes.starts_with(b"SET ") {
                     definition.preamble.extend([&bytes[..], b"\n"].concat());
                 }
             }
         }
         Ok(definition)
+    }
+
+    /// `separator` names the database.
+    fn add_statement(&mut self, sql: &[u8], separator: &[u8]) {
+        let starts_with_any =
+            |prefixes: &[&str]| prefixes.iter().any(|it| sql.starts_with(it.as_bytes()));
+        let Some((command, arguments)) = split_bytes(sql, separator) else {
+            // It selects a grantor.
+            if starts_with_any(&["SET SESSION AUTHORIZATION", "RESET SESSION AUTHORIZATION"]) {
+                self.access_statements.push(vec![sql.into()]);
+            }
+            return;
+        };
+        if let Some(assignment) = arguments.strip_prefix(b"SET ") {
+            self.settings
+                .push(StoredSetting { command: command.into(), assignment: assignment.into() });
+        } else if arguments.starts_with(b"OWNER TO ") || starts_with_any(&["GRANT ", "REVOKE "]) {
+            self.access_statements.push(vec![command.into(), arguments.into()]);
+        }
+    }
+
+    pub fn format_access_statements(&self, database_name: &str) -> Vec<u8> {
+        let target = format!(" DATABASE {} ", escape_identifier(database_name));
+        let statements = self.access_statements.iter().map(|parts| parts.join(target.as_bytes()));
+        statements.flat_map(|sql| [sql, b"\n".into()]).flatten().collect()
     }
 }
 

@@ -39,7 +39,7 @@ use self::{
 };
 use crate::{
     export::{create_tool_command, select_database},
-    properties::read_archive_properties,
+    properties::{parse_session_statements, read_archive_properties},
     session::convert_error,
 };
 
@@ -243,6 +243,7 @@ async fn run_archive(
         }
     }
     apply_stored_settings(transaction).await?;
+    run_script(transaction, parse_session_statements(&properties)?.as_bytes()).await?;
     for line in properties.split(|&byte| byte == b'\n') {
         transaction.name_resolution.parse_line(line)?;
         transaction.extension_tables.parse_line(line)?;
@@ -253,7 +254,12 @@ async fn run_archive(
     let mut child = command.spawn().context("cannot run pg_restore; install postgresql-client")?;
     run_script(transaction, child.stdout.take().expect("it is piped")).await?;
     ensure!(child.wait().await?.success(), "pg_restore cannot read it");
-    run_script(transaction, &properties[..]).await.context("in the database's settings and grants")
+    // An export's own script has the owner and the grants.
+    let script = match properties.is_empty() && !target.has_objects {
+        true => definition.format_access_statements(&target.name),
+        false => properties,
+    };
+    run_script(transaction, &script[..]).await.context("in the database's settings and grants")
 }
 
 async fn store_setting(

@@ -252,12 +252,26 @@ impl NameResolution {
 
 /// A dump spells the first field's operator between the rows, and begins a view's subquery with a space.
 fn has_row_comparison(sql: &str) -> bool {
-    sql.split(") ").skip(1).any(|text| {
-        let operand = text.trim_start_matches(['<', '=', '>']);
-        let operand = operand.trim_start_matches(" ANY").trim_start_matches(" ALL");
-        [" ROW(", " ( ", " (SELECT ", " (WITH ", " (VALUES "]
-            .iter()
-            .any(|prefix| operand.starts_with(prefix))
+    // For each open bracket: whether it can begin a row, and whether it has had a comma.
+    let mut brackets = Vec::new();
+    list_tokens(sql).any(|token| {
+        let (prefix, suffix) = sql.split_at(token.as_ptr().addr() - sql.as_ptr().addr());
+        match token {
+            "(" => {
+                brackets.push((prefix.ends_with([' ', '(', '[']) || prefix.ends_with("ROW"), false))
+            }
+            "[" => brackets.push((false, false)),
+            "," => brackets.last_mut().into_iter().for_each(|(_, has_comma)| *has_comma = true),
+            ")" | "]" if brackets.pop() == Some((true, true)) => {
+                let operand = suffix.trim_start_matches(") ").trim_start_matches(['<', '=', '>']);
+                let operand = operand.trim_start_matches(" ANY").trim_start_matches(" ALL");
+                return [" ROW(", " ( ", " (SELECT ", " (WITH ", " (VALUES "]
+                    .iter()
+                    .any(|prefix| operand.starts_with(prefix));
+            }
+            _ => {}
+        }
+        false
     })
 }
 

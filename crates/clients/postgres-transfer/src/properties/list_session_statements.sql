@@ -1,5 +1,4 @@
 -- Returns statements that give a session the stored settings that a login of "postgres" gets in this database.
--- It omits those that select the role, limit transactions, change how a script is parsed, or only add diagnostics.
 SELECT CASE
     -- A configuration cannot be selected before the dump has created it. See ../name_resolution/mod.rs.
     WHEN name OPERATOR(pg_catalog.=) 'default_text_search_config' AND pg_catalog.bool_or(NOT EXISTS (
@@ -16,8 +15,6 @@ FROM pg_catalog.pg_db_role_setting
     pg_catalog.regexp_replace(assignment, '^[^=]*=', '') AS value
 WHERE (datname OPERATOR(pg_catalog.=) pg_catalog.current_database()) IS NOT FALSE
     AND (rolname OPERATOR(pg_catalog.=) 'postgres') IS NOT FALSE
-    AND name OPERATOR(pg_catalog.!~)
-        '^(role|session_authorization|(default_)?transaction_\w+|\w+_timeout|array_nulls|client_encoding|standard_conforming_strings)$'
-    AND name OPERATOR(pg_catalog.!~) '^(log_min_duration_statement|log_lock_waits|track_io_timing)$'
+    AND {is_session_setting}
 -- A later statement has precedence.
 ORDER BY rolname IS NOT NULL, datname IS NOT NULL, name

@@ -27,6 +27,7 @@ const REVISION_OFFSET: usize = ARCHIVE_MAGIC.len() + 2;
 const REVISION_WITH_PROPERTIES: u8 = 80;
 const SCRIPT_HEADER: &str =
     "-- Settings and grants of the database\nSET client_encoding = 'UTF8';\n";
+const SESSION_PREFIX: &str = "-- Pagefork session: ";
 const FOOTER_MAGIC: &[u8] = b"pagefork database properties 1\n";
 const FOOTER_BYTES: usize = size_of::<u64>() + FOOTER_MAGIC.len();
 
@@ -55,22 +56,35 @@ pub fn escape_identifier(name: &str) -> String {
 
 /// `client` must come from [`connect_for_catalog_queries`].
 pub async fn list_property_statements(client: &Client) -> Result<String> {
-    query_script(client, &expand_setting_value(include_str!("list_statements.sql"))).await
+    query_script(client, &expand_placeholders(include_str!("list_statements.sql"))).await
 }
 
 /// `client` must come from [`connect_for_catalog_queries`].
 pub async fn list_role_settings(client: &Client) -> Result<Vec<String>> {
-    let sql = expand_setting_value(include_str!("list_role_settings.sql"));
+    let sql = expand_placeholders(include_str!("list_role_settings.sql"));
     client.query_scalar(&sql, &[]).await.map_err(convert_error)
 }
 
-fn expand_setting_value(sql: &str) -> String {
+fn expand_placeholders(sql: &str) -> String {
     sql.replace("{setting_value}", include_str!("format_setting_value.sql"))
+        .replace("{is_session_setting}", include_str!("is_session_setting.sql"))
 }
 
 /// A dump computes its materialized views again, so these must precede it.
 pub async fn list_session_statements(client: &Client) -> Result<String> {
-    query_script(client, include_str!("list_session_statements.sql")).await
+    query_script(client, &expand_placeholders(include_str!("list_session_statements.sql"))).await
+}
+
+/// Later sessions must evaluate an index's functions as the import did. `client` must come from [`connect_for_catalog_queries`].
+pub async fn list_inherited_settings(client: &Client) -> Result<String> {
+    query_script(client, &expand_placeholders(include_str!("list_inherited_settings.sql"))).await
+}
+
+/// Returns the statements that must precede the archive which `properties` follows.
+pub fn parse_session_statements(properties: &[u8]) -> Result<String> {
+    let lines = properties.split(|&byte| byte == b'\n');
+    let texts = lines.filter_map(|line| line.strip_prefix(SESSION_PREFIX.as_bytes()));
+    texts.map(|json| Ok(serde_json::from_slice::<String>(json)?)).collect()
 }
 
 async fn query_script(client: &Client, sql: &str) -> Result<String> {
@@ -93,8 +107,13 @@ pub async fn dump_properties(
     client: &Client,
     is_archive: bool,
     directives: &str,
+    inherited_settings: &str,
 ) -> Result<Vec<u8>> {
-    let mut statements = list_property_statements(client).await?;
+    let mut statements = list_property_statements(client).await? + inherited_settings;
+    if is_archive && !inherited_settings.is_empty() {
+        let json = serde_json::to_string(&list_session_statements(client).await?)?;
+        statements += &format!("{SESSION_PREFIX}{json}\n");
+    }
     if is_archive {
         statements += directives;
     }

@@ -559,6 +559,7 @@ pub const RELKIND_RELATION: u8 = 114u8;
 pub const RELKIND_INDEX: u8 = 105u8;
 pub const RELKIND_SEQUENCE: u8 = 83u8;
 pub const RELKIND_MATVIEW: u8 = 109u8;
+pub const RELKIND_PARTITIONED_TABLE: u8 = 112u8;
 pub const RELPERSISTENCE_UNLOGGED: u8 = 117u8;
 pub const ACL_INSERT: u32 = 1;
 pub const ACL_UPDATE: u32 = 4;
@@ -3300,6 +3301,11 @@ unsafe extern "C" {
     pub fn func_volatile(funcid: Oid) -> ::core::ffi::c_char;
     pub fn get_rel_name(relid: Oid) -> *mut ::core::ffi::c_char;
     pub fn get_rel_namespace(relid: Oid) -> Oid;
+    pub fn get_relation_policy_oid(
+        relid: Oid,
+        policy_name: *const ::core::ffi::c_char,
+        missing_ok: bool,
+    ) -> Oid;
     pub fn get_rel_relkind(relid: Oid) -> ::core::ffi::c_char;
     pub fn get_rel_persistence(relid: Oid) -> ::core::ffi::c_char;
     pub fn get_typtype(typid: Oid) -> ::core::ffi::c_char;

@@ -11,9 +11,12 @@ use super::{
 use crate::{
     bindings::*,
     server::{
-        DisplayName, INSUFFICIENT_PRIVILEGE, is_temporary_relation, iterate_list, raise_error,
+        DisplayName, INSUFFICIENT_PRIVILEGE, encode_sqlstate, is_temporary_relation, iterate_list,
+        raise_error,
     },
 };
+
+const OBJECT_NOT_IN_PREREQUISITE_STATE: i32 = encode_sqlstate(b"55000");
 
 pub unsafe extern "C" fn check_relations(
     range_table: *mut List,
@@ -25,6 +28,9 @@ pub unsafe extern "C" fn check_relations(
     for entry in iterate_list::<RTEPermissionInfo>(permissions) {
         extensions::check_relation(entry.relid);
         let requires_any = |privileges: u32| entry.requiredPerms & privileges as AclMode != 0;
+        if must_raise && requires_any(!ACL_INSERT) {
+            check_partition_bounds(entry.relid);
+        }
         // A row lock requires ACL_UPDATE too, but names no column.
         let adds_rows = requires_any(ACL_INSERT) || !entry.updatedCols.is_null();
         HAS_CALLED_NEXTVAL.set_if(adds_rows);
@@ -42,6 +48,23 @@ pub unsafe extern "C" fn check_relations(
     }
     page_pruning::prepare_scans(range_table);
     check_catalog_access(range_table, must_raise)
+}
+
+/// The planner omits and orders partitions by their bounds. `collations.rs` of `pagefork-postgres` adds this policy
+/// to a table whose rows it could not check against them.
+unsafe fn check_partition_bounds(relation_id: Oid) {
+    if get_rel_relkind(relation_id) as u8 == RELKIND_PARTITIONED_TABLE
+        && get_relation_policy_oid(relation_id, c"partition_check_required".as_ptr(), true) != 0
+    {
+        let name = DisplayName(CStr::from_ptr(get_rel_name(relation_id)));
+        raise_error(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            format_args!(
+                "the partition bounds of {name} could not be checked after a change of glibc or ICU; \
+                 detach and attach each partition, and then drop the policy partition_check_required"
+            ),
+        );
+    }
 }
 
 /// `pg_write_all_data` covers the system views, and an updatable view writes to its catalog with the

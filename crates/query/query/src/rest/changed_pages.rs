@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use axum::Json;
+use axum::response::Response;
 use pagefork_api::{ChangedPages, ChangedPagesOptions};
 use pagefork_auth::Access;
 use pagefork_protocol::{lookup::GetWrittenPages, tenant::Position};
@@ -12,6 +12,7 @@ use pagefork_types::{Lsn, PageNumber, Result, TimelineId, error, validate_branch
 use super::{
     RestState,
     error::RestResult,
+    page_response::create_sized_response,
     request::{NoFields, RestRequest},
 };
 
@@ -40,10 +41,17 @@ struct Ancestry {
     responses((status = 200, description = "The positions and pages", body = ChangedPages)))]
 pub(super) async fn list_changed_pages(
     request: RestRequest<(String, String), NoFields, ChangedPagesOptions>,
-) -> RestResult<Json<ChangedPages>> {
+) -> RestResult<Response> {
     let RestRequest { context, path: (tenant, name), query, .. } = request;
-    let compare = |access| compare_branches(&context.state, access, &name, query.base.as_deref());
-    Ok(Json(context.run_with_access(&tenant, compare).await?))
+    let (context, name, base) = (&context, &name, query.base.as_deref());
+    let compare = |access: Access| async move {
+        let quota = context.state.client.get_tenant_quota(access.tenant_id);
+        let permit = quota.clone().acquire_list_permit(LIST_COST).await?;
+        let pages = compare_branches(&context.state, access, name, base).await?;
+        let lease = context.create_token_lease(access);
+        create_sized_response(pages, quota, Some((permit, LIST_COST)), lease).await
+    };
+    Ok(context.run_with_access(&tenant, compare).await?)
 }
 
 async fn compare_branches(
@@ -52,8 +60,6 @@ async fn compare_branches(
     name: &str,
     base: Option<&str>,
 ) -> Result<ChangedPages> {
-    let _permit =
-        state.client.get_tenant_quota(access.tenant_id).acquire_list_permit(LIST_COST).await?;
     let branch = fetch_ancestry(state, access, name).await?;
     let (base_lsn, page_numbers) = match base {
         Some(base) => {

@@ -5,7 +5,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use axum::{Json, http::StatusCode};
+use axum::{
+    Json,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
 use pagefork_api::{BranchDiff, DiffOptions, ErrorBody, OVERLOADED_CODE};
 use pagefork_types::{TenantId, error};
 use parking_lot::Mutex;
@@ -13,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     error::{RestError, RestResult},
+    page_response::create_sized_response,
     request::{NoFields, RestRequest, get_bearer_token},
 };
 use crate::LocalConnector;
@@ -84,7 +89,7 @@ impl Drop for Permit {
     responses((status = 200, description = "The differences", body = BranchDiff)))]
 pub(super) async fn diff_branch(
     request: RestRequest<(String, String), NoFields, DiffOptions>,
-) -> RestResult<Result<Json<BranchDiff>, (StatusCode, Json<ErrorBody>)>> {
+) -> RestResult<Response> {
     let RestRequest { context, path: (tenant, branch), query: options, .. } = request;
     let (context_ref, name) = (&context, &branch);
     let check_access =
@@ -102,7 +107,13 @@ pub(super) async fn diff_branch(
     };
     let _guard = job.cancellation.clone().drop_guard();
     let task = tokio::task::spawn_blocking(move || ((permit.runner.run_job)(job), permit));
-    let (result, _) =
+    // The permit bounds the results that wait for memory.
+    let (result, _permit) =
         task.await.map_err(|cause| error!(Internal, "the comparison failed: {cause}"))?;
-    Ok(result.map(Json).map_err(|(status, body)| (status, Json(body))))
+    let diff = match result {
+        Ok(diff) => diff,
+        Err((status, body)) => return Ok((status, Json(body)).into_response()),
+    };
+    let quota = context.state.client.get_tenant_quota(access.tenant_id);
+    Ok(create_sized_response(diff, quota, None, context.create_token_lease(access)).await?)
 }

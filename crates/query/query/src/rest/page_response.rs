@@ -10,7 +10,7 @@ use axum::{
 };
 use futures_util::stream;
 use pagefork_auth::TokenLease;
-use pagefork_store_client::ListPermit;
+use pagefork_store_client::{ListPermit, TenantQuota};
 use pagefork_types::{Result, error};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -18,6 +18,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// A connection buffers only a few chunks, so the rest of a response can be freed.
 const CHUNK_BYTES: usize = 32 << 10;
+/// The size that one of a [`ListPermit`]'s entries stands for.
+const ENTRY_BYTES: usize = 2 << 10;
+/// Leaves some of a tenant's permits to its other lists.
+const MAX_ENTRY_COUNT: usize = 10_000;
 
 struct PageChunk {
     bytes: Vec<u8>,
@@ -38,7 +42,33 @@ pub(super) fn create_page_response(
     lease: TokenLease,
 ) -> Response {
     permit.set_entry_count(entry_count);
-    let json = serde_json::to_vec(page).expect("a page is valid JSON");
+    create_response(serde_json::to_vec(page).expect("a page is valid JSON"), permit, lease)
+}
+
+/// For a response that `permit` was not sized for. It holds the permits of a list of its size, and the caller's
+/// `permit` while it waits for more.
+pub(super) async fn create_sized_response(
+    value: impl Serialize,
+    quota: TenantQuota,
+    mut permit: Option<(ListPermit, u32)>,
+    lease: TokenLease,
+) -> Result<Response> {
+    let json = serde_json::to_vec(&value).expect("a response is valid JSON");
+    drop(value);
+    let entry_count = json.len().div_ceil(ENTRY_BYTES).min(MAX_ENTRY_COUNT);
+    let mut missing_count = entry_count as u32;
+    if let Some((permit, permit_count)) = &mut permit {
+        permit.set_entry_count(entry_count);
+        missing_count = missing_count.saturating_sub(*permit_count);
+    }
+    let extra_permit = match missing_count {
+        0 => None,
+        count => Some(quota.acquire_list_permit(count).await?),
+    };
+    Ok(create_response(json, (permit, extra_permit), lease))
+}
+
+fn create_response(json: Vec<u8>, permit: impl Send + 'static, lease: TokenLease) -> Response {
     let length = json.len();
     let buffer = Arc::new(Mutex::new(Some((json, permit))));
     let task_buffer = buffer.clone();

@@ -1,31 +1,35 @@
 //! Lists and terminates a tenant's SQLite sessions on all query nodes.
 
-use axum::Json;
-use futures_util::future::join_all;
-use pagefork_api::{SessionList, SessionSummary, SlowStatement};
+use axum::{Json, response::Response};
+use futures_util::{TryFutureExt, future::join_all};
+use pagefork_api::{MAX_LIST_LIMIT, SessionList, SessionSummary, SlowStatement};
+use pagefork_auth::Access;
 use pagefork_hrana::{ListActivity, SessionPhase, SessionReport, TerminateSession};
 use pagefork_protocol::{
     cluster::NodeRole,
     tenant::{Engine, Principal},
 };
-use pagefork_types::{NodeId, Result, TenantId, ensure, error};
+use pagefork_types::{NodeId, Result, ensure, error};
 
 use super::{
     cluster_metrics::wait_for_response,
     error::RestResult,
+    page_response::create_sized_response,
     request::{RequestContext, RestRequest},
     token_id::format_token_id,
 };
 
 /// Requires the tenant token or the admin token.
-async fn resolve_tenant(context: &RequestContext, name: &str) -> Result<TenantId> {
-    let (info, _) = context.run_with_access(name, |access| context.fetch_tenant(access)).await?;
+async fn resolve_tenant(context: &RequestContext, name: &str) -> Result<Access> {
+    let fetch_tenant =
+        |access| context.fetch_tenant(access).map_ok(move |(info, _)| (access, info));
+    let (access, info) = context.run_with_access(name, fetch_tenant).await?;
     ensure!(
         info.engine == Engine::Sqlite,
         InvalidArgument,
         "this tenant's engine is postgres; use pg_stat_activity and pg_terminate_backend on its branch"
     );
-    Ok(info.id)
+    Ok(access)
 }
 
 /// List a SQLite tenant's open sessions and recent slow statements
@@ -33,11 +37,12 @@ async fn resolve_tenant(context: &RequestContext, name: &str) -> Result<TenantId
     responses((status = 200, description = "The sessions", body = SessionList)))]
 pub(super) async fn list_sessions(
     RestRequest { context, path: tenant, .. }: RestRequest<String>,
-) -> RestResult<Json<SessionList>> {
-    let (tenant_id, cluster) = (resolve_tenant(&context, &tenant).await?, &context.state.cluster);
+) -> RestResult<Response> {
+    let access = resolve_tenant(&context, &tenant).await?;
+    let (tenant_id, cluster) = (access.tenant_id, &context.state.cluster);
     let node_ids = Vec::from_iter(cluster.get_map().list_nodes(NodeRole::Query).map(|it| it.id));
     let quota = context.state.client.get_tenant_quota(tenant_id);
-    let _permit = quota.acquire_list_permit(pagefork_api::MAX_LIST_LIMIT).await?;
+    let permit = quota.clone().acquire_list_permit(MAX_LIST_LIMIT).await?;
     let send_request = |&id| wait_for_response(cluster.send_to_node(id, &ListActivity(tenant_id)));
     let responses = join_all(Vec::from_iter(node_ids.iter().map(send_request))).await;
     let format_principal =
@@ -76,7 +81,8 @@ pub(super) async fn list_sessions(
     }
     list.sessions.sort_by_key(|it| std::cmp::Reverse((it.holds_write_lock, it.state_millis)));
     list.slow_statements.sort_by_key(|statement| statement.age_seconds);
-    Ok(Json(list))
+    let lease = context.create_token_lease(access);
+    Ok(create_sized_response(list, quota, Some((permit, MAX_LIST_LIMIT)), lease).await?)
 }
 
 /// Stop a session's statement, and fail its transaction and its later statements
@@ -87,7 +93,8 @@ pub(super) async fn list_sessions(
 pub(super) async fn terminate_session(
     RestRequest { context, path: (tenant, id), .. }: RestRequest<(String, String)>,
 ) -> RestResult<Json<bool>> {
-    let (tenant_id, cluster) = (resolve_tenant(&context, &tenant).await?, &context.state.cluster);
+    let (tenant_id, cluster) =
+        (resolve_tenant(&context, &tenant).await?.tenant_id, &context.state.cluster);
     let (node_id, session_id) = (id.split_once('-'))
         .and_then(|(node, session)| {
             Some((NodeId(node.parse().ok()?), u64::from_str_radix(session, 16).ok()?))

@@ -191,6 +191,7 @@ impl ExportCommand {
                     is_temporary_fork,
                     is_schema_only: false,
                     skips_invalid_indexes: skip_invalid_indexes,
+                    omits_role_settings: false,
                 };
                 run_until_signal(export_dump(
                     client,
