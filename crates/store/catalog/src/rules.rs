@@ -144,6 +144,8 @@ define_rules! {
     AcyclicParents {
         /// A reset finds its parent by ID, and records only a parent that cannot be a descendant.
         keeps_parents_acyclic,
+        /// A new segment gets a replica on a nearly full node rather than two in one failure domain.
+        places_segments_in_full_domains,
         /// A tenant's undelete fences the earlier writers and owners of all its timelines.
         fences_undeleted_tenants,
         /// A tenant whose LSNs exceed the time keeps that offset in a forced recovery.

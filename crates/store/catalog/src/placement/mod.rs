@@ -4,7 +4,7 @@
 //! The nodes that should hold a segment follow from the cluster map alone, so the leaders of all
 //! partitions balance the storage nodes without coordination. Invariants:
 //! - A segment has at least `storage_replica_count` replicas at every step of a move.
-//! - Distinct failure domains take precedence over the cell.
+//! - Distinct failure domains take precedence over the cell, and for a new segment over free space.
 //! - A node that is merely unreachable causes no move, and loses no replica to a move.
 
 pub(crate) mod segment;
@@ -16,7 +16,9 @@ use pagefork_protocol::cluster::{ClusterMap, NodeRole, NodeState};
 use pagefork_types::{CellId, NodeId, PartitionId, Result, SegmentKey, ensure, mix_bits};
 use smallvec::SmallVec;
 
-use crate::{Catalog, PartitionSettings, PlacementChange, Segment, StorageNode, Tenant};
+use crate::{
+    Catalog, PartitionSettings, PlacementChange, RulesVersion, Segment, StorageNode, Tenant,
+};
 
 /// A tenant's first segments are in its partition's cell. Each later one is in any cell.
 const LOCAL_SEGMENT_COUNT: usize = 16;
@@ -116,7 +118,20 @@ impl PartitionSettings {
     }
 
     pub fn place_segment(&self, key: SegmentKey, is_local: bool) -> SmallVec<[NodeId; 4]> {
-        self.choose_nodes(key, is_local, &[], true).iter().map(|node| node.id).collect()
+        self.place_segment_under_rules(key, is_local, RulesVersion::CURRENT)
+    }
+
+    pub(crate) fn place_segment_under_rules(
+        &self,
+        key: SegmentKey,
+        is_local: bool,
+        rules_version: RulesVersion,
+    ) -> SmallVec<[NodeId; 4]> {
+        let uses_full_domains = rules_version.places_segments_in_full_domains();
+        self.choose_nodes(key, is_local, &[], true, uses_full_domains)
+            .iter()
+            .map(|node| node.id)
+            .collect()
     }
 
     /// Returns the next step toward the nodes that should hold the segment, if one is possible now.
@@ -137,7 +152,7 @@ impl PartitionSettings {
             is_serving(it) || !(it.assignment.is_draining || it.assignment.is_disk_full)
         });
         let usable_ids: SmallVec<[NodeId; 4]> = usable_nodes.iter().map(|node| node.id).collect();
-        let targets = self.choose_nodes(key, segment.is_local, &usable_ids, is_repair);
+        let targets = self.choose_nodes(key, segment.is_local, &usable_ids, is_repair, false);
         let is_target = |node: &StorageNode| targets.iter().any(|target| target.id == node.id);
 
         if live_nodes.is_empty() {
@@ -193,13 +208,14 @@ impl PartitionSettings {
     }
 
     /// A node of `current_ids` stays eligible when its disk is full. An unreachable one stays eligible
-    /// unless `needs_healthy_nodes`.
+    /// unless `needs_healthy_nodes`. With `uses_full_domains`, a full node precedes a second one of a domain.
     fn choose_nodes(
         &self,
         key: SegmentKey,
         is_local: bool,
         current_ids: &[NodeId],
         needs_healthy_nodes: bool,
+        uses_full_domains: bool,
     ) -> NodeList<'_> {
         let segment_hash = mix_bits(mix_bits(key.tenant_id.0) ^ u64::from(key.index.0));
         let rank_node = |node: &StorageNode, chosen_nodes: &[&StorageNode]| {
@@ -207,9 +223,11 @@ impl PartitionSettings {
             let first_cell_id = chosen_nodes.first().map(|first| first.assignment.cell_id);
             let cell_id: Option<CellId> = is_local.then_some(self.cell_id).or(first_cell_id);
             let hash = mix_bits(segment_hash ^ u64::from(node.id.0));
+            let is_full = assignment.is_disk_full && !is_current;
             (
-                (node.is_lost(), assignment.is_draining, assignment.is_disk_full && !is_current),
+                (node.is_lost(), assignment.is_draining, is_full && !uses_full_domains),
                 node.count_domain_conflicts(chosen_nodes),
+                is_full,
                 needs_healthy_nodes && !node.is_healthy() && !is_current,
                 cell_id.is_some_and(|cell_id| cell_id != assignment.cell_id),
                 hash % 100 < u64::from(assignment.offloaded_percent),

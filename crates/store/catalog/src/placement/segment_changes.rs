@@ -46,7 +46,11 @@ impl Tenant {
         let (key, lsn) = (SegmentKey { tenant_id: self.id, index }, self.last_lsn);
         let is_local = self.is_next_segment_local();
         let segment = self.segments.by_index.entry(index).or_insert_with(|| Segment {
-            replicas: context.settings.place_segment(key, is_local),
+            replicas: context.settings.place_segment_under_rules(
+                key,
+                is_local,
+                context.rules_version,
+            ),
             is_local,
             serving_count: context.settings.storage_replica_count as u8,
             placement_epoch: 0,

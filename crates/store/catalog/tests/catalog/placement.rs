@@ -225,13 +225,14 @@ fn assign_no_repair_to_a_full_node() {
     assert_eq!(fixture.plan_change(&settings), None);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "two replicas share a failure domain")]
-fn expect_failure_full_domain_gets_no_replica() {
+fn place_a_new_segment_in_a_domain_whose_nodes_are_nearly_full() {
     let mut settings = create_settings(4, 4);
     settings.storage_nodes[2].assignment.is_disk_full = true;
     let domains: BTreeSet<_> =
         settings.place_segment(SEGMENT, true).iter().map(|id| id.0 % 3).collect();
     assert_eq!(domains.len(), 3, "two replicas share a failure domain");
+    // Only node 3 shares the domain of node 0.
+    settings.storage_nodes[0].assignment.is_disk_full = true;
+    assert!(!settings.place_segment(SEGMENT, true).contains(&NodeId(0)));
 }
