@@ -88,6 +88,7 @@ pub enum MoveDecision {
 pub struct VolatileTenantState {
     pub lock_holders: Vec<(TimelineId, LockOwner)>,
     pub counters: UsageCounters,
+    pub reserved_connection_count: u64,
 }
 
 /// A linearizable read of the last location that a partition knows for each tenant that has moved. Fails with

@@ -46,6 +46,7 @@ pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let state = VolatileTenantState {
             lock_holders: partition.locks.list_holders(tenant_move.tenant_id),
             counters: partition.accounts.get_counters(tenant_move.tenant_id),
+            reserved_connection_count: partition.accounts.count_reservations(tenant_move.tenant_id),
         };
         Ok((decision, state))
     });

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// A query node that has not reported for this long loses its shares and connections.
-const GRANT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const GRANT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time constant with which a query node's past use is forgotten.
 const DEMAND_DECAY_SECONDS: f32 = 0.5;
 /// A smaller `max_connections` is exact, at the price of a round trip for most new connections.
@@ -54,12 +54,14 @@ impl Account {
         }
     }
 
-    /// Charges the report unless `sequence_number` shows that it is a retry.
+    /// Charges the report unless `sequence_number` shows that it is a retry. Query nodes that have not reported
+    /// may hold `inherited_count` connections.
     pub fn apply_report(
         &mut self,
         (client_id, sequence_number): (u64, u64),
         report: &UsageReport,
         quota: Quota,
+        inherited_count: u64,
         now: Instant,
     ) -> QuotaGrant {
         let index = self.clients.iter().position(|client| client.client_id == client_id);
@@ -86,7 +88,7 @@ impl Account {
         }
 
         let max_connections = quota.max_connections;
-        let other_count = self.clients.iter().map(|client| client.reserved_connection_count).sum();
+        let other_count = self.count_reservations(now).saturating_add(inherited_count);
         let connection_count =
             report.requested_connection_count.min(max_connections.saturating_sub(other_count));
         if sequence_number >= client.sequence_number {
@@ -119,6 +121,15 @@ impl Account {
 
     fn remove_lapsed_clients(&mut self, now: Instant) {
         self.clients.retain(|client| now < client.reported_at + GRANT_TIMEOUT);
+    }
+
+    pub fn has_client(&self, client_id: u64) -> bool {
+        self.clients.iter().any(|client| client.client_id == client_id)
+    }
+
+    pub fn count_reservations(&mut self, now: Instant) -> u64 {
+        self.remove_lapsed_clients(now);
+        self.clients.iter().map(|client| client.reserved_connection_count).sum()
     }
 
     pub fn count_connections(&mut self, now: Instant) -> u64 {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use pagefork_protocol::{
     ownership::{NODE_LEASE_DURATION, OwnershipClaim},
-    quota::Rate,
-    tenant::Principal,
+    quota::{Quota, Rate},
+    record::Record,
+    tenant::{Principal, TenantSettingsUpdate},
 };
 use pagefork_simulated_platform::run_simulation;
 use pagefork_store_client::CommitBuilder;
@@ -113,5 +114,30 @@ fn refuse_a_target_whose_time_is_wrong() {
         assert!(error.message.contains("correct the clocks"), "{error}");
         fixture.check_location(source_id).await;
         tenant.write_pages(0..1, 1).await.unwrap();
+    });
+}
+
+#[test]
+fn count_open_connections_after_a_move() {
+    run_simulation(0, async |simulation| {
+        let (fixture, tenant) = Fixture::start(&simulation).await;
+        let quota = Quota::NAMES.map(|name| (name == "max_connections").then_some(2)).into();
+        let record = Record::UpdateTenant(TenantSettingsUpdate { quota, ..Default::default() });
+        let tenant_id = fixture.tenant_id;
+        tenant.client.append_record(tenant_id, Principal::Admin, record, None).await.unwrap();
+        let other_node = QueryNode::start(&simulation, 1).await;
+        let [quota, other_quota] =
+            [&tenant.client, &other_node.client].map(|client| client.get_tenant_quota(tenant_id));
+        time::sleep(Duration::from_secs(5)).await;
+        let mut permits = vec![quota.acquire_connection().await.unwrap()];
+        // The quota's second connection is available at once after a move.
+        time::sleep(Duration::from_secs(5)).await;
+        fixture.move_tenant().await.unwrap();
+        permits.push(quota.acquire_connection().await.unwrap());
+        for move_index in 0..5 {
+            time::sleep(Duration::from_millis(1300)).await;
+            fixture.move_tenant().await.unwrap();
+            assert!(other_quota.acquire_connection().await.is_err(), "move_index={move_index}");
+        }
     });
 }
