@@ -172,8 +172,7 @@ impl Node {
         let size_bytes = guard.get_summary().memory_bytes;
         let plan = RewritePlan { key, merge_from: None, size_bytes };
         let mut request = self.create_rewrite_request(RewriteKind::Flush, guard, &plan, 1);
-        // A forced recovery would have begun a new term.
-        merged_layers.may_span_recovery = false;
+        merged_layers.may_span_recovery = initial_nonce.is_none();
         request.merged_layers = Some(merged_layers);
         let tenant_id = Some(tenant_id).filter(|_| self.is_large_rewrite(&plan));
         self.run_rewrite(kind, tenant_id, vec![request], Arc::default()).await
