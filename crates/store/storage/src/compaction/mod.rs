@@ -162,8 +162,8 @@ impl Node {
         };
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
         // A log that has lost a purge, with or without a forced recovery, has begun a new term.
-        if let Some(nonce) = initial_nonce
-            && self.retention.get_term_nonce(tenant_id).is_none_or(|it| !Arc::ptr_eq(&nonce, &it))
+        if let Some(nonce) = &initial_nonce
+            && self.retention.get_term_nonce(tenant_id).is_none_or(|it| !Arc::ptr_eq(nonce, &it))
         {
             drop((guard, merged_layers));
             self.release_resources().await;
