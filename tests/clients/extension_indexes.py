@@ -135,6 +135,7 @@ def update_rows_with_computed_values() -> None:
         query_hrana("INSERT INTO t(price) VALUES (2.675)")
         update = partial(connection.execute, "UPDATE t SET note = 'shipped'")
         assert get_error_name(update) is None, definition
+        query_hrana("UPDATE t SET note = note")
         query_hrana("CREATE INDEX computed ON t(total)")
         is_allowed = has_node_version() or definition in portable_definitions
         assert get_error_name(update) == (None if is_allowed else "SQLITE_IOERR_READ"), definition

@@ -16,8 +16,7 @@ only writes would need the table of each written page, and an `UPDATE` can write
 **First attempt.** The comparison refused a valid `REAL` column that had rounded an integer above 2^53, as a model tester found.
 `accept_a_stored_real_that_rounds_a_large_integer` covers that.
 
-**Still open.** A model tester of this fix let another version store such a column before it had an index. After a later `CREATE INDEX`, an `UPDATE`
-still corrupts that index. Comparing the stored values before each `CREATE INDEX` would refuse it, and has not been tried.
+[An index that is created later](later-index-on-stored-column-misses-rows.md) needed its own check.
 
 **Test.** `indexes::refuse_updates_of_indexed_computed_values_in_system_library` in the extension tests, and
 `foreign_indexes::refuse_only_an_indexed_stored_column_that_differs_from_its_expression` in the transfer tests, failed without the fix.

@@ -20,6 +20,8 @@ pub(crate) struct AuthorizerState {
     pub intercepted_pragma: Cell<Option<InterceptedPragma>>,
     /// The table of the last `DROP TABLE` that the tenant has compiled.
     pub dropped_table: Cell<Option<String>>,
+    /// The table of the last permanent index whose creation the tenant has compiled.
+    pub indexed_table: Cell<Option<String>>,
     /// Whether SQLite has compiled a pragma for the tenant or for a virtual table, as FTS5 does
     /// before it caches its index structure.
     pub has_run_pragma: Cell<bool>,

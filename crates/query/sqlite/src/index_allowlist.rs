@@ -185,14 +185,7 @@ impl TableDefinition {
             );
             return vec![ImportCheck { query: "SELECT ''".into(), message, is_optional: false }];
         }
-        let create_check = |(name, expression): &(String, String)| {
-            let column = quote_identifier(name);
-            // The unary plus makes the comparison apply the column's affinity. Unlike a `REAL`
-            // column, it still rounds no integer.
-            let query = format!(
-                "SELECT '' FROM main.{table} NOT INDEXED WHERE {column} IS NOT +({expression}) COLLATE BINARY
-                AND (typeof({column}) <> 'real' OR {column} IS NOT CAST(({expression}) AS REAL)) LIMIT 1"
-            );
+        let create_check = |(column, query): (String, String)| {
             let message = format!(
                 "SQLite version {} computes other values for the stored generated column {column:.128} of \
                  {table:.128}, so an UPDATE would corrupt the index {index:.128}; import the output of \
@@ -201,8 +194,28 @@ impl TableDefinition {
             );
             ImportCheck { query, message, is_optional: true }
         };
+        self.list_stale_value_queries(&table, index_sql).into_iter().map(create_check).collect()
+    }
+
+    /// Returns each stored column whose recomputation can corrupt the index that `index_sql` creates, with a
+    /// query that returns a row if a value differs from its expression. `table` and the columns are quoted.
+    pub(crate) fn list_stale_value_queries(
+        &self,
+        table: &str,
+        index_sql: &str,
+    ) -> Vec<(String, String)> {
+        let create_query = |(name, expression): &(String, String)| {
+            let column = quote_identifier(name);
+            // The unary plus makes the comparison apply the column's affinity. Unlike a `REAL`
+            // column, it still rounds no integer.
+            let query = format!(
+                "SELECT '' FROM main.{table} NOT INDEXED WHERE {column} IS NOT +({expression}) COLLATE BINARY
+                AND (typeof({column}) <> 'real' OR {column} IS NOT CAST(({expression}) AS REAL)) LIMIT 1"
+            );
+            (column, query)
+        };
         match self.has_recomputed_key(index_sql) {
-            true => self.dependent_stored_columns.iter().map(create_check).collect(),
+            true => self.dependent_stored_columns.iter().map(create_query).collect(),
             false => Vec::new(),
         }
     }

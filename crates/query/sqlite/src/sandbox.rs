@@ -117,6 +117,15 @@ unsafe extern "C" fn authorize_action(
             state.dropped_table.set(Some(name.into_owned()));
             Ok(ffi::SQLITE_OK)
         }
+        // The index of a constraint belongs to a new table, and only its name can have this prefix.
+        ffi::SQLITE_CREATE_INDEX
+            if source == SqlSource::Tenant
+                && get_bytes(first).is_some_and(|index| !index.starts_with(b"sqlite_")) =>
+        {
+            let name = String::from_utf8_lossy(get_bytes(second).unwrap_or_default());
+            state.indexed_table.set(Some(name.into_owned()));
+            Ok(ffi::SQLITE_OK)
+        }
         // Planner statistics are loaded with the schema.
         ffi::SQLITE_ANALYZE => {
             state.may_change_schema.set(true);

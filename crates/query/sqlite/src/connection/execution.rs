@@ -51,6 +51,7 @@ impl Connection {
         authorizer.source.set(source);
         authorizer.intercepted_pragma.set(None);
         authorizer.dropped_table.set(None);
+        authorizer.indexed_table.set(None);
         let (database, text) = (self.database, text.as_c_str());
         // SAFETY: the connection is open, and `text` outlives the call.
         let (code, statement, length) = unsafe {

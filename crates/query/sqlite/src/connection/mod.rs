@@ -7,6 +7,7 @@
 mod cascading_drop;
 mod execution;
 mod statement_cache;
+mod stored_columns;
 
 use std::{cell::RefMut, ffi::c_int, ptr, sync::Arc};
 

@@ -192,10 +192,11 @@ impl Session {
                 return Ok(());
             }
         };
-        if matches!(kind, StatementKind::SchemaChange { .. })
-            && !self.state.settings.0.contains_key("foreign_keys")
-        {
-            Box::pin(connection.refuse_cascading_drop(runner)).await?;
+        if matches!(kind, StatementKind::SchemaChange { .. }) {
+            Box::pin(connection.check_indexed_stored_columns(runner, sql)).await?;
+            if !self.state.settings.0.contains_key("foreign_keys") {
+                Box::pin(connection.refuse_cascading_drop(runner)).await?;
+            }
         }
         if let Some(mut transaction) = connection.get_transaction() {
             transaction.may_add_data |= may_add_data(sql, kind);

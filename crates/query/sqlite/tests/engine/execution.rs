@@ -155,3 +155,28 @@ async fn serve_requests_beside_endless_queries() {
     // Returns only if the queries stop.
     queries.shutdown().await;
 }
+
+/// The edit of the expression leaves a value that this version would not compute, as another version's write does.
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_an_index_on_stored_values_that_differ_from_their_expression() {
+    let store = TestStore::start().await;
+    let script = "CREATE TABLE Orders(note, price REAL, total REAL AS (round(price, 1)) STORED);
+        INSERT INTO orders(price) VALUES (2.25);
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, ', 1)', ', 2)')";
+    run_script(&mut store.open_session("main"), script).await;
+    let session = &mut store.open_session("main");
+    run_script(session, "BEGIN; CREATE INDEX by_note ON orders(note)").await;
+    for key in ["(total)", "(note, total + 1)", "(note) WHERE total > 2.25"] {
+        let sql = format!("CREATE INDEX by_total ON orders{key}");
+        assert_eq!(get_error_code(session, &sql).await, "SQLITE_CONSTRAINT");
+    }
+    let script = "CREATE INDEX IF NOT EXISTS by_note ON orders(total);
+        UPDATE orders SET note = note;
+        CREATE INDEX by_total ON orders(total);
+        UPDATE orders SET note = 'shipped';
+        COMMIT";
+    run_script(session, script).await;
+    assert_eq!(query(session, "SELECT note FROM orders WHERE total = 2.25").await, "shipped");
+    assert_eq!(query(session, "PRAGMA integrity_check").await, "ok");
+}

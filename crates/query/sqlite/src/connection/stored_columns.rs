@@ -1,0 +1,61 @@
+//! Refuses a `CREATE INDEX` on stored generated values that this version of SQLite computes differently.
+//!
+//! The index would get the stored values. An `UPDATE` of any other column computes them again without maintaining it.
+
+use rusqlite::ffi;
+
+use super::Connection;
+use crate::{
+    Arguments, SqlError, SqlResult, TableDefinition, Value, authorizer_state::SqlSource,
+    coroutine::Runner, full_text_indexes::quote_identifier,
+};
+
+const TABLE_QUERY: &str = "SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ?1";
+
+impl Connection {
+    /// Called between the compilation and the execution of the schema change `sql`.
+    pub async fn check_indexed_stored_columns(
+        &mut self,
+        runner: &mut Runner<'_>,
+        sql: &str,
+    ) -> SqlResult<()> {
+        let Some(name) = self.get_context().authorizer.indexed_table.take() else { return Ok(()) };
+        let table_sql =
+            self.query_text(runner, TABLE_QUERY, &[Value::Text(name.as_str().into())]).await?;
+        let (definition, table) =
+            (TableDefinition::parse_sql(&table_sql.unwrap_or_default()), quote_identifier(&name));
+        for (column, query) in definition.list_stale_value_queries(&table, sql) {
+            match self.query_text(runner, &query, &[]).await {
+                // An expression that fails here, as with an application's function, also fails the `UPDATE`.
+                Ok(None) | Err(SqlError::Sql { code: "SQLITE_ERROR", .. }) => {}
+                Err(error) => return Err(error),
+                Ok(Some(_)) => {
+                    let message = format!(
+                        "SQLite version {} computes other values for the stored generated column \
+                         {column:.128}, so an UPDATE would corrupt this index; first run \
+                         UPDATE {table:.128} SET c = c with any ordinary column c, which computes them again",
+                        rusqlite::version()
+                    );
+                    return Err(SqlError::from_result_code(ffi::SQLITE_CONSTRAINT, message));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs one of the engine's own statements, and returns its first value if that is a text.
+    async fn query_text(
+        &mut self,
+        runner: &mut Runner<'_>,
+        sql: &str,
+        positional: &[Value<'_>],
+    ) -> SqlResult<Option<String>> {
+        let mut statement = self.prepare_statement(runner, sql, SqlSource::Engine).await?;
+        let (arguments, mut rows) = (Arguments { positional, named: &[] }, Vec::new());
+        self.run_statement(runner, &mut statement, arguments, &mut rows).await?;
+        Ok(match rows.into_iter().flatten().next() {
+            Some(Value::Text(text)) => Some(text.into_owned()),
+            _ => None,
+        })
+    }
+}
