@@ -19,6 +19,7 @@ use crate::{
     BranchLock, Client, Snapshot,
     change_index::PagePosition,
     client::{appends::RetryPolicy, renewal::renew_stage, snapshot::SnapshotState},
+    completion::run_to_completion,
 };
 
 /// A batch of this size is complete: one more page still fits `MAX_RECORD_PAGE_BYTES`.
@@ -178,9 +179,17 @@ impl CommitBuilder {
             images: std::mem::take(&mut self.cached_pages),
             lock,
         };
-        let result = match turn {
-            Some(turn) => turn.submit_commit(commit).await,
-            None => commit.append_alone().await,
+        let has_lock = commit.lock.is_some();
+        let append = Box::pin(async move {
+            match turn {
+                Some(turn) => turn.submit_commit(commit).await,
+                None => commit.append_alone().await,
+            }
+        });
+        // A release before the outcome would grant the next writer a head that this record then replaces.
+        let result = match has_lock {
+            true => run_to_completion(&client.0.runtime, append).await,
+            false => append.await,
         };
         let lsn = result.map_err(|error| self.convert_stage_error(error))?;
         self.stage_id = None;

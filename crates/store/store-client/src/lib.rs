@@ -10,6 +10,7 @@ mod chain_position;
 mod change_index;
 mod client;
 mod commit;
+mod completion;
 mod hedge_policy;
 mod leader_confirmation;
 mod metrics;

@@ -20,10 +20,19 @@ impl Connection {
         sql: &str,
     ) -> SqlResult<()> {
         let Some(name) = self.get_context().authorizer.indexed_table.take() else { return Ok(()) };
-        let table_sql =
-            self.query_text(runner, TABLE_QUERY, &[Value::Text(name.as_str().into())]).await?;
+        self.check_stored_columns(runner, &name, sql).await
+    }
+
+    /// `sql` creates an index of the table `name`, or is empty for the index of a constraint.
+    pub async fn check_stored_columns(
+        &mut self,
+        runner: &mut Runner<'_>,
+        name: &str,
+        sql: &str,
+    ) -> SqlResult<()> {
+        let table_sql = self.query_text(runner, TABLE_QUERY, &[Value::Text(name.into())]).await?;
         let (definition, table) =
-            (TableDefinition::parse_sql(&table_sql.unwrap_or_default()), quote_identifier(&name));
+            (TableDefinition::parse_sql(&table_sql.unwrap_or_default()), quote_identifier(name));
         for (column, query) in definition.list_stale_value_queries(&table, sql) {
             match self.query_text(runner, &query, &[]).await {
                 // An expression that fails here, as with an application's function, also fails the `UPDATE`.
@@ -43,14 +52,14 @@ impl Connection {
         Ok(())
     }
 
-    /// Runs one of the engine's own statements, and returns its first value if that is a text.
+    /// Returns the first value of `sql` if that is a text. It has the tenant's rights, because it can contain the schema's text.
     async fn query_text(
         &mut self,
         runner: &mut Runner<'_>,
         sql: &str,
         positional: &[Value<'_>],
     ) -> SqlResult<Option<String>> {
-        let mut statement = self.prepare_statement(runner, sql, SqlSource::Engine).await?;
+        let mut statement = self.prepare_statement(runner, sql, SqlSource::Tenant).await?;
         let (arguments, mut rows) = (Arguments { positional, named: &[] }, Vec::new());
         self.run_statement(runner, &mut statement, arguments, &mut rows).await?;
         Ok(match rows.into_iter().flatten().next() {

@@ -2,6 +2,7 @@
 //! local SQLite on a real cluster.
 
 mod bulk_runtime;
+mod cancelled_writers;
 mod execution;
 mod functions;
 mod interrupts;

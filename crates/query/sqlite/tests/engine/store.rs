@@ -47,6 +47,9 @@ pub struct StoreState {
     pub locks: HashMap<LockOwner, OwnedMutexGuard<()>>,
     /// Page reads wait while a test holds this.
     pub read_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Appends wait while a test holds this.
+    pub append_lock: Arc<tokio::sync::Mutex<()>>,
+    pub append_request_count: usize,
     pub lookup_count: usize,
     pub commit_count: usize,
     pub read_request_count: usize,
@@ -208,6 +211,9 @@ async fn answer_reads(state: SharedState, reads: BatchReads) -> ReadResults {
 }
 
 async fn append_record(state: SharedState, request: AppendRecord) -> Result<AppendResponse> {
+    state.lock().append_request_count += 1;
+    let append_lock = state.lock().append_lock.clone();
+    drop(append_lock.lock().await);
     let mut state = state.lock();
     let outcome = match request.record {
         Record::Commit(commit) => RecordOutcome::Committed(state.apply_commit(commit)?),

@@ -32,6 +32,7 @@ use crate::{
         renewal::{Renewals, SnapshotLease},
         snapshot::SnapshotState,
     },
+    completion::run_to_completion,
     metrics::ClientMetrics,
     page_cache::{PageCache, create_page_cache},
     quota::{Quotas, TenantQuota},
@@ -188,10 +189,9 @@ impl Client {
         self.0.renewals.add_lock(&lock.0);
         let snapshot = match self.look_up_head(branch, Some(lock.0.clone())).await {
             Err(error) if error.code == ErrorCode::LockTimeout && !timeout.is_zero() => {
-                let request = LockRequest { owner: lock.0.owner, timeout };
                 tokio::select! {
                     biased;
-                    result = Box::pin(self.request_snapshot(branch, Position::Head, Some(request))) => result?,
+                    result = self.wait_for_lock(&lock, timeout) => result?,
                     error = Box::pin(self.0.storage_monitor.wait_until_unreachable()) => return Err(error),
                 }
             }
@@ -199,6 +199,16 @@ impl Client {
         };
         lock.0.timeline_id.get_or_init(|| snapshot.get_info().timeline.id);
         Ok((snapshot, lock))
+    }
+
+    /// The request keeps `lock` if this call is dropped, because its release could otherwise overtake the request.
+    async fn wait_for_lock(&self, lock: &BranchLock, timeout: Duration) -> Result<Snapshot> {
+        let (client, lock) = (self.clone(), lock.0.clone());
+        let wait = Box::pin(async move {
+            let request = LockRequest { owner: lock.owner, timeout };
+            client.request_snapshot(&lock.branch, Position::Head, Some(request)).await
+        });
+        run_to_completion(&self.0.runtime, wait).await
     }
 
     /// Sends a lookup by itself, so that the leader can wait for `lock`.
