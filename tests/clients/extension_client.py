@@ -17,7 +17,7 @@ import time
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from itertools import product
 from typing import Any
@@ -471,20 +471,28 @@ def begin_read_of_large_branch(branch: str, parameters: str = "") -> sqlite3.Con
 
 
 def read_replaced_branches() -> None:
-    connections = [begin_read_of_large_branch(branch) for branch in ("reset", "deleted")]
+    connections = [begin_read_of_large_branch(it) for it in ("reset", "deleted", "purged")]
+    temporary_writer = connect("reset")
+    temporary_writer.executescript("BEGIN; SELECT * FROM sqlite_schema")
     unchanged_connection = begin_read_of_large_branch("unchanged")
     query_hrana("CREATE TABLE t (value)")
     call_api("POST", f"{BRANCHES_PATH}/reset/reset", {"source": "main"})
     call_api("DELETE", f"{BRANCHES_PATH}/deleted")
+    call_api("DELETE", f"{BRANCHES_PATH}/purged?purge=true")
     time.sleep(VALIDATION_INTERVAL_SECONDS)
     for connection in connections:
-        for sql in [f"CREATE TEMP TABLE counts AS {COUNT_ROWS}", COUNT_ROWS]:
-            with suppress(sqlite3.Error):
-                connection.execute(sql).fetchall()
+        for _ in range(2):
+            assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_ABORT"
         assert connection.in_transaction
         insert_row = partial(connection.execute, "INSERT INTO t VALUES (1)")
         assert get_error_name(insert_row) == "SQLITE_IOERR_LOCK"
+    copy_count = partial(temporary_writer.execute, f"CREATE TEMP TABLE counts AS {COUNT_ROWS}")
+    assert get_error_name(copy_count) == "SQLITE_IOERR_READ"
+    for _ in range(2):
+        insert_row = partial(temporary_writer.execute, "INSERT INTO t VALUES (1)")
+        assert get_error_name(insert_row) == "SQLITE_IOERR_LOCK"
     assert query_hrana("SELECT * FROM t", "reset") == []
+    assert connections[0].execute(COUNT_ROWS).fetchall() == [(0,)]
     assert unchanged_connection.execute(COUNT_ROWS).fetchall() == [(5000,)]
 
 
@@ -495,6 +503,18 @@ def read_with_revoked_token() -> None:
     time.sleep(MAX_REVOCATION_DELAY_SECONDS)
     for _ in range(2):
         assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_AUTH"
+
+
+def terminate_lock_holder() -> None:
+    query_hrana("CREATE TABLE t(a)")
+    connection, path = connect(), "/v1/tenants/acme/sessions"
+    connection.executescript("BEGIN IMMEDIATE; INSERT INTO t VALUES (1)")
+    [session] = call_api("GET", path)["sessions"]
+    assert (session["state"], session["holds_write_lock"]) == ("idle_in_transaction", True)
+    assert call_api("DELETE", f"{path}/{session['id']}")
+    query_hrana("INSERT INTO t VALUES (2)")
+    assert get_error_name(connection.commit) is not None
+    assert connection.execute("SELECT a FROM t").fetchall() == [(2,)]
 
 
 def survive_restart() -> None:

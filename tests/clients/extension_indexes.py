@@ -3,9 +3,11 @@
 tests/system/sqlite/extension/indexes.rs runs each scenario with both libraries.
 """
 
+import ctypes
 import random
 import sqlite3
 import sys
+from contextlib import closing
 from functools import partial
 from itertools import product
 
@@ -13,6 +15,7 @@ from extension_client import (
     SERIES,
     connect,
     fork_branch,
+    format_branch_uri,
     get_error_name,
     get_error_text,
     query_hrana,
@@ -139,7 +142,63 @@ def update_rows_with_computed_values() -> None:
         query_hrana("CREATE INDEX computed ON t(total)")
         is_allowed = has_node_version() or definition in portable_definitions
         assert get_error_name(update) == (None if is_allowed else "SQLITE_IOERR_READ"), definition
+        for script in ["BEGIN; SELECT price FROM t", "SELECT price FROM t"]:
+            connection.executescript(script)
+            assert (get_error_name(update) is None) == is_allowed, definition
+            connection.rollback()
+        assert connection.execute("SELECT price FROM t").fetchall() == [(2.675,)]
         query_hrana("DROP TABLE t")
+
+    connection.executescript("""
+        CREATE TABLE t(note, price REAL, total REAL AS (round(price, 1)) STORED);
+        INSERT INTO t(price) VALUES (2.25);
+        PRAGMA writable_schema = on;
+        UPDATE sqlite_schema SET sql = replace(sql, ', 1)', ', 2)');
+        PRAGMA writable_schema = reset
+    """)
+    create_index = partial(connection.execute, "CREATE INDEX computed ON t(total)")
+    assert get_error_name(create_index) == "SQLITE_IOERR"
+    connection.execute("UPDATE t SET note = note")
+    assert (get_error_name(create_index) is None) == has_node_version()
+
+
+def write_rows_outside_partial_index() -> None:
+    """For SQLite 3.40.1, the condition is false."""
+    query_hrana("CREATE TABLE t(id INTEGER PRIMARY KEY, price)")
+    query_hrana("CREATE INDEX expensive ON t(id) WHERE log10(price) >= 3")
+    query_hrana("INSERT INTO t VALUES (1, 1000), (2, 1000)")
+    connection = connect()
+    for sql in [
+        "INSERT INTO t VALUES (3, 1000)",
+        "DELETE FROM t WHERE id = 1",
+        "UPDATE t SET price = 1 WHERE id = 2",
+    ]:
+        assert connection.execute("SELECT price FROM t WHERE id = 2").fetchall() == [(1000,)]
+        assert (get_error_name(partial(connection.execute, sql)) is None) == has_node_version(), sql
+    assert query_hrana("PRAGMA integrity_check") == [["ok"]]
+
+    with closing(sqlite3.connect(":memory:")) as copy:
+        copy.deserialize(connection.serialize())
+        copy.execute("SELECT id FROM t INDEXED BY expensive WHERE log10(price) >= 3").fetchall()
+    search = "SELECT id FROM t INDEXED BY expensive WHERE log10(price) >= 3"
+    assert (get_error_name(partial(connection.execute, search)) is None) == has_node_version()
+
+
+def read_part_of_page() -> None:
+    """`SQLITE_DIRECT_OVERFLOW_READ` makes such reads. The index's root is page 3."""
+    query_hrana("CREATE TABLE t(created)")
+    query_hrana("CREATE INDEX by_day ON t(date(created))")
+    library, database, file = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p(), ctypes.c_void_p()
+    uri, flags, file_pointer_operation = format_branch_uri("main").encode(), 0x42, 7
+    assert library.sqlite3_open_v2(uri, ctypes.byref(database), flags, None) == 0
+    assert library.sqlite3_exec(database, b"BEGIN; SELECT * FROM t", None, None, None) == 0
+    library.sqlite3_file_control(database, b"main", file_pointer_operation, ctypes.byref(file))
+    methods = ctypes.cast(file, ctypes.POINTER(ctypes.POINTER(ctypes.c_void_p)))[0]
+    argument_types = [ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int, ctypes.c_int64]
+    read_file = ctypes.CFUNCTYPE(ctypes.c_int, *argument_types)(methods[2])
+    buffer = ctypes.create_string_buffer(4096)
+    assert read_file(file, buffer, 2048, 4096) == sqlite3.SQLITE_OK
+    assert read_file(file, buffer, 4096, 8192) == sqlite3.SQLITE_IOERR_READ
 
 
 def write_full_text_tables() -> None:

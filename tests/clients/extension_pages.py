@@ -3,6 +3,7 @@
 tests/system/sqlite/extension/cached_pages.rs provides the cluster and the environment variables.
 """
 
+import ctypes
 import random
 import sqlite3
 import sys
@@ -172,11 +173,89 @@ def commit_nothing_in_rollback_of_refused_commit(journal_mode: str = "delete") -
         assert rows == [(bytes(1),)], "the local file has committed"
         assert connection.execute("SELECT count(*) FROM files").fetchall() == [(0,)]
         connection.execute("INSERT INTO files VALUES (1)")
+        connection.executescript("UPDATE state SET value = 2; PRAGMA main.journal_mode = delete")
+        connection.close()
     assert query_hrana("SELECT count(*) FROM files") == [["1"]]
 
 
 def commit_nothing_to_wal_file_in_refused_commit() -> None:
     commit_nothing_in_rollback_of_refused_commit("wal")
+
+
+def reload_schema_after_edit() -> None:
+    """The edited default is on the first page, in an overflow page, and in a later leaf."""
+    for index, (padding_bytes, table_count) in enumerate([(0, 0), (10000, 0), (0, 200)]):
+        branch = f"edit-{index}"
+        fork_branch(branch)
+        reader, editor = connect(branch), connect(branch)
+        tables = "".join(f"CREATE TABLE other_{it}(a);" for it in range(table_count))
+        editor.executescript(f"""
+            BEGIN; {tables} CREATE TABLE t(id /* {"x" * padding_bytes} */, code DEFAULT 'v0');
+            COMMIT; PRAGMA writable_schema = on
+        """)
+        for version in range(4):
+            insert = "INSERT INTO t(id) VALUES (0) RETURNING code"
+            cookie = reader.execute("PRAGMA schema_version").fetchall()
+            for connection in [reader, editor]:
+                assert connection.execute(insert).fetchall() == [(f"v{version}",)], branch
+            assert reader.execute("PRAGMA schema_version").fetchall() == cookie
+            edit = f"UPDATE sqlite_schema SET sql = replace(sql, 'v{version}', 'v{version + 1}')"
+            if version % 2:
+                editor.execute(edit)
+            else:
+                request = {"type": "sequence", "sql": f"PRAGMA writable_schema = on; {edit}"}
+                call_api("POST", f"/db/acme/{branch}/v3/pipeline", {"requests": [request]})
+
+
+def run_prepared_status_pragmas() -> None:
+    query_hrana("CREATE TABLE t(a)")
+    fork_branch("work")
+    library, database = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p()
+    library.sqlite3_column_text.restype = ctypes.c_char_p
+    uri, flags = format_branch_uri("work").encode(), 0x42  # READWRITE and URI
+    assert library.sqlite3_open_v2(uri, ctypes.byref(database), flags, None) == 0
+
+    def prepare_statement(sql: bytes) -> ctypes.c_void_p:
+        statement = ctypes.c_void_p()
+        assert library.sqlite3_prepare_v2(database, sql, -1, ctypes.byref(statement), None) == 0
+        return statement
+
+    def read_value(statement: ctypes.c_void_p) -> bytes:
+        assert library.sqlite3_step(statement) == sqlite3.SQLITE_ROW
+        value: bytes = library.sqlite3_column_text(statement, 0)
+        library.sqlite3_reset(statement)
+        return value
+
+    def run_script(sql: bytes) -> int:
+        return int(library.sqlite3_exec(database, sql, None, None, None))
+
+    insert, statements = b"INSERT INTO t VALUES (1)", []
+    for prefix, suffix in [(b"", insert), (b"BEGIN;" + insert, b"COMMIT")]:
+        assert run_script(prefix) == 0
+        statements.append(prepare_statement(b'PRAGMA main."Pagefork_lsn";'))
+        assert run_script(suffix) == 0
+        expected_lsn = read_value(prepare_statement(b"PRAGMA pagefork_lsn"))
+        assert {read_value(it) for it in statements} == {expected_lsn}
+    assert run_script(b"BEGIN;" + insert) == 0
+    statement = prepare_statement(b"PRAGMA pagefork_error")
+    call_api("POST", f"{BRANCHES_PATH}/work/reset", {"source": "main"})
+    assert run_script(b"COMMIT") == sqlite3.SQLITE_IOERR
+    assert b"timeline_replaced" in read_value(statement)
+
+
+def write_after_busy_and_reset() -> None:
+    """The node keeps the request for the lock after `SQLITE_BUSY`, and the holder's rollback grants it."""
+    query_hrana("CREATE TABLE t(a)")
+    fork_branch("work")
+    holder, writer = connect("work"), connect("work", timeout=0)
+    for _ in range(10):
+        holder.execute("BEGIN IMMEDIATE")
+        writer.execute("PRAGMA busy_timeout = 0")
+        assert get_error_name(lambda: writer.execute("BEGIN IMMEDIATE")) == "SQLITE_BUSY"
+        holder.rollback()
+        call_api("POST", f"{BRANCHES_PATH}/work/reset", {"source": "main"})
+        writer.execute("PRAGMA busy_timeout = 100000")
+        writer.execute("INSERT INTO t VALUES (1)")
 
 
 if __name__ == "__main__":

@@ -5,14 +5,30 @@ it had not touched.
 
 **Cause.** Only the request for the lock checked the timeline.
 
-**Still open.** The transaction reads a consistent snapshot, and cannot commit. Repeating the lookup once a second was tried twice and undone, because a
-silent wrong commit is worse.
+**Fix.** The query node repeats the lookup before a read, at most once a second. Two earlier attempts were undone because of their result code:
 
-| Result of the failed read | Why it lost |
+| Result of the failed read | Effect |
 |---|---|
-| `SQLITE_IOERR` | It [ended the transaction of a query](extension-read-ends-transaction-after-reset.md) |
+| `SQLITE_IOERR` | It [ended the transaction of a query](extension-read-ends-transaction-after-reset.md), so the next write committed on the new timeline |
 | `SQLITE_INTERRUPT` | It [ended that of a write to a temporary table](../branches/interrupted-write-after-reset-ends-transaction.md) |
-| `SQLITE_ABORT`, not tried | It could keep half of such a write |
+| `SQLITE_ABORT`, chosen | It keeps the transaction, and can keep half of a statement's writes. The lost branch refuses their commit |
 
-Inside a transaction, SQLite calls no method of the VFS for a cached page. Only a trace or progress callback runs, and each would replace the application's.
-`extension_reads_deleted_branch.py` and `extension_reads_cached_pages_after_reset.py` in `tests/known_issues` show it.
+Another database would commit that half. A transaction that writes to one therefore gets `SQLITE_IOERR`, and the connection fails until it is reopened.
+So does a transaction that has sent pages, without that lasting failure, because the pager discards them only after `SQLITE_IOERR`.
+
+**Cost.** One lookup a second for a transaction that reads. If the log does not answer, the read continues after 2 s, and the next lookup follows
+10 s later. An extension of an earlier release reports `SQLITE_IOERR`.
+
+**Test.** `drivers::keep_a_transaction_that_reads_after_a_reset_or_deletion` in the extension tests failed without the fix. It used to accept the reads.
+
+## Cached pages remain
+
+`extension_reads_cached_pages_after_reset.py` in `tests/known_issues` shows that a query of cached pages still succeeds, on a consistent snapshot.
+Inside a transaction, SQLite calls no method of the VFS for a page in its own cache.
+
+| Option | Why it is no fix |
+|---|---|
+| A trace or progress callback | A connection has one of each, and no function returns the former one. The application's would be lost, as would the extension's once the application sets one |
+| `cache_size = 1`, with a check in each read | SQLite keeps a transaction's written pages and an open cursor's pages at any size. An attached branch cannot get that pragma from a lock method, because it loads the schema |
+
+These follow from SQLite's source, and were not built.

@@ -10,6 +10,10 @@ fails before it changes anything, and names the `UPDATE` that computes the value
 
 **Cost.** An index on a stored column that is not portable needs one more scan of the table for each such column. That was not timed.
 
-**Still open.** From reading, an extension with the query nodes' version of SQLite creates the same index without the comparison.
+An extension with the query nodes' version of SQLite gets the same comparison at the commit of a new index. It therefore parses the schema at that
+commit instead of at its next transaction.
+
+**Still open.** From reading, that comparison misses a transaction of the extension that creates the index and then updates every differing row.
 
 **Test.** `execution::refuse_an_index_on_stored_values_that_differ_from_their_expression` in the engine tests failed without the fix.
+`indexes::allow_every_index_in_shipped_library` in the extension tests covers the extension.

@@ -8,7 +8,11 @@ synced the branch without restoring its change counter, which the extension took
 
 **Fix.** After a refusal, no sync commits that transaction.
 
-**Still open.** If the local file is in WAL mode, it has committed before that refusal, so only its half is stored. Refusing earlier needs the commit
-hook in every transaction that spills, which would replace the application's hook. That was not built.
+A local file in WAL mode had committed before that refusal, so only its half was stored. While an attached branch has its exclusive lock, the open
+journal of each earlier local database now refuses writes. The extension replaces that journal's `xWrite` and `xClose` for this. A commit hook in every
+transaction that spills would have replaced the application's, and without spills a large copy would stay in memory.
 
-**Test.** `cached_pages::commit_nothing_in_the_rollback_of_a_refused_commit` in the extension tests failed without the fix.
+**Cost.** Another connection that shares the local file's cache cannot write to it during that time.
+
+**Test.** `cached_pages::commit_nothing_in_the_rollback_of_a_refused_commit` and `commit_nothing_to_a_local_wal_file_in_a_refused_commit` in the
+extension tests each failed without its fix.

@@ -10,8 +10,7 @@ stored column for portable, the extension guarded only an index's root page, and
 the table's root page either, which also protects installed extensions. An import or upload compares those stored values with their expressions, and
 refuses a file in which one differs.
 
-**Cost.** A program with another version of SQLite can no longer even read such a table, although the guide used to recommend these indexes. Refusing
-only writes would need the table of each written page, and an `UPDATE` can write an overflow page alone.
+**Cost.** A program with another version of SQLite cannot write to such a table. [Its reads](extension-cannot-read-stored-column-table.md) were refused too at first.
 
 **First attempt.** The comparison refused a valid `REAL` column that had rounded an integer above 2^53, as a model tester found.
 `accept_a_stored_real_that_rounds_a_large_integer` covers that.

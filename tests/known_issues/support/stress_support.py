@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from harness import Cluster, SqlError
+from harness import Cluster
 
 THROTTLE_INTERVAL_SECONDS = 0.002
 THROTTLE_BURST_SECONDS = 0.1
@@ -75,15 +75,6 @@ def create_tenants(cluster: Cluster, tenant_count: int) -> list[str]:
         cluster.call_api("POST", "/v1/tenants", {"name": tenant})
         cluster.execute_sql(tenant, "main", "CREATE TABLE t(id INTEGER PRIMARY KEY, b BLOB)")
     return tenants
-
-
-def try_statement(cluster: Cluster, tenant: str, sql: str, node_index: int = 0) -> str | None:
-    """Runs sql on the branch main, and returns its error message or None."""
-    try:
-        cluster.execute_sql(tenant, "main", sql, url=cluster.query_urls[node_index % len(cluster.query_urls)], timeout=300)
-    except SqlError as error:
-        return str(error)
-    return None
 
 
 def run_branch_jobs(cluster: Cluster, urls: list[str], *flags: str) -> tuple[dict[str, Any], list[str]]:

@@ -8,7 +8,10 @@ use std::{collections::HashMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use pagefork_sqlite_format::{
-    file_protocol::{FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES},
+    file_protocol::{
+        FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES, VersionDependentIndex,
+        split_index_list,
+    },
     header::{CACHE_CHECK_READ, HEADER_BYTES, INVALID_HEADER_BYTE, SCHEMA_COOKIE, SqliteHeader},
 };
 use pagefork_types::split_by_page;
@@ -23,6 +26,7 @@ use crate::{
 /// The write and read versions, which are 2 in WAL mode and else 1.
 const FORMAT_VERSIONS: Range<usize> = 18..20;
 const MIN_PAGE_BYTES: usize = 512;
+const PAGE_SIZE_OFFSET: u64 = 16;
 const CHANGE_COUNTER: Range<usize> = 24..28;
 const MAX_WRITE_BYTES: usize = 65_536;
 /// A commit gets another second for this many bytes.
@@ -33,6 +37,8 @@ pub struct BranchFile {
     connection: Option<Connection>,
     /// The error with which the node has closed the connection because of its token.
     token_error: Option<FileError>,
+    /// Fails every later transaction.
+    pub permanent_error: Option<FileError>,
     cache: BlockCache,
     cookie: SchemaCookie,
     /// Of the last snapshot or commit.
@@ -56,6 +62,10 @@ pub struct BranchFile {
     writer: Option<Writer>,
     /// By page number, for the roots of the indexes that the host's version of SQLite must not use.
     root_page_errors: HashMap<u64, FileError>,
+    /// Likewise for the roots of the tables that it may read, but not write.
+    table_errors: HashMap<u64, FileError>,
+    /// Set once the transaction has read such a table. SQLite could then write to it without reading its root again.
+    write_refusal: Option<FileError>,
 }
 
 #[derive(Default)]
@@ -127,6 +137,7 @@ impl BranchFile {
             endpoint,
             connection: None,
             token_error: None,
+            permanent_error: None,
             cache: BlockCache::new(),
             cookie: SchemaCookie::default(),
             lsn: 0,
@@ -141,6 +152,8 @@ impl BranchFile {
             has_unread_empty_snapshot: false,
             writer: None,
             root_page_errors: HashMap::new(),
+            table_errors: HashMap::new(),
+            write_refusal: None,
         };
         file.begin_read()?;
         file.fetch_blocks(0..1)?;
@@ -149,6 +162,7 @@ impl BranchFile {
     }
 
     pub fn begin_read(&mut self) -> Result<()> {
+        self.permanent_error.clone().map_or(Ok(()), Err)?;
         self.connection.take_if(|connection| !connection.is_reusable());
         // The node may have closed the idle connection.
         let response = match self.send_request(FileOperation::Begin) {
@@ -162,14 +176,20 @@ impl BranchFile {
             }
         };
         self.root_page_errors.clear();
+        self.table_errors.clear();
+        self.is_pager_stale |= self.write_refusal.take().is_some();
         let snapshot = match response {
             Some(FileResponse::Begun(snapshot)) => snapshot,
             Some(FileResponse::BegunWithIndexes { snapshot, version_number, indexes }) => {
                 let host_version_number = get_host().version_number;
-                for index in indexes.iter().filter(|_| host_version_number != version_number) {
+                let create_entry = |index: &VersionDependentIndex| {
                     let message = index.format_refusal(host_version_number, version_number);
-                    let error = FileError::new("invalid_argument", message);
-                    self.root_page_errors.insert(index.root_page_number.into(), error);
+                    (index.root_page_number.into(), FileError::new("invalid_argument", message))
+                };
+                if host_version_number != version_number {
+                    let (indexes, tables) = split_index_list(&indexes);
+                    self.root_page_errors.extend(indexes.iter().map(create_entry));
+                    self.table_errors.extend(tables.iter().map(create_entry));
                 }
                 snapshot
             }
@@ -215,6 +235,7 @@ impl BranchFile {
     /// Returns `false` if another writer has the lock, or has committed since the snapshot.
     pub fn begin_write(&mut self) -> Result<bool> {
         if self.writer.is_none() {
+            self.write_refusal.clone().map_or(Ok(()), Err)?;
             match self.send_request(FileOperation::Lock)? {
                 Some(FileResponse::Locked) => {}
                 Some(FileResponse::Busy) => return Ok(false),
@@ -273,17 +294,46 @@ impl BranchFile {
         Ok(())
     }
 
+    /// Precedes each read of SQLite. Every search of a table or an index begins at its root page. `is_copy` says
+    /// whether the transaction only copies the file's pages.
+    pub fn check_root_page(
+        &mut self,
+        offset: u64,
+        length: usize,
+        is_copy: impl FnOnce() -> bool,
+    ) -> Result<()> {
+        let page_number = offset / length.max(1) as u64 + 1;
+        let is_listed = self.root_page_errors.contains_key(&page_number)
+            || self.table_errors.contains_key(&page_number);
+        // `SQLITE_DIRECT_OVERFLOW_READ` reads parts of pages.
+        if !is_listed || length != self.read_page_size()? {
+            return Ok(());
+        }
+        if let Some(error) = self.root_page_errors.get(&page_number) {
+            if !is_copy() {
+                return Err(error.clone());
+            }
+            self.is_pager_stale = true;
+        }
+        match self.table_errors.get(&page_number).cloned() {
+            Some(error) if self.writer.is_some() => return Err(error),
+            Some(error) => self.write_refusal = Some(error),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn read_page_size(&mut self) -> Result<usize> {
+        let mut field = [0; 2];
+        self.read_at(&mut field, PAGE_SIZE_OFFSET)?;
+        Ok(u32::from_le_bytes([0, field[0], field[1], 0]) as usize)
+    }
+
     /// Returns the number of bytes before the end of the file. The others become zeros.
     pub fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize> {
         if (offset, buffer.len()) == CACHE_CHECK_READ && std::mem::take(&mut self.is_pager_stale) {
             buffer.fill(INVALID_HEADER_BYTE);
             return Ok(buffer.len());
-        }
-        // Every use of an index begins at its root page.
-        if buffer.len() >= MIN_PAGE_BYTES
-            && let Some(error) = self.root_page_errors.get(&(offset / buffer.len() as u64 + 1))
-        {
-            return Err(error.clone());
         }
         let length = self.size_bytes.saturating_sub(offset).min(buffer.len() as u64) as usize;
         buffer[length..].fill(0);

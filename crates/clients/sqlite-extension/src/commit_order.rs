@@ -42,12 +42,7 @@ pub unsafe fn select_commit_phase(
             let can_fail_later =
                 is_after_branch && file.as_ref().is_some_and(|file| !file.pMethods.is_null());
             if host.is_persistent(database, &name) || (can_fail_later && needs_first_phase) {
-                let message = format!(
-                    "a transaction cannot write both to a branch and to database {name:?}, because \
-                     they cannot commit atomically; use separate transactions. BEGIN IMMEDIATE \
-                     counts as a write to each database that is not opened with mode=ro"
-                );
-                return Err(FileError::new("invalid_argument", message));
+                return Err(create_atomicity_error(&name));
             }
             needs_first_phase |= !is_after_branch;
             if can_fail_later {
@@ -56,4 +51,24 @@ pub unsafe fn select_commit_phase(
         }
     }
     Ok(phase)
+}
+
+pub fn create_atomicity_error(database_name: &str) -> FileError {
+    let message = format!(
+        "a transaction cannot write both to a branch and to database {database_name:?}, because \
+         they cannot commit atomically; use separate transactions. BEGIN IMMEDIATE \
+         counts as a write to each database that is not opened with mode=ro"
+    );
+    FileError::new("invalid_argument", message)
+}
+
+/// Returns whether the open connection `database` has a write transaction on another file than `branch`.
+pub unsafe fn is_writing_elsewhere(database: *mut sqlite3, branch: *mut sqlite3_file) -> bool {
+    let host = get_host();
+    // SAFETY: by this function's contract.
+    unsafe {
+        host.list_database_names(database).iter().any(|name| {
+            host.get_file(database, name) != branch && host.is_writing(database, Some(name))
+        })
+    }
 }

@@ -18,6 +18,11 @@ impl FileError {
         Self { code: code.to_owned(), message: message.to_string() }
     }
 
+    /// Returns whether the transaction's branch was reset, deleted or purged, so that it can never commit.
+    pub fn is_branch_lost(&self) -> bool {
+        matches!(&*self.code, "timeline_replaced" | "position_not_retained" | "tenant_not_found")
+    }
+
     /// Returns `default_code` unless SQLite has a more precise one.
     pub fn get_result_code(&self, default_code: c_int) -> c_int {
         match self.code.as_str() {

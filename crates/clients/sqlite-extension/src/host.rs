@@ -19,6 +19,8 @@ const VERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
 const PROFILE_INDEX: usize = 74;
 const PROGRESS_HANDLER_INDEX: usize = 75;
+const RESET_INDEX: usize = 77;
+const STEP_INDEX: usize = 94;
 const FILE_CONTROL_INDEX: usize = 127;
 const VFS_FIND_INDEX: usize = 141;
 const VFS_REGISTER_INDEX: usize = 142;
@@ -57,7 +59,9 @@ pub struct Host {
     pub next_statement: unsafe extern "C" fn(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt,
     pub get_data_count: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     pub get_statement_status: unsafe extern "C" fn(*mut sqlite3_stmt, c_int, c_int) -> c_int,
-    is_statement_busy: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
+    pub is_statement_busy: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
+    pub step: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
+    pub reset: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     pub get_statement_sql: unsafe extern "C" fn(*mut sqlite3_stmt) -> *const c_char,
     pub get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
     pub interrupt: unsafe extern "C" fn(*mut sqlite3),
@@ -134,6 +138,8 @@ unsafe fn read_api_table(
             get_data_count: transmute_copy(&*api.add(DATA_COUNT_INDEX)),
             get_statement_status: transmute_copy(&*api.add(STATEMENT_STATUS_INDEX)),
             is_statement_busy: transmute_copy(&*api.add(STATEMENT_BUSY_INDEX)),
+            step: transmute_copy(&*api.add(STEP_INDEX)),
+            reset: transmute_copy(&*api.add(RESET_INDEX)),
             get_statement_sql: transmute_copy(&*api.add(STATEMENT_SQL_INDEX)),
             get_autocommit: transmute_copy(&*api.add(GET_AUTOCOMMIT_INDEX)),
             interrupt: transmute_copy(&*api.add(INTERRUPT_INDEX)),
@@ -201,16 +207,24 @@ impl Host {
         (code == ffi::SQLITE_OK).then_some(text)
     }
 
+    /// `database` must be open, and keep its statements while the result is used.
+    pub unsafe fn list_statements(
+        &self,
+        database: *mut sqlite3,
+    ) -> impl Iterator<Item = *mut sqlite3_stmt> {
+        let get_next = move |statement: &_| {
+            // SAFETY: by this function's contract.
+            Some(unsafe { (self.next_statement)(database, *statement) }).filter(|it| !it.is_null())
+        };
+        std::iter::successors(get_next(&ptr::null_mut()), get_next)
+    }
+
     /// Returns the statements that have started and not ended. `database` must be open.
     pub unsafe fn list_active_statements(&self, database: *mut sqlite3) -> Vec<*mut sqlite3_stmt> {
         // SAFETY: by this function's contract.
         unsafe {
-            let get_next = |statement: &_| {
-                Some((self.next_statement)(database, *statement)).filter(|it| !it.is_null())
-            };
-            std::iter::successors(get_next(&ptr::null_mut()), get_next)
-                .filter(|statement| (self.is_statement_busy)(*statement) != 0)
-                .collect()
+            let statements = self.list_statements(database);
+            statements.filter(|statement| (self.is_statement_busy)(*statement) != 0).collect()
         }
     }
 
@@ -239,8 +253,19 @@ impl Host {
 
     /// `database` must be open.
     pub unsafe fn get_file(&self, database: *mut sqlite3, name: &str) -> *mut sqlite3_file {
+        // SAFETY: by this function's contract.
+        unsafe { self.get_file_pointer(database, name, ffi::SQLITE_FCNTL_FILE_POINTER) }
+    }
+
+    /// `database` must be open, and `operation` must return a file.
+    pub unsafe fn get_file_pointer(
+        &self,
+        database: *mut sqlite3,
+        name: &str,
+        operation: c_int,
+    ) -> *mut sqlite3_file {
         let mut file: *mut sqlite3_file = ptr::null_mut();
-        let (operation, output) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+        let output = (&raw mut file).cast();
         // SAFETY: by this function's contract.
         unsafe { (self.file_control)(database, convert_text(name).as_ptr(), operation, output) };
         file

@@ -14,13 +14,16 @@ use tempfile::SpooledTempFile;
 use crate::{
     branch_file::BranchFile,
     busy_retry::BlockedStatements,
-    commit_order::{CommitPhase, select_commit_phase},
+    commit_order::{CommitPhase, is_writing_elsewhere, select_commit_phase},
     error::{FileError, Result, report_error},
     host::{copy_text, get_host},
+    journal_guard::JournalGuard,
     settings::{enable_secure_delete, expire_statements, restore_normal_locking},
     statement_hooks::{abort_failed_release, watch_statements},
-    statement_text::{list_tokens, read_sql, starts_with_keyword},
+    statement_text::{list_tokens, parse_pragma_name, read_sql, starts_with_keyword},
 };
+
+const STATUS_PRAGMAS: [&str; 2] = ["pagefork_lsn", "pagefork_error"];
 
 thread_local! {
     /// SQLite opens a super-journal without naming the connection. The rollback then unlocks its branch on this thread.
@@ -48,6 +51,10 @@ pub struct OpenFile {
     has_write_transaction: bool,
     /// Set when a lock of an attached branch gets `SQLITE_BUSY`, until the next lock.
     blocked_statements: Option<BlockedStatements>,
+    /// Whether SQLite has compiled one of `STATUS_PRAGMAS` since the last call of a method.
+    has_new_status_pragma: bool,
+    /// Present from the exclusive lock of an attached branch until its unlock.
+    journal_guard: Option<JournalGuard>,
 }
 
 impl OpenFile {
@@ -62,7 +69,14 @@ impl OpenFile {
             is_shared: false,
             has_write_transaction: false,
             blocked_statements: None,
+            has_new_status_pragma: false,
+            journal_guard: None,
         }
+    }
+
+    /// Like [`Self::get_database`], for a method that does without the connection.
+    fn get_caller(&self) -> Option<*mut sqlite3> {
+        Some(self.database).filter(|database| !self.is_shared && !database.is_null())
     }
 
     /// Returns the calling connection. SQLite does not say which one calls a shared file.
@@ -105,18 +119,45 @@ unsafe fn run_method(
     method: impl FnOnce(&mut FileContent) -> Result<c_int>,
 ) -> c_int {
     // SAFETY: by this function's contract. SQLite calls one method of a file at a time.
-    let file = unsafe { &mut *file.cast::<OpenFile>() };
-    method(&mut file.content).unwrap_or_else(|error| {
-        let result_code = get_result_code(&error);
-        if !std::mem::replace(&mut file.has_new_error, true) {
-            report_error(file.error.insert(error), result_code);
+    unsafe {
+        expire_new_status_pragmas(file.cast());
+        method(&mut (*file.cast::<OpenFile>()).content).unwrap_or_else(|error| {
+            let result_code = get_result_code(&error);
+            let file = &mut *file.cast::<OpenFile>();
+            if !std::mem::replace(&mut file.has_new_error, true) {
+                report_error(file.error.insert(error), result_code);
+            }
+            if !file.is_shared && !file.database.is_null() {
+                abort_failed_release(file.database);
+            }
+            result_code
+        })
+    }
+}
+
+/// Precedes each change of what `pagefork_lsn` and `pagefork_error` report. SQLite takes their values when it compiles
+/// them, and compiles a pragma again only after it has run, so this runs each that has not.
+///
+/// `file` must be open and not borrowed.
+unsafe fn expire_new_status_pragmas(file: *mut OpenFile) {
+    let host = get_host();
+    // SAFETY: by this function's contract. These pragmas access no file, and the statements belong to `database`.
+    unsafe {
+        if std::mem::take(&mut (*file).has_new_status_pragma)
+            && let Some(database) = (*file).get_caller()
+        {
+            for statement in host.list_statements(database) {
+                if (host.get_statement_status)(statement, ffi::SQLITE_STMTSTATUS_RUN, 0) == 0
+                    && (host.is_statement_busy)(statement) == 0
+                    && parse_pragma_name(&read_sql(statement))
+                        .is_some_and(|name| STATUS_PRAGMAS.contains(&&*name))
+                {
+                    (host.step)(statement);
+                    (host.reset)(statement);
+                }
+            }
         }
-        if !file.is_shared && !file.database.is_null() {
-            // SAFETY: the only connection of the file is calling it.
-            unsafe { abort_failed_release(file.database) };
-        }
-        result_code
-    })
+    }
 }
 
 unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
@@ -133,9 +174,16 @@ unsafe extern "C" fn read_file(
 ) -> c_int {
     // SAFETY: `buffer` has `length` bytes, which are written before they are read.
     let buffer = unsafe { slice::from_raw_parts_mut(buffer.cast::<u8>(), length as usize) };
+    // SAFETY: SQLite passes an open file.
+    let database = unsafe { &*file.cast::<OpenFile>() }.get_caller();
     let read = |content: &mut FileContent| {
         let read_bytes = match content {
-            FileContent::Branch(branch) => branch.read_at(buffer, offset as u64)?,
+            FileContent::Branch(branch) => {
+                // SAFETY: the connection is open.
+                let is_copy = || database.is_some_and(|it| unsafe { is_serializing(it) });
+                branch.check_root_page(offset as u64, buffer.len(), is_copy)?;
+                branch.read_at(buffer, offset as u64)?
+            }
             FileContent::Journal(journal) => {
                 let length = journal.seek(SeekFrom::End(0))?.saturating_sub(offset as u64);
                 let (available, missing) = buffer.split_at_mut(buffer.len().min(length as usize));
@@ -147,13 +195,49 @@ unsafe extern "C" fn read_file(
         };
         Ok(if read_bytes == buffer.len() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
     };
-    // SAFETY: SQLite passes an open file.
-    let get_result_code = match unsafe { &(*file.cast::<OpenFile>()).content } {
-        FileContent::Branch(branch) if !branch.has_changes() => FileError::get_result_code,
-        _ => FileError::get_write_result_code,
-    };
-    // SAFETY: SQLite passes an open file.
-    unsafe { run_method(file, |error| get_result_code(error, ffi::SQLITE_IOERR_READ), read) }
+    // SAFETY: SQLite passes an open file, which `run_method` does not borrow during the callback.
+    unsafe { run_method(file, |error| handle_read_error(file, error), read) }
+}
+
+/// Returns whether `sqlite3_serialize` has a transaction of its own, which it keeps open with a row of `page_count`. It
+/// would return zeros for a refused page, and report success. `database` must be open.
+unsafe fn is_serializing(database: *mut sqlite3) -> bool {
+    let host = get_host();
+    // SAFETY: by this function's contract.
+    unsafe {
+        let [statement] = host.list_active_statements(database)[..] else { return false };
+        (host.get_autocommit)(database) != 0
+            && (host.get_data_count)(statement) > 0
+            && parse_pragma_name(&read_sql(statement)).is_some_and(|name| name == "page_count")
+    }
+}
+
+/// Returns the result code. SQLite rolls back after `SQLITE_IOERR`, which a program that continues may not notice, and
+/// its next write would commit on the branch's successor. `SQLITE_ABORT` keeps the transaction, but can also keep half
+/// of a statement's writes, which only a lost branch is sure to refuse.
+///
+/// `file` must be open and not borrowed.
+unsafe fn handle_read_error(file: *mut sqlite3_file, error: &FileError) -> c_int {
+    // SAFETY: by this function's contract. The only connection of the file is calling it.
+    unsafe {
+        let database = (*file.cast::<OpenFile>()).get_caller().filter(|_| error.is_branch_lost());
+        let has_other_writes = database.is_some_and(|it| is_writing_elsewhere(it, file));
+        let FileContent::Branch(branch) = &mut (*file.cast::<OpenFile>()).content else {
+            return error.get_write_result_code(ffi::SQLITE_IOERR_READ);
+        };
+        match database {
+            _ if branch.has_changes() => error.get_write_result_code(ffi::SQLITE_IOERR_READ),
+            None => error.get_result_code(ffi::SQLITE_IOERR_READ),
+            Some(_) if !has_other_writes => ffi::SQLITE_ABORT,
+            Some(database) => {
+                if (get_host().get_autocommit)(database) == 0 {
+                    let message = format!("{}; open a new connection", error.message);
+                    branch.permanent_error = Some(FileError::new(&error.code, message));
+                }
+                ffi::SQLITE_IOERR_READ
+            }
+        }
+    }
 }
 
 unsafe extern "C" fn write_file(
@@ -277,6 +361,9 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         let open_file = &mut *file.cast::<OpenFile>();
         open_file.has_write_transaction |=
             level > ffi::SQLITE_LOCK_SHARED && result_code == ffi::SQLITE_OK;
+        if is_attached && level == ffi::SQLITE_LOCK_EXCLUSIVE && result_code == ffi::SQLITE_OK {
+            open_file.journal_guard = Some(JournalGuard::install(open_file.database, file));
+        }
         if is_attached && result_code == ffi::SQLITE_BUSY {
             open_file.blocked_statements = BlockedStatements::mark_statements(open_file.database);
         }
@@ -313,6 +400,7 @@ unsafe fn is_changing_journal_mode(database: *mut ffi::sqlite3) -> bool {
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
     let file = unsafe { &mut *file.cast::<OpenFile>() };
+    file.journal_guard = None;
     if let FileContent::Branch(branch) = &mut file.content {
         let is_rollback = std::mem::take(&mut file.has_write_transaction);
         // A commit can also fail in another database, or at its super-journal.
@@ -397,6 +485,8 @@ unsafe extern "C" fn control_file(
                 let [result, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
                 let [name, value] = [*name, *value]
                     .map(|text| copy_text(text).unwrap_or_default().to_ascii_lowercase());
+                (*file.cast::<OpenFile>()).has_new_status_pragma |=
+                    STATUS_PRAGMAS.contains(&&*name);
                 let Some(text) = run_pragma(&*file.cast(), &name, &value) else {
                     return ffi::SQLITE_NOTFOUND;
                 };

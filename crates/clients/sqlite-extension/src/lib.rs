@@ -13,6 +13,7 @@ mod connection;
 mod error;
 mod host;
 mod io_methods;
+mod journal_guard;
 mod local_file;
 mod settings;
 mod statement_hooks;

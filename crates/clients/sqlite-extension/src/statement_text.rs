@@ -14,6 +14,13 @@ pub fn starts_with_keyword(sql: &str, keyword: &str) -> bool {
     list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case(keyword))
 }
 
+/// Returns the name in lower case, without its schema and its quotes, if `sql` is a pragma.
+pub fn parse_pragma_name(sql: &str) -> Option<String> {
+    let name = list_tokens(sql).take_while(|token| !matches!(*token, "=" | "(")).last()?;
+    starts_with_keyword(sql, "pragma")
+        .then(|| name.trim_matches(['\'', '"', '`', '[', ']']).to_ascii_lowercase())
+}
+
 /// Returns each word, quoted text and other character, without comments and semicolons.
 pub fn list_tokens(mut sql: &str) -> impl Iterator<Item = &str> {
     std::iter::from_fn(move || {

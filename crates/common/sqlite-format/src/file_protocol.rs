@@ -65,7 +65,8 @@ pub enum FileResponse {
         code: String,
         message: String,
     },
-    /// Replaces `Begun` if the file has `indexes`, which only SQLite `version_number` may use.
+    /// Replaces `Begun` if the file has `indexes`, which only SQLite `version_number` may use. See
+    /// [`join_index_list`].
     BegunWithIndexes {
         snapshot: FileSnapshot,
         version_number: i32,
@@ -88,6 +89,25 @@ impl VersionDependentIndex {
     }
 }
 
+/// Returns the `indexes` of a response. Each of `tables` has the name of an index and the root of its table, to which
+/// another version must not write. An entry with the root 0 precedes them, so an extension that does not know that
+/// separator refuses to read them too.
+pub fn join_index_list(
+    indexes: &[VersionDependentIndex],
+    tables: &[VersionDependentIndex],
+) -> Vec<VersionDependentIndex> {
+    let separator = VersionDependentIndex { name: String::new(), root_page_number: 0 };
+    [indexes, &[separator], tables].concat()
+}
+
+/// Returns the arguments of [`join_index_list`].
+pub fn split_index_list(
+    list: &[VersionDependentIndex],
+) -> (&[VersionDependentIndex], &[VersionDependentIndex]) {
+    let separator_index = list.iter().rposition(|entry| entry.root_page_number == 0);
+    separator_index.map_or((list, &[]), |index| (&list[..index], &list[index + 1..]))
+}
+
 /// `subject` names an index or a full-text table.
 pub fn format_version_refusal(
     subject: &str,
@@ -105,7 +125,7 @@ pub fn format_version_refusal(
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FileSnapshot {
     /// Changes when a reset, an import or a new tenant of the same name replaces the file, whose
-    /// schema cookie may stay the same.
+    /// schema cookie may stay the same, and when `writable_schema` changes its schema.
     pub file_id: (u64, u64),
     pub lsn: u64,
     pub size_bytes: u64,

@@ -52,7 +52,7 @@ impl<'a> TreePage<'a> {
         self.bytes[self.header_offset]
     }
 
-    pub(crate) fn is_interior(self) -> bool {
+    pub fn is_interior(self) -> bool {
         matches!(self.get_type(), INDEX_INTERIOR_PAGE | TABLE_INTERIOR_PAGE)
     }
 
@@ -79,7 +79,7 @@ impl<'a> TreePage<'a> {
     }
 
     /// The page must be an interior one.
-    pub(crate) fn list_children(self) -> impl Iterator<Item = u32> {
+    pub fn list_children(self) -> impl Iterator<Item = u32> {
         let right_child = read_u32(self.bytes, self.header_offset + 8);
         self.list_cells().map(|cell| cell.left_child).chain(right_child)
     }

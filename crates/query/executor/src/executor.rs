@@ -1,8 +1,8 @@
 //! The foreground and background threads, and the monitor that preempts the polls that do not yield.
 //!
-//! A poll *overruns* if it goes on long after its slice, as one `LIKE` on a large value does. Its thread then
-//! gets a low priority and is replaced, so the kernel preempts it. While a tenant has such a thread, all of its
-//! tasks run in the background.
+//! A poll *overruns* if it goes on long after its slice, as one `LIKE` on a large value or a write to a stalled
+//! disk does. Its thread then gets a low priority and is replaced, so the kernel preempts it. While a tenant has such a
+//! thread, all of its tasks run in the background.
 
 use std::{
     sync::{

@@ -1,4 +1,4 @@
-//! The CPU time and the priority of one thread of this process.
+//! The CPU time, the state and the priority of one thread of this process.
 
 use std::time::Duration;
 
@@ -29,6 +29,13 @@ impl ThreadId {
         let code = unsafe { libc::clock_gettime(self.clock_id, &mut time) };
         assert_eq!(code, 0, "a running thread has a CPU clock");
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    /// Returns whether the thread waits in the kernel for something other than a CPU.
+    pub fn is_blocked(self) -> bool {
+        let path = format!("/proc/self/task/{}/stat", self.kernel_id.as_raw_nonzero());
+        let status = std::fs::read_to_string(path).unwrap_or_default();
+        status.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['D', 'S']))
     }
 
     /// Makes the thread's nice value exceed that of the calling thread by `increment`.

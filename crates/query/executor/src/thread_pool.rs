@@ -16,6 +16,9 @@ use tokio::runtime::Handle;
 
 use crate::{task_owner::Task, thread_id::ThreadId};
 
+/// The monitor checks this often whether a long poll is blocked.
+const BLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Copy)]
 pub(crate) struct PoolConfig {
     pub thread_name: &'static str,
@@ -56,6 +59,7 @@ struct RunningPoll {
     start_time: Instant,
     /// The thread's CPU time when the monitor first found that the poll had outlasted its slice.
     cpu_time: Option<Duration>,
+    block_check_time: Instant,
 }
 
 pub(crate) trait TaskRunner: Send + Sync + 'static {
@@ -119,8 +123,8 @@ impl ThreadPool {
         self.wake_signals.iter().for_each(|signal| _ = signal.notify_one());
     }
 
-    /// Removes the threads whose poll has used two more slices of CPU time since it was due to yield. Wall
-    /// time would also remove those that the kernel has preempted.
+    /// Removes the threads whose poll has used two more slices of CPU time since it was due to yield, or is
+    /// blocked, as by a stalled disk. Wall time would also remove those that the kernel has preempted.
     pub fn remove_overrun_threads(&self, runner: &impl TaskRunner) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         for worker in &mut state.workers {
@@ -131,7 +135,13 @@ impl ThreadPool {
                 continue;
             }
             let (tenant_id, cpu_time) = (poll.tenant_id, thread_id.read_cpu_time());
-            if cpu_time - *poll.cpu_time.get_or_insert(cpu_time) > 2 * self.config.slice {
+            let is_check_due = now >= poll.block_check_time + BLOCK_CHECK_INTERVAL;
+            if is_check_due {
+                poll.block_check_time = now;
+            }
+            if cpu_time - *poll.cpu_time.get_or_insert(cpu_time) > 2 * self.config.slice
+                || is_check_due && thread_id.is_blocked()
+            {
                 runner.begin_overrun(tenant_id, thread_id);
                 state.tasks.charge_tenant(tenant_id, (now - poll.start_time).as_micros() as u64);
                 state.awake_count -= 1;
@@ -178,7 +188,12 @@ impl ThreadPool {
                 continue;
             };
             let tenant_id = task.metadata().tenant_id;
-            state.workers[index].poll = Some(RunningPoll { tenant_id, start_time, cpu_time: None });
+            state.workers[index].poll = Some(RunningPoll {
+                tenant_id,
+                start_time,
+                cpu_time: None,
+                block_check_time: start_time,
+            });
             let end_time = MutexGuard::unlocked(&mut state, || {
                 runner.run_task(task);
                 Instant::now()

@@ -197,15 +197,21 @@ impl Activity {
 }
 
 impl SessionMonitor {
-    pub fn new(activity: &Arc<Activity>, session: &mut Session) -> Self {
-        let key = (session.get_branch().tenant_id, rand::random());
+    /// A termination requests `interrupt`.
+    pub fn new(
+        activity: &Arc<Activity>,
+        branch: Arc<BranchAddress>,
+        holds_lock: Arc<AtomicBool>,
+        interrupt: Interrupt,
+    ) -> Self {
+        let key = (branch.tenant_id, rand::random());
         let entry = Arc::new(Mutex::new(SessionEntry {
-            branch: session.get_branch().clone(),
+            branch,
             phase: SessionPhase::Idle,
             phase_start_time: Instant::now(),
             sql: String::new(),
-            holds_lock: session.observe_lock(),
-            interrupt: session.get_interrupt(),
+            holds_lock,
+            interrupt,
             is_terminated: false,
         }));
         activity.get_shard(key.0).lock().sessions.insert(key, entry.clone());
@@ -230,6 +236,12 @@ impl SessionMonitor {
         (entry.phase, entry.phase_start_time) = (SessionPhase::Active, Instant::now());
         entry.branch = session.get_branch().clone();
         sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].clone_into(&mut entry.sql);
+    }
+
+    /// Follows each request of a session whose statements run in the client.
+    pub fn record_request(&self, is_in_transaction: bool) {
+        self.mark_idle(is_in_transaction);
+        self.entry.lock().phase_start_time = Instant::now();
     }
 
     /// Ends the running statement, if there is one.

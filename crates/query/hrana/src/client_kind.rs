@@ -8,6 +8,10 @@ use crate::{
     sql_store::SqlStore,
 };
 
+/// The last step of `migrate()` of `@libsql/client`, which only restores a default. That client handles no error of
+/// it, so one would terminate its Node.js process.
+pub const MIGRATION_EPILOGUE: &str = "PRAGMA foreign_keys=on";
+
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientKind {
     Other,
@@ -66,7 +70,7 @@ pub fn is_javascript_batch(operation: &SqlOperation<'_>, store: &SqlStore) -> bo
     let SqlOperation::Batch(batch) = operation else { return false };
     (batch.steps.iter().rev())
         .map(|step| store.resolve_sql(&step.statement.source).unwrap_or_default())
-        .skip_while(|&sql| sql == "PRAGMA foreign_keys=on")
+        .skip_while(|&sql| sql == MIGRATION_EPILOGUE)
         .take(2)
         .eq(["ROLLBACK", "COMMIT"])
 }

@@ -20,7 +20,7 @@ use crate::{
     Service, Target,
     baton::{Baton, StreamState},
     client_kind::{ClientKind, is_closing_pipeline},
-    control_statements::classify_single_statement,
+    control_statements::{classify_single_statement, is_prerequisite},
     cursor::{ChunkReader, Cursor},
     forwarding,
     http_message::{HttpRequest, Reply},
@@ -40,6 +40,8 @@ pub struct HttpStream {
     stream: Stream,
     store: SqlStore,
     connection_permit: ConnectionPermit,
+    /// Whether the session was terminated before its last baton, which therefore cannot recover it.
+    is_ended: bool,
 }
 
 impl HttpStream {
@@ -47,9 +49,9 @@ impl HttpStream {
         self.stream.release_lock();
     }
 
-    /// No other token can continue the stream.
-    pub fn has_invalid_token(&self) -> bool {
-        self.stream.get_target().token.poll_invalidity(TOKEN_CHECK_INTERVAL)
+    /// Returns whether no statement can succeed again. No other token can continue the stream.
+    pub fn is_unusable(&self) -> bool {
+        self.is_ended || self.stream.get_target().token.poll_invalidity(TOKEN_CHECK_INTERVAL)
     }
 }
 
@@ -137,6 +139,9 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     let (mut is_closed, mut has_skipped_close) = (false, false);
     active.stream.lacks_get_autocommit =
         matches!(request.client_kind, ClientKind::Hrana2 | ClientKind::Go);
+    let may_lack_header = request.client_kind == ClientKind::Other
+        && request.session_url.is_none()
+        && is_closing_pipeline(&requests);
     let keeps_session = request.session_url.is_some() && is_closing_pipeline(&requests);
     let has_single_stream = request.client_kind == ClientKind::Python;
     let was_autocommit = active.stream.is_autocommit();
@@ -157,12 +162,21 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
             }
             Operation::StoreSql { sql_id, sql } => {
                 output.json.write_raw(r#"{"type":"store_sql"}"#);
-                active.store.store_sql(service, target, *sql_id, sql.as_ref().into())
+                let result = active.store.store_sql(service, target, *sql_id, sql.as_ref().into());
+                if let Err(error @ SqlError::Store(_)) = &result
+                    && is_prerequisite(sql.as_ref())
+                {
+                    active.stream.fail_prerequisite(error).await;
+                }
+                result
             }
             Operation::CloseSql { sql_id } => {
                 output.json.write_raw(r#"{"type":"close_sql"}"#);
                 active.store.remove_sql(*sql_id);
                 Ok(())
+            }
+            Operation::Close if may_lack_header && !active.stream.is_autocommit() => {
+                Err(Box::pin(active.stream.refuse_close()).await)
             }
             Operation::Close => {
                 output.json.write_raw(r#"{"type":"close"}"#);
@@ -273,7 +287,7 @@ async fn run_cursor(
         return;
     }
     match baton_sender {
-        None => active.return_stream(),
+        None => active.return_stream(false),
         Some(sender) if sender.is_closed() => {}
         Some(sender) => {
             let admission = active.stream.check_admission();
@@ -311,7 +325,7 @@ async fn resume_stream(
     request: &HttpRequest,
     baton: Option<Text<'_>>,
     may_commit: impl FnOnce(&SqlStore) -> bool,
-    is_rollback: impl FnOnce() -> bool,
+    is_rollback: impl Fn() -> bool,
 ) -> SqlResult<Result<ActiveStream, Reply>> {
     let target = &request.target;
     let baton = baton.as_ref().map(|Text(text)| &**text).or(request.get_url_baton());
@@ -342,11 +356,12 @@ async fn resume_stream(
                     reply => return Ok(Err(reply?)),
                 }
             } else {
-                match service.pinned_streams.take_stream(ticket).await? {
+                match service.pinned_streams.take_stream(ticket, &is_rollback).await? {
                     StreamLookup::Found(
-                        HttpStream { mut stream, store, connection_permit },
+                        HttpStream { mut stream, store, connection_permit, .. },
                         lease,
                     ) => {
+                        stream.abort_if_terminated().await;
                         if may_commit(&store) {
                             lease.record_possible_commit();
                             stream.record_possible_commit();
@@ -403,7 +418,7 @@ fn recover_lost_stream(recovery_state: Option<StreamState>) -> SqlResult<StreamS
         code: "STREAM_EXPIRED",
         message: format!(
             "the stream no longer exists, nor do its temporary objects, stored SQL and open \
-             transaction: it was closed or evicted, its query node failed, or it was idle for \
+             transaction: it was closed, evicted or terminated, its query node failed, or it was idle for \
              {PINNED_STREAM_IDLE_TIMEOUT:?} ({TRANSACTION_IDLE_TIMEOUT:?} in a transaction)"
         ),
     })?;
@@ -445,18 +460,21 @@ fn issue_baton(
 impl ActiveStream {
     /// Returns the baton that continues the stream.
     fn suspend_stream(mut self, service: &Service, target: &Target) -> String {
-        let checkpoint = self.stream.create_checkpoint();
+        let (is_ended, checkpoint) = (self.stream.is_terminated(), self.stream.create_checkpoint());
         let baton = issue_baton(service, target, checkpoint, &self.store, &mut self.lease);
-        self.return_stream();
+        self.return_stream(is_ended);
         baton
     }
 
-    fn return_stream(self) {
+    fn return_stream(self, is_ended: bool) {
         let Self { mut stream, store, connection_permit, lease } = self;
         if let Some(lease) = lease {
             stream.finish_request();
             let is_in_transaction = !stream.session.is_autocommit();
-            lease.return_stream(HttpStream { stream, store, connection_permit }, is_in_transaction);
+            lease.return_stream(
+                HttpStream { stream, store, connection_permit, is_ended },
+                is_in_transaction,
+            );
         }
     }
 }

@@ -168,6 +168,6 @@ async fn run_sweeps(service: Arc<Service>) {
         time::sleep(SWEEP_INTERVAL).await;
         service.pinned_streams.remove_expired_streams(HttpStream::release_lock);
         service.forwarded_replies.remove_abandoned_replies();
-        service.pinned_streams.remove_idle_streams(HttpStream::has_invalid_token);
+        service.pinned_streams.remove_idle_streams(HttpStream::is_unusable);
     }
 }

@@ -1,7 +1,7 @@
 //! The HTTP streams that stay on this node between requests.
 //!
-//! Invariants: a ticket is accepted once, and a stream has at most one user. A stream whose lease
-//! is dropped is gone.
+//! Invariants: a ticket is accepted once, except for a rollback, and a stream has at most one user. A stream
+//! whose lease is dropped is gone.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -110,7 +110,12 @@ impl<T> PinnedStreams<T> {
         lease
     }
 
-    pub async fn take_stream(self: &Arc<Self>, ticket: StreamTicket) -> SqlResult<StreamLookup<T>> {
+    /// `is_rollback` says whether the request only rolls back, and its client may have no later ticket.
+    pub async fn take_stream(
+        self: &Arc<Self>,
+        ticket: StreamTicket,
+        is_rollback: impl Fn() -> bool,
+    ) -> SqlResult<StreamLookup<T>> {
         loop {
             let signals = {
                 let mut entries = self.entries.lock();
@@ -130,7 +135,11 @@ impl<T> PinnedStreams<T> {
                         false => StreamLookup::Unknown,
                     });
                 };
-                ticket.check_sequence_number(entry.sequence_number)?;
+                if let Err(error) = ticket.check_sequence_number(entry.sequence_number)
+                    && !is_rollback()
+                {
+                    return Err(error);
+                }
                 match std::mem::replace(&mut entry.state, EntryState::Leased(Default::default())) {
                     EntryState::Leased(signals) => {
                         entry.state = EntryState::Leased(signals.clone());
@@ -288,7 +297,10 @@ mod tests {
         assert!(has_stream(&streams, transaction));
         advance(TRANSACTION_IDLE_TIMEOUT).await;
         assert!(!has_stream(&streams, transaction));
-        assert!(matches!(streams.take_stream(transaction).await, Ok(StreamLookup::Expired)));
+        assert!(matches!(
+            streams.take_stream(transaction, || false).await,
+            Ok(StreamLookup::Expired)
+        ));
         assert!(has_stream(&streams, other));
         advance(PINNED_STREAM_IDLE_TIMEOUT).await;
         assert!(!has_stream(&streams, other));
@@ -316,8 +328,11 @@ mod tests {
             lease.subscribe_to_next_request().cancelled().await;
             lease.return_stream((), true);
         };
-        let (first, second, ()) =
-            tokio::join!(streams.take_stream(ticket), streams.take_stream(ticket), finish_cursor);
+        let (first, second, ()) = tokio::join!(
+            streams.take_stream(ticket, || false),
+            streams.take_stream(ticket, || false),
+            finish_cursor
+        );
         assert!(matches!(
             (first, second),
             (Ok(StreamLookup::Found(..)), Err(_)) | (Err(_), Ok(StreamLookup::Found(..)))

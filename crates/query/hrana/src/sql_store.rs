@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Service, Target,
     limits::{MAX_STORED_SQL_COUNT, Permit},
+    refused_request::MAX_UNCHARGED_BYTES,
 };
 
 /// Approximates the memory of an entry, apart from its text.
@@ -23,7 +24,7 @@ pub enum SqlSource<'a> {
 
 struct StoredSql {
     sql: Box<str>,
-    _permit: Permit,
+    permit: Permit,
 }
 
 /// Clones share the texts.
@@ -47,9 +48,20 @@ impl SqlStore {
             return Err(error.into());
         }
         let size_bytes = sql.len() + ENTRY_OVERHEAD_BYTES;
-        let permit = service.memory_limiter.acquire_permit(target.branch.tenant_id, size_bytes)?;
-        self.0.insert(sql_id, Arc::new(StoredSql { sql, _permit: permit }));
+        let mut permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
+        // `@libsql/client` stores each statement before it runs it, so an open transaction needs this allowance.
+        if let Err(error) = permit.grow_to(size_bytes)
+            && self.count_uncharged_bytes() + size_bytes > MAX_UNCHARGED_BYTES
+        {
+            return Err(error.into());
+        }
+        self.0.insert(sql_id, Arc::new(StoredSql { sql, permit }));
         Ok(())
+    }
+
+    fn count_uncharged_bytes(&self) -> usize {
+        let texts = self.0.values().filter(|stored| stored.permit.get_amount() == 0);
+        texts.map(|stored| stored.sql.len() + ENTRY_OVERHEAD_BYTES).sum()
     }
 
     pub fn remove_sql(&mut self, sql_id: i32) {

@@ -5,7 +5,7 @@
 //!   transaction, and refuses every statement until the client sends ROLLBACK or COMMIT.
 //! - No statement runs as if a *prerequisite*, such as a savepoint, its rollback or a pragma, had succeeded
 //!   when the system failed it. That aborts a transaction. Outside one, it fails the statements that the
-//!   client has already sent.
+//!   client has already sent, except for [`MIGRATION_EPILOGUE`].
 
 use std::sync::Arc;
 
@@ -22,6 +22,7 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 use crate::{
     Service, Target,
     activity::SessionMonitor,
+    client_kind::MIGRATION_EPILOGUE,
     control_statements::{
         classify_single_statement, is_constraint_error, is_expected_end, is_prerequisite,
         is_system_error,
@@ -70,7 +71,7 @@ enum Admission {
 #[derive(Default)]
 pub struct Checkpoint {
     /// The current state, or the state before the open transaction. `None` if the session has
-    /// temporary objects.
+    /// temporary objects, or was terminated.
     pub state: Option<SessionState>,
     pub is_in_transaction: bool,
     pub abort: Option<Abort>,
@@ -91,7 +92,12 @@ impl Stream {
         Ok(Self {
             _permit: service.stream_limiter.acquire_permit(target.branch.tenant_id, 1)?,
             settings_before_transaction: state,
-            monitor: SessionMonitor::new(&service.activity, &mut session),
+            monitor: SessionMonitor::new(
+                &service.activity,
+                session.get_branch().clone(),
+                session.observe_lock(),
+                session.get_interrupt(),
+            ),
             session,
             target: target.clone(),
             state_before_transaction: None,
@@ -161,10 +167,23 @@ impl Stream {
     pub fn create_checkpoint(&self) -> Checkpoint {
         let is_in_transaction = !self.session.is_autocommit();
         let state = match is_in_transaction {
+            // No node could tell that a baton with a state belongs to a terminated session.
+            _ if self.is_terminated() => None,
             true => self.state_before_transaction.clone(),
             false => self.session.export_state(),
         };
         Checkpoint { state, is_in_transaction, abort: self.get_abort().cloned() }
+    }
+
+    pub fn is_terminated(&self) -> bool {
+        self.monitor.is_terminated()
+    }
+
+    /// Precedes each request, because one without a statement would keep the lock of a terminated session.
+    pub async fn abort_if_terminated(&mut self) {
+        if !self.session.is_autocommit() && self.is_terminated() {
+            Box::pin(self.abort_transaction("its session was terminated".into())).await;
+        }
     }
 
     /// Lets other writers go first until the next statement.
@@ -238,9 +257,8 @@ impl Stream {
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
         self.first_error.get_or_insert_with(|| error.clone());
         self.monitor.count_error(error);
-        if self.monitor.is_terminated() && !self.session.is_autocommit() {
-            Box::pin(self.abort_transaction("its session was terminated".into())).await;
-        } else if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
+        self.abort_if_terminated().await;
+        if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
             self.fail_prerequisite(error).await;
         }
     }
@@ -274,6 +292,16 @@ impl Stream {
         Ok(())
     }
 
+    /// Answers a `close` that the Rust client may have sent without its header. That client would not notice the
+    /// rollback, and would send the rest of its transaction to a new stream.
+    pub async fn refuse_close(&mut self) -> SqlError {
+        let reason = "the client closed its stream in the transaction, as the Rust and Python libsql \
+                      clients do if a proxy removes their header x-libsql-client-version";
+        self.abort_transaction(reason.into()).await;
+        let message = format!("the transaction was aborted and must be rolled back: {reason}");
+        SqlError::Sql { code: "TRANSACTION_ABORTED", message }
+    }
+
     /// Writes the response object. After an error the output ends in a partial one.
     ///
     /// `is_closing` resolves to whether the client closes the stream before another statement. It is
@@ -301,7 +329,7 @@ impl Stream {
             }
             SqlOperation::Batch(batch) => {
                 output.json.write_raw(r#"{"type":"batch","result":"#);
-                self.write_batch_result(batch, store, output, is_closing).await;
+                self.write_batch_result(batch, store, output, is_closing).await?;
             }
             SqlOperation::Sequence(source) => {
                 self.execute_sequence(store.resolve_sql(source)?, is_closing).await?;
@@ -499,9 +527,13 @@ impl Stream {
     async fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
         self.check_admission()?;
         yield_after_slice().await;
-        self.session.check_interrupt()?;
-        self.prerequisite_error.clone().map_or(Ok(()), Err)?;
         let control_statement = classify_single_statement(sql);
+        if control_statement != Some(ControlStatement::Rollback) || !self.is_terminated() {
+            self.session.check_interrupt()?;
+        }
+        if sql != MIGRATION_EPILOGUE {
+            self.prerequisite_error.clone().map_or(Ok(()), Err)?;
+        }
         // As in SQLite, a rollback needs no lock. It needs no token either, because it only discards.
         if !matches!(
             control_statement,
@@ -585,13 +617,14 @@ impl Stream {
     }
 
     /// A batch that is one whole transaction can join a group commit, because its output can be discarded.
+    /// It then fails as a whole if no step's result is final.
     async fn write_batch_result(
         &mut self,
         batch: &Batch<'_>,
         store: &SqlStore,
         output: &mut Output,
         is_closing: &mut Option<impl Future<Output = bool>>,
-    ) {
+    ) -> SqlResult<()> {
         let statements = (batch.steps.iter())
             .map(|step| store.resolve_sql(&step.statement.source).unwrap_or_default());
         let mut speculation = is_repeatable_transaction(statements)
@@ -610,7 +643,7 @@ impl Stream {
             let is_final = matches!(outcome, AttemptOutcome::Final);
             self.monitor.finish_attempt(is_final);
             if is_final {
-                return;
+                return Ok(());
             }
             self.end_work();
             output.truncate_to(start_length);
@@ -618,9 +651,8 @@ impl Stream {
             if let AttemptOutcome::Error(error) = outcome {
                 self.decide_admission(Some(&error));
                 self.monitor.count_error(&error);
-                write_failed_steps(batch, &error, &mut output.json);
-                self.first_error.get_or_insert(error);
-                return;
+                self.first_error.get_or_insert_with(|| error.clone());
+                return Err(error);
             }
         }
     }
@@ -682,18 +714,6 @@ impl Stream {
         output.json.0.append(&mut errors.0);
         output.json.write_raw("]}");
     }
-}
-
-/// Writes a batch's result in which every step has failed with `error`, because a client may check only one.
-fn write_failed_steps(batch: &Batch<'_>, error: &SqlError, json: &mut JsonBuffer) {
-    json.write_raw(r#"{"step_results":"#);
-    json.write_json(&vec![(); batch.steps.len()]);
-    json.write_raw(r#","step_errors":["#);
-    for _ in &batch.steps {
-        json.write_separator();
-        json.write_error(error);
-    }
-    json.write_raw("]}");
 }
 
 pub fn create_repeated_commit_error() -> SqlError {

@@ -156,7 +156,9 @@ impl Frame {
             block_on(async move {
                 // SAFETY: as above. `Call::resume` uses the memory too, so this borrow follows the suspension.
                 if let Some(memory) = unsafe { &mut *self.memory } {
-                    memory.wait_for_reservation(kind).await;
+                    // SAFETY: the runner owns the interrupt. After its request, the next check fails the statement.
+                    let interrupt = unsafe { &*self.interrupt };
+                    let _ = interrupt.run_until_requested(memory.wait_for_reservation(kind)).await;
                 }
             })?;
         }

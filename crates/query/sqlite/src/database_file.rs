@@ -15,7 +15,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
+use pagefork_protocol::{
+    lookup::SnapshotInfo, record::MAX_RECORD_PAGE_BYTES, tenant::TimelineAttributes,
+};
 use pagefork_sqlite_format::header::{CACHE_CHECK_READ, HEADER_BYTES, SqliteHeader};
 use pagefork_store_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
 use pagefork_types::{
@@ -24,8 +26,12 @@ use pagefork_types::{
 use rusqlite::ffi;
 
 use crate::{
-    Interrupt, SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, engine_tag::generate_tag,
-    interrupt::get_task_cancellation, read_ahead::ReadAhead, spill_file::ScratchSpace,
+    Interrupt, SqlError, SqlResult, coroutine,
+    dirty_pages::DirtyPages,
+    engine_tag::{generate_import_tag, generate_tag},
+    interrupt::get_task_cancellation,
+    read_ahead::ReadAhead,
+    spill_file::ScratchSpace,
 };
 
 /// The header fields that a connection reads once: page size and reserved bytes; schema cookie,
@@ -34,6 +40,9 @@ const SCHEMA_HEADER_FIELDS: [Range<usize>; 3] = [16..21, 40..60, 64..68];
 
 /// The change counter, and its copy with the library version. SQLite writes them in every commit.
 const COUNTER_HEADER_FIELDS: [Range<usize>; 2] = [24..28, 92..100];
+
+/// A commit of this size needs no stage.
+const MAX_SPECULATIVE_BYTES: usize = MAX_RECORD_PAGE_BYTES / 2;
 
 #[derive(Default)]
 pub(crate) struct DatabaseFile {
@@ -100,6 +109,8 @@ pub(crate) struct Transaction {
     pub is_running_query: bool,
     /// A transaction that only removes data commits even at the tenant's storage quota.
     pub may_add_data: bool,
+    /// Whether the next commit changes `sqlite_schema` and keeps the cookie.
+    pub has_schema_edit: bool,
 }
 
 impl Transaction {
@@ -125,6 +136,7 @@ impl Transaction {
             is_committed: false,
             is_running_query: false,
             may_add_data: false,
+            has_schema_edit: false,
         });
         transaction.discard_writes();
         transaction.watch_progress(&Interrupt::default());
@@ -299,11 +311,16 @@ impl Transaction {
         if self.dirty_pages.is_empty() && self.visible_page_count == base_attributes.page_count {
             return Ok(());
         }
+        if self.is_speculative() {
+            self.check_speculative_commit()?;
+        }
         let changes_schema =
             may_change_schema || base_attributes.engine_tag == 0 || self.has_new_header()?;
         let attributes = TimelineAttributes {
             page_count: self.size_bytes.div_ceil(self.get_page_size() as u64) as PageNumber,
-            engine_tag: if changes_schema {
+            engine_tag: if std::mem::take(&mut self.has_schema_edit) {
+                generate_import_tag(base_attributes.engine_tag)
+            } else if changes_schema {
                 generate_tag(base_attributes.engine_tag)
             } else {
                 base_attributes.engine_tag
@@ -337,6 +354,19 @@ impl Transaction {
         self.write_access =
             Some(WriteAccess { client, branch, lock: None, speculation_deadline: None });
         Ok(())
+    }
+
+    /// Fails before the tenant is charged for a commit that has lost its turn, or would lose it while it is sent.
+    /// The session then repeats the transaction under the branch lock.
+    fn check_speculative_commit(&self) -> SqlResult<()> {
+        let lock = self.write_access.as_ref().and_then(|access| access.lock.as_ref());
+        let max_page_count = MAX_SPECULATIVE_BYTES / self.get_page_size();
+        match lock.is_some_and(BranchLock::has_lost_turn)
+            || self.dirty_pages.list_page_numbers().nth(max_page_count).is_some()
+        {
+            true => Err(SqlError::create_interrupt()),
+            false => Ok(()),
+        }
     }
 
     fn has_new_header(&mut self) -> SqlResult<bool> {

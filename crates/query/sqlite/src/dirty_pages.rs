@@ -107,12 +107,14 @@ impl DirtyPages {
     }
 
     pub fn write_page(&mut self, page_number: PageNumber, page: Bytes) -> SqlResult<()> {
-        charge_buffer(&mut self.memory_permit, self.memory.len() * self.page_size)?;
+        // A commit that has come this far must not fail for lack of memory.
+        let is_refused =
+            charge_buffer(&mut self.memory_permit, self.memory.len() * self.page_size).is_err();
         self.memory.insert(page_number, page);
         if let Some(change_log) = &mut self.change_log {
             change_log.insert(page_number);
         }
-        if self.memory.len() * self.page_size > MAX_MEMORY_BYTES {
+        if is_refused || self.memory.len() * self.page_size > MAX_MEMORY_BYTES {
             self.spill_pages()?;
         }
         Ok(())

@@ -1,4 +1,5 @@
-//! A timeline's `engine_tag`: a random number that identifies a schema. Bits 3 to 10 count its imports.
+//! A timeline's `engine_tag`: a random number that identifies a schema. Bits 3 to 10 count its imports, and the
+//! commits that edit `sqlite_schema` without a new cookie.
 
 pub(crate) const IMPORT_COUNTER: u64 = 0xff << 3;
 

@@ -35,6 +35,14 @@ impl<'a> FileConnection<'a> {
         connection.run_statement(runner, &mut statement, Arguments::default(), visitor).await
     }
 
+    /// Fails if one of these indexes has stored values that differ from their expression.
+    pub async fn check_stored_columns(&mut self, index_names: &[&str]) -> SqlResult<()> {
+        for name in index_names {
+            self.connection.check_existing_index(&mut self.runner, name).await?;
+        }
+        Ok(())
+    }
+
     pub fn into_transaction(self) -> Option<Box<Transaction>> {
         let mut transaction = self.connection.get_context().file.take().transaction?;
         transaction.read_ahead.finish_statement();

@@ -3,7 +3,13 @@
 //! The client is not trusted: it can write any bytes. Every commit therefore gets a new `engine_tag`,
 //! so no connection of a query node keeps a schema across it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use pagefork_executor::set_task_priority;
 use pagefork_protocol::{
@@ -12,7 +18,9 @@ use pagefork_protocol::{
 };
 use pagefork_scheduler::Priority;
 use pagefork_sqlite_format::{
-    file_protocol::{FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES},
+    file_protocol::{
+        FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES, join_index_list,
+    },
     free_space::FreeSpace,
     header::{HEADER_BYTES, SCHEMA_COOKIE, SqliteHeader},
 };
@@ -20,7 +28,7 @@ use pagefork_store_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_types::{ErrorCode, Result, ensure, error, mix_bits};
 use roaring::RoaringBitmap;
 use rusqlite::ffi;
-use tokio::time;
+use tokio::time::{self, Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -33,6 +41,8 @@ use crate::{
     file_connection::FileConnection,
     full_text_writes::WrittenRanges,
     index_repair::rebuild_stale_indexes,
+    schema_edits::SchemaPages,
+    session::VALIDATION_INTERVAL,
     version_dependent_indexes::{IndexScan, VersionDependentIndexes, create_version_error},
 };
 
@@ -41,6 +51,9 @@ const LOCK_WAIT_DURATION: Duration = Duration::from_millis(25);
 const LOCK_QUEUE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The B-tree of a corrupt schema can have an almost endless scan. The extension waits no longer than this.
 const SCHEMA_READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// A lookup that fails in an outage delays the reads by this much, once in each `OUTAGE_VALIDATION_INTERVAL`.
+const VALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
+const OUTAGE_VALIDATION_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_CHANGED_RANGES: usize = 4096;
 /// Of the header field in which each commit stores the version of its SQLite.
 const VERSION_NUMBER_OFFSET: usize = 96;
@@ -62,8 +75,12 @@ pub struct FileSession {
     transaction: Option<Box<Transaction>>,
     /// Outlives the transaction that got `Busy`.
     lock_request: Option<LockRequest>,
+    /// See [`Self::observe_lock`].
+    lock_flag: Arc<AtomicBool>,
     /// Whether a lock has shown that the transaction's snapshot is not the head, so that it can never write.
     is_snapshot_outdated: bool,
+    /// When a read must next look the branch up, or the error of a lookup that did not find it.
+    validation_time: Result<Instant>,
     /// The position whose bytes the client may have cached.
     client_position: Option<SnapshotInfo>,
     /// The pages that commits have erased since the last snapshot. The client has cached the bytes that it sent.
@@ -75,6 +92,7 @@ pub struct FileSession {
     /// Of the schema that `dependent_indexes` describes.
     schema_key: Option<SchemaKey>,
     dependent_indexes: Arc<VersionDependentIndexes>,
+    schema_pages: SchemaPages,
     /// Since the lock was taken.
     written_ranges: WrittenRanges,
 }
@@ -96,13 +114,16 @@ impl SqliteEngine {
             position,
             transaction: None,
             lock_request: None,
+            lock_flag: Arc::default(),
             is_snapshot_outdated: false,
+            validation_time: Ok(Instant::now()),
             client_position: None,
             erased_pages: RoaringBitmap::new(),
             write_error: None,
             base_free_space: None,
             schema_key: None,
             dependent_indexes: Arc::default(),
+            schema_pages: SchemaPages::default(),
             written_ranges: WrittenRanges::default(),
         }
     }
@@ -126,6 +147,18 @@ impl FileSession {
         &mut self,
         request: FileRequest,
     ) -> Option<SqlResult<FileResponse>> {
+        let response = self.apply_request(request).await;
+        let access = self.transaction.as_ref().and_then(|it| it.write_access.as_ref());
+        self.lock_flag.store(access.is_some_and(|it| it.lock.is_some()), Ordering::Relaxed);
+        response
+    }
+
+    /// Returns a flag that shows whether the transaction holds the branch lock.
+    pub fn observe_lock(&self) -> Arc<AtomicBool> {
+        self.lock_flag.clone()
+    }
+
+    async fn apply_request(&mut self, request: FileRequest) -> Option<SqlResult<FileResponse>> {
         let FileRequest { writes, operation } = request;
         if !writes.is_empty() {
             let mut written_ranges = std::mem::take(&mut self.written_ranges);
@@ -185,6 +218,7 @@ impl FileSession {
         if let Some(access) = self.transaction.as_mut().and_then(|it| it.write_access.as_mut()) {
             access.lock = None;
         }
+        self.lock_flag.store(false, Ordering::Relaxed);
     }
 
     async fn begin_transaction(&mut self) -> SqlResult<FileResponse> {
@@ -192,6 +226,7 @@ impl FileSession {
         self.is_snapshot_outdated = false;
         let snapshot = self.engine.0.client.open_snapshot(&self.branch, self.position).await?;
         check_engine(&snapshot)?;
+        self.validation_time = Ok(Instant::now() + VALIDATION_INTERVAL);
         let info = *snapshot.get_info();
         let page_size = u64::from(info.layout.page_size);
         let erased_ranges =
@@ -229,8 +264,9 @@ impl FileSession {
         if self.dependent_indexes.indexes.is_empty() {
             return Ok(FileResponse::Begun(snapshot));
         }
+        let VersionDependentIndexes { indexes, tables, .. } = &*self.dependent_indexes;
         let (version_number, indexes) =
-            (rusqlite::version_number(), self.dependent_indexes.indexes.clone());
+            (rusqlite::version_number(), join_index_list(indexes, tables));
         Ok(FileResponse::BegunWithIndexes { snapshot, version_number, indexes })
     }
 
@@ -295,7 +331,8 @@ impl FileSession {
 
     /// Fails if another version of SQLite has created a version-dependent index in the transaction, or
     /// written to a full-text table. It cannot read the root page of any other such index, and so cannot
-    /// write to it. Returns `schema_key` and `dependent_indexes` for after the commit.
+    /// write to it. This version must not index another's stored values. Returns `schema_key` and
+    /// `dependent_indexes` for after the commit.
     async fn check_dependent_indexes(
         &mut self,
     ) -> SqlResult<(Option<SchemaKey>, Arc<VersionDependentIndexes>)> {
@@ -303,15 +340,19 @@ impl FileSession {
         let client_version =
             i32::from_be_bytes(self.read_header_field(VERSION_NUMBER_OFFSET).await?);
         let mut indexes = self.dependent_indexes.clone();
-        if client_version == rusqlite::version_number() {
-            return Ok((self.schema_key, indexes));
-        }
+        let has_node_version = client_version == rusqlite::version_number();
         let schema_key = self.schema_key.map(|(file_id, _)| (file_id, cookie));
         if schema_key != self.schema_key {
             indexes = self.list_dependent_indexes().await?;
-            if let Some(subject) = indexes.find_new_index(&self.dependent_indexes) {
+            if has_node_version {
+                let names = indexes.list_new_table_indexes(&self.dependent_indexes);
+                Box::pin(self.check_stored_columns(&names)).await?;
+            } else if let Some(subject) = indexes.find_new_index(&self.dependent_indexes) {
                 return Err(create_version_error(&subject, client_version));
             }
+        }
+        if has_node_version {
+            return Ok((schema_key, indexes));
         }
         let (ranges, tables) =
             (std::mem::take(&mut self.written_ranges), &indexes.full_text_tables);
@@ -324,10 +365,23 @@ impl FileSession {
         Ok((schema_key, indexes))
     }
 
+    async fn check_stored_columns(&mut self, index_names: &[&str]) -> SqlResult<()> {
+        if index_names.is_empty() {
+            return Ok(());
+        }
+        let engine = self.engine.clone();
+        let transaction = self.transaction.take().expect("the caller has read the file");
+        let mut connection = FileConnection::open(&engine, transaction, "writable_schema").await?;
+        let result = connection.check_stored_columns(index_names).await;
+        self.transaction = connection.into_transaction();
+        result
+    }
+
     async fn read_at(&mut self, offset: u64, length: u32) -> SqlResult<FileResponse> {
         if length > MAX_READ_BYTES {
             return Err(error!(TooLarge, "length={length} exceeds {MAX_READ_BYTES}").into());
         }
+        self.validate_branch().await?;
         self.run_call(move |transaction| {
             let mut bytes = vec![0; length as usize];
             let available_bytes = transaction.get_size_bytes().saturating_sub(offset);
@@ -336,6 +390,28 @@ impl FileSession {
             Ok(FileResponse::Data(bytes.into()))
         })
         .await
+    }
+
+    /// Fails once the branch has been reset or deleted. In an outage of the log, the snapshot stays readable.
+    async fn validate_branch(&mut self) -> SqlResult<()> {
+        use ErrorCode::{PositionNotRetained, TenantNotFound, TimelineReplaced};
+        let info = *self.get_transaction()?.get_info();
+        if self.validation_time.as_ref().is_ok_and(|time| Instant::now() >= *time) {
+            let lookup = self.engine.0.client.open_same_branch(&self.branch, &info);
+            self.validation_time = match Box::pin(time::timeout(VALIDATION_TIMEOUT, lookup)).await {
+                Ok(Err(error))
+                    if matches!(
+                        error.code,
+                        TimelineReplaced | PositionNotRetained | TenantNotFound
+                    ) =>
+                {
+                    Err(error)
+                }
+                Ok(_) => Ok(Instant::now() + VALIDATION_INTERVAL),
+                Err(_) => Ok(Instant::now() + OUTAGE_VALIDATION_INTERVAL),
+            };
+        }
+        Ok(self.validation_time.clone().map(drop)?)
     }
 
     async fn lock_branch(&mut self) -> SqlResult<FileResponse> {
@@ -348,9 +424,17 @@ impl FileSession {
             self.engine.0.client.open_same_branch(&self.branch, &info).await?;
             return Ok(FileResponse::Busy);
         }
-        let Some(result) = self.wait_for_lock().await.transpose() else {
-            return Ok(FileResponse::Busy);
+        let has_earlier_request = self.lock_request.is_some();
+        let mut result = self.wait_for_lock().await.transpose();
+        // That request can precede a reset or an undelete which the snapshot follows.
+        let get_identity = |info: &SnapshotInfo| (info.timeline.id, info.undelete_lsn);
+        let is_outdated = |result: &mut Result<(SnapshotInfo, _)>| {
+            !result.as_ref().is_ok_and(|(head, _)| get_identity(head) == get_identity(&info))
         };
+        if has_earlier_request && result.take_if(is_outdated).is_some() {
+            result = self.wait_for_lock().await.transpose();
+        }
+        let Some(result) = result else { return Ok(FileResponse::Busy) };
         let head = result.as_ref().map(|(head, _)| head);
         self.engine.0.client.check_same_branch(self.branch.tenant_id, &info, head).await?;
         let (head, lock) = result?;
@@ -401,6 +485,7 @@ impl FileSession {
         let (schema_key, indexes) =
             self.check_dependent_indexes().await.inspect_err(|_| self.transaction = None)?;
         let base_free_space = self.base_free_space.take().unwrap_or_default();
+        let mut schema_pages = std::mem::take(&mut self.schema_pages);
         let commit = self.run_call(|transaction| {
             if transaction.write_access.is_none() {
                 return Err(create_read_only_error());
@@ -415,6 +500,7 @@ impl FileSession {
             let SnapshotInfo { attributes, layout, .. } = *transaction.get_info();
             let base_bytes = u64::from(attributes.page_count) * u64::from(layout.page_size);
             transaction.may_add_data = transaction.get_size_bytes() > base_bytes;
+            transaction.has_schema_edit = schema_pages.has_edit(transaction)?;
             transaction.dirty_pages.change_log = Some(RoaringBitmap::new());
             if let Some(base) = read_base_free_space(transaction, base_free_space)? {
                 erase_free_space(transaction, Some(&base))?;
@@ -426,7 +512,7 @@ impl FileSession {
         });
         // A failed commit has consumed some of the writes.
         let (info, erased_pages) = commit.await.inspect_err(|_| self.transaction = None)?;
-        self.client_position = Some(info);
+        (self.client_position, self.schema_pages) = (Some(info), schema_pages);
         self.erased_pages |= erased_pages;
         (self.schema_key, self.dependent_indexes) = (schema_key, indexes);
         Ok(FileResponse::Committed { lsn: info.lsn.0 })

@@ -154,6 +154,15 @@ impl TableDefinition {
             && (!tokens.accept(&["where"]) || self.classify_list(tokens, 0).is_some())
     }
 
+    /// Returns whether another version can find the `WHERE` clause of the index that `sql` creates false, where this
+    /// one finds it true. Its write then reads no page of that index.
+    pub fn has_dependent_condition(&self, sql: &str) -> bool {
+        let mut tokens = Tokens(sql);
+        tokens.find(|token| *token == "(");
+        take_group(&mut tokens);
+        tokens.accept(&["where"]) && self.classify_list(tokens, 0).is_none()
+    }
+
     /// Returns whether another version's `UPDATE` of any column can change a key of the index that `sql` creates.
     /// It computes the row's stored columns and defaults again, and maintains only the indexes of assigned columns.
     pub fn has_recomputed_key(&self, sql: &str) -> bool {

@@ -29,7 +29,7 @@ impl Interrupt {
         (Self(Some(token.clone())), token.drop_guard())
     }
 
-    pub(crate) fn create_handle(&mut self) -> Self {
+    pub fn create_handle(&mut self) -> Self {
         Self(Some(self.0.get_or_insert_default().clone()))
     }
 
@@ -44,7 +44,7 @@ impl Interrupt {
         }
     }
 
-    pub(crate) async fn run_until_requested<F: Future>(&self, future: F) -> SqlResult<F::Output> {
+    pub async fn run_until_requested<F: Future>(&self, future: F) -> SqlResult<F::Output> {
         match &self.0 {
             Some(token) => {
                 token.run_until_cancelled(future).await.ok_or_else(SqlError::create_cancellation)

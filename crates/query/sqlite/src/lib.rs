@@ -42,6 +42,7 @@ mod pragma_tables;
 mod read_ahead;
 mod sandbox;
 mod scan_admission;
+mod schema_edits;
 mod session;
 mod spill_file;
 mod sql_text;

@@ -1,7 +1,8 @@
 //! Lists the indexes whose entries can differ between versions of SQLite.
 //!
 //! Only the query nodes' version may use an index that [`crate::index_allowlist`] refuses, or write to
-//! a full-text table. If an `UPDATE` can make such an index stale without reading it, that also holds for its table.
+//! a full-text table. If a write can make such an index stale without reading it, only that version may write to
+//! its table.
 
 use std::collections::HashSet;
 
@@ -18,6 +19,8 @@ const MAX_INDEX_COUNT: usize = 10_000;
 #[derive(Default)]
 pub(crate) struct VersionDependentIndexes {
     pub indexes: Vec<VersionDependentIndex>,
+    /// For each index that a write can make stale without reading it, its name with the root of its table.
+    pub tables: Vec<VersionDependentIndex>,
     pub full_text_tables: Vec<FullTextTable>,
 }
 
@@ -29,9 +32,20 @@ impl VersionDependentIndexes {
         Some(format!("{kind} {name:?}"))
     }
 
+    /// Returns the names of the indexes in `tables` that `previous` lacks.
+    pub fn list_new_table_indexes(&self, previous: &Self) -> Vec<&str> {
+        let previous_names: HashSet<_> = previous.tables.iter().map(|it| &*it.name).collect();
+        self.tables
+            .iter()
+            .map(|it| &*it.name)
+            .filter(|name| !previous_names.contains(name))
+            .collect()
+    }
+
     fn list_keys(&self) -> impl Iterator<Item = (&str, &str, u32)> {
         let tables = self.full_text_tables.iter();
-        (self.indexes.iter().map(|index| ("index", &*index.name, index.root_page_number)))
+        let indexes = self.indexes.iter().chain(&self.tables);
+        (indexes.map(|index| ("index", &*index.name, index.root_page_number)))
             .chain(tables.map(|table| ("full-text table", &*table.name, table.root_page_number)))
     }
 }
@@ -73,7 +87,7 @@ impl RowVisitor for IndexScan {
 
     async fn visit_row(&mut self, mut row: Row<'_>) -> SqlResult<()> {
         use Value::{Integer, Text};
-        let VersionDependentIndexes { indexes, full_text_tables } = &mut self.result;
+        let VersionDependentIndexes { indexes, tables, full_text_tables } = &mut self.result;
         match &Vec::from_iter(row.iter_values())[..] {
             [Integer(1), _, Integer(root_page), Text(sql), Integer(is_fts5), owner] => {
                 self.last_table = TableDefinition::parse_sql(sql);
@@ -89,17 +103,18 @@ impl RowVisitor for IndexScan {
             [_, Text(name), Integer(root_page), Text(sql), ..]
                 if !self.last_table.is_portable_index(sql) =>
             {
-                if self.last_table.has_recomputed_key(sql) {
+                if self.last_table.has_recomputed_key(sql)
+                    || self.last_table.has_dependent_condition(sql)
+                {
                     let root_page_number = self.last_root_page_number;
-                    indexes
-                        .push(VersionDependentIndex { name: name.to_string(), root_page_number });
+                    tables.push(VersionDependentIndex { name: name.to_string(), root_page_number });
                 }
                 let (name, root_page_number) = (name.to_string(), *root_page as u32);
                 indexes.push(VersionDependentIndex { name, root_page_number });
             }
             _ => {}
         }
-        if indexes.len() + full_text_tables.len() > MAX_INDEX_COUNT {
+        if indexes.len() + tables.len() + full_text_tables.len() > MAX_INDEX_COUNT {
             let message = "indexes depend on the version of SQLite";
             return Err(error!(TooLarge, "over {MAX_INDEX_COUNT} {message}").into());
         }

@@ -23,6 +23,7 @@ use crate::{
     erasure::erase_free_space,
     functions::provide_math_functions,
     page_cache_hook::install_page_cache_hook,
+    schema_edits::SchemaPages,
     temporary_file::TemporaryFile,
 };
 
@@ -333,9 +334,13 @@ unsafe extern "C" fn control_file(
         if database.get_transaction()?.is_scratch {
             return Ok(ffi::SQLITE_OK);
         }
-        erase_free_space(database.get_transaction()?, None)?;
+        let (transaction, may_change_schema) =
+            (database.get_transaction()?, context.authorizer.may_change_schema.get());
+        transaction.has_schema_edit =
+            may_change_schema && SchemaPages::default().has_edit(transaction)?;
+        erase_free_space(transaction, None)?;
         coroutine::check_interrupt()?;
-        database.get_transaction()?.commit(context.authorizer.may_change_schema.get())?;
+        transaction.commit(may_change_schema)?;
         database.update_pager_position()?;
         Ok(ffi::SQLITE_OK)
     };

@@ -18,7 +18,10 @@ use tokio::{sync::watch, task::JoinSet, time::Instant};
 use crate::{
     BranchLock, Client, Snapshot,
     change_index::PagePosition,
-    client::{appends::RetryPolicy, renewal::renew_stage, snapshot::SnapshotState},
+    client::{
+        appends::RetryPolicy, lock::write_queue::TURN_TIMEOUT, renewal::renew_stage,
+        snapshot::SnapshotState,
+    },
     completion::run_to_completion,
 };
 
@@ -216,6 +219,11 @@ impl CommitBuilder {
             }
             return Ok(());
         }
+        ensure!(
+            !self.base.is_speculative() || quota.get_delay(Rate::WriteBytes) < TURN_TIMEOUT / 2,
+            HeadMoved,
+            "the wait for the write quota would outlast the commit's turn"
+        );
         quota.admit_work(Rate::WriteBytes, bytes as u64, priority).await
     }
 

@@ -55,10 +55,26 @@ async fn commit_nothing_in_the_rollback_of_a_refused_commit() {
     run_scenario("commit_nothing_in_rollback_of_refused_commit").await;
 }
 
-/// An open bug: see journal/bugs/extension/rollback-commits-refused-transaction.md.
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
-#[should_panic(expected = "AssertionError: the local file has committed")]
-async fn expect_failure_refused_commit_changes_a_local_wal_file() {
+async fn commit_nothing_to_a_local_wal_file_in_a_refused_commit() {
     run_scenario("commit_nothing_to_wal_file_in_refused_commit").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn reload_the_schema_after_an_edit_that_keeps_the_cookie() {
+    run_scenario("reload_schema_after_edit").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn report_the_current_status_in_prepared_pragmas() {
+    run_scenario("run_prepared_status_pragmas").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn write_after_a_busy_lock_and_a_reset() {
+    run_scenario("write_after_busy_and_reset").await;
 }

@@ -109,6 +109,12 @@ async fn keep_a_transaction_that_reads_after_a_reset_or_deletion() {
 
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn list_and_terminate_a_lock_holder() {
+    run_python_scenario("terminate_lock_holder").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn report_a_revocation_during_a_read_transaction() {
     run_python_scenario("read_with_revoked_token").await;
 }

@@ -35,6 +35,18 @@ async fn refuse_updates_of_indexed_computed_values_in_system_library() {
 
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn refuse_writes_outside_a_dependent_partial_index_in_system_library() {
+    run_scenario("write_rows_outside_partial_index", "").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn read_a_part_of_a_page_beside_a_refused_index() {
+    run_scenario("read_part_of_page", "").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn refuse_full_text_writes_in_system_library() {
     run_scenario("write_full_text_tables", "").await;
 }
@@ -48,7 +60,13 @@ async fn allow_every_index_in_shipped_library() {
     let output = Command::new(script_path).arg(directory.path()).env("CFLAGS", "-O0").output();
     let output = output.await.unwrap();
     assert!(output.status.success(), "{output:?}");
-    for name in ["move_index_pages", "use_expression_indexes", "write_full_text_tables"] {
+    for name in [
+        "move_index_pages",
+        "use_expression_indexes",
+        "write_full_text_tables",
+        "update_rows_with_computed_values",
+        "write_rows_outside_partial_index",
+    ] {
         run_scenario(name, directory.path().to_str().unwrap()).await;
     }
 }

@@ -171,3 +171,41 @@ async fn withhold_the_rows_of_batches_whose_predecessors_are_not_durable() {
         assert!(body.contains("outcome_unknown") || body.contains("unavailable"), "{body}");
     }
 }
+
+/// `@libsql/client` handles only the first error of a batch's steps, and that of its `ROLLBACK`.
+#[tokio::test]
+async fn fail_no_step_that_an_earlier_failure_disables() {
+    let fixture = Fixture::start().await;
+    let create_request = |statements: &[&str]| {
+        let mut batch = create_batch(statements);
+        for (index, &sql) in statements.iter().enumerate().skip(1) {
+            let success = json!({"type": "ok", "step": index - 1});
+            batch["steps"][index]["condition"] = match sql {
+                "ROLLBACK" => json!({"type": "not", "cond": success}),
+                _ if sql.starts_with("PRAGMA") => Value::Null,
+                _ => success,
+            };
+        }
+        [json!({"type": "batch", "batch": batch})]
+    };
+    let batch = ["BEGIN IMMEDIATE", "INSERT INTO items DEFAULT VALUES", "COMMIT", "ROLLBACK"];
+    let migration =
+        [&["PRAGMA foreign_keys=off"], &batch[..], &["PRAGMA foreign_keys=on"]].concat();
+    fixture.query_rows("INSERT INTO items (id) VALUES (1)").await;
+    for node_id in fixture.cluster.list_node_ids(NodeRole::Log) {
+        fixture.cluster.pause_node(node_id).unwrap();
+    }
+    let count_errors = async |statements: &[&str]| {
+        let (stream, requests) = (HttpStream::new(MAIN_PATH), create_request(statements));
+        let body: Value =
+            stream.post_pipeline(&fixture.clients[0], &requests).await.parse_json().unwrap();
+        assert!(body.to_string().contains("\"code\""), "{body}");
+        let errors = &body["results"][0]["response"]["result"]["step_errors"];
+        let is_failed =
+            |index: &usize| statements[*index] != "ROLLBACK" && !errors[*index].is_null();
+        (0..statements.len()).filter(is_failed).count()
+    };
+    let requests = [&batch[..], &batch, &batch, &migration].map(count_errors);
+    let error_counts = futures_util::future::join_all(requests).await;
+    assert!(error_counts.iter().all(|&count| count <= 1), "{error_counts:?}");
+}

@@ -21,5 +21,6 @@ mod refused_requests;
 mod session_urls;
 mod socket;
 mod stock_clients;
+mod terminations;
 mod tokens;
 mod websockets;

@@ -5,7 +5,7 @@ use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use serde_json::json;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
-use crate::hrana::fixture::*;
+use crate::hrana::{fixture::*, socket::Socket};
 
 const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
 const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
@@ -80,4 +80,37 @@ async fn run_a_savepoint_rollback_while_the_log_is_down() {
     let response = post_json(&fixture.clients[1], &format!("{MAIN_PATH}v2/pipeline"), body).await;
     assert_eq!(response["results"][0]["type"], "ok", "{response}");
     admin_stream.query_rows(&admin_client, "ROLLBACK TO s").await;
+}
+
+#[tokio::test]
+async fn store_a_savepoint_rollback_or_abort_while_request_memory_is_full() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let mut stream = begin_transaction(client, MAIN_PATH).await;
+    let mut socket = Socket::open(client, &fixture.token).await;
+    let sockets = fill_request_memory(&fixture).await;
+    let create_store =
+        |sql_id, sql: &str| json!({"type": "store_sql", "sql_id": sql_id, "sql": sql});
+    let long_sql = " ".repeat(3000);
+    let mut store_long_sql = async |sql_id| {
+        socket.call_stream(1, create_store(sql_id, &long_sql)).await["type"] == "response_ok"
+    };
+    // These take the memory that the requests have left.
+    for sql_id in 0..5 {
+        assert!(store_long_sql(sql_id).await);
+    }
+    let mut requests = Vec::from_iter((0..200).map(|sql_id| create_store(sql_id, "ROLLBACK TO s")));
+    requests.insert(100, json!({"type": "execute", "stmt": {"sql_id": 99}}));
+    requests.push(create_execute("COMMIT"));
+    let results = stream.run_pipeline(client, &requests).await;
+    assert_eq!(results[100]["type"], "ok", "{}", results[100]);
+    assert_eq!(results[201]["error"]["code"], "TRANSACTION_ABORTED");
+
+    for sql_id in 5.. {
+        if !store_long_sql(sql_id).await {
+            break;
+        }
+    }
+    assert_eq!(socket.receive_close().await.0, 1013);
+    drop(sockets);
 }

@@ -71,3 +71,38 @@ async fn refuse_the_client_if_its_origin_is_unknown() {
     assert_error(&response, 400, "invalid_argument", "--public-url");
     assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["0"]]));
 }
+
+#[tokio::test]
+async fn abort_a_transaction_that_a_client_without_its_header_closes() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let response =
+        post_closing_pipeline(client, MAIN_PATH, &[], &["SAVEPOINT s", INSERT_ITEM]).await;
+    let body: Value = response.check_status().unwrap().parse_json().unwrap();
+    assert_eq!(body["results"][2]["error"]["code"], "TRANSACTION_ABORTED");
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.baton = body["baton"].clone();
+    let result = stream.execute_sql(client, INSERT_ITEM).await;
+    assert_eq!(result["error"]["code"], "TRANSACTION_ABORTED");
+    stream.query_rows(client, "ROLLBACK").await;
+
+    let response = post_closing_pipeline(client, MAIN_PATH, &[], &[INSERT_ITEM]).await;
+    let body: Value = response.check_status().unwrap().parse_json().unwrap();
+    assert_eq!((&body["results"][2]["type"], &body["baton"]), (&json!("ok"), &Value::Null));
+    assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["1"]]));
+}
+
+#[tokio::test]
+async fn roll_back_with_the_baton_of_a_request_whose_response_was_lost() {
+    let fixture = Fixture::start().await;
+    let (client, mut stream) = (&fixture.clients[0], HttpStream::new(MAIN_PATH));
+    stream.query_rows(client, "BEGIN").await;
+    let path = format!("{MAIN_PATH}v3/pipeline");
+    for (sql, status) in [(INSERT_ITEM, 200), ("COMMIT", 400), ("ROLLBACK", 200)] {
+        let body = json!({"baton": stream.baton, "requests": [create_execute(sql)]}).to_string();
+        let response = client.send_raw(Method::POST, &path, &[CLIENT_HEADER], body).await.unwrap();
+        assert_eq!(response.status, status, "{sql}");
+    }
+    assert_eq!(fixture.query_rows(INSERT_ITEM).await, json!([]));
+    assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["1"]]));
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagefork_sqlite::{SessionState, SqlError, SqlResult};
 use pagefork_store_client::ConnectionPermit;
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{Error, ErrorCode, Result, ensure, error};
 use rustc_hash::FxHashMap;
 use tokio::{sync::mpsc, task::JoinSet};
 use tokio_util::sync::CancellationToken;
@@ -38,6 +38,9 @@ pub struct Dispatcher {
     tasks: JoinSet<()>,
     round_trips: Arc<RoundTrips>,
     lacks_get_autocommit: bool,
+    /// Set when a text was refused for lack of memory. The socket must then close: `@libsql/client` would fail each
+    /// later use of that text without a request, so a transaction could commit without its `ROLLBACK TO`.
+    pub store_refusal: Option<Error>,
     _connection_permit: ConnectionPermit,
 }
 
@@ -70,6 +73,7 @@ impl Dispatcher {
             tasks: JoinSet::new(),
             round_trips,
             lacks_get_autocommit,
+            store_refusal: None,
         })
     }
 
@@ -154,7 +158,13 @@ impl Dispatcher {
             }
             Command::StoreSql { sql_id, sql } => {
                 let store = Arc::make_mut(&mut self.store);
-                store.store_sql(&self.service, &self.target, sql_id, sql)?;
+                let result = store.store_sql(&self.service, &self.target, sql_id, sql);
+                if let Err(SqlError::Store(error)) = &result
+                    && error.code != ErrorCode::TooLarge
+                {
+                    self.store_refusal = Some(error.clone());
+                }
+                result?;
                 Delivery::Acknowledge("store_sql")
             }
             Command::CloseSql { sql_id } => {

@@ -8,7 +8,7 @@ use axum::{
 };
 use futures_util::{SinkExt, StreamExt};
 use pagefork_auth::{Access, get_public_code, parse_bearer_token};
-use pagefork_sqlite::{FileSession, SqlError, SqlResult};
+use pagefork_sqlite::{FileSession, Interrupt, SqlError, SqlResult};
 use pagefork_sqlite_format::file_protocol::{
     FileOperation, FileRequest, FileResponse, IDLE_TIMEOUT, MAX_READ_BYTES, MAX_REQUEST_BYTES,
     SUBPROTOCOL,
@@ -24,6 +24,7 @@ use super::{
 };
 use crate::{
     ConnectionSlot, Service, Target,
+    activity::SessionMonitor,
     limits::{LOCK_IDLE_TIMEOUT, Permit, REQUEST_OVERHEAD_BYTES},
     path::parse_database_path,
 };
@@ -86,9 +87,22 @@ struct FileSocket {
 
 impl FileSocket {
     async fn serve_socket(mut self, service: &Service, target: &Arc<Target>) {
+        let session = service.engine.open_file_session(target.branch.clone(), target.position);
+        let (branch, termination) = (target.branch.clone(), Interrupt::default().create_handle());
+        let monitor = SessionMonitor::new(
+            &service.activity,
+            branch.into(),
+            session.observe_lock(),
+            termination.clone(),
+        );
         let mut is_committing = false;
+        let requests =
+            self.serve_requests(service, target, Box::new(session), monitor, &mut is_committing);
         let error = tokio::select! {
-            result = self.serve_requests(service, target, &mut is_committing) => result.err(),
+            result = termination.run_until_requested(requests) => match result {
+                Ok(result) => result.err(),
+                Err(_) => Some(error!(Unavailable, "the session was terminated")),
+            },
             error = target.token.renew_until_invalid() => Some(error),
         };
         // The client reads this as the response to its current or next request.
@@ -104,11 +118,11 @@ impl FileSocket {
         &mut self,
         service: &Service,
         target: &Arc<Target>,
+        mut session: Box<FileSession>,
+        monitor: SessionMonitor,
         is_committing: &mut bool,
     ) -> Result<()> {
-        let session = service.engine.open_file_session(target.branch.clone(), target.position);
-        let (mut session, mut retry_deadline) = (Box::new(session), Instant::now());
-        let mut work_token = None;
+        let (mut retry_deadline, mut work_token) = (Instant::now(), None);
         while let Some(request) = self.read_request(&mut session, retry_deadline).await? {
             work_token.get_or_insert_with(|| service.work_tracker.token());
             let operation = request.operation;
@@ -131,6 +145,7 @@ impl FileSocket {
             let response;
             (response, session) =
                 service.engine.run_task(target.branch.tenant_id, &target.quota, task).await;
+            monitor.record_request(session.has_transaction());
             if let Some(response) = response {
                 let release_locks = || {
                     session.cancel_lock_request();

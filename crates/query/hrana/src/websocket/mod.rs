@@ -209,6 +209,9 @@ impl Socket {
                 }
                 (Ok(ClientMessage::Request { request_id, json, route }), Some(dispatcher)) => {
                     dispatcher.dispatch_request(json, route, responder.with_request_id(request_id));
+                    if let Some(error) = &dispatcher.store_refusal {
+                        return Some(create_close_frame(CloseCode::Again, &error.message));
+                    }
                 }
                 _ => {
                     let reason =

@@ -126,6 +126,7 @@ async fn run_job(
 ) -> (Stream, JobQueue) {
     let StreamJob { action, request, target, token_replacement, store, mut responder, .. } = job;
     stream.set_target(&target).await;
+    stream.abort_if_terminated().await;
     let request: Request<'_> = parse_json(&request).expect("the request was parsed before");
     let interrupt = stream.session.get_interrupt();
     match (action, &request.operation) {

@@ -23,8 +23,27 @@ impl Connection {
         self.check_stored_columns(runner, &name, sql).await
     }
 
+    /// `name` has at most the first 128 characters of the index's name.
+    pub async fn check_existing_index(
+        &mut self,
+        runner: &mut Runner<'_>,
+        name: &str,
+    ) -> SqlResult<()> {
+        let mut fields = [String::new(), String::new()];
+        for (field, column) in fields.iter_mut().zip(["tbl_name", "sql"]) {
+            let query = format!(
+                "SELECT {column} FROM main.sqlite_schema WHERE type = 'index' AND substr(name, 1, 128) = ?1"
+            );
+            *field = self
+                .query_text(runner, &query, &[Value::Text(name.into())])
+                .await?
+                .unwrap_or_default();
+        }
+        self.check_stored_columns(runner, &fields[0], &fields[1]).await
+    }
+
     /// `sql` creates an index of the table `name`, or is empty for the index of a constraint.
-    pub async fn check_stored_columns(
+    async fn check_stored_columns(
         &mut self,
         runner: &mut Runner<'_>,
         name: &str,

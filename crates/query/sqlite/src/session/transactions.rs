@@ -6,7 +6,9 @@ use pagefork_protocol::tenant::{Engine, Position};
 use pagefork_types::{Error, ErrorCode};
 use rusqlite::ffi;
 
-use super::{AccessMode, Session, SpeculationState, TransactionEvent, TransactionState};
+use super::{
+    AccessMode, Session, SpeculationState, TransactionEvent, TransactionState, VALIDATION_INTERVAL,
+};
 use crate::{
     Interrupt, SqlResult,
     connection::{Connection, get_shareable_tag},
@@ -16,8 +18,6 @@ use crate::{
     sql_text::StatementKind,
 };
 
-/// An open transaction checks this often that its branch and its token are still valid.
-const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SPECULATION_DURATION: Duration = Duration::from_millis(10);
 
 impl Session {

@@ -108,3 +108,14 @@ async fn finish_every_started_transaction_while_memory_is_short() {
         );
     }
 }
+
+/// The commit copies the pager's pages, for which the tenant's half of the budget has no room.
+#[tokio::test(flavor = "multi_thread")]
+async fn spill_the_pages_of_a_commit_that_gets_no_memory() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.memory_budget_bytes = 5 << 20);
+    let session = &mut engine.open_session(create_address("main"), Position::Head);
+    run_script(session, &format!("BEGIN; CREATE TABLE t(a); {}; COMMIT", format_bulk_insert(1500)))
+        .await;
+    assert_eq!(query(&mut store.open_session("main"), "SELECT count(*) FROM t").await, "1500");
+}

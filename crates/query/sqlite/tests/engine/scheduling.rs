@@ -294,3 +294,24 @@ async fn confine_a_panic_to_its_task() {
         assert_eq!(payload.downcast_ref(), Some(&true));
     }
 }
+
+#[tokio::test]
+async fn run_a_task_while_another_tenant_blocks_every_thread() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.thread_count = 1);
+    let (started_count, mut senders, mut blocked_tasks) =
+        (Counter::default(), Vec::new(), JoinSet::new());
+    for _ in 0..3 {
+        let ((sender, receiver), started_count) =
+            (std::sync::mpsc::channel::<()>(), started_count.clone());
+        senders.push(sender);
+        blocked_tasks.spawn(run_task(engine.clone(), 1, async move {
+            started_count.0.fetch_add(1, Relaxed);
+            receiver.recv().unwrap_err();
+        }));
+    }
+    wait_until(async || started_count.get_count() == 3, TEST_TIMEOUT).await;
+    tokio::time::timeout(TEST_TIMEOUT, run_task(engine, 2, async {})).await.unwrap();
+    drop(senders);
+    blocked_tasks.join_all().await;
+}

@@ -50,6 +50,7 @@ pub struct StoreState {
     /// Appends wait while a test holds this.
     pub append_lock: Arc<tokio::sync::Mutex<()>>,
     pub append_request_count: usize,
+    pub stage_count: usize,
     pub lookup_count: usize,
     pub commit_count: usize,
     pub read_request_count: usize,
@@ -160,10 +161,12 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
     };
     if let Some(LockRequest { owner, timeout }) = request.lock {
         ensure!(is_writable, PermissionDenied, "the token cannot write");
-        let lock = state.lock().get_branch(&request.branch)?.lock;
-        let guard = tokio::time::timeout(timeout, lock.lock_owned()).await;
-        let guard = guard.map_err(|_| error!(LockTimeout, "the branch is locked"))?;
-        state.lock().locks.insert(owner, guard);
+        if !state.lock().locks.contains_key(&owner) {
+            let lock = state.lock().get_branch(&request.branch)?.lock;
+            let guard = tokio::time::timeout(timeout, lock.lock_owned()).await;
+            let guard = guard.map_err(|_| error!(LockTimeout, "the branch is locked"))?;
+            state.lock().locks.insert(owner, guard);
+        }
     }
     let state = state.lock();
     let Branch { timeline, head_lsn, .. } = state.get_branch(&request.branch)?;
@@ -225,7 +228,10 @@ async fn append_record(state: SharedState, request: AppendRecord) -> Result<Appe
             }
             RecordOutcome::GroupCommitted { lsns, rejection: None }
         }
-        Record::BeginStage { .. } => RecordOutcome::StageBegun(StageId(state.allocate_lsn().0)),
+        Record::BeginStage { .. } => {
+            state.stage_count += 1;
+            RecordOutcome::StageBegun(StageId(state.allocate_lsn().0))
+        }
         Record::AddStageChunk { stage_id, pages } => {
             state.stages.entry(stage_id).or_default().push(pages);
             RecordOutcome::Done

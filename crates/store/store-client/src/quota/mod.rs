@@ -210,6 +210,11 @@ impl TenantQuota {
         Ok(())
     }
 
+    /// Returns how long the work that is already charged delays new work.
+    pub(crate) fn get_delay(&self, rate: Rate) -> Duration {
+        self.lock_for_use().buckets[rate].get_delay(Instant::now())
+    }
+
     /// Returns the delay of the work, and the limit from which it was computed.
     fn reserve_tokens(
         &self,

@@ -21,14 +21,17 @@ use tokio::{
     time::{self, Instant},
 };
 
-use super::commit_chain::{Chain, MAX_HEAD_AGE};
+use super::{
+    LockState,
+    commit_chain::{Chain, MAX_HEAD_AGE},
+};
 use crate::{BranchAddress, BranchLock, Client, Snapshot, commit::EncodedCommit};
 
 const MAX_QUEUE_COUNT: usize = 4096;
 const MAX_PRINCIPAL_COUNT: usize = 1024;
 /// The next transaction starts after this time even if its predecessor is still running. Of two that run on
 /// the same pages, the later commit fails with `HeadMoved`.
-const TURN_TIMEOUT: Duration = Duration::from_millis(50);
+pub(crate) const TURN_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The eviction of a queue that is in use only makes its writers compete with those of a new queue.
 pub(crate) struct WriteQueues(
@@ -54,13 +57,18 @@ struct QueueState {
     /// When a writer outside this queue was last detected. For `MAX_HEAD_AGE` after that, each group takes
     /// the branch lock before its transactions run.
     contention_time: Option<Instant>,
+    /// The branch lock of a turn that has ended without a commit, with its `grant_time`. The writers that were waiting by
+    /// then use it in turn, because each would otherwise begin again at the tail of the leader's queue.
+    unused_lock: Option<(Arc<LockState>, Instant)>,
 }
 
 /// The right to add the next commit to a chain. Dropping it starts the next writer.
 pub(crate) struct Turn {
     queue: Arc<WriteQueue>,
     chain: Arc<Chain>,
-    _end_sender: oneshot::Sender<()>,
+    /// When the leader granted the branch lock. `None` in a speculative turn.
+    grant_time: Option<Instant>,
+    end_sender: oneshot::Sender<()>,
 }
 
 impl WriteQueues {
@@ -135,7 +143,8 @@ impl Client {
         branch: &BranchAddress,
         timeout: Duration,
     ) -> Result<(Snapshot, BranchLock)> {
-        let (queue, deadline) = (self.0.write_queues.get_queue(branch), Instant::now() + timeout);
+        let (queue, arrival_time) = (self.0.write_queues.get_queue(branch), Instant::now());
+        let deadline = arrival_time + timeout;
         // The cache holds one reference. In an idle queue, the lookup that takes the lock checks the principal.
         if Arc::strong_count(&queue) > 2 && !queue.state.lock().is_authorized(branch.principal) {
             let head = Box::pin(self.open_snapshot(branch, Position::Head)).await?;
@@ -171,21 +180,72 @@ impl Client {
             // This distinguishes a busy branch from an unavailable log.
             return Box::pin(self.lock_branch(branch, Duration::ZERO)).await;
         };
-        let (snapshot, mut lock, chain) = match speculation {
+        let (snapshot, mut lock, chain, grant_time) = match speculation {
             Some((snapshot, chain)) => {
-                (snapshot, BranchLock::new(self.clone(), branch.clone(), true), chain)
+                (snapshot, BranchLock::new(self.clone(), branch.clone(), true), chain, None)
             }
             None => {
-                let timeout = deadline.saturating_duration_since(Instant::now());
-                let (snapshot, lock) = Box::pin(self.lock_branch(branch, timeout)).await?;
+                let acquisition = self.acquire_queue_lock(&queue, branch, arrival_time, deadline);
+                let (snapshot, lock, grant_time) = Box::pin(acquisition).await?;
                 let chain = queue.start_chain(branch.principal, *snapshot.get_info());
-                (snapshot, lock, chain)
+                (snapshot, lock, chain, Some(grant_time))
             }
         };
-        let (_end_sender, receiver) = oneshot::channel();
+        let (end_sender, receiver) = oneshot::channel();
         *turn_end = Some(receiver);
-        lock.1 = Some(Turn { queue: queue.clone(), chain, _end_sender });
+        lock.1 = Some(Turn { queue: queue.clone(), chain, grant_time, end_sender });
         Ok((snapshot, lock))
+    }
+
+    /// Also returns the lock's `grant_time`.
+    async fn acquire_queue_lock(
+        &self,
+        queue: &WriteQueue,
+        branch: &BranchAddress,
+        arrival_time: Instant,
+        deadline: Instant,
+    ) -> Result<(Snapshot, BranchLock, Instant)> {
+        let unused_lock = queue.state.lock().unused_lock.take();
+        if let Some((lock, grant_time)) = unused_lock.filter(|(_, time)| arrival_time <= *time) {
+            // The lock may have been lost, and this writer needs its own authorization and head.
+            match self.look_up_head(branch, Some(lock.clone())).await {
+                Ok(head) if lock.timeline_id.get() == Some(&head.get_info().timeline.id) => {
+                    return Ok((head, BranchLock(lock, None), grant_time));
+                }
+                Err(error) if error.code != ErrorCode::LockTimeout => return Err(error),
+                _ => {}
+            }
+        }
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let (snapshot, lock) = self.lock_branch(branch, timeout).await?;
+        Ok((snapshot, lock, Instant::now()))
+    }
+}
+
+impl BranchLock {
+    /// Returns whether the next writer of the queue has started, because this one has outlasted its turn.
+    pub fn has_lost_turn(&self) -> bool {
+        self.1.as_ref().is_some_and(|turn| turn.end_sender.is_closed())
+    }
+}
+
+impl Drop for BranchLock {
+    /// A commit has taken the turn out of its lock.
+    fn drop(&mut self) {
+        if let Some(turn @ Turn { grant_time: Some(grant_time), .. }) = &self.1
+            && turn.has_waiters()
+            && !self.has_lost_turn()
+            && !self.0.is_deferred
+        {
+            self.set_stall_check(|| false);
+            let (queue, owner) = (turn.queue.clone(), self.0.owner);
+            queue.state.lock().unused_lock = Some((self.0.clone(), *grant_time));
+            // The waiters may leave.
+            self.0.client.0.runtime.spawn(async move {
+                time::sleep(TURN_TIMEOUT).await;
+                queue.state.lock().unused_lock.take_if(|(lock, _)| lock.owner == owner);
+            });
+        }
     }
 }
 

@@ -1,0 +1,59 @@
+//! A terminated session gives up its lock, and runs no later statement.
+
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use serde_json::json;
+
+use crate::hrana::{fixture::*, socket::Socket};
+
+const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
+
+async fn terminate_session(fixture: &Fixture, state: &str) {
+    let client = &fixture.cluster.client;
+    let terminate = async || {
+        let sessions = client.list_sessions("acme").await.unwrap().sessions;
+        match sessions.iter().find(|session| session.state == state) {
+            Some(session) => client.terminate_session("acme", &session.id).await.unwrap(),
+            None => false,
+        }
+    };
+    wait_until(terminate, TEST_TIMEOUT).await;
+}
+
+async fn has_lock_holder(fixture: &Fixture) -> bool {
+    let sessions = fixture.cluster.client.list_sessions("acme").await.unwrap().sessions;
+    sessions.iter().any(|session| session.holds_write_lock)
+}
+
+#[tokio::test]
+async fn release_the_lock_at_a_request_without_a_statement() {
+    let fixture = Fixture::start().await;
+    let (client, mut stream) = (&fixture.clients[0], HttpStream::new(MAIN_PATH));
+    stream.query_rows(client, "BEGIN IMMEDIATE").await;
+    terminate_session(&fixture, "idle_in_transaction").await;
+    stream.run_pipeline(client, &[]).await;
+    assert!(!has_lock_holder(&fixture).await);
+
+    let mut socket = Socket::open(client, &fixture.token).await;
+    socket.query_rows(1, "BEGIN IMMEDIATE").await;
+    wait_until(
+        async || fixture.cluster.client.list_sessions("acme").await.unwrap().sessions.len() == 1,
+        TEST_TIMEOUT,
+    )
+    .await;
+    terminate_session(&fixture, "idle_in_transaction").await;
+    socket.call_stream(1, json!({"type": "get_autocommit"})).await;
+    assert!(!has_lock_holder(&fixture).await);
+    socket.query_rows(1, "ROLLBACK").await;
+    socket.call_stream(1, create_execute(INSERT_ITEM)).await;
+    assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["0"]]));
+}
+
+#[tokio::test]
+async fn refuse_a_write_with_the_baton_of_a_terminated_statement() {
+    let fixture = Fixture::start().await;
+    let (client, mut stream) = (&fixture.clients[0], HttpStream::new(MAIN_PATH));
+    let sql = format!("SELECT count(*) FROM ({})", create_series_query(1 << 60));
+    tokio::join!(stream.execute_sql(client, &sql), terminate_session(&fixture, "active"));
+    stream.post_pipeline(client, &[create_execute(INSERT_ITEM)]).await;
+    assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["0"]]));
+}
