@@ -9,6 +9,7 @@ mod bulk_writes;
 mod clients;
 mod collations;
 mod commands;
+mod commit_visibility;
 mod copies;
 mod cut_link;
 mod database_copies;
@@ -203,6 +204,7 @@ fn main() -> ExitCode {
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
+        commit_visibility::acknowledge_a_fork_once_its_parent_shows_its_commits: [15, 18],
         passwords::refuse_passwords_of_a_protected_parent: [15, 18],
         passwords::disable_the_passwords_of_a_revoked_token: [15, 18],
         passwords::keep_the_passwords_of_an_expired_token: [18],

@@ -7,16 +7,14 @@ use futures_util::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use pagefork_protocol::{cluster::Ping, define_request, ownership::NodeLeaseState, tenant::Engine};
+use pagefork_protocol::{define_request, ownership::NodeLeaseState, tenant::Engine};
 use pagefork_rpc::Router;
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{Result, TenantId, TimelineId};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{self, Instant};
 
-use crate::{Service, server::Server};
+use crate::{Service, owner_calls::call_responsive_owner, server::Server};
 
 /// With more WAL than this to replay, a fork starts a checkpoint for later forks. The measurements
 /// behind both sizes are in journal/decisions/postgres-forks.md.
@@ -33,14 +31,7 @@ const REQUEST_CHECKPOINT: &str = "SET statement_timeout = '1s'; CHECKPOINT";
 /// A checkpoint that has failed is requested again after this time.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// While a fork waits for another node, it pings that node at this interval, which is also the timeout.
-const PING_INTERVAL: Duration = Duration::from_millis(200);
-/// After a ping has timed out, forks do not wait for that node for this long.
-const SILENCE_DURATION: Duration = Duration::from_secs(5);
-
-/// When each owner's address last missed a ping. An owner can keep its lease although this node cannot reach it.
-#[derive(Default)]
-pub struct SilentOwners(Mutex<FxHashMap<String, Instant>>);
+const PING_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 pub struct PrepareFork(TenantId, TimelineId);
@@ -64,27 +55,16 @@ pub async fn prepare_fork(service: &Service, parent: &BranchAddress) {
             prepare_local_fork(service, request).await
         }
         Some(owner) if info.owner_lease == NodeLeaseState::Current => {
-            prepare_remote_fork(service, owner.address, request).await
+            call_responsive_owner(
+                service,
+                &owner.address,
+                &request,
+                PREPARATION_TIMEOUT,
+                PING_TIMEOUT,
+            )
+            .await;
         }
         _ => {}
-    }
-}
-
-async fn prepare_remote_fork(service: &Service, address: String, request: PrepareFork) {
-    let (rpc_client, silent_owners) = (service.cluster.get_rpc_client(), &service.silent_owners.0);
-    if silent_owners.lock().get(&address).is_some_and(|time| time.elapsed() < SILENCE_DURATION) {
-        return;
-    }
-    let wait_for_silence = async {
-        time::sleep(PING_INTERVAL).await;
-        while rpc_client.call(&address, &Ping, PING_INTERVAL).await.is_ok() {
-            time::sleep(PING_INTERVAL).await;
-        }
-        silent_owners.lock().insert(address.clone(), Instant::now());
-    };
-    tokio::select! {
-        _ = rpc_client.call(&address, &request, PREPARATION_TIMEOUT) => {}
-        () = wait_for_silence => {}
     }
 }
 

@@ -14,6 +14,7 @@ mod backend;
 mod branch_logs;
 mod cancellation;
 mod collations;
+mod commit_visibility;
 mod extensions;
 mod fork_preparation;
 mod forwarding;
@@ -24,6 +25,7 @@ mod installation;
 mod instance;
 mod metrics;
 mod options;
+mod owner_calls;
 mod owner_link;
 mod pacing;
 mod password_origin;
@@ -47,13 +49,14 @@ mod zygotes;
 
 use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_membership::Cluster;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
     lookup::GetBranch,
     ownership::OwnerInfo,
-    record::{Fork, Record},
+    record::{Fork, Record, RecordOutcome},
     tenant::{Engine, Position, Principal},
 };
 use pagefork_rpc::Router;
@@ -66,8 +69,8 @@ use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    branch_logs::BranchLogs, cancellation::CancelKeys, fork_preparation::SilentOwners,
-    forwarding::ForwardedSessions, metrics::Metrics, owner_link::OwnerLinks, registry::Registry,
+    branch_logs::BranchLogs, cancellation::CancelKeys, forwarding::ForwardedSessions,
+    metrics::Metrics, owner_calls::SilentOwners, owner_link::OwnerLinks, registry::Registry,
     role_login::RoleLogins, runtime::Runtime, session_request::SessionRequest,
     start_queue::StartQueue,
 };
@@ -189,6 +192,7 @@ impl PostgresService {
         });
         branch_logs::add_routes(&service, router);
         cancellation::add_routes(&service, router);
+        commit_visibility::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
         Self(service)
@@ -296,6 +300,25 @@ impl PostgresService {
             let parent = BranchAddress { tenant_id, principal, name };
             Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).await;
         }
+    }
+
+    /// Must precede the response to every record from a client. Waits until the source of a fork or a
+    /// reset shows every commit that the new timeline has.
+    pub async fn complete_record(&self, record: &Record, outcome: &RecordOutcome) -> Result<()> {
+        let RecordOutcome::Branch { branch, .. } = outcome else { return Ok(()) };
+        let source_name = match record {
+            _ if branch.engine == Engine::Sqlite => None,
+            Record::Fork(fork)
+            | Record::ReplaceBranch(fork)
+            | Record::CreateOrphan { fork, is_empty: false } => Some(fork.parent.clone()),
+            Record::ResetBranch { source, .. } => Some(source.clone()),
+            Record::ResetToParent { .. } => branch.parent.clone(),
+            _ => None,
+        };
+        let Some(name) = source_name else { return Ok(()) };
+        let source =
+            BranchAddress { tenant_id: branch.tenant_id, principal: Principal::Admin, name };
+        commit_visibility::wait_for_parent(&self.0, &source, branch.fork_lsn).boxed().await
     }
 }
 

@@ -61,6 +61,7 @@ impl Branch {
                     first_commit_number: commit_number,
                     deadline: permit.deadline,
                     sequence_number,
+                    base_lsn: None,
                 });
             }
         }
@@ -70,6 +71,12 @@ impl Branch {
     /// has announced it before, and waits for it.
     pub fn find_committers(&self, commit_number: u64) {
         self.read_announcements(commit_number);
+        let head_lsn = self.state.lock().head.get_lsn();
+        for backend in self.backends.list_backends() {
+            if let Some(commit) = &mut *backend.pending_commit.lock() {
+                commit.base_lsn.get_or_insert(head_lsn);
+            }
+        }
         if self.backends.commit_table.get().is_some_and(|it| it.has_changes.swap(0, SeqCst) != 0) {
             self.state.lock().transaction_commit_number = commit_number;
         }

@@ -10,6 +10,7 @@ use std::{
     },
 };
 
+use pagefork_types::Lsn;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -30,6 +31,8 @@ pub(crate) struct PendingCommit {
     pub first_commit_number: u64,
     pub deadline: Instant,
     pub sequence_number: u64,
+    /// The head when that commit of WAL began. No position up to it has the commit record.
+    pub base_lsn: Option<Lsn>,
 }
 
 /// The last authorization of a backend's commits.
@@ -55,6 +58,16 @@ pub struct ClientBackend {
 }
 
 impl ClientBackend {
+    /// Returns whether a fork at `lsn` can have a commit that it has not completed.
+    pub(crate) fn has_invisible_commit(&self, lsn: Lsn) -> bool {
+        let sequence_number =
+            self.permit.lock().as_ref().map(|it| it.get_slot().sequence_number.load(SeqCst));
+        self.pending_commit.lock().is_some_and(|commit| {
+            Some(commit.sequence_number) == sequence_number
+                && commit.base_lsn.is_some_and(|base_lsn| base_lsn < lsn)
+        })
+    }
+
     /// Makes the backend's next commit ask its authorizer.
     pub fn revoke_permit(&self) {
         if let Some(permit) = &*self.permit.lock() {

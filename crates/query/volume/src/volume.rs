@@ -4,18 +4,20 @@ use std::{
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use pagefork_pagefs::{Domain, InodeId, PAGE_SIZE};
 use pagefork_types::{Error, Lsn, Result};
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time};
 
 use crate::{
     ClientBackend, CommitAuthorizer, Mount, Template,
     branch::{Branch, convert_file_error},
     policy::Phase,
 };
+
+const VISIBILITY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A branch that this node owns, as a directory. Dropping the last clone detaches it.
 #[derive(Clone)]
@@ -141,6 +143,15 @@ impl Volume {
         let mut commits = self.0.branch.commits.wal.committed_count.subscribe();
         while self.get_redo_bytes() <= size_bytes || !self.is_persisting() {
             commits.changed().await.expect("the branch holds the sender");
+        }
+    }
+
+    /// Waits until the server shows each client's commit that a fork at `lsn` has.
+    pub async fn wait_for_visible_commits(&self, lsn: Lsn) {
+        for backend in self.0.branch.backends.list_backends() {
+            while backend.has_invisible_commit(lsn) && self.check_is_unfenced().is_ok() {
+                time::sleep(VISIBILITY_POLL_INTERVAL).await;
+            }
         }
     }
 

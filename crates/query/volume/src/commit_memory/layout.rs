@@ -15,6 +15,6 @@ pub struct CommitTable {
 pub struct CommitSlot {
     /// Written by the node. The process may begin commits before this reading of `CLOCK_MONOTONIC`.
     pub permit_end_nanos: AtomicU64,
-    /// Written by the process. It is odd from before a commit record until that is flushed.
+    /// Written by the process. It is odd from before a commit record until other sessions see the commit.
     pub sequence_number: AtomicU64,
 }
