@@ -2,7 +2,10 @@
 
 use std::{fs, time::Duration};
 
-use pagefork_sdk::{CreateTokenRequest, QuotaUpdate, TokenAccess, UpdateTenantRequest};
+use pagefork_sdk::{
+    CreateTokenRequest, QuotaUpdate, ResetBranchRequest, TokenAccess, UndeleteBranchRequest,
+    UpdateTenantRequest,
+};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::{
     mount::{MountFlags, UnmountFlags, mount, unmount},
@@ -272,5 +275,59 @@ pub async fn keep_rows_when_a_token_expires_during_its_commit(major_version: u8)
     fixture.cluster.resume_node(log_node_id).unwrap();
     assert_eq!(run_query(&observer, "BEGIN; LOCK items; TABLE items").await, "1");
     assert_eq!(count_rows(&fixture, 0, "main").await, "1000");
+    Ok(())
+}
+
+/// A client reconnects as soon as its session ends, as a pool does.
+pub async fn keep_rows_after_an_undelete(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let admin_token = fixture.cluster.get_description().admin_token;
+    let admin = fixture.cluster.create_client(1, &admin_token);
+    let remove_branch = async |name: &str, arguments: &[&str]| {
+        let session = fixture.connect(0, name).await;
+        run_query(&session, CREATE_TABLE).await;
+        let reconnect = async {
+            try_query(&session, "SELECT pg_sleep(1000)").await.unwrap_err();
+            connect_url(&fixture.format_url(0, name), &fixture.token).await
+        };
+        let mut command = fixture.create_pagefork_command(arguments);
+        command.env("PAGEFORK_URL", admin.get_url()).env("PAGEFORK_TOKEN", &admin_token);
+        let _ = tokio::join!(reconnect, run_command(&mut command));
+    };
+    for operation in ["delete", "reset"] {
+        fixture.fork_branch("main", operation, None).await;
+        remove_branch(operation, &["branch", operation, TENANT, operation]).await;
+        let new_name = format!("undone-{operation}");
+        let request =
+            UndeleteBranchRequest { new_name: Some(new_name.clone()), ..Default::default() };
+        admin.undelete_branch(TENANT, operation, &request).await.unwrap();
+        assert_eq!(count_rows(&fixture, 1, &new_name).await, "1000", "operation={operation}");
+    }
+    remove_branch("main", &["tenant", "delete", TENANT, "--yes"]).await;
+    admin.undelete_tenant(TENANT, &Default::default()).await.unwrap();
+    for name in ["main", "undone-delete"] {
+        assert_eq!(count_rows(&fixture, 0, name).await, "1000", "branch={name}");
+    }
+    Ok(())
+}
+
+pub async fn keep_sessions_after_a_refused_removal(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, CREATE_TABLE).await;
+    fixture.fork_branch("main", "fork", None).await;
+    let sessions = [fixture.connect(0, "main").await, fixture.connect(0, "fork").await];
+    let token = fixture.create_token(TokenAccess::Write, None).await.token;
+    fixture.admin.delete_branch(TENANT, "main", false).await.unwrap_err();
+    fixture
+        .cluster
+        .create_client(1, &token)
+        .delete_branch(TENANT, "fork", false)
+        .await
+        .unwrap_err();
+    let request = ResetBranchRequest { lsn: Some(1 << 50), ..Default::default() };
+    fixture.admin.reset_branch(TENANT, "fork", &request).await.unwrap_err();
+    for session in sessions {
+        run_query(&session, "TABLE cache").await;
+    }
     Ok(())
 }

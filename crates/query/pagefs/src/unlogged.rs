@@ -6,14 +6,28 @@ use crate::{DirectoryEntry, FileResult, InodeId, Transaction, postgres::INIT_FOR
 const DATABASES_DIRECTORY: &[u8] = b"base";
 
 impl Transaction<'_> {
-    /// Returns whether recovery would change an unlogged table, index or sequence.
+    /// Returns whether recovery would change an unlogged table, index or sequence of a stopped server.
     pub fn has_unlogged_data(&self) -> FileResult<bool> {
+        self.has_relation_file(|directory, entry| {
+            self.is_init_fork_of_changed_relation(directory, entry)
+        })
+    }
+
+    /// Includes a relation whose data is only in a running server's buffers.
+    pub fn has_unlogged_relation(&self) -> FileResult<bool> {
+        self.has_relation_file(|_, entry| Ok(entry.name.ends_with(INIT_FORK_SUFFIX)))
+    }
+
+    fn has_relation_file(
+        &self,
+        is_match: impl Fn(InodeId, &DirectoryEntry) -> FileResult<bool>,
+    ) -> FileResult<bool> {
         let Some(databases) = self.find_file(InodeId::ROOT, DATABASES_DIRECTORY)? else {
             return Ok(false);
         };
         for database in self.list_all_entries(databases.inode_id)? {
             for entry in self.list_all_entries(database.inode_id)? {
-                if self.is_init_fork_of_changed_relation(database.inode_id, &entry)? {
+                if is_match(database.inode_id, &entry)? {
                     return Ok(true);
                 }
             }

@@ -31,6 +31,7 @@ use crate::{
     installation::Installation,
     pacing::pace_processes,
     registry::Instance,
+    removal::hold_until_removal,
     server::Server,
     tenant::Tenant,
     zygotes::CloneRequest,
@@ -181,7 +182,15 @@ async fn try_run_instance(
         );
     }
     sandbox.destroy().await;
-    volume.detach(result == Ok(true)).await;
+    if result == Ok(true) {
+        match volume.persist_after_stop().await {
+            Ok(()) => hold_until_removal(instance, &volume).await,
+            Err(error) => {
+                tracing::warn!(%error, "cannot persist a stopped branch; its unlogged tables will be empty")
+            }
+        }
+    }
+    volume.detach().await;
     result.map(drop)
 }
 

@@ -33,6 +33,7 @@ mod protocol_state;
 mod registry;
 mod relay;
 mod remote_session;
+mod removal;
 mod role_login;
 mod runtime;
 mod server;
@@ -55,7 +56,7 @@ use pagefork_membership::Cluster;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
     lookup::GetBranch,
-    ownership::OwnerInfo,
+    ownership::{CheckRemoval, OwnerInfo},
     record::{Fork, Record, RecordOutcome},
     tenant::{Engine, Position, Principal},
 };
@@ -195,6 +196,7 @@ impl PostgresService {
         commit_visibility::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
+        removal::add_routes(&service, router);
         Self(service)
     }
 
@@ -300,6 +302,29 @@ impl PostgresService {
             let parent = BranchAddress { tenant_id, principal, name };
             Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).await;
         }
+    }
+
+    /// Must precede every record from a client. Lets an undelete restore the unlogged rows of a branch that
+    /// the record deletes or resets. `key_hash` is that of the record's `IdempotencyKey`.
+    pub async fn stop_removed_branch(
+        &self,
+        (tenant_id, principal): (TenantId, Principal),
+        key_hash: Option<u128>,
+        record: &Record,
+    ) -> Result<()> {
+        match removal::find_removed_name(record) {
+            Some(name) if !self.0.sqlite_tenants.contains_key(&tenant_id) => {
+                let request =
+                    CheckRemoval { tenant_id, principal, key_hash, record: record.clone().into() };
+                removal::stop_branch(&self.0, name.clone(), request).boxed().await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::stop_removed_branch`], for the authorized deletion of a tenant.
+    pub async fn stop_deleted_tenant(&self, tenant_id: TenantId) -> Result<()> {
+        removal::stop_tenant(&self.0, tenant_id).boxed().await
     }
 
     /// Must precede the response to every record from a client. Waits until the source of a fork or a

@@ -191,17 +191,15 @@ impl Volume {
     }
 
     /// Removes the directory and releases the ownership. Call it once no process uses the directory.
-    /// After a clean stop, it first persists the files, unless that would only copy a parent's changes
-    /// and the next recovery loses nothing.
-    pub async fn detach(&self, is_clean_stop: bool) {
+    pub async fn detach(&self) {
         let Attachment { mount, volume_id, branch, detachment, .. } = &*self.0;
-        let detach = async || {
-            if is_clean_stop && let Err(error) = self.persist_after_stop().await {
-                tracing::warn!(%error, "cannot persist a stopped branch; its unlogged tables will be empty");
-            }
-            mount.detach_branch(*volume_id, branch).await;
-        };
-        detachment.get_or_init(detach).await;
+        detachment.get_or_init(|| mount.detach_branch(*volume_id, branch)).await;
+    }
+
+    /// Returns whether a running server may have data that a recovery would lose.
+    pub async fn has_unlogged_relation(&self) -> Result<bool> {
+        let search = self.0.branch.run_transaction(|files| files.has_unlogged_relation());
+        search.await?.map_err(convert_file_error)
     }
 
     /// Returns whether a recovery would lose data.
@@ -223,7 +221,9 @@ impl Volume {
         }
     }
 
-    async fn persist_after_stop(&self) -> Result<()> {
+    /// Follows a clean stop. It persists the files, unless that would only copy a parent's changes and the
+    /// next recovery loses nothing.
+    pub async fn persist_after_stop(&self) -> Result<()> {
         if self.is_within_stop_limit().await || self.has_unlogged_data().await? {
             self.persist_files().await?;
         }

@@ -29,7 +29,7 @@ pub struct Catalog {
     /// The time before the current entry. No command reads it across entries.
     #[serde(skip)]
     pub(crate) previous_entry_time: Timestamp,
-    settings: Arc<PartitionSettings>,
+    pub(crate) settings: Arc<PartitionSettings>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) tenants: OrdMap<TenantId, Arc<Tenant>>,
     /// The evidence on which storage nodes delete a tenant's segments.

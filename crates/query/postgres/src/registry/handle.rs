@@ -23,6 +23,8 @@ pub(super) struct InstanceState {
     pub(super) idle_since: Instant,
     /// Present once it accepts no more sessions.
     pub(super) stop_reason: Option<Error>,
+    /// It has stopped cleanly, and a later start would keep its unlogged rows.
+    pub(super) is_persisted: bool,
     pub(super) is_removed: bool,
 }
 
@@ -61,6 +63,7 @@ impl Instance {
             lease_count: 0,
             idle_since: Instant::now(),
             stop_reason: None,
+            is_persisted: false,
             is_removed: false,
         }))
     }
@@ -82,6 +85,21 @@ impl Instance {
 
     pub fn set_server(&self, server: Arc<Server>) {
         self.0.send_modify(|state| state.server = Some(server));
+    }
+
+    /// Returns `None` if it did not start.
+    pub async fn wait_for_server(&self) -> Option<Arc<Server>> {
+        self.wait_until(|state| state.server.is_some() || state.is_removed).await;
+        self.0.borrow().server.clone()
+    }
+
+    pub fn set_persisted(&self) {
+        self.0.send_modify(|state| state.is_persisted = true);
+    }
+
+    /// Also returns if its stop has failed.
+    pub async fn wait_until_persisted(&self) {
+        self.wait_until(|state| state.is_persisted || state.is_removed).await;
     }
 
     pub fn get_stop_reason(&self) -> Option<Error> {

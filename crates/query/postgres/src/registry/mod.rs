@@ -63,11 +63,8 @@ pub async fn acquire_instance(
         }
     };
     let instance = &reservation.0;
-    instance.wait_until(|state| state.server.is_some() || state.is_removed).await;
-    let server = {
-        let state = instance.0.borrow();
-        state.server.clone().ok_or_else(|| state.stop_reason.clone().expect("it was removed"))?
-    };
+    let server = (instance.wait_for_server().await)
+        .ok_or_else(|| instance.get_stop_reason().expect("it was removed"))?;
     // The instance may have been deposed without having noticed yet.
     if !is_new
         && owner_epoch != Some(server.volume.get_epoch())
@@ -145,6 +142,23 @@ impl RegistryState {
 impl Registry {
     pub fn find_server(&self, key: InstanceKey) -> Option<Arc<Server>> {
         self.0.lock().instances.get(&key)?.0.borrow().server.clone()
+    }
+
+    /// Without `timeline_id`, it returns all instances of the tenant.
+    pub fn list_instances(
+        &self,
+        tenant_id: TenantId,
+        timeline_id: Option<TimelineId>,
+    ) -> Vec<Instance> {
+        let is_match =
+            |key: &InstanceKey| key.0 == tenant_id && timeline_id.is_none_or(|id| id == key.1);
+        let registry = self.0.lock();
+        registry
+            .instances
+            .iter()
+            .filter(|(key, _)| is_match(key))
+            .map(|(_, it)| it.clone())
+            .collect()
     }
 
     /// Stops every instance with a fast shutdown, and waits until each has been removed.

@@ -199,6 +199,14 @@ pub(super) async fn delete_tenant(
             }
         };
     let cluster = &context.state.cluster;
+    if !query.purge
+        && query.id.is_none()
+        && let Ok(tenant_id) =
+            context.state.authenticator.run_with_tenant_id(&name, async |id| Ok(id)).await
+        && expected_id.is_none_or(|id| id == tenant_id)
+    {
+        context.state.postgres.stop_deleted_tenant(tenant_id).await?;
+    }
     match (query.purge, query.id.map(TenantId), expected_id) {
         (purge, None, Some(tenant_id)) => {
             cluster

@@ -90,7 +90,7 @@ fn compute_outcome_size(outcome: &StoredOutcome, encoded_bytes: usize) -> u64 {
 
 impl OutcomeStore {
     /// Also finds the outcomes of earlier rules, which expire ten minutes after an upgrade.
-    pub(super) fn find_outcome(
+    pub(crate) fn find_outcome(
         &self,
         tenant_id: TenantId,
         principal: Principal,

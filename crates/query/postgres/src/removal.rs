@@ -1,0 +1,136 @@
+//! Stops an instance cleanly before a deletion or a reset that can be undone. The removal itself kills
+//! the instance, which would empty its unlogged tables.
+//!
+//! Invariant: a request that the catalog would refuse or replay stops no instance.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use pagefork_protocol::{
+    cluster::NodeRole,
+    define_request,
+    ownership::{CheckRemoval, NodeLeaseState},
+    record::{Fork, Record},
+    tenant::{Engine, Principal},
+};
+use pagefork_rpc::Router;
+use pagefork_store_client::BranchAddress;
+use pagefork_types::{Error, MAIN_BRANCH, Result, TenantId, TimelineId, ensure, error};
+use pagefork_volume::Volume;
+use serde::{Deserialize, Serialize};
+use tokio::time;
+
+use crate::{Service, owner_calls::wait_for_silence, registry::Instance};
+
+/// An instance that cannot start or list its files within this time is left to the removal.
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// A stopped instance keeps its branch this long, so that no login starts it again before the removal.
+const HOLD_DURATION: Duration = Duration::from_secs(5);
+/// An owner that misses a ping for this long counts as failed.
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Stops one or all of a tenant's instances that have unlogged relations. Returns false after [`STOP_TIMEOUT`].
+#[derive(Serialize, Deserialize)]
+struct StopInstances(TenantId, Option<TimelineId>);
+define_request!(428, StopInstances => bool);
+
+pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    router.add_route(service.clone(), |service, request| async move {
+        Ok(stop_local_instances(&service, &request).await)
+    });
+}
+
+/// Returns the live branch whose timeline `record` makes restorable.
+pub fn find_removed_name(record: &Record) -> Option<&String> {
+    match record.strip_precondition() {
+        Record::DeleteBranch { name, purge: false }
+        | Record::ResetBranch { name, .. }
+        | Record::ResetToParent { name }
+        | Record::ReplaceBranch(Fork { name: Some(name), .. }) => Some(name),
+        _ => None,
+    }
+}
+
+pub async fn stop_branch(service: &Service, name: String, request: CheckRemoval) -> Result<()> {
+    let (tenant_id, principal) = (request.tenant_id, request.principal);
+    // The record itself reports an error of either lookup.
+    let Ok(info) = service.client.find_owner(&BranchAddress { tenant_id, principal, name }).await
+    else {
+        return Ok(());
+    };
+    if info.snapshot.engine == Engine::Sqlite {
+        service.sqlite_tenants.insert(tenant_id, ());
+    }
+    let is_purge = info.is_throwaway
+        && matches!(request.record.strip_precondition(), Record::DeleteBranch { .. });
+    if let Some(owner) = info.owner
+        && info.owner_lease != NodeLeaseState::Expired
+        && !is_purge
+        && service.cluster.query_tenant(&request).await == Ok(true)
+    {
+        let request = StopInstances(tenant_id, Some(info.snapshot.timeline.id));
+        return stop_on_node(service, owner.address, &request).await;
+    }
+    Ok(())
+}
+
+pub async fn stop_tenant(service: &Service, tenant_id: TenantId) -> Result<()> {
+    let main = BranchAddress { tenant_id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
+    if service.client.find_owner(&main).await.is_ok_and(|it| it.snapshot.engine == Engine::Sqlite) {
+        return Ok(());
+    }
+    let request = StopInstances(tenant_id, None);
+    let stops = Vec::from_iter(
+        (service.cluster.get_map().list_nodes(NodeRole::Query))
+            .map(|node| stop_on_node(service, node.descriptor.address.clone(), &request)),
+    );
+    join_all(stops).await.into_iter().collect()
+}
+
+async fn stop_on_node(service: &Service, address: String, request: &StopInstances) -> Result<()> {
+    let is_stopped = if address == service.address {
+        stop_local_instances(service, request).await
+    } else {
+        let cluster = &service.cluster;
+        let route = cluster.find_node_route(address, cluster.locate_tenant(request.0)).await;
+        tokio::select! {
+            result = cluster.get_rpc_client().call(&route, request, 2 * STOP_TIMEOUT) => result != Ok(false),
+            () = wait_for_silence(service, &route, PING_TIMEOUT) => true,
+        }
+    };
+    ensure!(
+        is_stopped,
+        Unavailable,
+        "nothing was deleted or reset, because an instance has not stored its unlogged tables within \
+         {STOP_TIMEOUT:?}; repeat the request, or delete with purge to discard them"
+    );
+    Ok(())
+}
+
+fn create_removal_error() -> Error {
+    error!(Unavailable, "the branch is being reset or deleted")
+}
+
+async fn stop_local_instances(service: &Service, request: &StopInstances) -> bool {
+    let instances = service.registry.list_instances(request.0, request.1);
+    !join_all(instances.into_iter().map(stop_instance)).await.contains(&false)
+}
+
+async fn stop_instance(instance: Instance) -> bool {
+    let has_unlogged_relation =
+        async { instance.wait_for_server().await?.volume.has_unlogged_relation().await.ok() };
+    if time::timeout(INSPECTION_TIMEOUT, has_unlogged_relation).await != Ok(Some(true)) {
+        return true;
+    }
+    instance.set_stop_reason(create_removal_error());
+    time::timeout(STOP_TIMEOUT, instance.wait_until_persisted()).await.is_ok()
+}
+
+/// Follows the persist of each clean stop.
+pub async fn hold_until_removal(instance: &Instance, volume: &Volume) {
+    instance.set_persisted();
+    if instance.get_stop_reason() == Some(create_removal_error()) {
+        let _ = time::timeout(HOLD_DURATION, volume.wait_until_fenced()).await;
+    }
+}
