@@ -1,7 +1,7 @@
 use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
 use futures_util::future::join_all;
-use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
+use pagefork_sdk::{QuotaUpdate, TokenAccess, UpdateTenantRequest};
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::{
     io::{FdFlags, fcntl_setfd},
@@ -160,21 +160,20 @@ async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
         return Err(MissingRequirement("the query node is not permitted to create cgroups".into()));
     }
     // Each of these sessions is within the limit of a process, but their sum exceeds the instance's.
-    run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
+    run_query(&session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+    let token = fixture.create_token(TokenAccess::Read, None).await.token;
+    let url = fixture.format_url(0, "main");
     let fill_memory = "SELECT set_config('test.value', repeat('x', 20000000), false) IS NULL";
-    let mut idle_sessions = join_all((0..10).map(|_| fixture.connect(0, "main"))).await;
-    let mut sessions = Vec::new();
-    while let Some(session) = idle_sessions.pop()
-        && try_query(&session, fill_memory).await.is_ok()
-        && !sessions.iter().any(tokio_postgres::Client::is_closed)
-    {
-        sessions.push(session);
-    }
-    // A sample follows the allocation, whereas a cgroup prevents it.
-    assert!(!uses_cgroups || sessions.len() < 10, "the instance holds 200 MB");
-    wait_until(async || !postmaster.exists(), TEST_TIMEOUT).await;
-    let session = fixture.connect(0, "main").await;
+    let readers = join_all((0..10).map(async |_| connect_url(&url, &token).await.unwrap())).await;
+    let results = join_all(readers.iter().map(|reader| try_query(reader, fill_memory))).await;
+    let errors = Vec::from_iter(results.into_iter().filter(Result::is_err).map(describe_error));
+    assert!(errors.len() >= 4, "the instance holds over 128 MiB");
+    errors.iter().for_each(|error| assert_contains(error, "53200"));
     assert_eq!(run_query(&session, "SELECT id FROM items").await, "1");
+    drop(readers);
+    let allocate =
+        async || try_query(&session, "SELECT length(repeat('x', 110000000 + id)) FROM items").await;
+    retry_until_success(allocate, TEST_TIMEOUT).await;
 
     // A quota can only lengthen the time, so this bound holds on a machine of any speed or load.
     let quota = Some(QuotaUpdate { sql_cpu_millis_per_second: Some(100), ..Default::default() });

@@ -16,9 +16,11 @@
 
 mod bindings;
 mod collation_probe;
+mod commit_table;
 mod global;
 mod hooks;
 mod libc;
+mod memory_budget;
 mod node_calls;
 mod recovery;
 mod relation_files;

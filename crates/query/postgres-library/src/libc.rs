@@ -8,6 +8,7 @@ use std::{
     ptr,
 };
 
+pub const ENOMEM: c_int = 12;
 pub const EEXIST: c_int = 17;
 pub const EMFILE: c_int = 24;
 pub const ENOSPC: c_int = 28;
@@ -45,6 +46,18 @@ const CLOCK_MONOTONIC: c_int = 1;
 const PTHREAD_PROCESS_SHARED: c_int = 1;
 pub const RTLD_NEXT: isize = -1;
 pub const RLIMIT_DATA: c_int = 2;
+pub const TMPFS_MAGIC: i64 = 0x0102_1994;
+
+/// `struct statfs64`
+#[repr(C)]
+#[derive(Default)]
+pub struct FileSystemStatus {
+    pub magic: i64,
+    pub block_bytes: i64,
+    pub block_count: i64,
+    pub free_block_count: i64,
+    other_fields: [i64; 11],
+}
 
 #[repr(C)]
 #[derive(Default)]
@@ -86,9 +99,11 @@ unsafe extern "C" {
     pub fn dup3(source: RawFd, target: RawFd, flags: c_int) -> c_int;
     pub fn fallocate64(descriptor: RawFd, mode: c_int, offset: u64, length: u64) -> c_int;
     pub fn fnmatch(pattern: *const c_char, name: *const c_char, flags: c_int) -> c_int;
+    pub fn fstatfs64(descriptor: RawFd, status: &mut FileSystemStatus) -> c_int;
     pub fn getrlimit(resource: c_int, limit: &mut ResourceLimit) -> c_int;
     pub fn gnu_get_libc_version() -> *const c_char;
     pub fn madvise(address: usize, size_bytes: usize, advice: c_int) -> c_int;
+    pub fn malloc_usable_size(block: *mut c_void) -> usize;
     pub fn pthread_atfork(prepare: ForkHandler, parent: ForkHandler, child: ForkHandler) -> c_int;
     pub fn pthread_mutex_lock(mutex: &ProcessMutex) -> c_int;
     pub fn pthread_mutex_trylock(mutex: &ProcessMutex) -> c_int;
@@ -97,12 +112,18 @@ unsafe extern "C" {
     fn pthread_mutexattr_init(attributes: &mut u64) -> c_int;
     fn pthread_mutexattr_setpshared(attributes: &mut u64, value: c_int) -> c_int;
     pub fn signal(number: c_int, handler: extern "C" fn(c_int)) -> usize;
+    pub fn statfs64(path: *const c_char, status: &mut FileSystemStatus) -> c_int;
     pub fn syscall(number: c_long, ...) -> c_long;
     pub fn setrlimit(resource: c_int, limit: &ResourceLimit) -> c_int;
 }
 
 // The second names of functions that this library replaces.
 unsafe extern "C" {
+    pub fn __libc_calloc(count: usize, size_bytes: usize) -> *mut c_void;
+    pub fn __libc_free(block: *mut c_void);
+    pub fn __libc_malloc(size_bytes: usize) -> *mut c_void;
+    pub fn __libc_memalign(alignment: usize, size_bytes: usize) -> *mut c_void;
+    pub fn __libc_realloc(block: *mut c_void, size_bytes: usize) -> *mut c_void;
     pub fn ftruncate64(descriptor: RawFd, size: u64) -> c_int;
     pub fn lseek64(descriptor: RawFd, offset: i64, origin: c_int) -> i64;
     pub fn open64(path: *const c_char, flags: c_int, ...) -> RawFd;

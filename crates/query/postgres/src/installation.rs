@@ -242,10 +242,16 @@ impl Installation {
     }
 
     pub(crate) fn create_zygote_environment(&self) -> Vec<(String, OsString)> {
-        let mut environment = self.create_environment();
-        environment.push(("LD_PRELOAD".into(), self.format_library_path().into()));
+        let mut environment = self.create_server_environment();
+        environment.push(("PAGEFORK_ZYGOTE".into(), "1".into()));
         // Each process of each clone would otherwise resolve the same symbols again.
         environment.push(("LD_BIND_NOW".into(), "1".into()));
+        environment
+    }
+
+    pub(crate) fn create_server_environment(&self) -> Vec<(String, OsString)> {
+        let mut environment = self.create_environment();
+        environment.push(("LD_PRELOAD".into(), self.format_library_path().into()));
         environment
     }
 

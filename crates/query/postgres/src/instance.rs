@@ -228,7 +228,7 @@ fn create_program(
     Program {
         volume_name: volume.get_directory().file_name().expect("a volume has a name").into(),
         command: create_command(service, installation, info),
-        environment: installation.create_environment(),
+        environment: installation.create_server_environment(),
         nice_increment: if info.snapshot.is_protected { 0 } else { UNPROTECTED_NICE_INCREMENT },
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use pagefork_protocol::quota::Rate;
-use pagefork_sandbox::ProcessTree;
+use pagefork_sandbox::{KILL_MEMORY_FACTOR, ProcessTree};
 use pagefork_scheduler::Priority;
 use pagefork_types::{Error, error};
 use tokio::{
@@ -35,7 +35,7 @@ pub async fn pace_processes(
     extra_memory_bytes: &AtomicU64,
 ) -> Error {
     let quota = service.client.get_tenant_quota(tenant.id);
-    let limit_bytes = service.options.memory_limit_bytes;
+    let limit_bytes = service.options.memory_limit_bytes.saturating_mul(KILL_MEMORY_FACTOR);
     let (mut interval, mut charged_time) = (MIN_SAMPLE_INTERVAL, Duration::ZERO);
     loop {
         time::sleep(interval).await;

@@ -143,7 +143,7 @@ impl Server {
         })
     }
 
-    /// Exceeding `limit_bytes` would end every session, so a new one needs some free memory.
+    /// A session's first allocations cannot fail, so a new one needs some free memory.
     pub async fn check_free_memory(&self, limit_bytes: u64) -> Result<()> {
         let used_bytes = self.memory_gauge.clone().measure_bytes().await.unwrap_or(0);
         ensure!(

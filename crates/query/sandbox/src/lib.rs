@@ -52,6 +52,8 @@ pub use self::{
 pub const SPAWNER_SUBCOMMAND: &str = "sandbox-spawner";
 /// What recovery may use beyond the memory limit. It holds a WAL record, of at most 1 GiB, twice.
 pub const EXTRA_RECOVERY_BYTES: u64 = 2 << 30;
+/// A program refuses its own allocations at the memory limit, and is killed only at this multiple of it.
+pub const KILL_MEMORY_FACTOR: u64 = 2;
 const PREPARED_SANDBOX_COUNT: usize = 8;
 /// Above the ranges of login users, `subuid` and systemd's containers.
 const FIRST_USER_ID: u32 = 0x7000_0000;
@@ -247,7 +249,7 @@ impl Sandbox {
         let mut member_files = Vec::new();
         if let Some(parent) = tenant_cgroup {
             let (slot_index, limit_bytes) =
-                (self.slot.index, self.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES));
+                (self.slot.index, self.get_kill_bytes().saturating_add(EXTRA_RECOVERY_BYTES));
             let create_cgroup = move || parent.create_instance(slot_index, limit_bytes);
             let cgroup;
             (cgroup, member_files) = tokio::task::spawn_blocking(create_cgroup).await??;
@@ -265,7 +267,11 @@ impl Sandbox {
     /// Removes [`EXTRA_RECOVERY_BYTES`] from its cgroup's limit.
     pub async fn lower_memory_limit(&self) -> io::Result<()> {
         let Some(cgroup) = &self.cgroup else { return Ok(()) };
-        tokio::fs::write(&cgroup.memory_limit_path, self.memory_limit_bytes.to_string()).await
+        tokio::fs::write(&cgroup.memory_limit_path, self.get_kill_bytes().to_string()).await
+    }
+
+    fn get_kill_bytes(&self) -> u64 {
+        self.memory_limit_bytes.saturating_mul(KILL_MEMORY_FACTOR)
     }
 
     /// Returns its `/tmp`, which stays readable after its processes have exited.

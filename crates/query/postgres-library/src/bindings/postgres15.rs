@@ -3312,4 +3312,5 @@ unsafe extern "C" {
         attributeNumber: AttrNumber,
         isNull: *mut bool,
     ) -> Datum;
+    pub static mut CritSectionCount: uint32;
 }

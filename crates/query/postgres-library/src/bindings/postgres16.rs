@@ -3349,4 +3349,5 @@ unsafe extern "C" {
         attributeNumber: AttrNumber,
         isNull: *mut bool,
     ) -> Datum;
+    pub static mut CritSectionCount: uint32;
 }

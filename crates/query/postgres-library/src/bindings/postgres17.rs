@@ -3372,4 +3372,5 @@ unsafe extern "C" {
         attributeNumber: AttrNumber,
         isNull: *mut bool,
     ) -> Datum;
+    pub static mut CritSectionCount: uint32;
 }

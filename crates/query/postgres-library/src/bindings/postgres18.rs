@@ -3396,4 +3396,5 @@ unsafe extern "C" {
         attributeNumber: AttrNumber,
         isNull: *mut bool,
     ) -> Datum;
+    pub static mut CritSectionCount: uint32;
 }

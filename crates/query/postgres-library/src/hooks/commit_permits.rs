@@ -1,35 +1,29 @@
 //! Announces commits in memory that is shared with the node. A call to the node permits all commits of a
 //! short period. `authorization.rs` of `pagefork-volume` has the other side.
 
-#[path = "../../../volume/src/commit_memory/layout.rs"]
-mod layout;
-
 use std::sync::atomic::Ordering::SeqCst;
 
-use self::layout::{CommitSlot, CommitTable};
 #[cfg(any(feature = "postgres15", feature = "postgres16"))]
 use crate::bindings::MyBackendId as MyProcNumber;
 #[cfg(not(any(feature = "postgres15", feature = "postgres16")))]
 use crate::bindings::MyProcNumber;
 use crate::{
+    commit_table::{CommitSlot, find_commit_table},
     global::Global,
     libc,
     node_calls::{CALL_SUCCEEDED, call_node},
     server::{INSUFFICIENT_PRIVILEGE, IO_ERROR, raise_error},
 };
 
-static TABLE: Global<Option<&CommitTable>> = Global::new(None);
 /// Until it is set, the slot can have the permit of an earlier process.
 static HAS_OWN_PERMIT: Global<bool> = Global::new(false);
 static ANNOUNCED_SLOT: Global<Option<&CommitSlot>> = Global::new(None);
 
 /// Raises an error unless the session's token permits the commit.
 pub unsafe fn announce_commit(has_changes: bool) {
-    let map_table = || libc::map_shared_memory(Some(libc::STANDARD_INPUT)).ok();
-    let Some(table) = TABLE.get().or_else(map_table) else {
+    let Some(table) = find_commit_table() else {
         raise_error(IO_ERROR, "cannot execute COMMIT: the node's shared memory cannot be mapped")
     };
-    TABLE.set(Some(table));
     let slot_index = MyProcNumber as usize;
     let slot = &table.slots[slot_index];
     if !HAS_OWN_PERMIT.get() || libc::read_monotonic_nanos() >= slot.permit_end_nanos.load(SeqCst) {

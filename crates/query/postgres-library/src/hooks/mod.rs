@@ -32,7 +32,7 @@ use std::{
 
 use crate::{
     bindings::*,
-    libc,
+    libc, memory_budget,
     server::{get_command_name, is_temporary_relation},
 };
 
@@ -80,6 +80,7 @@ unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) 
             passwords::end_transaction(is_committed);
             copied_pages::end_database_copy(is_committed);
             import_commands::reset_enum_changes();
+            memory_budget::join_budget();
         }
         _ => {}
     }

@@ -26,6 +26,7 @@ use self::{
 use crate::{
     global::Global,
     libc::{self, find_original},
+    memory_budget,
 };
 
 /// Where this process's last write of a page ended, and its last write of a page of zeros.
@@ -204,8 +205,12 @@ unsafe extern "C" fn pwritev(
 /// Returns the error number instead of -1.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn posix_fallocate(descriptor: RawFd, offset: u64, length: u64) -> c_int {
+    let allocate = || libc::posix_fallocate64(descriptor, offset, length);
+    if find_file_key(descriptor).is_none() {
+        return memory_budget::allocate_file(descriptor, length, allocate);
+    }
     invalidate_range(descriptor, offset, length as usize);
-    match call_on_volume(descriptor, || libc::posix_fallocate64(descriptor, offset, length)) {
+    match call_on_volume(descriptor, allocate) {
         -1 => *libc::__errno_location(),
         result => result,
     }

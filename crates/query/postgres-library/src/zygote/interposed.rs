@@ -1,4 +1,4 @@
-//! The functions of libc and OpenSSL that the library replaces if it is in `LD_PRELOAD`.
+//! The functions of libc and OpenSSL that the library replaces, because it is in `LD_PRELOAD`.
 
 use std::{
     ffi::{CStr, c_char, c_int, c_uint, c_void},
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     libc::{self, *},
-    relation_files,
+    memory_budget, relation_files,
 };
 
 /// The limit of `getentropy`.
@@ -133,6 +133,7 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_uint) -> Ra
 /// `proc_exit` has already run the server's own callbacks.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn exit(status: c_int) -> ! {
+    memory_budget::leave_budget();
     if !crate::bindings::proc_exit_inprogress {
         find_original!(c"exit", unsafe extern "C" fn(c_int) -> !)(status);
     }

@@ -1,4 +1,4 @@
-//! Makes the postmaster a zygote if the library is in `LD_PRELOAD`. It starts on a placeholder data
+//! Makes the postmaster a zygote if `PAGEFORK_ZYGOTE` is set. It starts on a placeholder data
 //! directory, and is suspended at its first `fork`, when shared memory is initialized and recovery has
 //! not begun. Each instance is a clone that resumes there. `zygote.rs` of `pagefork-sandbox` has the
 //! node's side.
@@ -43,9 +43,9 @@ static PROCESS_ROLE: Global<ProcessRole> = Global::new(ProcessRole::Other);
 static CONSTRUCTOR: unsafe extern "C" fn() = prepare_zygote;
 
 unsafe extern "C" fn prepare_zygote() {
-    if env::var_os("LD_PRELOAD").is_some() {
-        // Another program could not resolve the library's references to the server.
-        env::remove_var("LD_PRELOAD");
+    // Another program could not resolve the library's references to the server.
+    env::remove_var("LD_PRELOAD");
+    if env::var_os("PAGEFORK_ZYGOTE").is_some() {
         PROCESS_ROLE.set(ProcessRole::Zygote);
         exit_on_error("create the zygote's data directory", control_file::create_placeholder());
     }

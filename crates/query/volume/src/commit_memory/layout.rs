@@ -1,12 +1,14 @@
-//! The memory in which backends announce their commits to the node. The library inside PostgreSQL
+//! The memory in which backends announce their commits to the node, and count their allocations. The library inside PostgreSQL
 //! compiles this file too.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 #[repr(C)]
 pub struct CommitTable {
     /// Set by a backend whose transaction becomes the last one of the branch's history. The node clears it.
     pub has_changes: AtomicU64,
+    /// The heap memory of all sessions. Only the instance accesses it.
+    pub allocated_bytes: AtomicI64,
     /// By the server's process number, which is below 200.
     pub slots: [CommitSlot; 255],
 }

@@ -1,0 +1,170 @@
+//! Limits the sum of the sessions' memory by failing allocations, which the server reports as `out of memory`.
+//! The kernel could only kill a process, and with it the instance and its unlogged tables.
+//!
+//! The sum consists of the heaps of the processes that run transactions, and of `/tmp`, which holds the shared
+//! memory of parallel queries. Each process adds its heap in whole units, so one below a unit never fails.
+
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    ffi::{c_int, c_void},
+    os::fd::RawFd,
+    ptr,
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+};
+
+use crate::{
+    bindings::*,
+    commit_table::{CommitTable, find_commit_table},
+    global::Global,
+    libc::{self, *},
+};
+
+/// The uncounted memory of a hundred sessions stays below half of the limit.
+const UNITS_PER_LIMIT: i64 = 256;
+/// Smaller allocations may exceed the limit by a quarter, because not every library survives their failure.
+const MIN_LARGE_BYTES: i64 = 128 << 10;
+/// Keeps the sums from overflowing.
+const MAX_REQUEST_BYTES: usize = 1 << 48;
+
+#[derive(Clone, Copy)]
+struct Budget {
+    table: &'static CommitTable,
+    limit_bytes: i64,
+}
+
+static BUDGET: Global<Option<Budget>> = Global::new(None);
+/// The growth of this process's heap since [`join_budget`]. A library's threads allocate too.
+static HEAP_BYTES: AtomicI64 = AtomicI64::new(0);
+
+/// Follows each transaction, the first of which is a part of the login.
+pub unsafe fn join_budget() {
+    let mut limit = ResourceLimit::default();
+    if BUDGET.get().is_none()
+        && getrlimit(RLIMIT_DATA, &mut limit) == 0
+        && let Some(table) = find_commit_table()
+    {
+        let limit_bytes = limit.soft_limit.min(MAX_REQUEST_BYTES as u64) as i64;
+        BUDGET.set(Some(Budget { table, limit_bytes }));
+    }
+}
+
+/// Precedes the exit of each process.
+pub fn leave_budget() {
+    if let Some(budget) = BUDGET.take() {
+        budget.add_bytes(-HEAP_BYTES.load(Relaxed));
+    }
+}
+
+impl Budget {
+    /// Returns the new sum of the heaps if it has grown.
+    fn add_bytes(self, size_bytes: i64) -> Option<i64> {
+        let unit_bytes = self.limit_bytes / UNITS_PER_LIMIT;
+        let round_down = |bytes: i64| bytes.max(0) / unit_bytes * unit_bytes;
+        let previous_bytes = HEAP_BYTES.fetch_add(size_bytes, Relaxed);
+        let added_bytes = round_down(previous_bytes + size_bytes) - round_down(previous_bytes);
+        if added_bytes == 0 {
+            return None;
+        }
+        let sum_bytes = self.table.allocated_bytes.fetch_add(added_bytes, Relaxed) + added_bytes;
+        (added_bytes > 0).then_some(sum_bytes)
+    }
+
+    /// Counts `size_bytes` and returns true, unless that would exceed the limit.
+    unsafe fn reserve_bytes(self, size_bytes: i64) -> bool {
+        let excess_bytes = if size_bytes < MIN_LARGE_BYTES { self.limit_bytes / 4 } else { 0 };
+        let is_refused = self.add_bytes(size_bytes).is_some_and(|sum_bytes| {
+            let mut status = FileSystemStatus::default();
+            statfs64(c"/tmp".as_ptr(), &mut status);
+            let shared_bytes = (status.block_count - status.free_block_count) * status.block_bytes;
+            // An error within a commit or a critical section is a crash.
+            sum_bytes + shared_bytes > self.limit_bytes + excess_bytes
+                && InterruptHoldoffCount == 0
+                && CritSectionCount == 0
+        });
+        if is_refused {
+            self.add_bytes(-size_bytes);
+        }
+        !is_refused
+    }
+}
+
+/// `allocate` replaces `previous_block`, which may be null, with a block of `size_bytes`.
+unsafe fn allocate_block(
+    previous_block: *mut c_void,
+    size_bytes: usize,
+    allocate: impl FnOnce() -> *mut c_void,
+) -> *mut c_void {
+    let Some(budget) = BUDGET.get() else { return allocate() };
+    let previous_bytes = malloc_usable_size(previous_block) as i64;
+    let reserved_bytes = (size_bytes.min(MAX_REQUEST_BYTES) as i64 - previous_bytes).max(0);
+    if !budget.reserve_bytes(reserved_bytes) {
+        libc::fail_with_errno(ENOMEM);
+        return ptr::null_mut();
+    }
+    let block = allocate();
+    let added_bytes = match block.is_null() && size_bytes > 0 {
+        true => 0,
+        false => malloc_usable_size(block) as i64 - previous_bytes,
+    };
+    budget.add_bytes(added_bytes - reserved_bytes);
+    block
+}
+
+/// Runs `allocate`, which is a `posix_fallocate`, unless it would add shared memory beyond the limit.
+pub unsafe fn allocate_file(
+    descriptor: RawFd,
+    size_bytes: u64,
+    allocate: impl FnOnce() -> c_int,
+) -> c_int {
+    let mut status = FileSystemStatus::default();
+    let is_memory = fstatfs64(descriptor, &mut status) == 0 && status.magic == TMPFS_MAGIC;
+    let Some(budget) = BUDGET.get().filter(|_| is_memory) else { return allocate() };
+    let size_bytes = size_bytes.min(MAX_REQUEST_BYTES as u64) as i64;
+    if !budget.reserve_bytes(size_bytes) {
+        return ENOMEM;
+    }
+    let result = allocate();
+    budget.add_bytes(-size_bytes);
+    result
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn malloc(size_bytes: usize) -> *mut c_void {
+    allocate_block(ptr::null_mut(), size_bytes, || __libc_malloc(size_bytes))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn calloc(count: usize, size_bytes: usize) -> *mut c_void {
+    let total_bytes = count.saturating_mul(size_bytes);
+    allocate_block(ptr::null_mut(), total_bytes, || __libc_calloc(count, size_bytes))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn realloc(block: *mut c_void, size_bytes: usize) -> *mut c_void {
+    allocate_block(block, size_bytes, || __libc_realloc(block, size_bytes))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn free(block: *mut c_void) {
+    if let Some(budget) = BUDGET.get() {
+        budget.add_bytes(-(malloc_usable_size(block) as i64));
+    }
+    __libc_free(block);
+}
+
+/// This library's own allocations are outside the budget, because Rust aborts if one fails.
+struct UncountedAllocator;
+
+#[global_allocator]
+static ALLOCATOR: UncountedAllocator = UncountedAllocator;
+
+// SAFETY: both functions of libc fulfill the trait's contract.
+unsafe impl GlobalAlloc for UncountedAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        __libc_memalign(layout.align(), layout.size()).cast()
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, _: Layout) {
+        __libc_free(block.cast());
+    }
+}
