@@ -24,6 +24,7 @@ mod full_disks;
 mod import_properties;
 mod imports;
 mod local_server;
+mod lockouts;
 mod logs;
 mod page_index;
 mod passwords;
@@ -204,6 +205,9 @@ fn main() -> ExitCode {
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
+        lockouts::keep_the_roles_of_tokens: [15, 18],
+        lockouts::log_in_with_a_long_setting_and_any_role_name: [18],
+        lockouts::reserve_sessions_for_the_tenant_token: [18],
         commit_visibility::acknowledge_a_fork_once_its_parent_shows_its_commits: [15, 18],
         passwords::refuse_passwords_of_a_protected_parent: [15, 18],
         passwords::disable_the_passwords_of_a_revoked_token: [15, 18],

@@ -9,7 +9,10 @@ use pagefork_sandbox::MemoryGauge;
 use pagefork_types::{Error, Lsn, Result, ensure, error};
 use pagefork_volume::Volume;
 use parking_lot::Mutex;
-use tokio::io::BufReader;
+use tokio::{
+    io::BufReader,
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
 
 use crate::{
     backend::Backend,
@@ -39,6 +42,11 @@ const ADMIN_SETTINGS: [(&str, &str); 14] = [
     ("client_min_messages", "error"),
 ];
 const MAX_LOGIN_MEMORY_PERCENT: u64 = 80;
+const MAX_SESSION_COUNT: usize = 97;
+/// With these, the tenant token or the admin token can end the other sessions.
+const RESERVED_SESSION_COUNT: usize = 2;
+/// The first sessions of an instance log in without a measurement of its memory.
+const UNCHECKED_SESSION_COUNT: usize = 2;
 /// In a `DataRow`, the column count and the value's length come first.
 const FIRST_VALUE_OFFSET: usize = 6;
 /// A row can contain the text of a constraint.
@@ -66,6 +74,8 @@ pub enum Role {
 }
 
 impl Role {
+    pub const ALL: [Self; 4] = [Self::Owner, Self::Reader, Self::Admin, Self::ConstraintChecker];
+
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Owner => "postgres",
@@ -81,6 +91,10 @@ pub fn can_read_verifiers(principal: Principal) -> bool {
     principal.get_token().is_none_or(|(_, scope)| scope == TokenScope::Tenant)
 }
 
+fn has_tenant_scope(request: &SessionRequest) -> bool {
+    request.role_login.is_none() && can_read_verifiers(request.branch.principal)
+}
+
 /// Returns the name of the session's role, and its settings. The last value of a setting wins, also
 /// over the client's `options`.
 fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str, Parameters) {
@@ -91,7 +105,7 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
     }
     // Any other client must enable it, because its queries can run a trigger that copies the verifiers.
     let is_dump = settings.iter().any(|it| it.0 == "application_name" && it.1 == "pg_dumpall");
-    let can_read = request.role_login.is_none() && can_read_verifiers(request.branch.principal);
+    let can_read = has_tenant_scope(request);
     if is_dump || !can_read {
         settings.push(("pagefork.can_read_verifiers".into(), can_read.to_string().into()));
     }
@@ -115,6 +129,8 @@ pub struct Server {
     socket_file: OwnedFd,
     major_version: u8,
     memory_gauge: MemoryGauge,
+    session_permits: Arc<Semaphore>,
+    reserved_permits: Arc<Semaphore>,
 }
 
 pub struct Login {
@@ -140,11 +156,36 @@ impl Server {
             socket_file,
             major_version,
             memory_gauge,
+            session_permits: Semaphore::new(MAX_SESSION_COUNT).into(),
+            reserved_permits: Semaphore::new(RESERVED_SESSION_COUNT).into(),
+        })
+    }
+
+    /// The caller keeps the result until the session ends.
+    pub async fn admit_session(
+        &self,
+        request: &SessionRequest,
+        limit_bytes: u64,
+    ) -> Result<OwnedSemaphorePermit> {
+        let acquire_permit = async {
+            let permit = self.session_permits.clone().try_acquire_owned().map_err(|_| {
+                error!(QuotaExceeded, "too many sessions: the branch has {MAX_SESSION_COUNT}")
+            })?;
+            if MAX_SESSION_COUNT - self.session_permits.available_permits()
+                > UNCHECKED_SESSION_COUNT
+            {
+                self.check_free_memory(limit_bytes).await?;
+            }
+            Ok(permit)
+        };
+        acquire_permit.await.or_else(|error| {
+            let permit = self.reserved_permits.clone().try_acquire_owned().ok();
+            permit.filter(|_| has_tenant_scope(request)).ok_or(error)
         })
     }
 
     /// A session's first allocations cannot fail, so a new one needs some free memory.
-    pub async fn check_free_memory(&self, limit_bytes: u64) -> Result<()> {
+    async fn check_free_memory(&self, limit_bytes: u64) -> Result<()> {
         let used_bytes = self.memory_gauge.clone().measure_bytes().await.unwrap_or(0);
         ensure!(
             used_bytes < limit_bytes / 100 * MAX_LOGIN_MEMORY_PERCENT,
@@ -204,8 +245,9 @@ impl Server {
         send_bytes(&mut stream, &wire::encode_startup_packet(&parameters)).await?;
         let (mut response, mut cancel_key) = (Vec::new(), None);
         loop {
-            let (message_type, body) = (wire::read_message(&mut stream).await)
-                .map_err(|cause| error!(Unavailable, "cannot log in to PostgreSQL: {cause}"))?;
+            let (message_type, body) =
+                (wire::read_bounded_message(&mut stream, MAX_LOGIN_RESPONSE_BYTES as u32).await)
+                    .map_err(|cause| error!(Unavailable, "cannot log in to PostgreSQL: {cause}"))?;
             response.extend(wire::encode_message(message_type, &body));
             ensure!(
                 response.len() <= MAX_LOGIN_RESPONSE_BYTES,

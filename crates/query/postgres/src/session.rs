@@ -31,8 +31,6 @@ use crate::{
 
 /// Bounds the attempts to find an owner while the ownership keeps changing.
 const MAX_ROUTING_ATTEMPTS: usize = 8;
-/// The first sessions of an instance log in without a measurement of its memory.
-const UNCHECKED_SESSION_COUNT: usize = 2;
 const MAX_FORWARD_COUNT: u8 = 3;
 /// Bounds the attempts to reach an owner whose lease does not expire. After an outage, an expiry takes 10 s.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -87,9 +85,7 @@ async fn run_session(
         Route::Remote(session) => return session.forward_client(client, protocol).await,
     };
     let (server, start_time) = (&lease.server, Instant::now());
-    if lease.count_leases() > UNCHECKED_SESSION_COUNT {
-        server.check_free_memory(service.options.memory_limit_bytes).await?;
-    }
+    let _session_permit = server.admit_session(request, service.options.memory_limit_bytes).await?;
     let login = server.open_client_connection(role, password_origin, request);
     let login = run_until_disconnect(client, Box::pin(login)).await;
     // A backend on a fenced volume reports an I/O error, unless it is killed first.

@@ -3008,6 +3008,20 @@ pub type check_password_hook_type = ::core::option::Option<
         validuntil_null: bool,
     ),
 >;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_authid {
+    pub oid: Oid,
+    pub rolname: NameData,
+    pub rolsuper: bool,
+    pub rolinherit: bool,
+    pub rolcreaterole: bool,
+    pub rolcreatedb: bool,
+    pub rolcanlogin: bool,
+    pub rolreplication: bool,
+    pub rolbypassrls: bool,
+    pub rolconnlimit: int32,
+}
 unsafe extern "C" {
     pub fn rmtree(path: *const ::core::ffi::c_char, rmtopdir: bool) -> bool;
     pub fn errstart(elevel: ::core::ffi::c_int, domain: *const ::core::ffi::c_char) -> bool;

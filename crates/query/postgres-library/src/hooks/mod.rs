@@ -22,6 +22,7 @@ mod read_only;
 mod relation_access;
 mod schema_changes;
 mod storage_quota;
+mod token_roles;
 mod vacuum_warnings;
 mod verifier_access;
 
@@ -170,6 +171,7 @@ unsafe extern "C" fn process_utility(
     passwords::reset_statement();
     custom_settings::grant_stored_settings((*statement).utilityStmt);
     let execute = || extensions::run_command((*statement).utilityStmt, execute);
+    let execute = || token_roles::run_command(command, execute);
     let execute = || vacuum_warnings::run_command((*statement).utilityStmt, execute);
     let execute = || bulk_writes::run_command(command, execute);
     schema_changes::run_command(statement, context, || {

@@ -47,10 +47,6 @@ impl Drop for Reservation {
 }
 
 impl InstanceLease {
-    pub fn count_leases(&self) -> usize {
-        self.reservation.0.0.borrow().lease_count
-    }
-
     pub fn get_stop_reason(&self) -> Option<Error> {
         self.reservation.0.get_stop_reason()
     }

@@ -38,7 +38,6 @@ use crate::{
     wire::{self, encode_message, send_bytes},
 };
 
-const RESERVED_ROLE_PREFIX: &str = "pagefork_";
 const VERIFIER_DIRECTORY: &str = "pg_wal/pagefork.verifiers";
 /// Exists while the directory matches `pg_authid`.
 const MARKER_PATH: &str = "pg_wal/pagefork.verifiers.complete";
@@ -169,7 +168,7 @@ async fn find_verifier(
     branch: &BranchAddress,
     role_name: &str,
 ) -> Result<Option<Bytes>> {
-    if role_name.starts_with(RESERVED_ROLE_PREFIX) || role_name == Role::Owner.get_name() {
+    if Role::ALL.iter().any(|role| role.get_name() == role_name) {
         return Ok(None);
     }
     let path = format!("{VERIFIER_DIRECTORY}/{}", hex::encode(role_name));
