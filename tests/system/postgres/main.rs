@@ -306,6 +306,8 @@ fn main() -> ExitCode {
         write_batches::flush_unlogged_rows_at_a_clean_stop: [15, 18],
         write_batches::show_batches_to_other_sessions_and_forks: [15, 18],
         zygote_faults::start_forks_while_zygotes_are_killed_and_paused: [15, 18],
+        zygote_faults::start_a_fork_whose_clone_is_killed_or_paused: [15, 18],
+        zygote_faults::log_in_right_after_the_crash_of_a_backend: [18],
         zygotes::share_no_state_between_clones: [15, 18],
         zygotes::refuse_an_invalid_control_file: [15, 18],
         zygotes::replace_zygote_after_an_upgrade: [15],

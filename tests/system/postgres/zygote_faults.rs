@@ -3,9 +3,13 @@
 use std::{fs, time::Duration};
 
 use futures_util::future::join_all;
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    sessions::{find_processes, read_status_field},
+};
 
 /// A clone has its zygote's name until it gets a volume. It is process 1 of its namespace.
 fn is_clone(pid: Pid) -> bool {
@@ -56,5 +60,48 @@ pub async fn start_forks_while_zygotes_are_killed_and_paused(major_version: u8) 
     ids.sort();
     ids.dedup();
     assert_eq!(ids.len(), 32);
+    Ok(())
+}
+
+/// The paused storage node keeps each clone waiting for its volume.
+pub async fn start_a_fork_whose_clone_is_killed_or_paused(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items AS SELECT 1").await;
+    let storage_node_id = fixture.cluster.list_node_ids(NodeRole::Storage)[0];
+    for (name, signal) in [("killed", Signal::KILL), ("paused", Signal::STOP)] {
+        fixture.fork_branch("main", name, None).await;
+        // This empties the node's cache.
+        fixture.cluster.stop_node(fixture.get_node_id(0)).await.unwrap();
+        fixture.cluster.start_node(fixture.get_node_id(0)).await.unwrap();
+        fixture.cluster.wait_until_serving().await.unwrap();
+        fixture.cluster.pause_node(storage_node_id).unwrap();
+        let signal_clone = async {
+            let find_clone = async || {
+                let is_waiting =
+                    |pid| read_status_field(pid, "State:").as_deref() == Some("(sleeping)");
+                let mut pids = fixture.list_zygotes().into_iter();
+                pids.find(|&pid| is_clone(pid) && is_waiting(pid)).ok_or("no clone is waiting")
+            };
+            kill_process(retry_until_success(find_clone, TEST_TIMEOUT).await, signal).unwrap();
+            fixture.cluster.resume_node(storage_node_id).unwrap();
+        };
+        let (session, ()) = tokio::join!(fixture.connect(0, name), signal_clone);
+        assert_eq!(run_query(&session, "TABLE items").await, "1");
+    }
+    Ok(())
+}
+
+/// The paused backend delays the server's exit, during which it refuses logins.
+pub async fn log_in_right_after_the_crash_of_a_backend(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let mut backends = Vec::new();
+    for signal in [Signal::STOP, Signal::CONT, Signal::KILL] {
+        let session = fixture.connect(0, "main").await;
+        let [_, pid] = find_processes(&fixture, &session).await;
+        kill_process(pid, signal).unwrap();
+        backends.push(session);
+    }
+    try_query(&backends[1], "SELECT pg_sleep(1000)").await.unwrap_err();
+    run_query(&fixture.connect(0, "main").await, "SELECT 1").await;
     Ok(())
 }

@@ -4,7 +4,9 @@
 
 use std::{
     collections::VecDeque,
+    convert::Infallible,
     ffi::OsString,
+    io::ErrorKind::{BrokenPipe, ConnectionReset},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -46,6 +48,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(600);
 /// A new session waits for the stop. Killing the instance instead only costs it a recovery, unless it
 /// has unlogged data.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const RESUME_INTERVAL: Duration = Duration::from_secs(1);
 /// Within a tenant, an unprotected branch gets a third of the CPU weight of a protected one.
 const UNPROTECTED_NICE_INCREMENT: i32 = 5;
 const MAX_LINE_BYTES: u64 = 2000;
@@ -112,18 +115,30 @@ async fn try_run_instance(
         }
         let program = create_program(service, installation, &volume, info);
         let shared_files = Box::pin(volume.create_shared_files(sandbox.is_clone())).await?;
-        let mut log = ServerLog::new(sandbox.start_program(&program, cgroup, shared_files).await?);
+        let output = match sandbox.start_program(&program, cgroup, shared_files).await {
+            Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
+                return Err(create_killed_error());
+            }
+            result => result?,
+        };
+        let mut log = ServerLog::new(output);
         let read_start = async {
-            let collation_versions =
-                add_char_signedness(log.read_until(VERSIONS_LINE_PREFIX).await?);
-            log.read_until(READY_LINE).await.and(Some(collation_versions))
+            let versions = tokio::select! {
+                versions = log.read_until(VERSIONS_LINE_PREFIX) => versions?,
+                never = resume_periodically(&sandbox) => match never {},
+            };
+            log.read_until(READY_LINE).await.and(Some(add_char_signedness(versions)))
         };
         let collation_versions = tokio::select! {
             versions = read_start => versions,
             () = wait_until_stalled(|| volume.get_operation_count(), || volume.is_committing()) => None,
         };
         let Some(collation_versions) = collation_versions else {
-            return Err(log.create_error("PostgreSQL did not start"));
+            // A server that exits by itself logs the cause.
+            return Err(match log.last_lines.is_empty() {
+                true => create_killed_error(),
+                false => log.create_error("PostgreSQL did not start"),
+            });
         };
         drop(start_permit);
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
@@ -192,6 +207,19 @@ async fn try_run_instance(
     }
     volume.detach().await;
     result.map(drop)
+}
+
+/// The login starts another instance after this error.
+pub fn create_killed_error() -> Error {
+    error!(Unavailable, "PostgreSQL did not start, because its process was killed")
+}
+
+/// Nothing else would resume a process that was paused while it waited for its program.
+async fn resume_periodically(sandbox: &Sandbox) -> Infallible {
+    loop {
+        time::sleep(RESUME_INTERVAL).await;
+        sandbox.send_signal(Signal::CONT);
+    }
 }
 
 /// Returns once the count has not changed for [`START_TIMEOUT`]. A commit waits for the log without a

@@ -55,6 +55,8 @@ const MAX_ROW_BYTES: u32 = 16 << 20;
 const MAX_LOGIN_RESPONSE_BYTES: usize = 1 << 20;
 /// A whole field of the `ErrorResponse` to a login.
 const MISSING_CONNECT_DETAIL: &str = "\0DUser does not have CONNECT privilege.\0";
+/// `cannot_connect_now` and `admin_shutdown`, as such fields.
+const STOPPING_FIELDS: [&str; 2] = ["\0C57P03\0", "\0C57P01\0"];
 /// A `GRANT` fails with it once another transaction has committed a change of the same database.
 const CONCURRENT_UPDATE_MESSAGE: &str = "tuple concurrently updated";
 
@@ -139,6 +141,13 @@ pub struct Login {
     pub response: Vec<u8>,
     /// Absent if the server refused the connection.
     pub cancel_key: Option<CancelKey>,
+}
+
+impl Login {
+    pub fn is_refused_by_stopping_server(&self) -> bool {
+        let response = String::from_utf8_lossy(&self.response);
+        self.cancel_key.is_none() && STOPPING_FIELDS.iter().any(|field| response.contains(field))
+    }
 }
 
 impl Server {
@@ -242,12 +251,14 @@ impl Server {
         let mut backend = (Backend::connect(&self.socket_file).await)
             .map_err(|cause| error!(Unavailable, "cannot connect to PostgreSQL: {cause}"))?;
         let mut stream = BufReader::new(backend.get_stream());
-        send_bytes(&mut stream, &wire::encode_startup_packet(&parameters)).await?;
+        let create_error = |cause| error!(Unavailable, "cannot log in to PostgreSQL: {cause}");
+        let packet = wire::encode_startup_packet(&parameters);
+        send_bytes(&mut stream, &packet).await.map_err(create_error)?;
         let (mut response, mut cancel_key) = (Vec::new(), None);
         loop {
             let (message_type, body) =
                 (wire::read_bounded_message(&mut stream, MAX_LOGIN_RESPONSE_BYTES as u32).await)
-                    .map_err(|cause| error!(Unavailable, "cannot log in to PostgreSQL: {cause}"))?;
+                    .map_err(create_error)?;
             response.extend(wire::encode_message(message_type, &body));
             ensure!(
                 response.len() <= MAX_LOGIN_RESPONSE_BYTES,

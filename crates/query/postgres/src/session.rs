@@ -12,11 +12,13 @@ use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{Error, ErrorCode, Result, ensure, error};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
+    sync::OwnedSemaphorePermit,
     time,
 };
 
 use crate::{
     Service,
+    instance::create_killed_error,
     password_origin::PasswordOrigin,
     protocol_state::ProtocolState,
     registry::{InstanceLease, acquire_instance, create_stopping_error},
@@ -31,6 +33,9 @@ use crate::{
 
 /// Bounds the attempts to find an owner while the ownership keeps changing.
 const MAX_ROUTING_ATTEMPTS: usize = 8;
+const MAX_LOGIN_ATTEMPTS: usize = 3;
+/// A server whose backend has crashed kills the others after at most 5 s, and then exits.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_FORWARD_COUNT: u8 = 3;
 /// Bounds the attempts to reach an owner whose lease does not expire. After an outage, an expiry takes 10 s.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,6 +49,18 @@ type ClientStream = BufReader<Box<dyn Stream>>;
 pub enum Route {
     Local { lease: InstanceLease, role: Role, password_origin: String, permit: ConnectionPermit },
     Remote(RemoteSession),
+}
+
+enum Session {
+    Local(LocalSession),
+    Remote(RemoteSession),
+}
+
+struct LocalSession {
+    lease: InstanceLease,
+    login: Login,
+    start_time: Instant,
+    permits: (ConnectionPermit, OwnedSemaphorePermit),
 }
 
 /// Serves `client` until either side closes the connection or the token becomes invalid.
@@ -77,20 +94,13 @@ async fn run_session(
     token: &TokenLease,
     protocol: &ProtocolState,
 ) -> Result<()> {
-    let route = run_until_disconnect(client, Box::pin(route_session(service, request))).await?;
-    let (lease, role, password_origin, _permit) = match route {
-        Route::Local { lease, role, password_origin, permit } => {
-            (lease, role, password_origin, permit)
-        }
-        Route::Remote(session) => return session.forward_client(client, protocol).await,
-    };
-    let (server, start_time) = (&lease.server, Instant::now());
-    let _session_permit = server.admit_session(request, service.options.memory_limit_bytes).await?;
-    let login = server.open_client_connection(role, password_origin, request);
-    let login = run_until_disconnect(client, Box::pin(login)).await;
-    // A backend on a fenced volume reports an I/O error, unless it is killed first.
-    let Login { mut backend, response, cancel_key } =
-        server.volume.check_is_unfenced().and(login)?;
+    let session =
+        match run_until_disconnect(client, Box::pin(open_session(service, request))).await? {
+            Session::Local(session) => session,
+            Session::Remote(session) => return session.forward_client(client, protocol).await,
+        };
+    let LocalSession { lease, login, start_time, permits: _permits } = session;
+    let (server, Login { mut backend, response, cancel_key }) = (&lease.server, login);
     let Some(cancel_key) = cancel_key else {
         // A deposed owner's refusal may come from outdated catalogs.
         server.volume.confirm_ownership(start_time).await?;
@@ -114,6 +124,36 @@ async fn run_session(
         biased;
         result = relay_session(client, backend.get_stream(), &lease, token, protocol) => result,
         error = wait_for_drain_timeout => Err(error),
+    }
+}
+
+/// Repeats a login that meets the end of its instance, as after the crash of a backend.
+async fn open_session(service: &Arc<Service>, request: &SessionRequest) -> Result<Session> {
+    let mut attempt_count = 0;
+    loop {
+        let (lease, role, password_origin, permit) = match route_session(service, request).await? {
+            Route::Local { lease, role, password_origin, permit } => {
+                (lease, role, password_origin, permit)
+            }
+            Route::Remote(session) => return Ok(Session::Remote(session)),
+        };
+        let (server, start_time) = (&lease.server, Instant::now());
+        let permits =
+            (permit, server.admit_session(request, service.options.memory_limit_bytes).await?);
+        let result = server.open_client_connection(role, password_origin, request).await;
+        // A backend on a fenced volume reports an I/O error, unless it is killed first.
+        let result = server.volume.check_is_unfenced().and(result);
+        let is_unavailable = match &result {
+            Ok(login) => login.is_refused_by_stopping_server(),
+            Err(error) => error.code == ErrorCode::Unavailable,
+        };
+        attempt_count += 1;
+        if !is_unavailable
+            || attempt_count == MAX_LOGIN_ATTEMPTS
+            || time::timeout(EXIT_TIMEOUT, lease.wait_for_stop_reason()).await.is_err()
+        {
+            return Ok(Session::Local(LocalSession { login: result?, lease, start_time, permits }));
+        }
     }
 }
 
@@ -187,6 +227,8 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
             }
             // The instance may have begun to start before a reset that preceded this login.
             Err(Error { code: ErrorCode::HeadMoved | ErrorCode::TimelineReplaced, .. }) => {}
+            Err(error)
+                if error == create_killed_error() && attempt_count < MAX_ROUTING_ATTEMPTS => {}
             Err(error) => return Err(error),
         }
     }

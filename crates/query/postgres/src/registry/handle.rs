@@ -47,6 +47,10 @@ impl Drop for Reservation {
 }
 
 impl InstanceLease {
+    pub async fn wait_for_stop_reason(&self) {
+        self.reservation.0.wait_until(|state| state.stop_reason.is_some()).await;
+    }
+
     pub fn get_stop_reason(&self) -> Option<Error> {
         self.reservation.0.get_stop_reason()
     }
