@@ -26,6 +26,7 @@ mod imports;
 mod local_server;
 mod lockouts;
 mod logs;
+mod neighbors;
 mod page_index;
 mod passwords;
 mod random_recovery;
@@ -205,6 +206,8 @@ fn main() -> ExitCode {
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
+        neighbors::evict_another_instance_during_a_throttled_stop: [18],
+        neighbors::bound_the_pending_prefetches_of_a_branch: [18],
         lockouts::keep_the_roles_of_tokens: [15, 18],
         lockouts::log_in_with_a_long_setting_and_any_role_name: [18],
         lockouts::reserve_sessions_for_the_tenant_token: [18],

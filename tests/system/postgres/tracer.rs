@@ -31,7 +31,7 @@ impl Tracer {
         self.wait_for_line("stopped by SIGSTOP").await;
     }
 
-    async fn wait_for_line(&mut self, text: &str) {
+    pub async fn wait_for_line(&mut self, text: &str) {
         while !self.lines.next_line().await.unwrap().unwrap().contains(text) {}
     }
 }

@@ -87,7 +87,7 @@ async fn try_run_instance(
     let priority = Priority::from_protection(info.snapshot.is_protected);
     let start_permit = tokio::select! {
         permit = service.start_queue.acquire_permit(tenant.id, priority) => permit?,
-        () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(()),
+        () = instance.wait_until_stopping(Duration::ZERO) => return Ok(()),
     };
     let cgroup = tenant.get_cgroup(service, runtime).await?;
     let command = create_command(service, installation, info);

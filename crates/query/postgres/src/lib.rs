@@ -15,6 +15,7 @@ mod branch_logs;
 mod cancellation;
 mod collations;
 mod commit_visibility;
+mod descriptor_budget;
 mod extensions;
 mod fork_preparation;
 mod forwarding;
@@ -70,10 +71,10 @@ use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    branch_logs::BranchLogs, cancellation::CancelKeys, forwarding::ForwardedSessions,
-    metrics::Metrics, owner_calls::SilentOwners, owner_link::OwnerLinks, registry::Registry,
-    role_login::RoleLogins, runtime::Runtime, session_request::SessionRequest,
-    start_queue::StartQueue,
+    branch_logs::BranchLogs, cancellation::CancelKeys, descriptor_budget::DescriptorBudget,
+    forwarding::ForwardedSessions, metrics::Metrics, owner_calls::SilentOwners,
+    owner_link::OwnerLinks, registry::Registry, role_login::RoleLogins, runtime::Runtime,
+    session_request::SessionRequest, start_queue::StartQueue,
 };
 pub use crate::{
     branch_logs::LogEntry,
@@ -128,6 +129,7 @@ struct Service {
     max_instance_count: usize,
     core_count: u64,
     start_queue: StartQueue,
+    descriptors: DescriptorBudget,
     runtime: OnceCell<Runtime>,
     registry: Registry,
     cancel_keys: CancelKeys,
@@ -159,6 +161,11 @@ impl PostgresService {
         self.0.start_queue.count_waiting_starts() as f64 / self.0.core_count as f64
     }
 
+    /// Returns whether the tenant's instances wait so long for their start that its forks must be refused.
+    pub fn is_overloaded_for(&self, tenant_id: TenantId) -> bool {
+        self.0.start_queue.is_overloaded_for(tenant_id)
+    }
+
     pub fn new(
         config: PostgresConfig,
         router: &mut Router,
@@ -171,6 +178,7 @@ impl PostgresService {
             max_instance_count,
             core_count,
             start_queue: StartQueue::new(config.isolation, core_count, max_instance_count),
+            descriptors: DescriptorBudget::new(options::get_descriptor_limit()),
             options: config.options,
             client: config.client,
             cluster: config.cluster,

@@ -8,8 +8,8 @@ use crate::extensions::{DEFAULT_EXTENSIONS, parse_extension_name};
 
 /// About twice what an instance with one session uses.
 const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;
-/// An instance takes three, and so does each of its sessions.
-const DESCRIPTORS_PER_INSTANCE: u64 = 6;
+/// Idle instances then take at most half of the [`crate::descriptor_budget`].
+const DESCRIPTORS_PER_INSTANCE: u64 = 8;
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 /// Shared buffers take this fraction of the memory limit. An unprotected branch has fewer, because
 /// initializing them is a part of every start; see journal/measurements/postgres-start-time.md.
@@ -34,7 +34,7 @@ pub struct PostgresOptions {
     #[arg(long = "postgres-idle-timeout-seconds", value_name = "SECONDS", default_value_t = 60)]
     pub idle_timeout_seconds: u32,
     /// The instances of one query node. One tenant can have half of them [default: one per 32 MiB
-    /// of the machine's memory, and per 6 permitted file descriptors]
+    /// of the machine's memory, and per 8 permitted file descriptors]
     #[arg(long = "postgres-max-instances", value_name = "N", value_parser = clap::value_parser!(u32).range(2..=MAX_SANDBOXES.into()))]
     max_instances: Option<u32>,
     /// The extensions that a tenant can create besides the trusted ones, separated by commas.
@@ -53,9 +53,8 @@ impl PostgresOptions {
     pub(crate) fn get_max_instances(&self) -> usize {
         let machine = rustix::system::sysinfo();
         let machine_bytes = machine.totalram * u64::from(machine.mem_unit);
-        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let default_count = (machine_bytes / MACHINE_BYTES_PER_INSTANCE)
-            .min(descriptor_count / DESCRIPTORS_PER_INSTANCE)
+            .min(get_descriptor_limit() / DESCRIPTORS_PER_INSTANCE)
             .min(MAX_SANDBOXES.into());
         self.max_instances.map_or(default_count, u64::from) as usize
     }
@@ -92,6 +91,10 @@ impl PostgresOptions {
         arguments.extend(self.has_no_cgroups.then(|| "--postgres-no-cgroups".into()));
         Ok(arguments)
     }
+}
+
+pub(crate) fn get_descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 fn parse_memory_limit(text: &str) -> Result<u64, String> {

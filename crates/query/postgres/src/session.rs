@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     Service,
+    descriptor_budget::DescriptorPermit,
     instance::create_killed_error,
     password_origin::PasswordOrigin,
     protocol_state::ProtocolState,
@@ -60,7 +61,7 @@ struct LocalSession {
     lease: InstanceLease,
     login: Login,
     start_time: Instant,
-    permits: (ConnectionPermit, OwnedSemaphorePermit),
+    permits: (ConnectionPermit, DescriptorPermit, OwnedSemaphorePermit),
 }
 
 /// Serves `client` until either side closes the connection or the token becomes invalid.
@@ -138,8 +139,14 @@ async fn open_session(service: &Arc<Service>, request: &SessionRequest) -> Resul
             Route::Remote(session) => return Ok(Session::Remote(session)),
         };
         let (server, start_time) = (&lease.server, Instant::now());
-        let permits =
-            (permit, server.admit_session(request, service.options.memory_limit_bytes).await?);
+        let instance_count = service.registry.count_instances();
+        let descriptors =
+            service.descriptors.acquire_permit(request.branch.tenant_id, instance_count)?;
+        let permits = (
+            permit,
+            descriptors,
+            server.admit_session(request, service.options.memory_limit_bytes).await?,
+        );
         let result = server.open_client_connection(role, password_origin, request).await;
         // A backend on a fenced volume reports an I/O error, unless it is killed first.
         let result = server.volume.check_is_unfenced().and(result);

@@ -15,6 +15,7 @@ use std::{
     io::{self, IoSlice, IoSliceMut},
     os::fd::RawFd,
     slice,
+    sync::atomic::Ordering::Relaxed,
 };
 
 pub use self::write_batches::flush_all_files;
@@ -24,10 +25,14 @@ use self::{
     page_index::{BLOCK_BYTES, PAGE_INDEX, PageIndex},
 };
 use crate::{
+    commit_table::find_commit_table,
     global::Global,
     libc::{self, find_original},
     memory_budget,
 };
+
+/// With this many, advice to prefetch is ignored. Each adds a request to a queue that all tenants share.
+const MAX_PENDING_READ_COUNT: u64 = 128;
 
 /// Where this process's last write of a page ended, and its last write of a page of zeros.
 static WRITE_ENDS: [Global<Option<(FileKey, u64)>>; 2] = [const { Global::new(None) }; _];
@@ -225,6 +230,11 @@ unsafe extern "C" fn posix_fadvise(
 ) -> c_int {
     match find_by_descriptor(descriptor) {
         Some((index, key)) if index.has_blocks(key, offset, length) => 0,
+        _ if find_commit_table()
+            .is_some_and(|it| it.pending_read_count.load(Relaxed) >= MAX_PENDING_READ_COUNT) =>
+        {
+            0
+        }
         _ if complete_open(descriptor) => libc::posix_fadvise64(descriptor, offset, length, advice),
         _ => *libc::__errno_location(),
     }

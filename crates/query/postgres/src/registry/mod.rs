@@ -15,11 +15,14 @@ use pagefork_protocol::ownership::OwnerInfo;
 use pagefork_types::{Error, Result, TenantId, TimelineId, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
+use tokio::{sync::watch, time};
 
 use self::handle::Reservation;
 pub use self::handle::{Instance, InstanceLease};
 use crate::{Service, instance::run_instance, server::Server, tenant::Tenant};
+
+/// A quota or an outage can delay a stop without a limit, so a login then evicts another instance.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type InstanceKey = (TenantId, TimelineId);
 
@@ -45,6 +48,8 @@ enum Admission {
     },
     /// This instance must be removed first.
     Blocked(Instance),
+    /// This or any other instance must be removed first.
+    Evicting(Instance),
 }
 
 /// Returns a lease on the timeline's instance, and starts it if necessary. Fails with `HeadMoved` if
@@ -60,6 +65,10 @@ pub async fn acquire_instance(
         match admit_session(service, key, &info)? {
             Admission::Reserved { reservation, is_new } => break (reservation, is_new),
             Admission::Blocked(instance) => instance.wait_until(|state| state.is_removed).await,
+            Admission::Evicting(instance) => {
+                let removal = instance.wait_until(|state| state.is_removed);
+                let _ = time::timeout(EVICTION_TIMEOUT, removal).await;
+            }
         }
     };
     let instance = &reservation.0;
@@ -95,15 +104,17 @@ fn admit_session(service: &Arc<Service>, key: InstanceKey, info: &OwnerInfo) -> 
     let (tenant_id, max_count) = (key.0, service.max_instance_count);
     if registry.tenants.get(&tenant_id).is_some_and(|(_, count)| *count >= max_count / 2) {
         let limit = max_count / 2;
-        return registry.evict_instance(Some(tenant_id)).map(Admission::Blocked).ok_or_else(|| {
-            error!(
-                QuotaExceeded,
-                "the tenant has connections to {limit} branches on this query node"
-            )
-        });
+        return registry.evict_instance(Some(tenant_id)).map(Admission::Evicting).ok_or_else(
+            || {
+                error!(
+                    QuotaExceeded,
+                    "the tenant has connections to {limit} branches on this query node"
+                )
+            },
+        );
     }
     if registry.instances.len() >= max_count {
-        return registry.evict_instance(None).map(Admission::Blocked).ok_or_else(|| {
+        return registry.evict_instance(None).map(Admission::Evicting).ok_or_else(|| {
             error!(QuotaExceeded, "all {max_count} instances of this query node have connections")
         });
     }
@@ -140,6 +151,10 @@ impl RegistryState {
 }
 
 impl Registry {
+    pub fn count_instances(&self) -> usize {
+        self.0.lock().instances.len()
+    }
+
     pub fn find_server(&self, key: InstanceKey) -> Option<Arc<Server>> {
         self.0.lock().instances.get(&key)?.0.borrow().server.clone()
     }

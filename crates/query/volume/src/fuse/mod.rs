@@ -10,7 +10,7 @@ use std::{
     ffi::OsStr,
     io::{self, IoSlice},
     os::unix::ffi::OsStrExt,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Waker},
 };
 
@@ -295,8 +295,11 @@ impl Filesystem for FuseAdapter {
             self.runtime.spawn(branch.cpu_meter.clone().measure_task(prefetch));
         }
         self.run_request(async move {
-            let read = branch.run_transaction(|files| files.read_file(id, offset, length));
-            let slices = unwrap_or_reply!(reply, convert_result(read.await));
+            let table = branch.backends.commit_table.get();
+            table.inspect(|table| _ = table.pending_read_count.fetch_add(1, Relaxed));
+            let result = branch.run_transaction(|files| files.read_file(id, offset, length)).await;
+            table.inspect(|table| _ = table.pending_read_count.fetch_sub(1, Relaxed));
+            let slices = unwrap_or_reply!(reply, convert_result(result));
             reply.data_vectored(&Vec::from_iter(slices.iter().map(|slice| IoSlice::new(slice))));
         });
     }
