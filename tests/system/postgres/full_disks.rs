@@ -15,6 +15,11 @@ use crate::{
     storage::{STOP_AT_ONCE, wait_until_stopped},
 };
 
+/// About 20 MB that does not compress.
+const INSERT_ROWS: &str = "INSERT INTO events SELECT
+    (SELECT string_agg(sha512((random() + id + part)::text::bytea), '') FROM generate_series(1, 30) part)
+    FROM generate_series(1, 10000) id";
+
 /// A file system that holds the storage node's data directory, and is unmounted on drop.
 struct SmallDisk(PathBuf);
 
@@ -73,10 +78,6 @@ pub async fn log_in_while_another_program_fills_the_disk(major_version: u8) -> T
 }
 
 pub async fn drop_a_table_whose_load_has_filled_the_disk(major_version: u8) -> TestResult {
-    /// About 20 MB that does not compress.
-    const INSERT_ROWS: &str = "INSERT INTO events SELECT
-        (SELECT string_agg(sha512((random() + id + part)::text::bytea), '') FROM generate_series(1, 30) part)
-        FROM generate_series(1, 10000) id";
     let fixture = Fixture::start(major_version).await?;
     let _disk = SmallDisk::mount_disk(&fixture).await?;
     let session = fixture.connect(0, "main").await;
@@ -95,5 +96,28 @@ pub async fn drop_a_table_whose_load_has_filled_the_disk(major_version: u8) -> T
         assert_eq!(run_query(&session, "SELECT count(*) FROM users").await, "0");
     };
     time::timeout(2 * TEST_TIMEOUT, fill_and_drop).await.expect("a statement hangs");
+    Ok(())
+}
+
+/// The second node recovers the load's pages, which the disk cannot store.
+pub async fn recover_and_truncate_after_a_load_has_filled_the_disk(
+    major_version: u8,
+) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let _disk = SmallDisk::mount_disk(&fixture).await?;
+    let session = fixture.connect(0, "main").await;
+    let create_tables =
+        "CREATE TABLE events (value bytea); ALTER TABLE events ALTER value SET STORAGE PLAIN;
+        CREATE UNLOGGED TABLE carts (id serial)";
+    run_query(&session, create_tables).await;
+    let mut row_count = 0;
+    while try_query(&session, INSERT_ROWS).await.is_ok() {
+        row_count += 10_000;
+    }
+    fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+    let session = fixture.connect(1, "main").await;
+    assert_eq!(run_query(&session, "SELECT count(*) FROM events").await, row_count.to_string());
+    run_query(&session, "TRUNCATE carts RESTART IDENTITY").await;
+    run_query(&session, "DROP TABLE events").await;
     Ok(())
 }

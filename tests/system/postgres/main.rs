@@ -102,6 +102,7 @@ fn main() -> ExitCode {
         autovacuum::apply_hooks_to_index_expressions: [15, 18],
         full_disks::log_in_while_another_program_fills_the_disk: [15, 18],
         full_disks::drop_a_table_whose_load_has_filled_the_disk: [18],
+        full_disks::recover_and_truncate_after_a_load_has_filled_the_disk: [18],
         backup::restore_running_branches: [18],
         benchmarks::keep_guarantees_under_faults: [15],
         benchmarks::run_churn: [15],

@@ -100,13 +100,16 @@ impl FileSystem {
         &self.layers[domain as usize].active
     }
 
-    /// Returns whether a write to `domain` must wait for a commit: either no space is left for its
-    /// pages, or they include a sequence's init fork. Some minor releases copy that file after
-    /// recovery before they have written its replayed page.
+    /// Returns whether a write to `domain` must wait for a commit, because no space is left for its pages.
     pub fn requires_commit(&self, domain: Domain) -> bool {
-        let Layers { active, frozen } = &self.layers[domain as usize];
-        active.is_full()
-            || active.has_sequence_init_fork
+        self.layers[domain as usize].active.is_full()
+    }
+
+    /// Returns whether the init fork of a sequence is uncommitted. Some minor releases copy that file after
+    /// recovery before they have written the page of the sequence's own WAL record.
+    pub fn has_sequence_init_fork(&self) -> bool {
+        let Layers { active, frozen } = &self.layers[Domain::Data as usize];
+        active.has_sequence_init_fork
             || frozen.as_ref().is_some_and(|pages| pages.has_sequence_init_fork)
     }
 

@@ -169,6 +169,7 @@ async fn try_run_instance(
             tokio::select! {
                 () = instance.wait_until_stopping_after_work(service.get_idle_timeout(info), count_operations) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
+                never = keep_running_during_refusals(instance, &volume) => match never {},
             }
         };
         // A server that has started is shut down cleanly, even if it has accepted no session.
@@ -207,6 +208,16 @@ async fn try_run_instance(
     }
     volume.detach().await;
     result.map(drop)
+}
+
+/// A stop cannot store unlogged rows on full disks, and would block the logins that could free space.
+async fn keep_running_during_refusals(instance: &Instance, volume: &Volume) -> Infallible {
+    loop {
+        volume.wait_for_refusal(true).await;
+        let has_unlogged_relation = volume.has_unlogged_relation().await == Ok(true);
+        let _reservation = has_unlogged_relation.then(|| instance.reserve_lease());
+        volume.wait_for_refusal(false).await;
+    }
 }
 
 /// The login starts another instance after this error.

@@ -10,7 +10,7 @@ use std::{
 
 use pagefork_pagefs::{Changes, Domain};
 use pagefork_protocol::tenant::{PostgresTag, TimelineAttributes};
-use pagefork_types::{ErrorCode, Lsn, PageNumber, Result};
+use pagefork_types::{ErrorCode, Lsn, PageNumber, Result, ensure};
 use tokio::time;
 
 use crate::{
@@ -88,6 +88,19 @@ impl Branch {
         Ok(self.state.lock().head.get_lsn())
     }
 
+    /// Like [`Self::commit_domain`] for `Data`, but fails with `StorageFull` once full disks refuse it.
+    pub async fn try_commit_data(&self) -> Result<()> {
+        let ticket = self.commits.request_commit(&self.state.lock(), Domain::Data);
+        self.wait_for_commit(CommitTicket { is_throttle: true, ..ticket }).await?;
+        let committed_count = self.commits.data.committed_count.borrow().clone()?;
+        ensure!(
+            committed_count >= ticket.count,
+            StorageFull,
+            "the disks have no space for the branch's files"
+        );
+        Ok(())
+    }
+
     pub async fn wait_for_commit(&self, ticket: CommitTicket) -> Result<()> {
         let CommitTicket { domain, count, is_throttle } = ticket;
         let mut receiver = self.commits.get_queue(domain).committed_count.subscribe();
@@ -133,7 +146,7 @@ impl Branch {
     /// Starts the commit that lets a removed WAL segment be purged, unless commits are deferred.
     pub fn handle_wal_removal(&self) {
         let state = self.state.lock();
-        if state.policy.phase == Phase::Persisting {
+        if state.policy.phase == Phase::Persisting && !state.policy.is_recovering {
             self.commits.request_commit(&state, Domain::Data);
         }
     }

@@ -4,8 +4,9 @@
 //! go. A new fork's dirty pages are mostly its parent's WAL, replayed. It defers persisting them until it
 //! has written much of its own, and a throwaway also does so after a restart, so it never copies them.
 //!
-//! A recovery is persisted only with its closing checkpoint, unless its pages have no space. The replay of
+//! A recovery is persisted only once the server is in production, unless its pages have no space. The replay of
 //! `CREATE DATABASE ... STRATEGY file_copy` reads the template, so it is wrong from a partly replayed state.
+//! Its closing checkpoint records a clean shutdown, whose persist the start would have to wait for.
 
 use pagefork_pagefs::{ControlState, Domain, FileSystem};
 
@@ -49,7 +50,7 @@ pub(crate) struct PersistPolicy {
     pub frozen_control: ControlState,
     pub committed_control: ControlState,
     history: BranchHistory,
-    is_recovering: bool,
+    pub is_recovering: bool,
 }
 
 /// What happened to a timeline before it was attached.
@@ -87,7 +88,7 @@ impl PersistPolicy {
     pub fn assess_urgency(&mut self, file_system: &FileSystem) -> Urgency {
         let control = file_system.get_control_state();
         self.is_recovering =
-            control.is_in_recovery || (self.is_recovering && control.is_shutting_down);
+            control.is_in_recovery || (self.is_recovering && !control.is_in_production);
         // PostgreSQL would ignore the WAL that follows a committed clean shutdown.
         if (self.frozen_control.is_shut_down || self.committed_control.is_shut_down)
             && !control.is_shut_down
@@ -105,6 +106,8 @@ impl PersistPolicy {
         let dirty_bytes = file_system.get_dirty_pages(Domain::Data).get_size_bytes();
         if self.phase != Phase::Initializing && file_system.requires_commit(Domain::Data) {
             Urgency::Blocking
+        } else if self.phase != Phase::Initializing && file_system.has_sequence_init_fork() {
+            Urgency::Throttling
         } else if self.phase != Phase::Persisting || self.is_recovering {
             Urgency::NotDue
         } else if dirty_bytes >= MAX_DIRTY_BYTES {
@@ -147,6 +150,7 @@ mod tests {
         const SHUT_DOWN: u8 = 1;
         const SHUTTING_DOWN: u8 = 3;
         const IN_RECOVERY: u8 = 4;
+        const IN_PRODUCTION: u8 = 6;
         let source = &|_| Some(vec![0; PAGE_SIZE].into());
         let budget = MemoryBudget::new(1 << 30, std::env::temp_dir());
         let mut file_system = FileSystem::open(budget.into(), source).unwrap();
@@ -160,7 +164,12 @@ mod tests {
         });
         let rows = vec![1; PERSIST_DIRTY_BYTES as usize];
         file_system.run_transaction(source, |files| files.write_file(table_id, 0, &rows)).unwrap();
-        for (state, is_due) in [(IN_RECOVERY, false), (SHUTTING_DOWN, false), (SHUT_DOWN, true)] {
+        for (state, is_due) in [
+            (IN_RECOVERY, false),
+            (SHUTTING_DOWN, false),
+            (SHUT_DOWN, false),
+            (IN_PRODUCTION, true),
+        ] {
             let mut page = [0; PAGE_SIZE];
             page[STATE_OFFSET] = state;
             file_system

@@ -127,6 +127,12 @@ impl Volume {
         commits.wal.has_pending_commit() || commits.data.has_pending_commit()
     }
 
+    /// Returns once full disks refuse a persist, or with `is_refused` false once they do not.
+    pub async fn wait_for_refusal(&self, is_refused: bool) {
+        let mut receiver = self.0.branch.commits.is_data_refused.subscribe();
+        drop(receiver.wait_for(|&value| value == is_refused).await);
+    }
+
     /// Returns the WAL position of the last checkpoint, whether or not it is persisted.
     pub fn get_redo_position(&self) -> u64 {
         self.0.branch.state.lock().file_system.get_control_state().redo_position
@@ -224,7 +230,13 @@ impl Volume {
     /// Follows a clean stop. It persists the files, unless that would only copy a parent's changes and the
     /// next recovery loses nothing.
     pub async fn persist_after_stop(&self) -> Result<()> {
-        if self.is_within_stop_limit().await || self.has_unlogged_data().await? {
+        let is_within_limit = self.is_within_stop_limit().await;
+        if is_within_limit {
+            self.0.branch.state.lock().policy.phase = Phase::Persisting;
+        }
+        // Full disks would delay the next start without a limit, whereas a recovery needs no space.
+        let is_persisted = is_within_limit && self.0.branch.try_commit_data().await.is_ok();
+        if !is_persisted && self.has_unlogged_data().await? {
             self.persist_files().await?;
         }
         self.0.branch.commit_domain(Domain::Wal).await.map(drop)

@@ -10,7 +10,7 @@ use std::ffi::CStr;
 use crate::{
     bindings::*,
     global::Global,
-    node_calls::{CALL_SUCCEEDED, call_node},
+    node_calls::persist_files,
     relation_files::flush_all_files,
     server::{IO_ERROR, matches_any_pattern, raise_error, run_with_error_handler},
 };
@@ -50,8 +50,9 @@ pub unsafe fn persist_after_checkpoint() {
     let position = GetRedoRecPtr();
     if position != previous_position {
         REDO_POSITION.set(Some(position));
-        if flush_all_files().is_err() || call_node("persist_data") != CALL_SUCCEEDED {
-            raise_error(IO_ERROR, "cannot persist the files that the command has written");
+        if flush_all_files().is_err() {
+            raise_error(IO_ERROR, "cannot flush the files that the command has written");
         }
+        persist_files();
     }
 }

@@ -8,11 +8,8 @@ use std::ffi::{CStr, c_int};
 use crate::{
     bindings::*,
     global::Global,
-    node_calls::{CALL_SUCCEEDED, call_node},
-    server::{
-        IO_ERROR, edit_buffer, find_relation_id, inspect_created_files, matches_any_pattern,
-        raise_error,
-    },
+    node_calls::persist_files,
+    server::{edit_buffer, find_relation_id, inspect_created_files, matches_any_pattern},
 };
 
 const SEQUENCE_COPYING_COMMANDS: &[&CStr] = &[c"ALTER SEQUENCE", c"ALTER TABLE"];
@@ -60,9 +57,7 @@ unsafe fn finish_database_copy() {
     RequestCheckpoint((CHECKPOINT_IMMEDIATE | CHECKPOINT_FORCE | CHECKPOINT_WAIT) as c_int);
     // No committed copy may be replayed. The replay of STRATEGY file_copy would copy the template's later
     // changes, and that of wal_log zeros the pages without a standard layout, such as a BRIN range map.
-    if call_node("persist_data") != CALL_SUCCEEDED {
-        raise_error(IO_ERROR, "cannot execute CREATE DATABASE: its checkpoint was not persisted");
-    }
+    persist_files();
     InterruptHoldoffCount -= 1;
 }
 

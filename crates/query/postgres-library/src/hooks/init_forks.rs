@@ -1,5 +1,6 @@
 //! Logs the init fork of each new unlogged index. An access method that uses generic WAL, such as
-//! `bloom`, leaves those pages only in shared buffers.
+//! `bloom`, leaves those pages only in shared buffers. A sequence's is logged too, because full disks
+//! can refuse its persist.
 //!
 //! Invariant: the commit of an unlogged index's build follows the images of its init fork.
 
@@ -25,15 +26,15 @@ pub unsafe fn log_new_init_forks() {
     let pending_files = &mut *pending_files;
     for index in (0..pending_files.len()).rev() {
         let file = pending_files[index];
-        if !is_unlogged_index(&file) || log_init_fork(file) {
+        if !is_unlogged_index_or_sequence(&file) || log_init_fork(file) {
             pending_files.swap_remove(index);
         }
     }
 }
 
-unsafe fn is_unlogged_index(file: &RelFileLocator) -> bool {
+unsafe fn is_unlogged_index_or_sequence(file: &RelFileLocator) -> bool {
     let relation_id = find_relation_id(file);
-    get_rel_relkind(relation_id) as u8 == RELKIND_INDEX
+    [RELKIND_INDEX, RELKIND_SEQUENCE].contains(&(get_rel_relkind(relation_id) as u8))
         && get_rel_persistence(relation_id) as u8 == RELPERSISTENCE_UNLOGGED
 }
 

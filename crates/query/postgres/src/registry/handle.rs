@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_types::{Error, error};
+use pagefork_types::{Error, Result, error};
 use tokio::{sync::watch, time::Instant};
 
 use crate::server::Server;
@@ -34,7 +34,7 @@ pub struct InstanceLease {
     pub(super) reservation: Reservation,
 }
 
-pub(super) struct Reservation(pub(super) Instance);
+pub struct Reservation(pub(super) Instance);
 
 impl Drop for Reservation {
     fn drop(&mut self) {
@@ -69,7 +69,7 @@ impl Instance {
     }
 
     /// Returns `None` if it is stopping.
-    pub(super) fn reserve_lease(&self) -> Option<Reservation> {
+    pub fn reserve_lease(&self) -> Option<Reservation> {
         let mut is_reserved = false;
         self.0.send_if_modified(|state| {
             is_reserved = state.stop_reason.is_none();
@@ -95,6 +95,25 @@ impl Instance {
 
     pub fn set_persisted(&self) {
         self.0.send_modify(|state| state.is_persisted = true);
+    }
+
+    /// Fails if full disks keep its stop from storing its unlogged rows.
+    pub(super) async fn wait_until_removed(&self) -> Result<()> {
+        let server = self.0.borrow().server.clone();
+        let wait_for_refusal = async {
+            let volume = &server.as_ref()?.volume;
+            volume.wait_for_refusal(true).await;
+            volume.has_unlogged_data().await.ok().filter(|&has_data| has_data)
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_until(|state| state.is_removed) => Ok(()),
+            Some(_) = wait_for_refusal => Err(error!(
+                StorageFull,
+                "the branch's instance is stopping, and the disks have no space for its unlogged tables; \
+                 add space or purge a branch"
+            )),
+        }
     }
 
     /// Also returns if its stop has failed.

@@ -64,7 +64,7 @@ pub async fn acquire_instance(
     let (reservation, is_new) = loop {
         match admit_session(service, key, &info)? {
             Admission::Reserved { reservation, is_new } => break (reservation, is_new),
-            Admission::Blocked(instance) => instance.wait_until(|state| state.is_removed).await,
+            Admission::Blocked(instance) => instance.wait_until_removed().await?,
             Admission::Evicting(instance) => {
                 let removal = instance.wait_until(|state| state.is_removed);
                 let _ = time::timeout(EVICTION_TIMEOUT, removal).await;

@@ -8,7 +8,7 @@ use std::{
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 use pagefork_pagefs::{Domain, FileError, InodeId, Metadata, PAGE_SIZE};
 use pagefork_protocol::quota::StorageState;
-use pagefork_types::Lsn;
+use pagefork_types::{ErrorCode, Lsn};
 
 use super::node_id::{Node, complete_lsn, encode_node};
 use crate::{
@@ -142,9 +142,11 @@ impl Target {
                 }
                 _ => Errno::EACCES,
             },
-            b"persist_data" => {
-                self.branch.commit_domain(Domain::Data).await.map_or(Errno::EIO, |_| CALL_SUCCEEDED)
-            }
+            b"persist_data" => match self.branch.try_commit_data().await {
+                Ok(()) => CALL_SUCCEEDED,
+                Err(error) if error.code == ErrorCode::StorageFull => Errno::ENOSPC,
+                Err(_) => Errno::EIO,
+            },
             b"check_is_deferring" => match self.branch.state.lock().policy.phase {
                 Phase::Deferring => CALL_SUCCEEDED,
                 _ => Errno::EALREADY,
