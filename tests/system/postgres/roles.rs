@@ -252,3 +252,19 @@ pub async fn match_the_password_after_a_killed_owner(major_version: u8) -> TestR
     );
     Ok(())
 }
+
+pub async fn store_a_new_custom_setting_in_two_transactions(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (first, second) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    let format_sql =
+        |name| format!("CREATE FUNCTION {name}() RETURNS int SET app.bypass = 'on' RETURN 1");
+    run_query(&first, &format!("BEGIN; {}", format_sql("get_first"))).await;
+    let commit_first = async {
+        crate::sessions::wait_for_row_count(&first, "pg_locks WHERE NOT granted", 1).await;
+        run_query(&first, "COMMIT").await;
+    };
+    let sql = format_sql("get_second");
+    tokio::join!(run_query(&second, &sql), commit_first);
+    assert_eq!(run_query(&second, "SELECT get_first() + get_second()").await, "2");
+    Ok(())
+}

@@ -3364,4 +3364,5 @@ unsafe extern "C" {
         isNull: *mut bool,
     ) -> Datum;
     pub static mut CritSectionCount: uint32;
+    pub fn UnlockSharedObject(classid: Oid, objid: Oid, objsubid: uint16, lockmode: LOCKMODE);
 }

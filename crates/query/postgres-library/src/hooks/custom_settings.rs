@@ -15,6 +15,9 @@ const RESERVED_PREFIXES: [&str; 2] = ["pagefork", "pltclu"];
 const DIAGNOSTIC_SETTINGS: [&str; 3] =
     ["log_min_duration_statement", "log_lock_waits", "track_io_timing"];
 
+/// Differs from the lock of `passwords`.
+const GRANT_LOCK_ID: u16 = 1;
+
 pub unsafe fn grant_stored_settings(statement: *mut Node) {
     let options = match (*statement).type_ {
         T_AlterRoleSetStmt => {
@@ -36,12 +39,18 @@ pub unsafe fn grant_stored_settings(statement: *mut Node) {
 
 unsafe fn grant_setting(statement: *const VariableSetStmt) {
     let name = (*statement).name;
+    let is_granted = || pg_parameter_aclcheck(name, GetUserId(), ACL_SET as _) == ACLCHECK_OK;
     if name.is_null()
         || !has_owner_privileges()
         || !is_custom_setting(CStr::from_ptr(name))
-        || pg_parameter_aclcheck(name, GetUserId(), ACL_SET as _) == ACLCHECK_OK
+        || is_granted()
     {
         return;
+    }
+    // Two concurrent grants would insert the same row. One lock for all names cannot be taken in two orders.
+    LockSharedObject(AuthIdRelationId, 0, GRANT_LOCK_ID, ExclusiveLock as _);
+    if is_granted() {
+        return UnlockSharedObject(AuthIdRelationId, 0, GRANT_LOCK_ID, ExclusiveLock as _);
     }
     let format = c"GRANT SET ON PARAMETER %s TO postgres WITH GRANT OPTION";
     run_superuser_sql(psprintf(format.as_ptr(), quote_identifier(name)));
