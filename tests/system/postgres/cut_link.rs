@@ -243,6 +243,24 @@ pub async fn continue_a_forwarded_session_after_its_link_is_cut(major_version: u
     Ok(())
 }
 
+pub async fn leave_the_relay_after_a_cut_has_ended(major_version: u8) -> TestResult {
+    const RENEWALS_DURATION: Duration = Duration::from_secs(9);
+    let fixture = Fixture::start(major_version).await?;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Query).await;
+    cut_target.send_replace(targets[0].1.clone());
+    fixture.fork_branch("main", "dev", None).await;
+    let _owner_session = fixture.connect(1, "dev").await;
+    let session = fixture.connect(0, "dev").await;
+    cut_target.send_replace(String::new());
+    // Nothing shows a session's route.
+    time::sleep(RENEWALS_DURATION).await;
+    let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
+    fixture.cluster.kill_node(log_node_id).await;
+    fixture.cluster.start_node(log_node_id).await.unwrap();
+    assert_eq!(run_query(&session, "SELECT 1").await, "1");
+    Ok(())
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Route {
     Direct,

@@ -157,6 +157,7 @@ fn main() -> ExitCode {
         cut_link::replace_the_only_node_whose_commits_are_stalled: [15],
         cut_link::keep_an_owner_that_only_a_slow_relay_reaches: [15],
         cut_link::continue_a_forwarded_session_after_its_link_is_cut: [15],
+        cut_link::leave_the_relay_after_a_cut_has_ended: [18],
         cut_link::copy_each_byte_once_while_routes_alternate: [15],
         cut_link::forward_and_cancel_without_a_link_to_the_owner: [15],
         database_copies::remove_the_copy_of_an_aborted_statement: [15, 18],

@@ -86,6 +86,11 @@ async fn run_renewals(link: Weak<OwnerLink>) {
             .iter()
             .filter_map(|id| sessions.expiries.get(id))
             .for_each(CancellationToken::cancel);
+        // A session ends with its relay, so it leaves that as soon as it can.
+        if *link.route_address.borrow() != link.owner_address {
+            let link = link.clone();
+            tokio::spawn(async move { link.try_route(link.owner_address.clone()).await });
+        }
     }
 }
 
@@ -108,19 +113,19 @@ impl OwnerLink {
             let address =
                 self.cluster.find_node_route(self.owner_address.clone(), self.partition_id).await;
             // A search that finds no route returns the direct address.
-            if *self.route_address.borrow() != address
-                && self
-                    .cluster
-                    .get_rpc_client()
-                    .call(&address, &Ping, REROUTE_TIMEOUT)
-                    .await
-                    .is_ok()
-            {
-                let LinkSessions { expiries, route_number } = &mut *self.sessions.lock();
-                self.route_address.send_replace(address);
-                *route_number += 1;
-                expiries.keys().for_each(|&id| self.notify_owner(WatchSession(id, *route_number)));
-            }
+            self.try_route(address).await;
+        }
+    }
+
+    /// Moves the sessions to `address` if that is a new route and answers a ping.
+    async fn try_route(&self, address: String) {
+        if *self.route_address.borrow() != address
+            && self.cluster.get_rpc_client().call(&address, &Ping, REROUTE_TIMEOUT).await.is_ok()
+        {
+            let LinkSessions { expiries, route_number } = &mut *self.sessions.lock();
+            self.route_address.send_replace(address);
+            *route_number += 1;
+            expiries.keys().for_each(|&id| self.notify_owner(WatchSession(id, *route_number)));
         }
     }
 
