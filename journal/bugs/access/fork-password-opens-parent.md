@@ -22,5 +22,6 @@ Branch IDs lost against creation times, because a restore assigns new ones.
 A role's login takes one more lookup in the catalog, and one for each ancestor if it has an unprotected branch's password. Neither was timed.
 Each role with a password has a second file.
 
-A password that an earlier release with role logins set has no origin, and still opens forks. Its pages do not distinguish a new fork from an old one on which an
+A password that an earlier release with role logins set has no origin. The catalog stores the time of each tenant's upgrade, and such a password counts as set
+on every branch that precedes that time. It therefore still opens the forks that existed then, on which an
 application depends.

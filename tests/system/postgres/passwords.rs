@@ -161,6 +161,8 @@ pub async fn accept_only_the_passwords_that_an_earlier_release_accepted(
         run_query(&owner, sql).await;
         connect_role(&fixture, "main", "app", "old").await.unwrap();
     }
+    fixture.fork_branch("main", "fork", None).await;
+    assert_refused(&fixture, "fork", "app", "old").await;
 
     // A release without role logins.
     remove_directory("verifiers");

@@ -64,6 +64,8 @@ pub struct OwnerInfo {
     pub branch_created_at: Timestamp,
     /// For a restored tenant, the time of the restore.
     pub tenant_created_at: Timestamp,
+    /// A branch that was created later has inherited each password that an earlier release set.
+    pub password_upgrade_time: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -144,15 +144,16 @@ async fn find_password(
     let Some(file) = find_verifier(service, branch, role_name).await? else { return Ok(None) };
     let (verifier, origin_text) = split_verifier_file(&file);
     let verifier = file.slice_ref(verifier);
-    let Some(origin_text) = origin_text else {
-        return Ok(Some(Password { verifier, token: None }));
+    let origin = match origin_text.map(PasswordOrigin::decode_text) {
+        // A process without a client, such as autovacuum, has an empty origin.
+        Some(None) => return Ok(None),
+        origin => origin.flatten(),
     };
-    // A process without a client, such as autovacuum, has an empty origin.
-    let Some(origin) = PasswordOrigin::decode_text(origin_text) else { return Ok(None) };
     let info = service.client.find_owner(branch).await?;
     // A restored tenant knows none of its source's tokens.
-    let token = origin.token.filter(|_| origin.tenant_created_at == info.tenant_created_at);
-    let is_valid = is_valid_on_branch(service, &origin, branch, &info).await?;
+    let token =
+        origin.filter(|it| it.tenant_created_at == info.tenant_created_at).and_then(|it| it.token);
+    let is_valid = is_valid_on_branch(service, origin, branch, &info).await?;
     Ok(is_valid.then_some(Password { verifier, token }))
 }
 

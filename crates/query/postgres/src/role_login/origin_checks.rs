@@ -13,17 +13,22 @@ use crate::{
 /// Bounds the lookups that an unauthenticated client causes.
 const MAX_INHERITANCE_DEPTH: usize = 16;
 
-/// Returns whether the password was set on `branch`, or inherited only from unprotected branches.
+/// Returns whether the password was set on `branch`, or inherited only from unprotected branches. One
+/// without an origin counts as set on each branch that precedes the upgrade.
 pub async fn is_valid_on_branch(
     service: &Service,
-    origin: &PasswordOrigin,
+    origin: Option<PasswordOrigin>,
     branch: &BranchAddress,
     info: &OwnerInfo,
 ) -> Result<bool> {
-    if origin.branch_created_at == info.branch_created_at {
+    let is_origin = |created_at| match origin {
+        Some(origin) => created_at == origin.branch_created_at,
+        None => created_at <= info.password_upgrade_time,
+    };
+    if is_origin(info.branch_created_at) {
         return Ok(true);
     }
-    if origin.is_branch_protected {
+    if origin.is_some_and(|origin| origin.is_branch_protected) {
         return Ok(false);
     }
     let BranchAddress { tenant_id, principal, mut name } = branch.clone();
@@ -37,7 +42,7 @@ pub async fn is_valid_on_branch(
             return Ok(false);
         }
         match ancestor.parent {
-            Some(parent) if ancestor.created_at != origin.branch_created_at => name = parent,
+            Some(parent) if !is_origin(ancestor.created_at) => name = parent,
             _ => return Ok(true),
         }
     }

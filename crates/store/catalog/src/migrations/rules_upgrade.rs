@@ -83,6 +83,7 @@ impl Tenant {
         }
         if is_new(RulesVersion::records_lsn_offset) {
             self.lsn_offset = self.last_lsn.0.saturating_sub(context.now.0);
+            self.upgraded_at = context.now;
         }
     }
 

@@ -70,6 +70,8 @@ pub struct Tenant {
     pub(crate) lsn_offset: u64,
     /// The LSN of the tenant's last undelete, or zero. It fences every earlier timeline and owner.
     pub(crate) undelete_lsn: Lsn,
+    /// When it got `RulesVersion::AcyclicParents`, or zero. See `OwnerInfo::password_upgrade_time`.
+    pub(crate) upgraded_at: Timestamp,
 
     pub(crate) timelines: Timelines,
     pub(crate) names: BranchNames,
@@ -174,6 +176,7 @@ impl Tenant {
             recovered_timelines: OrdSet::new(),
             lsn_offset: 0,
             undelete_lsn: Lsn::ZERO,
+            upgraded_at: Timestamp(0),
             retention: Retention::new(context.rules_version),
             stages: OrdMap::new(),
             segments: Segments::default(),

@@ -106,6 +106,8 @@ pub(super) struct StoredTenant {
     recovered_timelines: OrdSet<TimelineId>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
     undelete_lsn: Lsn,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
+    upgraded_at: Timestamp,
 }
 
 impl From<Tenant> for StoredTenant {
@@ -141,6 +143,7 @@ impl From<Tenant> for StoredTenant {
             lsn_offset,
             recovered_timelines,
             undelete_lsn,
+            upgraded_at,
             retention,
         } = tenant;
         let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
@@ -190,6 +193,7 @@ impl From<Tenant> for StoredTenant {
             lsn_offset,
             recovered_timelines,
             undelete_lsn,
+            upgraded_at,
         }
     }
 }
@@ -226,6 +230,7 @@ impl From<StoredTenant> for Tenant {
             lsn_offset: stored.lsn_offset,
             recovered_timelines: stored.recovered_timelines,
             undelete_lsn: stored.undelete_lsn,
+            upgraded_at: stored.upgraded_at,
             timelines: Timelines::from_stored((
                 stored.timelines,
                 stored.packed_timelines,
