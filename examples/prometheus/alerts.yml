@@ -126,6 +126,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "SQL writes fail because disks are full."
+      - alert: PageforkPostgresLoginsFailing
+        expr: sum by (job) (rate(pagefork_postgres_failed_logins_total[5m])) / sum by (job) (rate(pagefork_postgres_logins_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 1% of PostgreSQL logins fail."
       - alert: PageforkStatementErrors
         expr: sum by (job) (rate(pagefork_statement_errors_total{code=~"unavailable|outcome_unknown|corrupt|internal"}[5m])) / sum by (job) (rate(pagefork_statement_seconds_count[5m])) > 0.01
         for: 5m

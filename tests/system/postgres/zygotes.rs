@@ -121,6 +121,7 @@ pub async fn refuse_an_invalid_control_file(major_version: u8) -> TestResult {
     };
     let error = retry_until_success(fail_start, TEST_TIMEOUT).await;
     assert_contains(&describe_error::<()>(Err(error)), "incorrect checksum in control file");
+    assert_eq!(fixture.read_metric("failed_logins_total").await, 1.0);
     Ok(())
 }
 

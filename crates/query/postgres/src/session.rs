@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::{FutureExt, TryFutureExt};
 use pagefork_platform::Stream;
 use pagefork_protocol::ownership::NodeLeaseState;
 use pagefork_store_client::ConnectionPermit;
@@ -95,11 +96,14 @@ async fn run_session(
     token: &TokenLease,
     protocol: &ProtocolState,
 ) -> Result<()> {
-    let session =
-        match run_until_disconnect(client, Box::pin(open_session(service, request))).await? {
-            Session::Local(session) => session,
-            Session::Remote(session) => return session.forward_client(client, protocol).await,
-        };
+    service.metrics.logins.inc();
+    let open = open_session(service, request)
+        .boxed()
+        .inspect_err(|error| service.metrics.record_login_error(error));
+    let session = match run_until_disconnect(client, open).await? {
+        Session::Local(session) => session,
+        Session::Remote(session) => return session.forward_client(client, protocol).await,
+    };
     let LocalSession { lease, login, start_time, permits: _permits } = session;
     let (server, Login { mut backend, response, cancel_key }) = (&lease.server, login);
     let Some(cancel_key) = cancel_key else {
