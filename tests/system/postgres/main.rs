@@ -209,6 +209,7 @@ fn main() -> ExitCode {
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
         neighbors::evict_another_instance_during_a_throttled_stop: [18],
+        neighbors::commit_while_other_branches_spill_to_a_stalled_disk: [15],
         neighbors::bound_the_pending_prefetches_of_a_branch: [18],
         lockouts::keep_the_roles_of_tokens: [15, 18],
         lockouts::log_in_with_a_long_setting_and_any_role_name: [18],

@@ -1,9 +1,20 @@
 //! What one tenant's throttled or abandoned work may cost the others.
 
+use std::{path::PathBuf, thread, time::Duration};
+
+use futures_util::future::join_all;
 use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
 use pagefork_test_support::NodeRole;
+use tempfile::NamedTempFile;
+use tokio::{process::Command, time};
 
-use crate::{fixture::*, recovery::PERSIST_FILES, sessions::find_processes, tracer::Tracer};
+use crate::{
+    fixture::*,
+    recovery::PERSIST_FILES,
+    sessions::{find_processes, wait_for_row_count},
+    storage::get_mount_point,
+    tracer::Tracer,
+};
 
 async fn set_quota(fixture: &Fixture, quota: QuotaUpdate) {
     let request = UpdateTenantRequest { quota: Some(quota), ..Default::default() };
@@ -59,4 +70,51 @@ pub async fn bound_the_pending_prefetches_of_a_branch(major_version: u8) -> Test
         _ = prefetch_pages(2999) => Ok(()),
         () = tracer.wait_for_line("killed by SIGKILL") => panic!("the prefetches are unbounded"),
     }
+}
+
+/// A frozen file system, which is thawed and unmounted on drop.
+struct StalledDisk(PathBuf);
+
+impl StalledDisk {
+    async fn mount_disk(directory: PathBuf) -> TestResult<Self> {
+        let image = NamedTempFile::new().unwrap();
+        let script =
+            r#"mkfs.ext4 -qF "$0" 512M && mount -o loop "$0" "$1" && fsfreeze --freeze "$1""#;
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).args([image.path(), &directory]);
+        try_command(&mut command).await.map_err(MissingRequirement)?;
+        Ok(Self(directory))
+    }
+}
+
+impl Drop for StalledDisk {
+    fn drop(&mut self) {
+        let script = r#"fsfreeze --unfreeze "$0"; umount --lazy "$0""#;
+        std::process::Command::new("sh").args(["-c", script]).arg(&self.0).status().unwrap();
+    }
+}
+
+/// The node has one FUSE thread for every eight cores, and at least two.
+pub async fn commit_while_other_branches_spill_to_a_stalled_disk(major_version: u8) -> TestResult {
+    const SORT: &str = "SELECT count(*) FROM
+        (SELECT repeat('x', 500) || id FROM generate_series(1, 100000) id ORDER BY 1) sorted";
+    let fixture = Fixture::start_with_arguments(major_version, &["--memory-budget=256MiB"]).await?;
+    fixture.fork_branch("main", "sorter", None).await;
+    let sort_count = (thread::available_parallelism().unwrap().get() / 8).max(2);
+    let sorters = join_all((0..sort_count).map(|_| fixture.connect(0, "sorter"))).await;
+    let (observer, writer) = (fixture.connect(0, "sorter").await, fixture.connect(0, "main").await);
+    let disk = StalledDisk::mount_disk(get_mount_point(&fixture).with_file_name("spill")).await?;
+    let commit_beside_sorts = async {
+        let source = "pg_stat_activity WHERE wait_event ILIKE 'BufFileWrite'";
+        // The sorts also have this event before they exceed the memory budget.
+        for _ in 0..30 {
+            wait_for_row_count(&observer, source, sort_count).await;
+            time::sleep(Duration::from_millis(100)).await;
+        }
+        run_query(&writer, "CREATE TABLE items AS SELECT 1 AS id").await;
+        drop(disk);
+    };
+    let sorts = join_all(sorters.iter().map(|sorter| run_query(sorter, SORT)));
+    assert_eq!(tokio::join!(sorts, commit_beside_sorts).0, vec!["100000"; sort_count]);
+    Ok(())
 }

@@ -1,14 +1,12 @@
 //! The uncommitted changes of one domain.
 //!
 //! Invariant: the pages in memory stay within the node's budget. The others are in an unnamed file.
-//! A page that cannot be written there, as at the disk's reserve, stays in memory as an excess page. At
-//! [`MAX_EXCESS_PAGE_COUNT`], writes to temporary files fail, and those of WAL or data wait for a commit.
+//! Until a [`SpillBatch`] has written it there, a page stays in memory as an excess page. If that fails, as at
+//! the disk's reserve, and there are [`MAX_EXCESS_PAGE_COUNT`], writes to temporary files fail, and those of WAL or data wait for a commit.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
     io,
-    os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
         Arc,
@@ -17,16 +15,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefork_types::{PageNumber, PageRange, check_free_space};
+use pagefork_types::{PageNumber, PageRange};
 
-use crate::format::{PAGE_BYTES, PAGE_SIZE, Role};
+use crate::{
+    format::{PAGE_BYTES, PAGE_SIZE, Role},
+    spill_file::{SpillBatch, SpillFile},
+};
 
 pub(crate) static ZERO_PAGE: Bytes = Bytes::from_static(&[0; PAGE_SIZE]);
 
 /// One set of changes takes at most this fraction of the budget, so that it cannot displace all others.
 const MEMORY_SHARE_DIVISOR: usize = 4;
-/// The free space is checked each time a spill file has grown by this many pages.
-const SPACE_CHECK_PAGE_COUNT: u32 = 16;
+const SPILL_BATCH_PAGE_COUNT: usize = 32;
 const MAX_EXCESS_PAGE_COUNT: usize = 128;
 /// The limit for local files that logins, writes and checkpoints need, such as `pg_subtrans`: 64 MiB.
 const MAX_RESERVE_PAGE_COUNT: usize = 8192;
@@ -67,7 +67,8 @@ pub struct DirtyPages {
     pub(crate) has_sequence_init_fork: bool,
     /// The end of each range by its start. No two ranges overlap or touch.
     discards: BTreeMap<PageNumber, PageNumber>,
-    spill_file: Option<File>,
+    spill_file: Option<Arc<SpillFile>>,
+    has_spill_failed: bool,
     slot_count: u32,
     free_slots: Vec<u32>,
 }
@@ -82,6 +83,7 @@ impl DirtyPages {
             has_sequence_init_fork: false,
             discards: BTreeMap::new(),
             spill_file: None,
+            has_spill_failed: false,
             slot_count: 0,
             free_slots: Vec::new(),
         }
@@ -110,10 +112,7 @@ impl DirtyPages {
         Ok(match self.pages.get(&page_number) {
             Some(Location::Memory(page) | Location::Excess(page)) => Some(page.clone()),
             Some(&Location::Spilled(slot)) => {
-                let mut page = vec![0; PAGE_SIZE];
-                let file = self.spill_file.as_ref().expect("a spilled page has a file");
-                file.read_exact_at(&mut page, u64::from(slot) * PAGE_BYTES)?;
-                Some(page.into())
+                Some(self.spill_file.as_ref().expect("a spilled page has a file").read_page(slot)?)
             }
             None => (self.discards.range(..=page_number).next_back())
                 .filter(|(_, end)| page_number < **end)
@@ -129,8 +128,6 @@ impl DirtyPages {
         self.remove_page(page_number);
         let location = if self.reserve_memory() {
             Location::Memory(page)
-        } else if let Ok(slot) = self.spill_page(&page) {
-            Location::Spilled(slot)
         } else {
             self.excess_page_numbers.insert(page_number);
             Location::Excess(page)
@@ -139,7 +136,7 @@ impl DirtyPages {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.excess_page_numbers.len() >= MAX_EXCESS_PAGE_COUNT
+        self.has_spill_failed && self.excess_page_numbers.len() >= MAX_EXCESS_PAGE_COUNT
     }
 
     /// Returns whether a local file must not be written. What a statement can fill at will has a lower
@@ -150,17 +147,63 @@ impl DirtyPages {
             Role::NotificationQueue => MAX_RESERVE_PAGE_COUNT / 4,
             _ => MAX_RESERVE_PAGE_COUNT,
         };
-        self.excess_page_numbers.len() >= max_page_count
+        self.has_spill_failed && self.excess_page_numbers.len() >= max_page_count
     }
 
-    /// Moves excess pages into the budget or the spill file, until that fails.
-    pub(crate) fn relocate_excess_pages(&mut self) {
+    pub(crate) fn needs_spill(&self) -> bool {
+        self.excess_page_numbers.len() >= SPILL_BATCH_PAGE_COUNT
+    }
+
+    /// Moves excess pages into the budget, and assigns slots to some of the others.
+    pub(crate) fn begin_spill(&mut self) -> Option<SpillBatch> {
         while let Some(&page_number) = self.excess_page_numbers.first()
-            && let Location::Excess(page) = &self.pages[&page_number]
+            && self.reserve_memory()
         {
-            self.write_page(page_number, page.clone());
-            if self.excess_page_numbers.contains(&page_number) {
-                return;
+            self.excess_page_numbers.pop_first();
+            self.pages.insert(page_number, Location::Memory(self.get_excess_page(page_number)));
+        }
+        if !self.needs_spill() {
+            return None;
+        }
+        let page_numbers = self.excess_page_numbers.iter().take(SPILL_BATCH_PAGE_COUNT);
+        let pages = Vec::from_iter(page_numbers.map(|&it| (it, self.get_excess_page(it))));
+        let assign_slot = |(page_number, page)| {
+            let slot = self.free_slots.pop().unwrap_or(self.slot_count);
+            self.slot_count = self.slot_count.max(slot + 1);
+            (page_number, page, slot)
+        };
+        let pages = pages.into_iter().map(assign_slot).collect();
+        let create_file = || SpillFile::new(self.budget.spill_directory.clone()).into();
+        Some(SpillBatch {
+            file: self.spill_file.get_or_insert_with(create_file).clone(),
+            pages,
+            is_written: false,
+        })
+    }
+
+    fn get_excess_page(&self, page_number: PageNumber) -> Bytes {
+        match &self.pages[&page_number] {
+            Location::Excess(page) => page.clone(),
+            _ => unreachable!("page_number={page_number} is not that of an excess page"),
+        }
+    }
+
+    /// Ignores a batch of other changes, and the pages that were written again meanwhile.
+    pub(crate) fn end_spill(&mut self, batch: SpillBatch) {
+        if !self.spill_file.as_ref().is_some_and(|file| Arc::ptr_eq(file, &batch.file)) {
+            return;
+        }
+        self.has_spill_failed = !batch.is_written;
+        for (page_number, page, slot) in batch.pages {
+            // The batch holds `page`, so no other content has its address.
+            if batch.is_written
+                && let Some(Location::Excess(current_page)) = self.pages.get(&page_number)
+                && current_page.as_ptr() == page.as_ptr()
+            {
+                self.excess_page_numbers.remove(&page_number);
+                self.pages.insert(page_number, Location::Spilled(slot));
+            } else {
+                self.free_slots.push(slot);
             }
         }
     }
@@ -200,24 +243,6 @@ impl DirtyPages {
             && page_count.try_update(Ordering::Relaxed, Ordering::Relaxed, increment).is_ok();
         self.memory_page_count += usize::from(is_reserved);
         is_reserved
-    }
-
-    fn spill_page(&mut self, page: &[u8]) -> io::Result<u32> {
-        let file = match &self.spill_file {
-            Some(file) => file,
-            None => self.spill_file.insert(tempfile::tempfile_in(&self.budget.spill_directory)?),
-        };
-        let slot = self.free_slots.last().copied().unwrap_or(self.slot_count);
-        if slot == self.slot_count && slot.is_multiple_of(SPACE_CHECK_PAGE_COUNT) {
-            let volume = rustix::fs::fstatvfs(file)?;
-            let [available_bytes, volume_bytes] =
-                [volume.f_bavail, volume.f_blocks].map(|count| count * volume.f_frsize);
-            check_free_space(available_bytes, volume_bytes, u64::from(slot) * PAGE_BYTES)?;
-        }
-        file.write_all_at(page, u64::from(slot) * PAGE_BYTES)?;
-        self.free_slots.pop();
-        self.slot_count = self.slot_count.max(slot + 1);
-        Ok(slot)
     }
 }
 

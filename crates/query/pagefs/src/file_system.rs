@@ -7,7 +7,8 @@ use pagefork_types::PageNumber;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, format::PAGE_BYTES,
+    ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, SpillBatch,
+    format::PAGE_BYTES,
 };
 
 /// Returns a page as of the last commit, if it is at hand.
@@ -111,6 +112,20 @@ impl FileSystem {
         let Layers { active, frozen } = &self.layers[Domain::Data as usize];
         active.has_sequence_init_fork
             || frozen.as_ref().is_some_and(|pages| pages.has_sequence_init_fork)
+    }
+
+    /// Returns whether pages beyond the memory budget wait for [`Self::begin_spill`]. Check it after each write.
+    pub fn needs_spill(&self) -> bool {
+        self.layers.iter().any(|layers| layers.active.needs_spill())
+    }
+
+    /// The caller writes the batch, and passes it to [`Self::end_spill`]. Operations continue meanwhile.
+    pub fn begin_spill(&mut self, domain: Domain) -> Option<SpillBatch> {
+        self.layers[domain as usize].active.begin_spill()
+    }
+
+    pub fn end_spill(&mut self, domain: Domain, batch: SpillBatch) {
+        self.layers[domain as usize].active.end_spill(batch);
     }
 
     pub(crate) fn get_layers_mut(&mut self, page_number: PageNumber) -> &mut Layers {

@@ -54,8 +54,7 @@ impl Transaction<'_> {
     pub fn write_file(&mut self, id: InodeId, offset: u64, data: &[u8]) -> FileResult<()> {
         let old_inode = self.read_file_inode(id)?;
         if id.domain == Domain::Local {
-            let pages = &mut self.file_system.layers[Domain::Local as usize].active;
-            pages.relocate_excess_pages();
+            let pages = &self.file_system.layers[Domain::Local as usize].active;
             // The shutdown checkpoint writes only the server's buffers, and its failure is a crash.
             if pages.is_full_for_role(old_inode.role) && !self.file_system.control.is_shutting_down
             {

@@ -51,7 +51,7 @@ pub enum Domain {
 }
 
 impl Domain {
-    pub(crate) const ALL: [Self; 3] = [Self::Data, Self::Wal, Self::Local];
+    pub const ALL: [Self; 3] = [Self::Data, Self::Wal, Self::Local];
 
     /// Returns the domain's pages, in the order in which they are allocated.
     #[expect(clippy::single_range_in_vec_init, reason = "the elements are ranges")]

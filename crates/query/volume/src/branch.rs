@@ -42,6 +42,8 @@ pub(crate) struct Branch {
     pub commits: Commits,
     /// Held while a commit record is in flight, because each is built on the one before.
     pub writer: tokio::sync::Mutex<OwnerWriter<Domain>>,
+    /// Held while a batch of pages is written to the disk.
+    pub spill_lock: tokio::sync::Mutex<()>,
     pub backends: ClientBackends,
     pub fenced: CancellationToken,
     fence_cause: OnceLock<Error>,
@@ -118,6 +120,7 @@ impl Branch {
             gid: user.1,
             state: Mutex::new(state),
             commits: Commits::default(),
+            spill_lock: Default::default(),
             backends: ClientBackends::default(),
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),

@@ -1,7 +1,8 @@
 //! Attaches PostgreSQL branches as directories of one FUSE mount. `pagefork_pagefs` is the file system;
 //! this crate reads and commits its pages, holds the branch's ownership, and answers the kernel.
 //!
-//! Invariants: a FUSE thread never waits for the network. The process that serves the mount never
+//! Invariants: a FUSE thread never waits for the network or for a write of the disk.
+//! The process that serves the mount never
 //! accesses it with a system call, because it could not be killed while it waits for its own reply.
 
 mod authorization;
@@ -21,6 +22,7 @@ mod ownership;
 mod page_index;
 mod policy;
 mod prefetch;
+mod spilling;
 mod storage_quota;
 mod template;
 mod volume;

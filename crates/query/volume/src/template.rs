@@ -68,6 +68,7 @@ impl Branch {
                 Ok(id)
             });
             inode_ids.push(create.await?.map_err(convert_file_error)?);
+            self.spill_pages().await;
             if inode_ids.len().is_multiple_of(FILES_PER_POLL) {
                 yield_now().await;
             }

@@ -99,12 +99,26 @@ impl Fixture {
         &mut self,
         operation: impl Fn(&mut Transaction<'_>) -> FileResult<T>,
     ) -> FileResult<T> {
-        run_with_pages(&self.pages, &mut self.read_count, |source| {
+        // Each operation runs while the first batch of each domain is on its way to the disk.
+        let batches = Domain::ALL.map(|domain| self.file_system.begin_spill(domain));
+        let result = run_with_pages(&self.pages, &mut self.read_count, |source| {
             self.file_system.run_transaction(source, |files| {
                 files.set_is_storage_full(self.is_storage_full);
                 operation(files)
             })
-        })
+        });
+        for (domain, mut next_batch) in Domain::ALL.into_iter().zip(batches) {
+            while let Some(mut batch) =
+                next_batch.take().or_else(|| self.file_system.begin_spill(domain))
+            {
+                let is_written = batch.write_pages();
+                self.file_system.end_spill(domain, batch);
+                if !is_written {
+                    break;
+                }
+            }
+        }
+        result
     }
 
     pub fn freeze_changes(&mut self, domain: Domain) -> Changes {

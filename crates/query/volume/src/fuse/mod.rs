@@ -333,12 +333,15 @@ impl Filesystem for FuseAdapter {
             branch.try_operation(&FetchedPages::default(), |file_system, _, source| {
                 file_system.run_transaction(source, |files| write_data(files, data))
             });
-        let retry_data =
-            matches!(result, Ok(Err(FileError::MissingPages(_)))).then(|| data.to_vec());
+        let retry_data = matches!(result, Ok(Err(FileError::MissingPages(_) | FileError::NoSpace)))
+            .then(|| data.to_vec());
         self.run_request(async move {
             if let Some(data) = retry_data {
+                // The disk may have space again.
+                branch.spill_pages().await;
                 result = branch.run_transaction(|files| write_data(files, &data)).await;
             }
+            branch.spill_pages().await;
             unwrap_or_reply!(reply, convert_result(result));
             if let Some(ticket) = branch.handle_write(id.domain, flush) {
                 unwrap_or_reply!(reply, branch.wait_for_commit(ticket).await.or(Err(Errno::EIO)));
