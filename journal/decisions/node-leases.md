@@ -53,7 +53,8 @@ has had an instance or a forwarded session within 20 s. The older poll for delet
 
 ## Limits
 
-An owner that gets no CPU for 3 s, while the log and another query node do, cannot be told from a paused one. A login then takes its branch over.
+An owner that gets no CPU for 3 s, while the log and another query node do, cannot be told from a paused one. A login then takes its branch over,
+which empties its unlogged tables (`tests/known_issues/paused_owner_loses_unlogged_rows.py`). Until it resumes, a paused owner sends the same messages as a crashed one, so any lease that replaces a crashed owner has a longer pause.
 
 A node that first contacts a partition just after an outage of the log does not know of that outage, so the owner then has only 3 s to reconnect.
 With three log replicas that sufficed in 20 simulated cuts of 3 to 7.4 s, timed around TCP's retransmissions, because the owner also tries the followers.

@@ -1,6 +1,6 @@
 """A fork shows exactly its parent's data at the fork point, and no later write.
 
-A writer increments a counter on main. Each round forks main, and reads the counter on main after the fork was acknowledged.
+A writer increments a counter on main. Each round forks main, and reads the counter on the fork and then on main, before the fork's creation has returned.
 A fork must not hold a higher value than that later read. The writer's backend is paused with SIGSTOP during each
 round, as a busy scheduler would; the argument `unpaused` leaves that out. --control writes only between rounds.
 """
@@ -17,11 +17,12 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import psycopg
-from harness import ARGUMENTS, IS_CONTROL, Cluster, check_promise, run_script, start_cluster
+from harness import ARGUMENTS, IS_CONTROL, Cluster, check_promise, run_script, start_cluster, wait_until
 
 MAX_ROUND_COUNT = 15 if IS_CONTROL else 60
 TIMEOUT_SECONDS = 100
 MAX_PAUSE_SECONDS = 7
+BRANCHES_PATH = "/v1/tenants/shop/branches"
 
 
 def open_connection(cluster: Cluster, branch: str) -> psycopg.Connection:
@@ -64,13 +65,17 @@ def main() -> None:
                     resume_timer.start()
                     if "unpaused" not in ARGUMENTS:
                         os.kill(backend_pid, signal.SIGSTOP)
-                    cluster.call_api("POST", "/v1/tenants/shop/branches", {"name": f"fork-{index}"})
+                    creation = threading.Thread(target=cluster.call_api, args=["POST", BRANCHES_PATH, {"name": f"fork-{index}"}])
+                    creation.start()
+                    path = f"{BRANCHES_PATH}/fork-{index}"
+                    wait_until(lambda path=path: cluster.send_request("GET", path)[0] == 200, 30, "the fork's creation")
+                    with open_connection(cluster, f"fork-{index}") as fork:
+                        (fork_value,) = fork.execute("SELECT v FROM counter").fetchone()
                     (parent_value,) = reader.execute("SELECT v FROM counter").fetchone()
                     resume_timer.cancel()
                     os.kill(backend_pid, signal.SIGCONT)
-                with open_connection(cluster, f"fork-{index}") as fork:
-                    (fork_value,) = fork.execute("SELECT v FROM counter").fetchone()
-                cluster.call_api("DELETE", f"/v1/tenants/shop/branches/fork-{index}?purge=true")
+                creation.join()
+                cluster.call_api("DELETE", f"{path}?purge=true")
                 check_promise(
                     fork_value <= parent_value, f"round {index}: the fork has v={fork_value}, but main had v={parent_value} after the fork"
                 )

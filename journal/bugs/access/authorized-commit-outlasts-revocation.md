@@ -21,3 +21,11 @@ in `tests/system/postgres`.
 
 **Cost and limits.** One more FUSE request for each writing transaction. If a token ends while a pause or a log outage holds its commit, the
 branch's sessions end and its unlogged tables are emptied. A request that is already in a connection's send queue or in the network can still arrive late.
+
+## What remains, and why
+
+| Script in `tests/known_issues/` | Reason |
+|---|---|
+| `commit_completes_after_token_expiry.py` | The commit began with a valid token, and its backend cannot abort. Discarding it means killing the instance, but unlogged rows are promised to survive an expiry and an outage. If the log failed after it had stored the commit, nothing can discard it |
+| `revocation_during_commit_empties_unlogged_table.py` | The reverse choice: a revoked token must stop writing within 5 s. A revocation cannot wait for an owner that is cut off, because it must work during faults |
+| `delayed_commit_applies_after_revocation.py` | No fix was built. The leader could refuse a commit after a deadline on its own clock, which each resend would have to renew. A leader whose queue exceeds that deadline would then refuse every client's commit |

@@ -24,4 +24,4 @@ Only a statement with a password changes the origin, and only if that verifier c
 A role's session now waits during a log outage, as a token's does. If an admin token set its password, it also needs the admin token's lease from the controllers.
 A rotation locks applications out until their passwords are set again. Errors name the role, but the revocation's response does not.
 
-A backup has no revocations, so a restore revives a disabled password. Passwords of earlier releases have no token.
+A backup has no revocations, so a restore revives a disabled password (`tests/known_issues/restore_revives_revoked_password.py`). Passwords of earlier releases have no token.

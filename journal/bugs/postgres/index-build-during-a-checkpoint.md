@@ -21,3 +21,8 @@ The library persists the files before the commit of a command during which the r
 |---|---|
 | Persist at each `fsync` of a relation by a backend | Version 15 syncs every new index, so each migration would make its fork copy the parent's replayed pages |
 | Delay checkpoints during such commands | A long index build would make every fork replay its WAL |
+
+## Hash indexes
+
+An insert into a hash index extends its file outside shared buffers too, and the fix does not cover inserts. This is from reading: the backend holds the metapage's exclusive lock
+meanwhile, and has just dirtied that page. A checkpoint that begins after the record therefore waits for the extension, unless an earlier checkpoint wrote the metapage in the instant between the insert's two locks. That was not reproduced.

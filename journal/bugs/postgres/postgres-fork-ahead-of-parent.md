@@ -10,7 +10,16 @@ With a committing backend paused, a fork had the counter 151, and a later read o
 
 A fork has a transaction once the log has its WAL. PostgreSQL shows it only after its backend has returned from the flush.
 
-## Open: the attempted fix was undone
+## Fix
+
+After the record of a fork or a reset, the node asks the source's owner to wait until each backend has completed the commit that the new timeline can contain.
+The backends already announce their commits in shared memory, so a commit costs no more than before. Only the fork's response waits, for at most 10 s, and then is `outcome_unknown`.
+
+It costs each fork of a PostgreSQL branch one more lookup in the catalog, and one request if another node owns the parent. A fork waits 1.2 s for an owner that does not answer. None of this was timed.
+
+Two cases remain: a client that opens the fork before its creation has returned, and an owner that the forking node cannot reach. Only the parent's reads could wait for those, which failed as follows.
+
+## The first fix was undone
 
 A backend called the node before its commit record and again once the transaction was visible. The proxy held each request until every
 transaction that the catalog's head could contain was visible. That included commits that had only begun, and
@@ -21,7 +30,6 @@ transaction that the catalog's head could contain was visible. That included com
 - Waiting only for durable commit records would not hang on locks. The server has no hook between a record's insertion and its flush, so the node
   would have to decode the WAL of each major version. This was not tried.
 - The server's own state, `DELAY_CHKPT_START`, also covers the wait for the log. A write quota or a full log disk would block reads.
-- Making the fork wait. It would depend on the parent's owner, and a later fork at an earlier LSN shows the same.
 - Waiting inside the server. It has no hook before it takes a snapshot.
 
 ## Why exact knowledge would not help
@@ -29,19 +37,20 @@ transaction that the catalog's head could contain was visible. That included com
 A commit record can be durable while its backend cannot return. Another process may have written the record, and the flush for which the
 backend waits also covers all WAL written since, because `fdatasync` has no range. If a full disk or a write quota holds that later WAL, a
 fork has the commit, and the parent's server cannot show it until the log accepts writes again. A read of the parent must then miss the commit or
-wait for writers, and that wait is the failure of the undone fix. Delaying the fork does not help a fork at that LSN through another node.
-This argument is from reading; no further fix was built.
+wait for writers, and that wait is the failure of the undone fix.
+This argument is from reading.
 
 ## Stock PostgreSQL
 
 A standby has the same order. With 18.6, a commit waited for an absent synchronous standby. An asynchronous standby then returned 151, and a later read
-of the primary 150. The case is therefore an [inherent limit](../../../docs/reference/inherent-limits.md#the-same-on-the-stock-software).
+of the primary 150. The remaining cases are therefore an [inherent limit](../../../docs/reference/inherent-limits.md#the-same-on-the-stock-software).
 
 ## Test
 
-`tests/known_issues/postgres_fork_ahead_of_parent.py` shows the bug. The fault test's readers wait for the writers' table lock to avoid it.
+`commit_visibility::acknowledge_a_fork_once_its_parent_shows_its_commits` in `tests/system/postgres`. `tests/known_issues/postgres_fork_ahead_of_parent.py` shows a read before the response.
+The fault test's readers wait for the writers' table lock to avoid it.
 
-## Cost of the attempt
+## Cost of the first fix
 
 pgbench at scale 16 measured it together with the calls for [tokens](../access/paused-owner-commits-after-revocation.md) and for the
 [quota](postgres-hangs-at-storage-quota.md): version 15, a development build, 32 cores, alternating runs of 8 s.

@@ -1,0 +1,26 @@
+# An undelete restored a branch without its unlogged rows
+
+Found by a model tester of branch operations. A branch or tenant that was deleted or reset within 60 s of its last session had 0 of 100 unlogged rows after its undelete.
+
+## Cause
+
+The removal ends the ownership at once. The owner killed the server, so the undeleted timeline began with a crash recovery.
+
+## Fix
+
+An instance with an unlogged relation stops cleanly before the removal. It then keeps its branch for up to 5 s, so that a pool's next login does not start it again.
+The catalog first applies the record to a copy of the tenant, so a request that it would refuse or replay ends no session.
+
+Letting the owner commit after the deletion lost, because a deleted timeline's head must not move.
+
+## Test
+
+`unlogged::keep_rows_after_an_undelete` and `keep_sessions_after_a_refused_removal` in `tests/system/postgres`.
+
+## Cost and limits
+
+Such a removal waits for the stop. After 20 s it is refused with `unavailable`, while the stop continues. Each deletion and reset of a PostgreSQL branch takes one more lookup,
+and a tenant's deletion one request to each query node. None of this was timed.
+
+A TTL that was added to a permanent branch expires without a request, so it still kills a running instance: `tests/known_issues/expiry_loses_unlogged_rows.py`.
+So does a removal whose node cannot reach the owner, or that overtakes an instance's start.
