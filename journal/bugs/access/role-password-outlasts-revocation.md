@@ -21,7 +21,8 @@ Only a statement with a password changes the origin, and only if that verifier c
 
 ## Cost and limits
 
-A role's session now waits during a log outage, as a token's does. If an admin token set its password, it also needs the admin token's lease from the controllers.
+A role's session now waits during a log outage, as a token's does. In the first version it also needed the controllers' lease if an admin token had set its password.
+A model tester found that this stopped applications during their outage, so `confirm_a_token_that_needs_no_admin_lease_without_a_controller` now tests the opposite.
 A rotation locks applications out until their passwords are set again. Errors name the role, but the revocation's response does not.
 
 A backup has no revocations, so a restore revives a disabled password (`tests/known_issues/restore_revives_revoked_password.py`). Passwords of earlier releases have no token.

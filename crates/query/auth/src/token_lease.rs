@@ -22,6 +22,7 @@ pub struct TokenLease {
     authenticator: Authenticator,
     token: Box<str>,
     status: Arc<RevocationStatus>,
+    needs_admin_lease: bool,
 }
 
 impl Authenticator {
@@ -33,11 +34,21 @@ impl Authenticator {
         principal: Principal,
     ) -> TokenLease {
         let status = self.get_revocation_status(tenant_id, principal);
-        TokenLease { authenticator: self.clone(), token: token.into(), status }
+        TokenLease {
+            authenticator: self.clone(),
+            token: token.into(),
+            status,
+            needs_admin_lease: true,
+        }
     }
 }
 
 impl TokenLease {
+    /// For a token that no client holds. Like a tenant's token, it then outlasts an outage of the controllers.
+    pub fn waive_admin_lease(&mut self) {
+        self.needs_admin_lease = false;
+    }
+
     pub fn get_token(&self) -> &str {
         &self.token
     }
@@ -50,7 +61,9 @@ impl TokenLease {
 
     /// Fails with `Unavailable` if the token can be neither confirmed nor refused.
     pub async fn confirm_token(&self) -> Result<()> {
-        self.authenticator.wait_for_keys(Some(&self.token)).await?;
+        if self.needs_admin_lease {
+            self.authenticator.wait_for_keys(Some(&self.token)).await?;
+        }
         self.confirm_with_check(|| self.authenticator.check_token(Some(&self.token))).await
     }
 

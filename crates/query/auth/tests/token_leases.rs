@@ -81,6 +81,22 @@ async fn start_query_node(simulation: &Simulation, controller_name: &str) -> Aut
 }
 
 #[test]
+fn confirm_a_token_that_needs_no_admin_lease_without_a_controller() {
+    run_simulation(0, async |simulation| {
+        start_log_node(&simulation, Arc::default()).await;
+        let controller = start_controller(&simulation, "failing", &Arc::default()).await;
+        let node = start_query_node(&simulation, "failing").await;
+        let token = node.get_signer().create_admin_token();
+        let mut lease = node.create_lease(&token, TENANT_ID, Principal::Admin);
+        controller.crash_process();
+        time::sleep(Duration::from_secs(100)).await;
+        assert_eq!(lease.confirm_token().await.unwrap_err().code, ErrorCode::Unavailable);
+        lease.waive_admin_lease();
+        lease.confirm_token().await.unwrap();
+    });
+}
+
+#[test]
 fn refuse_a_rotated_admin_token_without_a_controller() {
     run_simulation(0, async |simulation| {
         let keys = Arc::default();

@@ -18,7 +18,12 @@ impl TokenLease {
     pub fn new(service: &Service, request: &SessionRequest) -> Self {
         let SessionRequest { token, branch, role_login, .. } = request;
         let lease = token.as_ref().map(|(token, identity)| {
-            service.authenticator.create_lease(token, branch.tenant_id, identity.principal).into()
+            let mut lease =
+                service.authenticator.create_lease(token, branch.tenant_id, identity.principal);
+            if role_login.is_some() {
+                lease.waive_admin_lease();
+            }
+            lease.into()
         });
         Self { lease, role_name: role_login.as_ref().map(|login| login.role_name.clone()) }
     }

@@ -70,6 +70,6 @@ pub async fn create_session_token(
         default_parent: None,
     });
     let token = authenticator.get_signer().sign_with_key(key_id, grant)?;
-    authenticator.create_lease(&token, tenant_id, principal).confirm_token().await?;
+    authenticator.create_lease(&token, tenant_id, principal).confirm_not_revoked().await?;
     Ok(token)
 }
