@@ -290,6 +290,7 @@ fn main() -> ExitCode {
         throwaways::keep_sequences_and_unlogged_rows_across_stops: [15, 18],
         throwaways::stop_early_and_restart_without_copying: [15, 18],
         unlogged::keep_rows_after_failed_start: [15, 18],
+        unlogged::keep_rows_after_a_forced_recovery: [18],
         unlogged::keep_rows_after_an_undelete: [15, 18],
         unlogged::keep_sessions_after_a_refused_removal: [18],
         unlogged::keep_rows_while_clients_reconnect: [15, 18],

@@ -3,8 +3,8 @@
 use std::{fs, time::Duration};
 
 use pagefork_sdk::{
-    CreateTokenRequest, QuotaUpdate, ResetBranchRequest, TokenAccess, UndeleteBranchRequest,
-    UpdateTenantRequest,
+    CreateBranchRequest, CreateTokenRequest, QuotaUpdate, ResetBranchRequest, TokenAccess,
+    UndeleteBranchRequest, UpdateTenantRequest,
 };
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::{
@@ -329,5 +329,29 @@ pub async fn keep_sessions_after_a_refused_removal(major_version: u8) -> TestRes
     for session in sessions {
         run_query(&session, "TABLE cache").await;
     }
+    Ok(())
+}
+
+pub async fn keep_rows_after_a_forced_recovery(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_log_nodes(major_version, &[], 2).await?;
+    run_query(&fixture.connect(0, "main").await, CREATE_TABLE).await;
+    fixture.cluster.stop_node(fixture.get_node_id(0)).await.unwrap();
+    let request = CreateBranchRequest { name: Some("fork".into()), ..Default::default() };
+    let client = fixture.cluster.create_client(1, &fixture.token);
+    client.create_branch(TENANT, &request).await.unwrap();
+    let get_timeline_id = async || client.get_branch(TENANT, "main").await.map(|it| it.timeline_id);
+    let previous_id = get_timeline_id().await.unwrap();
+
+    // Each commit needs both log nodes, so the survivor has all.
+    let (cluster, node_ids) = (&fixture.cluster, fixture.cluster.list_node_ids(NodeRole::Log));
+    cluster.kill_nodes(&node_ids).await;
+    cluster.erase_node(node_ids[1]).await.unwrap();
+    node_ids.iter().for_each(|&id| cluster.add_node_option(id, "--force-recovery"));
+    futures_util::future::try_join_all(node_ids.iter().map(|&id| cluster.start_node(id)))
+        .await
+        .unwrap();
+    assert_ne!(retry_until_success(get_timeline_id, TEST_TIMEOUT).await, previous_id);
+    assert_eq!(count_rows(&fixture, 1, "main").await, "1000");
+    assert_eq!(count_rows(&fixture, 1, "fork").await, "0");
     Ok(())
 }

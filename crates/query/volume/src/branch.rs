@@ -11,9 +11,9 @@ use pagefork_pagefs::{
     Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource,
     Transaction,
 };
-use pagefork_protocol::ownership::OwnershipClaim;
+use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
 use pagefork_store_client::{Client, OwnerWriter, Snapshot, TenantQuota};
-use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, error};
+use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, Timestamp, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time;
@@ -36,6 +36,8 @@ pub(crate) struct Branch {
     pub quota: TenantQuota,
     pub cpu_meter: Arc<CpuMeter>,
     pub claim: OwnershipClaim,
+    /// Identifies the branch across a forced recovery, which replaces its timeline.
+    pub created_at: Timestamp,
     pub uid: u32,
     pub gid: u32,
     pub state: Mutex<BranchState>,
@@ -105,17 +107,18 @@ impl Branch {
     pub fn new(
         client: Client,
         claim: OwnershipClaim,
-        branch_name: String,
+        info: &OwnerInfo,
         user: (u32, u32),
         state: BranchState,
     ) -> Self {
         let quota = client.get_tenant_quota(claim.tenant_id);
         Self {
-            writer: OwnerWriter::new(client.clone(), claim, branch_name).into(),
+            writer: OwnerWriter::new(client.clone(), claim, info.branch_name.clone()).into(),
             cpu_meter: CpuMeter::new(quota.clone()),
             quota,
             client,
             claim,
+            created_at: info.branch_created_at,
             uid: user.0,
             gid: user.1,
             state: Mutex::new(state),
@@ -126,25 +129,6 @@ impl Branch {
             fence_cause: OnceLock::new(),
             scans: Mutex::default(),
         }
-    }
-
-    /// Forces a recovery if `pg_control` records a clean shutdown of an ancestor, so that a fork's
-    /// unlogged tables are empty whether or not its parent was running. Each shutdown writes a new
-    /// checkpoint position to that file, so the timeline's own differs from the fork point's.
-    pub async fn discard_inherited_shutdown(&self) -> Result<()> {
-        let head = self.get_snapshot();
-        let is_shut_down = self.state.lock().policy.committed_control.is_shut_down;
-        if !is_shut_down || head.get_info().timeline.parent_id.is_none() {
-            return Ok(());
-        }
-        let control_page = self.run_transaction(|files| files.find_control_page()).await?;
-        if let Some((page_number, page)) = control_page.map_err(convert_file_error)?
-            && head.get_fork_point().read_pages([page_number]).await? == [page]
-        {
-            let result = self.run_transaction(|files| files.force_recovery()).await?;
-            result.map_err(convert_file_error)?;
-        }
-        Ok(())
     }
 
     /// Makes every operation fail from now on. Returns the first cause.
@@ -279,6 +263,28 @@ impl Branch {
             let (snapshot, pages) = self.fetch_pages(&page_numbers).await?;
             fetched.add_pages(&snapshot, &page_numbers, pages);
         }
+    }
+
+    pub async fn read_root_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let read = self.run_transaction(|files| {
+            let Some(file) = files.find_file(InodeId::ROOT, name.as_bytes())? else {
+                return Ok(None);
+            };
+            Ok(Some(files.read_file(file.inode_id, 0, PAGE_SIZE as u32)?.concat()))
+        });
+        read.await?.map_err(convert_file_error)
+    }
+
+    pub async fn write_root_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        let write = self.run_transaction(|files| {
+            let file = match files.find_file(InodeId::ROOT, name.as_bytes())? {
+                Some(file) => file,
+                None => files.create_file(InodeId::ROOT, name.as_bytes(), false)?,
+            };
+            files.set_file_size(file.inode_id, content.len() as u64)?;
+            files.write_file(file.inode_id, 0, content)
+        });
+        write.await?.map_err(convert_file_error)
     }
 
     pub fn get_snapshot(&self) -> Snapshot {

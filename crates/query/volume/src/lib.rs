@@ -22,6 +22,7 @@ mod ownership;
 mod page_index;
 mod policy;
 mod prefetch;
+mod shutdowns;
 mod spilling;
 mod storage_quota;
 mod template;

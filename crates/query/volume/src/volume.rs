@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pagefork_pagefs::{Domain, InodeId, PAGE_SIZE};
+use pagefork_pagefs::Domain;
 use pagefork_types::{Error, Lsn, Result};
 use tokio::{sync::OnceCell, time};
 
@@ -75,26 +75,12 @@ impl Volume {
 
     /// Returns up to one page of a file in the data directory.
     pub async fn read_root_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        let read = self.0.branch.run_transaction(|files| {
-            let Some(file) = files.find_file(InodeId::ROOT, name.as_bytes())? else {
-                return Ok(None);
-            };
-            Ok(Some(files.read_file(file.inode_id, 0, PAGE_SIZE as u32)?.concat()))
-        });
-        read.await?.map_err(convert_file_error)
+        self.0.branch.read_root_file(name).await
     }
 
     /// Creates or replaces a file that PostgreSQL does not use. The kernel's cache is not updated.
     pub async fn write_root_file(&self, name: &str, content: &[u8]) -> Result<()> {
-        let write = self.0.branch.run_transaction(|files| {
-            let file = match files.find_file(InodeId::ROOT, name.as_bytes())? {
-                Some(file) => file,
-                None => files.create_file(InodeId::ROOT, name.as_bytes(), false)?,
-            };
-            files.set_file_size(file.inode_id, content.len() as u64)?;
-            files.write_file(file.inode_id, 0, content)
-        });
-        write.await?.map_err(convert_file_error)
+        self.0.branch.write_root_file(name, content).await
     }
 
     /// Commits every file, and does so after each checkpoint from now on.
@@ -230,6 +216,7 @@ impl Volume {
     /// Follows a clean stop. It persists the files, unless that would only copy a parent's changes and the
     /// next recovery loses nothing.
     pub async fn persist_after_stop(&self) -> Result<()> {
+        self.0.branch.record_shutdown().await?;
         let is_within_limit = self.is_within_stop_limit().await;
         if is_within_limit {
             self.0.branch.state.lock().policy.phase = Phase::Persisting;

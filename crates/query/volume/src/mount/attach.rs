@@ -57,13 +57,7 @@ impl Mount {
             operation_count: 0,
             confirmed_time,
         };
-        let branch = Arc::new(Branch::new(
-            client.clone(),
-            claim,
-            info.branch_name.clone(),
-            (uid, gid),
-            state,
-        ));
+        let branch = Arc::new(Branch::new(client.clone(), claim, info, (uid, gid), state));
         let volume_id = last_volume_id.fetch_add(1, Ordering::Relaxed) + 1;
         table.insert_branch(volume_id, branch.clone());
         let volume = Volume::new(self.clone(), volume_id, branch.clone());
