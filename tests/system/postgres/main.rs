@@ -234,6 +234,7 @@ fn main() -> ExitCode {
         recovery::repeat_no_committed_identity_value: [15, 18],
         recovery::write_no_wal_for_a_scan_in_a_new_fork: [15, 18],
         roles::log_in_with_a_password: [15, 18],
+        roles::store_the_setting_of_an_extension_that_is_not_loaded: [15, 18],
         roles::store_a_new_custom_setting_in_two_transactions: [15, 18],
         roles::match_the_password_of_every_position: [15, 18],
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],

@@ -268,3 +268,22 @@ pub async fn store_a_new_custom_setting_in_two_transactions(major_version: u8) -
     assert_eq!(run_query(&second, "SELECT get_first() + get_second()").await, "2");
     Ok(())
 }
+
+pub async fn store_the_setting_of_an_extension_that_is_not_loaded(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    for (setting, is_permitted) in [
+        ("pg_trgm.similarity_threshold = 0.5", true),
+        ("plpgsql.check_asserts = off", true),
+        ("plpgsql.variable_conflict = use_column", false),
+        ("auto_explain.log_min_duration = 0", false),
+    ] {
+        let sql = format!("ALTER DATABASE postgres SET {setting}");
+        match try_query(&fixture.connect(0, "main").await, &sql).await {
+            result if is_permitted => drop(result.unwrap()),
+            result => assert_contains(&describe_error(result), "42501"),
+        }
+    }
+    let sql = "SHOW pg_trgm.similarity_threshold";
+    assert_eq!(run_query(&fixture.connect(0, "main").await, sql).await, "0.5");
+    Ok(())
+}
