@@ -10,7 +10,7 @@ that after a command which overlaps a checkpoint also waited without a limit.
 ## Fix
 
 A recovery is persisted once the server is in production, and nothing waits for that. A stop without unlogged data gives up a refused persist. An instance with an unlogged relation does not stop for idleness during a refusal.
-A sequence's init fork is also logged, so its wait can end with a refusal. The other commands get 53100.
+A sequence's init fork is also logged, so its wait can end with a refusal. `TRUNCATE` logs its new pages again, and the other commands get 53100.
 
 ## Test
 

@@ -108,7 +108,7 @@ pub async fn recover_and_truncate_after_a_load_has_filled_the_disk(
     let session = fixture.connect(0, "main").await;
     let create_tables =
         "CREATE TABLE events (value bytea); ALTER TABLE events ALTER value SET STORAGE PLAIN;
-        CREATE UNLOGGED TABLE carts (id serial)";
+        CREATE UNLOGGED TABLE carts (id serial); CREATE TABLE users (id integer PRIMARY KEY)";
     run_query(&session, create_tables).await;
     let mut row_count = 0;
     while try_query(&session, INSERT_ROWS).await.is_ok() {
@@ -117,7 +117,13 @@ pub async fn recover_and_truncate_after_a_load_has_filled_the_disk(
     fixture.cluster.kill_node(fixture.get_node_id(0)).await;
     let session = fixture.connect(1, "main").await;
     assert_eq!(run_query(&session, "SELECT count(*) FROM events").await, row_count.to_string());
-    run_query(&session, "TRUNCATE carts RESTART IDENTITY").await;
+    let reader = fixture.connect(1, "main").await;
+    run_query(&reader, "BEGIN; TABLE carts").await;
+    let take_checkpoint = async {
+        crate::sessions::wait_for_row_count(&reader, "pg_locks WHERE NOT granted", 1).await;
+        run_query(&reader, "CHECKPOINT; COMMIT").await;
+    };
+    tokio::join!(run_query(&session, "TRUNCATE carts, users RESTART IDENTITY"), take_checkpoint);
     run_query(&session, "DROP TABLE events").await;
     Ok(())
 }

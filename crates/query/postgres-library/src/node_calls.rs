@@ -10,6 +10,7 @@ use crate::{
 
 /// The kernel would cache ENOENT.
 pub const CALL_SUCCEEDED: c_int = libc::EEXIST;
+const PERSIST_MESSAGE: &str = "cannot persist the files that the command has written";
 
 pub unsafe fn call_node(method: impl Display) -> c_int {
     // The kernel serializes the lookups of one name.
@@ -18,12 +19,17 @@ pub unsafe fn call_node(method: impl Display) -> c_int {
     *libc::__errno_location()
 }
 
-/// Waits until the files are persisted, or raises an error.
-pub unsafe fn persist_files() {
-    let message = "cannot persist the files that the command has written";
+/// Waits until the files are persisted. Returns false if full disks refuse that.
+pub unsafe fn try_persist_files() -> bool {
     match call_node("persist_data") {
-        CALL_SUCCEEDED => {}
-        libc::ENOSPC => raise_error(DISK_FULL, format_args!("{message}: the disks are full")),
-        _ => raise_error(IO_ERROR, message),
+        CALL_SUCCEEDED => true,
+        libc::ENOSPC => false,
+        _ => raise_error(IO_ERROR, PERSIST_MESSAGE),
+    }
+}
+
+pub unsafe fn persist_files() {
+    if !try_persist_files() {
+        raise_error(DISK_FULL, format_args!("{PERSIST_MESSAGE}: the disks are full"));
     }
 }

@@ -4,15 +4,20 @@
 //! nor its WAL record, so the server relies on `fsync`, which the page file system ignores.
 //!
 //! Invariant: if a checkpoint begins during such a command, the files are persisted before its commit.
+//! If full disks refuse that, `TRUNCATE` logs its few pages again, because it must free space.
 
 use std::ffi::CStr;
 
+use super::init_forks::log_fork;
 use crate::{
     bindings::*,
     global::Global,
-    node_calls::persist_files,
+    node_calls::{persist_files, try_persist_files},
     relation_files::flush_all_files,
-    server::{IO_ERROR, matches_any_pattern, raise_error, run_with_error_handler},
+    server::{
+        IO_ERROR, find_relation_id, inspect_created_files, matches_any_pattern, raise_error,
+        run_with_error_handler,
+    },
 };
 
 /// These can span a checkpoint, and write such pages only in nested commands. `copied_pages` persists
@@ -30,12 +35,14 @@ const EXEMPT_COMMANDS: &[&CStr] = &[
 
 /// During a command: the redo position at its start, or at its last persist.
 static REDO_POSITION: Global<Option<XLogRecPtr>> = Global::new(None);
+static IS_TRUNCATING: Global<bool> = Global::new(false);
 
 pub unsafe fn run_command(command: &CStr, execute: impl Fn() + Copy) {
     if REDO_POSITION.get().is_some() || matches_any_pattern(command, EXEMPT_COMMANDS) {
         return execute();
     }
     REDO_POSITION.set(Some(GetRedoRecPtr()));
+    IS_TRUNCATING.set(command == c"TRUNCATE TABLE");
     let execute_and_persist = || {
         execute();
         persist_after_checkpoint();
@@ -53,6 +60,25 @@ pub unsafe fn persist_after_checkpoint() {
         if flush_all_files().is_err() {
             raise_error(IO_ERROR, "cannot flush the files that the command has written");
         }
-        persist_files();
+        if !IS_TRUNCATING.get() {
+            persist_files();
+        } else if !try_persist_files() {
+            log_created_files();
+        }
     }
+}
+
+/// `TRUNCATE` writes only to files that its subtransaction has created.
+unsafe fn log_created_files() {
+    CommandCounterIncrement();
+    inspect_created_files(|files| {
+        for &file in files {
+            // A later statement of the subtransaction may have replaced the file.
+            let relation_id = find_relation_id(&file);
+            if relation_id != 0 && get_rel_persistence(relation_id) as u8 != RELPERSISTENCE_UNLOGGED
+            {
+                log_fork(file, MAIN_FORKNUM);
+            }
+        }
+    });
 }

@@ -26,7 +26,7 @@ pub unsafe fn log_new_init_forks() {
     let pending_files = &mut *pending_files;
     for index in (0..pending_files.len()).rev() {
         let file = pending_files[index];
-        if !is_unlogged_index_or_sequence(&file) || log_init_fork(file) {
+        if !is_unlogged_index_or_sequence(&file) || log_fork(file, INIT_FORKNUM) {
             pending_files.swap_remove(index);
         }
     }
@@ -38,15 +38,15 @@ unsafe fn is_unlogged_index_or_sequence(file: &RelFileLocator) -> bool {
         && get_rel_persistence(relation_id) as u8 == RELPERSISTENCE_UNLOGGED
 }
 
-/// Returns false if the init fork does not exist yet.
-unsafe fn log_init_fork(file: RelFileLocator) -> bool {
+/// Returns false if the fork does not exist yet.
+pub unsafe fn log_fork(file: RelFileLocator, fork: ForkNumber) -> bool {
     let storage = smgropen(file, NO_BACKEND_NUMBER);
-    if !smgrexists(storage, INIT_FORKNUM) {
+    if !smgrexists(storage, fork) {
         return false;
     }
-    let page_count = smgrnblocks(storage, INIT_FORKNUM);
+    let page_count = smgrnblocks(storage, fork);
     let relation = CreateFakeRelcacheEntry(file);
-    log_newpage_range(relation, INIT_FORKNUM, 0, page_count, false);
+    log_newpage_range(relation, fork, 0, page_count, false);
     FreeFakeRelcacheEntry(relation);
     true
 }
