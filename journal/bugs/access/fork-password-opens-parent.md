@@ -11,11 +11,14 @@ A verifier is part of the branch's pages, and nothing recorded on which branch i
 The server's library stores an origin with each password: the token, the creation times of the tenant and the branch, and the branch's protection.
 A login refuses an inherited password if its branch was protected, or if a branch between the two is. Creating or starting a fork writes nothing for this.
 
+The first version followed today's parent names. A model tester found that a recreated or reset ancestor then disabled a password, and that a deleted one enabled a protected branch's.
+The login now looks up the origin's branch itself, and follows only parents with the recorded ID. A protected branch between the two is missed once a branch below it has been deleted.
+
 Branch IDs lost against creation times, because a restore assigns new ones.
 
 ## Test
 
-`passwords::refuse_passwords_of_a_protected_parent` and `passwords::keep_own_passwords_after_a_restore` in `tests/system/postgres`.
+`passwords::refuse_passwords_of_a_protected_parent`, `keep_inherited_passwords_after_changes_of_ancestors` and `keep_own_passwords_after_a_restore` in `tests/system/postgres`.
 
 ## Cost and limits
 

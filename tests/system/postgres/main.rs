@@ -216,6 +216,7 @@ fn main() -> ExitCode {
         lockouts::reserve_sessions_for_the_tenant_token: [18],
         commit_visibility::acknowledge_a_fork_once_its_parent_shows_its_commits: [15, 18],
         passwords::refuse_passwords_of_a_protected_parent: [15, 18],
+        passwords::keep_inherited_passwords_after_changes_of_ancestors: [18],
         passwords::disable_the_passwords_of_a_revoked_token: [15, 18],
         passwords::keep_the_passwords_of_an_expired_token: [18],
         passwords::disable_the_passwords_of_a_retired_key: [18],

@@ -2,7 +2,9 @@
 
 use std::{fs, time::Duration};
 
-use pagefork_sdk::{AdminRole, CreateAdminTokenRequest, CreateTokenRequest, TokenAccess};
+use pagefork_sdk::{
+    AdminRole, CreateAdminTokenRequest, CreateTokenRequest, ResetBranchRequest, TokenAccess,
+};
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success};
 use tokio_postgres::Client;
 
@@ -55,6 +57,28 @@ pub async fn refuse_passwords_of_a_protected_parent(major_version: u8) -> TestRe
     fixture.fork_branch("child", "grandchild", None).await;
     assert_refused(&fixture, "grandchild", "web", "fork").await;
     connect_role(&fixture, "main", "app", "main").await.unwrap();
+    Ok(())
+}
+
+pub async fn keep_inherited_passwords_after_changes_of_ancestors(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let run_branch_command = async |operation, arguments: &[&str]| {
+        let mut command = fixture.create_pagefork_command(&["branch", operation, TENANT]);
+        run_command(command.args(arguments)).await
+    };
+    fixture.fork_branch("main", "staging", None).await;
+    let sql = "CREATE ROLE app LOGIN PASSWORD 'secret'";
+    run_query(&fixture.connect(0, "staging").await, sql).await;
+    fixture.fork_branch("staging", "team", None).await;
+    fixture.fork_branch("team", "dev", None).await;
+    let request = ResetBranchRequest { source: Some("main".into()), ..Default::default() };
+    fixture.admin.reset_branch(TENANT, "team", &request).await.unwrap();
+    connect_role(&fixture, "dev", "app", "secret").await.unwrap();
+    run_branch_command("delete", &["team"]).await;
+    fixture.fork_branch("main", "team", None).await;
+    connect_role(&fixture, "dev", "app", "secret").await.unwrap();
+    run_branch_command("update", &["staging", "--protected", "true"]).await;
+    assert_refused(&fixture, "dev", "app", "secret").await;
     Ok(())
 }
 

@@ -14,13 +14,14 @@ pub struct TokenIdentity {
 
 /// A stored format. It has times of creation instead of IDs, because a restore assigns new IDs to
 /// branches, and can assign its former ID to a tenant.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct PasswordOrigin {
     /// A role's session has the token of the password with which it logged in, if that is known.
     pub token: Option<TokenIdentity>,
     pub tenant_created_at: Timestamp,
     pub branch_created_at: Timestamp,
     pub is_branch_protected: bool,
+    pub branch_name: String,
 }
 
 impl PasswordOrigin {
@@ -30,6 +31,7 @@ impl PasswordOrigin {
             tenant_created_at: info.tenant_created_at,
             branch_created_at: info.branch_created_at,
             is_branch_protected: info.snapshot.is_protected,
+            branch_name: info.branch_name.clone(),
         }
     }
 

@@ -151,9 +151,11 @@ async fn find_password(
     };
     let info = service.client.find_owner(branch).await?;
     // A restored tenant knows none of its source's tokens.
-    let token =
-        origin.filter(|it| it.tenant_created_at == info.tenant_created_at).and_then(|it| it.token);
-    let is_valid = is_valid_on_branch(service, origin, branch, &info).await?;
+    let token = origin
+        .as_ref()
+        .filter(|it| it.tenant_created_at == info.tenant_created_at)
+        .and_then(|it| it.token);
+    let is_valid = is_valid_on_branch(service, origin.as_ref(), branch, &info).await?;
     Ok(is_valid.then_some(Password { verifier, token }))
 }
 

@@ -17,34 +17,51 @@ const MAX_INHERITANCE_DEPTH: usize = 16;
 /// without an origin counts as set on each branch that precedes the upgrade.
 pub async fn is_valid_on_branch(
     service: &Service,
-    origin: Option<PasswordOrigin>,
+    origin: Option<&PasswordOrigin>,
     branch: &BranchAddress,
     info: &OwnerInfo,
 ) -> Result<bool> {
-    let is_origin = |created_at| match origin {
-        Some(origin) => created_at == origin.branch_created_at,
-        None => created_at <= info.password_upgrade_time,
-    };
-    if is_origin(info.branch_created_at) {
+    let origin_time = origin.map_or(info.password_upgrade_time, |it| it.branch_created_at);
+    if info.branch_created_at == origin_time
+        || (origin.is_none() && info.branch_created_at < origin_time)
+    {
         return Ok(true);
     }
-    if origin.is_some_and(|origin| origin.is_branch_protected) {
+    let find_branch = async |name: &str| {
+        let (tenant_id, principal) = (branch.tenant_id, branch.principal);
+        match service
+            .cluster
+            .query_tenant(&GetBranch { tenant_id, principal, name: name.into() })
+            .await
+        {
+            Err(error) if error.code == ErrorCode::BranchNotFound => Ok(None),
+            result => result.map(Some),
+        }
+    };
+    // The chain of parents can miss the origin, after a deletion or a reset of a branch between the two.
+    if let Some(origin) = origin
+        && (origin.is_branch_protected
+            || (find_branch(&origin.branch_name).await?)
+                .is_some_and(|it| it.created_at == origin_time && it.protected))
+    {
         return Ok(false);
     }
-    let BranchAddress { tenant_id, principal, mut name } = branch.clone();
-    for depth in 0..=MAX_INHERITANCE_DEPTH {
-        let request = GetBranch { tenant_id, principal, name };
-        let ancestor = match service.cluster.query_tenant(&request).await {
-            Err(error) if error.code == ErrorCode::BranchNotFound => return Ok(depth > 0),
-            result => result?,
+    let Some(mut child) = find_branch(&branch.name).await? else { return Ok(false) };
+    for depth in 0..MAX_INHERITANCE_DEPTH {
+        let Some(parent_name) = &child.parent else { return Ok(origin.is_some()) };
+        let parent = find_branch(parent_name).await?;
+        let Some(parent) = parent.filter(|it| child.parent_id.is_none_or(|id| id == it.id)) else {
+            return Ok(origin.is_some());
         };
-        if depth > 0 && ancestor.protected {
+        // A later reset of `child` can have given it a parent that is older than the origin.
+        let has_password = depth == 0 || origin.is_none() || parent.created_at >= origin_time;
+        if parent.protected && has_password {
             return Ok(false);
         }
-        match ancestor.parent {
-            Some(parent) if !is_origin(ancestor.created_at) => name = parent,
-            _ => return Ok(true),
+        if parent.created_at <= origin_time {
+            return Ok(true);
         }
+        child = parent;
     }
     Ok(false)
 }
