@@ -24,12 +24,12 @@ use crate::{
     client_kind::ClientKind,
     http_message::{HttpRequest, Reply},
     http_stream::{may_continue_transaction, serve_request},
-    limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
+    limits::{MAX_REQUEST_BYTES, MAX_UNCHARGED_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
     path::{
         DatabasePath, create_ambiguity_error, may_lack_last_segment, parse_database_path,
         split_endpoint,
     },
-    refused_request::{MAX_UNCHARGED_BYTES, serve_refused_request},
+    refused_request::serve_refused_request,
     session_url::{SessionUrl, split_baton},
     websocket,
 };

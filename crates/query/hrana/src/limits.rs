@@ -17,6 +17,8 @@ pub const MAX_RESPONSE_BYTES: usize = 32 * MIB;
 pub const MAX_OPERATION_COUNT: usize = 100_000;
 /// Per HTTP stream or per WebSocket.
 pub const MAX_STORED_SQL_COUNT: usize = 1024;
+/// Without request memory, this much of a request's body is still read, and this much SQL is still stored.
+pub const MAX_UNCHARGED_BYTES: usize = 16 * 1024;
 pub const MAX_STREAMS_PER_SOCKET: usize = 256;
 /// A WebSocket is not read while this many of its requests are unanswered.
 pub const MAX_REQUESTS_PER_SOCKET: usize = 256;

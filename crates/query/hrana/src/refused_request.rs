@@ -13,11 +13,9 @@ use crate::{
     Service,
     http_message::{HttpRequest, Reply},
     http_stream::{find_pinned_baton, serve_request},
+    limits::MAX_UNCHARGED_BYTES,
     path::Endpoint,
 };
-
-/// This much of a refused request's body is read although it is not charged.
-pub const MAX_UNCHARGED_BYTES: usize = 16 * 1024;
 
 /// `request.body` is only a prefix of the body unless `is_complete`.
 pub async fn serve_refused_request(

@@ -8,8 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Service, Target,
-    limits::{MAX_STORED_SQL_COUNT, Permit},
-    refused_request::MAX_UNCHARGED_BYTES,
+    limits::{MAX_STORED_SQL_COUNT, MAX_UNCHARGED_BYTES, Permit},
 };
 
 /// Approximates the memory of an entry, apart from its text.

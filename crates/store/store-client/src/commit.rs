@@ -1,5 +1,7 @@
 //! Encodes a transaction's pages and commits them, in one record or staged in chunks.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pagefork_protocol::{
     lookup::SnapshotInfo,
@@ -18,10 +20,7 @@ use tokio::{sync::watch, task::JoinSet, time::Instant};
 use crate::{
     BranchLock, Client, Snapshot,
     change_index::PagePosition,
-    client::{
-        appends::RetryPolicy, lock::write_queue::TURN_TIMEOUT, renewal::renew_stage,
-        snapshot::SnapshotState,
-    },
+    client::{appends::RetryPolicy, renewal::renew_stage, snapshot::SnapshotState},
     completion::run_to_completion,
 };
 
@@ -32,6 +31,8 @@ const FULL_CHUNK_BYTES: usize = 256 * 1024;
 const MAX_CHUNKS_IN_FLIGHT: usize = 12;
 /// The first pages of a commit enter the cache; those of a bulk load would only evict others.
 const MAX_CACHED_PAGES: usize = 2048;
+/// Half of a turn in the write queue.
+const MAX_SPECULATIVE_QUOTA_DELAY: Duration = Duration::from_millis(25);
 
 /// One atomic change on top of a snapshot. Its memory use does not depend on the number of pages.
 ///
@@ -220,7 +221,8 @@ impl CommitBuilder {
             return Ok(());
         }
         ensure!(
-            !self.base.is_speculative() || quota.get_delay(Rate::WriteBytes) < TURN_TIMEOUT / 2,
+            !self.base.is_speculative()
+                || quota.get_delay(Rate::WriteBytes) < MAX_SPECULATIVE_QUOTA_DELAY,
             HeadMoved,
             "the wait for the write quota would outlast the commit's turn"
         );

@@ -31,7 +31,7 @@ const MAX_QUEUE_COUNT: usize = 4096;
 const MAX_PRINCIPAL_COUNT: usize = 1024;
 /// The next transaction starts after this time even if its predecessor is still running. Of two that run on
 /// the same pages, the later commit fails with `HeadMoved`.
-pub(crate) const TURN_TIMEOUT: Duration = Duration::from_millis(50);
+const TURN_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The eviction of a queue that is in use only makes its writers compete with those of a new queue.
 pub(crate) struct WriteQueues(
