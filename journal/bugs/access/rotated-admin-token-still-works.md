@@ -31,3 +31,8 @@ from the controller every 5 s, and accepts the admin token for 60 s from the sta
 **Partial partitions.** The proof above needs a complete partition. A log node without a controller already read the cluster map, which has the keys, from its peers. It now also asks all other
 log, storage and query nodes, eight in each round, so the keys cross through any node that reaches both sides. `pass_keys_across_a_partial_partition` in
 `crates/testing/simulator/tests/faults/token_keys.rs` failed before that. It costs nothing while a controller responds.
+
+**Why a replaced signing key gets no such lease.** A review proposed one. After a rotation, every token that applications hold is signed by the replaced key, until each is reissued. In the first execution above,
+those tokens must keep working for any length of time, and the query node cannot tell it from the second, in which the key is retired. A lease would therefore stop all applications 60 s into any outage of the controllers
+during that period, which can last months. It would also miss a key that is both replaced and retired during the cut. Refusing the retirement instead would keep a leaked key valid on every node. So the retirement
+applies wherever it can, and fails with `outcome_unknown` until every partition has it. `tests/known_issues/partitioned_node_accepts_retired_key.py` shows the rest.

@@ -26,5 +26,10 @@ own generation. A tenant of an earlier release counts as recovered, since nothin
 
 ## Cost
 
-Each skip uses some of a tenant's 65,535 rotations. A generation can still repeat if a recovery loses more rotations than it skips, or if a
+Each skip uses some of a tenant's 65,535 rotations. A generation can still repeat if a
 second recovery loses the skipping rotation and later ones reach the same value.
+
+## A recovery that loses more rotations than it skips
+
+A model audit lost 8,200 rotations, and the next one returned a revoked token. A tenant may now rotate 2,048 times in a window of seven days. A disk that is younger than
+that lacks at most two windows, which the skip covers. `reissue_no_token_after_the_loss_of_many_rotations` failed before. A tenant at that rate would use up its generations in 32 weeks anyway.

@@ -37,3 +37,8 @@ commits at P, forks under its usual name and reads the fork at P would fail from
 ## Cost
 
 One range for each such undelete.
+
+## A third review
+
+It proposed a branch ID in the URL. That adds a second form of URL, and leaves the documented one as ambiguous as before, while removing the documented one would break every stored URL.
+A caller who needs one answer already has a means that stock clients can send: a token for that branch.

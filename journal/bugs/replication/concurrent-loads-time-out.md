@@ -22,3 +22,6 @@ In one run each of the tester's scripts on a busy machine, 120 of 120 commits to
 The query nodes still wrote 3.5 GB in the latter, which was not analyzed.
 
 **Cost.** A large record that waits for a paused leader takes one more round trip to its successor. The throughput of concurrent loads was not timed on real nodes.
+
+**Second fix.** After an unrelated change of timing, one of that test's 120 loads failed with an unknown outcome, although its leader kept answering `Overloaded`. That refusal is not final while another copy
+of the record may apply, so it still counted against the 10 s. It now restarts them, for up to 60 s.

@@ -9,5 +9,7 @@ also hold their heartbeats and votes. Leadership returns to a preferred member o
 
 **Test.** `reachability::replace_a_leader_whose_links_drop_large_packets` in `crates/store/replication`. With the padding alone it failed, because the leadership returned.
 
-**Cost.** 9 kB for each ping, which each follower sends every 2 s for each group, and one more connection to each leader. Responses are not padded, so a link that drops
-only the large packets from a node is not detected.
+**Cost.** 9 kB for each ping, which each follower sends every 2 s for each group, and one more connection to each leader.
+
+**Second fix.** Responses are not padded, so a link that dropped only the leader's large packets went unnoticed. The leader now pings its followers too, and a transfer to the preferred member
+needs a ping in each direction. That doubles the pings. `replace_a_leader_whose_large_packets_are_dropped` failed before.

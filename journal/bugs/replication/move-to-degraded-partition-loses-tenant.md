@@ -13,4 +13,4 @@ Before the commit, every replica of both partitions must have stored the move. B
 **Cost.** No tenant moves while a controller or a replica of either partition is down, also to leave that partition. The simulator's model now accepts this one refusal while its lasting
 faults are active. A replica that fails during the copy pauses writes for 1 s instead of 200 ms.
 
-**Open.** A target that continues from an older copy of its disk still loses the tenant if the source is intact. The source cannot keep a usable copy, because storage nodes collect the pages that it names.
+A target that continues from an older copy of its disk is [a separate bug](old-target-disk-loses-moved-tenant.md).

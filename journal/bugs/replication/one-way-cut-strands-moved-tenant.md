@@ -9,4 +9,7 @@ was tried first, and did not suffice: a log node relays only through members of 
 
 **Test.** `tenant_moves::cut_links::keep_the_tenant_if_the_target_cannot_ask_for_the_decision` in `crates/testing/simulator/tests/faults` failed before the fix.
 
-**Open.** A cut that begins between that request and the activation still stops the tenant until its repair. The status then has the problem `tenant_moving`.
+**Second fix.** A cut that began after that request still stopped the tenant. The source now sends its decision along, so a move needs only its own connections from then on.
+`serve_the_tenant_if_the_target_loses_its_connections_at_any_step` failed before that.
+
+**Open.** If that one request fails too, the tenant waits until the target reaches the source.

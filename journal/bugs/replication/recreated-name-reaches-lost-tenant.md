@@ -12,5 +12,7 @@ If they differ, it resolves the name at the controller. Storing the ID directly 
 
 **Test.** `replace_lost_tenant_after_name_refresh` in `crates/query/auth/tests/stale_mirror.rs`, whose mock controller never answers the second watch request.
 
-**Open.** Every other query node sends the admin token's requests to the lost tenant until its mirror receives the new creation.
-Tenant tokens contain the tenant ID and are not affected.
+**Second fix.** Other query nodes still reached the lost tenant. The controller now [lists it again](recovery-leaves-unlisted-tenant.md) before it accepts a creation, so the name stays in use.
+
+**Open.** If the tenant's partition is silent during that search, or an earlier release created the tenant, the name is free. Another query node then
+sends the admin token's requests to the old tenant until its mirror receives the new creation.

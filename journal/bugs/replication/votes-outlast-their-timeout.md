@@ -8,4 +8,5 @@
 
 **Test.** `slow_disks::elect_a_leader_while_every_sync_takes_seconds` in `crates/store/replication` failed before the fix. It covers syncs of up to 4.8 s.
 
-**Open.** A sync of 5 s counts as a stalled disk. With syncs of 6 s, one of four seeds had no leader after two minutes, and its log ended in a transfer of leadership.
+**Second fix.** A sync of 5 s counts as a stalled disk, so the leader handed over to a follower that was just as slow, but idle at that instant. A stalled leader no longer chooses a voter
+that has stalled within the last minute. `keep_a_leader_while_every_sync_exceeds_the_stall_timeout` failed before, and covers syncs of up to 8 s.

@@ -39,24 +39,31 @@ async fn wait_until_readable(cluster: &TestCluster) {
     retry_until_success(read_table, TEST_TIMEOUT).await;
 }
 
-/// Backs up the effects of `change_data`, and recovers `role` from a copy without them. Returns the backup's ID.
+/// Backs up the effects of `change_data`, and recovers `roles` from copies without them. Returns the backup's ID.
 async fn lose_backed_up_changes(
     cluster: &TestCluster,
     location: &Location,
-    role: NodeRole,
+    roles: &[NodeRole],
     change_data: impl AsyncFnOnce(),
 ) -> String {
-    let (node_id, copy) = (cluster.list_node_ids(role)[0], tempfile::tempdir().unwrap());
-    cluster.kill_node(node_id).await;
-    copy_directory(&cluster.get_node(node_id).data_dir, copy.path());
-    cluster.restart_node(node_id).await.unwrap();
+    let create_copy = |&role| (cluster.list_node_ids(role)[0], tempfile::tempdir().unwrap());
+    let copies = Vec::from_iter(roles.iter().map(create_copy));
+    for &(node_id, ref copy) in &copies {
+        cluster.kill_node(node_id).await;
+        copy_directory(&cluster.get_node(node_id).data_dir, copy.path());
+        cluster.restart_node(node_id).await.unwrap();
+    }
     cluster.wait_until_serving().await.unwrap();
     wait_until_readable(cluster).await;
     change_data().await;
     let backup_id = get_id(&location.run_command(cluster, "create").await);
-    cluster.erase_node(node_id).await.unwrap();
-    copy_directory(copy.path(), &cluster.get_node(node_id).data_dir);
-    cluster.start_node(node_id).await.unwrap();
+    for &(node_id, ref copy) in &copies {
+        cluster.erase_node(node_id).await.unwrap();
+        copy_directory(copy.path(), &cluster.get_node(node_id).data_dir);
+    }
+    for (node_id, _) in copies {
+        cluster.start_node(node_id).await.unwrap();
+    }
     wait_until_readable(cluster).await;
     backup_id
 }
@@ -72,7 +79,7 @@ pub async fn keep_the_last_backup_of_lost_commits() {
     let change_data = async || update_rows(&cluster.client, "older", "main", "true").await;
     let mut expected_ids = json!([]);
     for _ in 0..2 {
-        lose_backed_up_changes(&cluster, &location, NodeRole::Log, &change_data).await;
+        lose_backed_up_changes(&cluster, &location, &[NodeRole::Log], &change_data).await;
         let (backup_id, deleted_ids) = run_backup_job(&cluster, &location).await;
         assert_eq!(deleted_ids, expected_ids);
         expected_ids = json!([backup_id]);
@@ -84,8 +91,9 @@ pub async fn keep_the_last_backup_of_a_tenant_that_the_directory_lost() {
     let mut expected_ids = Vec::new();
     for name in ["first", "second"] {
         let change_data = async || drop(load_tenant(&cluster.client, name, 2).await);
-        let source_id =
-            lose_backed_up_changes(&cluster, &location, NodeRole::Controller, change_data).await;
+        // The directory lists a tenant again unless the log has lost it too.
+        let roles = [NodeRole::Controller, NodeRole::Log];
+        let source_id = lose_backed_up_changes(&cluster, &location, &roles, change_data).await;
         let (backup_id, deleted_ids) = run_backup_job(&cluster, &location).await;
         assert_eq!(deleted_ids, json!(expected_ids));
         location.run_command(&cluster, &format!("verify {source_id} --tenant {name}")).await;
@@ -168,9 +176,16 @@ pub async fn separate_the_histories_of_a_rolled_back_log() {
 pub async fn refuse_to_omit_a_tenant_that_the_log_lost() {
     let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
     let change_data = async || drop(load_tenant(&cluster.client, "lost", 2).await);
-    let source_id = lose_backed_up_changes(&cluster, &location, NodeRole::Log, change_data).await;
+    let source_id =
+        lose_backed_up_changes(&cluster, &location, &[NodeRole::Log], change_data).await;
     let error = location.capture_error(&cluster, "create").await;
     assert_contains(&error, "its log partition has lost or deleted it");
+    let (path, headers) = ("/v1/tenants/lost/branches", [("Idempotency-Key", "first")]);
+    let response = cluster.client.send_raw(Method::POST, path, &headers, "{}").await.unwrap();
+    assert_contains(
+        &response.check_status().unwrap_err().to_string(),
+        "a forced recovery has lost it",
+    );
     location.backdate_roots(25);
     location.capture_error(&cluster, "create").await;
     location.run_command(&cluster, "delete --keep 1 --yes").await;
@@ -313,7 +328,7 @@ pub async fn keep_the_grace_period_beside_a_root_with_a_future_mtime() {
 
 /// Restarts the only node of `role` from a copy of its current disk, which forces a recovery.
 async fn force_recovery(cluster: &TestCluster, role: NodeRole) {
-    lose_backed_up_changes(cluster, &Location::create_directory(), role, async || {
+    lose_backed_up_changes(cluster, &Location::create_directory(), &[role], async || {
         load_tenant(&cluster.client, "lost", 1).await;
         cluster.client.delete_tenant("lost", true).await.unwrap();
     })
@@ -375,8 +390,10 @@ pub async fn back_up_after_a_recovery_of_the_controller() {
         update_rows(client, "undeleted", "main", "true").await;
         load_tenant(client, "recreated", 2).await;
     };
-    lose_backed_up_changes(&cluster, &location, NodeRole::Controller, change_data).await;
+    lose_backed_up_changes(&cluster, &location, &[NodeRole::Controller], change_data).await;
     cluster.wait_until_serving().await.unwrap();
+    // The directory lists the tenants again whose creation or undelete it has lost.
+    client.delete_tenant("recreated", true).await.unwrap();
     load_tenant(client, "recreated", 3).await;
     update_rows(client, "older", "main", "true").await;
 

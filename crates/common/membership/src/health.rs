@@ -41,6 +41,8 @@ pub struct ClusterHealth {
     pub partitions: BTreeMap<PartitionId, PartitionHealth>,
     /// Whether the counts in `partitions` may lack the segments of a tenant.
     pub has_moving_tenant: bool,
+    /// Why the members of the groups without a responding leader wait.
+    wait_reasons: Vec<String>,
 }
 
 pub struct PartitionHealth {
@@ -141,6 +143,8 @@ impl ClusterHealth {
             cluster.count_segments(&map),
             list_cut_links(cluster, &map),
         );
+        let wait_reasons =
+            cluster.list_wait_reasons(controller.is_none(), |id| !groups.contains_key(&id)).await;
         let partitions = groups.into_iter().filter_map(|(id, group)| {
             let segments = counts.partitions.remove(&id)?;
             let is_replica = |node_id| {
@@ -156,6 +160,7 @@ impl ClusterHealth {
             controller,
             has_revived_controllers,
             has_moving_tenant: counts.overlaps_move,
+            wait_reasons,
         }
     }
 
@@ -206,6 +211,7 @@ impl ClusterHealth {
                 ));
             }
         }
+        problems.extend(self.wait_reasons.iter().map(|reason| (NoLeader, reason.clone())));
         if self.has_moving_tenant {
             problems.push((TenantMoving, MOVING_TENANT_MESSAGE.to_owned()));
         }

@@ -19,6 +19,8 @@ const DIRECT_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Nodes outside the group multiply the connections of a search, so it includes them only after this
 /// many search intervals, by which time a direct connection has timed out.
 const EXTERNAL_RELAY_DELAY_INTERVALS: u32 = 4;
+/// Bounds the repetitions of a large record that an overloaded leader refuses while its outcome is unknown.
+const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(60);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const RETRIES_PER_ROUTE_SEARCH: u32 = 10;
@@ -80,7 +82,7 @@ impl LeaderRoute {
         &mut Attempts { start_time, timeout, ref mut may_be_applied }: &mut Attempts,
     ) -> Outcome<R::Response> {
         let probe_rpc = &route_searches.rpc;
-        let deadline = start_time + timeout;
+        let mut deadline = start_time + timeout;
         let known_leader = self.leader_address.read().clone();
         let mut next_address = known_leader.clone();
         let send_request =
@@ -97,7 +99,7 @@ impl LeaderRoute {
 
         while Instant::now() < deadline {
             if route_search.is_none() && Instant::now() >= search_time {
-                let elapsed_time = timeout.saturating_sub(deadline - Instant::now());
+                let elapsed_time = start_time.elapsed();
                 let relays = if elapsed_time < search_interval * EXTERNAL_RELAY_DELAY_INTERVALS {
                     Vec::new()
                 } else {
@@ -156,6 +158,14 @@ impl LeaderRoute {
                     }
                     () = time::sleep_until(wake_time) => break,
                 };
+                // The refusal is not final while another copy may apply, but it shows that the leader responds.
+                if probed_partition_id.is_some()
+                    && result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
+                {
+                    deadline = (Instant::now() + timeout)
+                        .min(start_time + MAX_OVERLOAD_DURATION)
+                        .max(deadline);
+                }
                 let is_outcome_open = *may_be_applied || !attempts.is_empty();
                 match Outcome::classify_result(result, is_outcome_open) {
                     Outcome::Retry(error) | Outcome::Unknown(error)

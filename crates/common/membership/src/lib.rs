@@ -17,6 +17,7 @@ mod segment_counts;
 mod segment_statuses;
 mod tenant_routing;
 mod token_keys;
+mod wait_reasons;
 
 use std::path::PathBuf;
 

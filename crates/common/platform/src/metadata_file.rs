@@ -25,16 +25,45 @@ impl MetadataFormat {
         path: &Path,
         value: &T,
     ) -> Result<()> {
-        let mut bytes = [&self.magic[..], &self.version.to_le_bytes()].concat();
-        codec::encode_into(value, &mut bytes);
-        bytes.extend_from_slice(&crc_fast::crc32_iscsi(&bytes).to_le_bytes());
-
+        let bytes = self.encode_value(value);
         let temporary_path = path.with_added_extension("tmp");
         let file = file_system.create_file(&temporary_path, IoMode::Buffered)?;
         file.write_all_at(&bytes, 0)?;
         file.sync_data()?;
         file_system.rename_file(&temporary_path, path)?;
         Ok(file_system.sync_directory(path.parent().expect("a file path has a parent"))?)
+    }
+
+    /// Like [`Self::write_file`], for a file within one sector that must change even on a full disk. It is then
+    /// overwritten, so a power loss can leave it corrupt if its length changes. Blocks.
+    pub fn replace_small_file<T: Serialize>(
+        &self,
+        file_system: &dyn FileSystem,
+        path: &Path,
+        value: &T,
+    ) -> Result<()> {
+        (self.write_file(file_system, path, value))
+            .or_else(|error| self.overwrite_file(file_system, path, value).map_err(|_| error))
+    }
+
+    fn overwrite_file<T: Serialize>(
+        &self,
+        file_system: &dyn FileSystem,
+        path: &Path,
+        value: &T,
+    ) -> Result<()> {
+        let (file, bytes) =
+            (file_system.open_file(path, IoMode::Buffered)?, self.encode_value(value));
+        file.write_all_at(&bytes, 0)?;
+        file.set_length(bytes.len() as u64)?;
+        Ok(file.sync_data()?)
+    }
+
+    fn encode_value<T: Serialize>(&self, value: &T) -> Vec<u8> {
+        let mut bytes = [&self.magic[..], &self.version.to_le_bytes()].concat();
+        codec::encode_into(value, &mut bytes);
+        bytes.extend_from_slice(&crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+        bytes
     }
 
     /// Returns `None` if the file does not exist. Blocks.

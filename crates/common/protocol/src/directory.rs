@@ -3,7 +3,7 @@
 //! The directory maps names to IDs. The controller also appends the matching record to the tenant's
 //! log partition before it responds, and completes an interrupted operation by itself.
 
-use pagefork_types::{Result, TenantId, Timestamp, ensure};
+use pagefork_types::{PartitionId, Result, TenantId, Timestamp, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -127,6 +127,29 @@ pub struct CheckTenantsAreLive {
     pub tenant_ids: Vec<TenantId>,
 }
 define_request!(125, CheckTenantsAreLive => Vec<(TenantId, bool)>);
+
+/// A linearizable read at a log partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLiveTenants {
+    pub partition_id: PartitionId,
+}
+define_request!(287, ListLiveTenants => Vec<LiveTenant>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LiveTenant {
+    pub id: TenantId,
+    /// `None` if an earlier release created the tenant.
+    pub name: Option<String>,
+    pub engine: Engine,
+    pub created_at: Timestamp,
+}
+
+/// Makes the directory list every tenant that is live in the partition. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelistTenants {
+    pub partition_id: PartitionId,
+}
+define_request!(129, RelistTenants => ());
 
 /// Returns the names that changed after `known_version`, oldest change first, so that a query node
 /// can mirror the directory and resolve names while the controller is down. Waits for at most the

@@ -240,6 +240,9 @@ pub enum Record {
     /// the first `base_lsn` counts. They apply in order until one is rejected. Outcome: `GroupCommitted`,
     /// unless the first is rejected.
     CommitGroup(Vec<(Principal, Commit)>),
+    /// Stores the name under which the directory lists the tenant again if it loses it. Follows `CreateTenant`.
+    /// Idempotent. Outcome: `Done`.
+    SetTenantName(String),
 }
 
 /// Selects restorable timelines.

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pagefork_types::{PartitionId, Result, TenantId, TenantLocation, TimelineId, Timestamp};
+use pagefork_types::{Lsn, PartitionId, Result, TenantId, TenantLocation, TimelineId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -66,9 +66,9 @@ pub struct StoreTenantChunk {
 }
 define_request!(292, StoreTenantChunk => ());
 
-/// Makes the target fetch the [`MoveDecision`] now, and apply it.
+/// Tells the target that the source has committed the move, so that it need not ask for the [`MoveDecision`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ResolveMove(pub TenantMove);
+pub struct ResolveMove(pub TenantMove, pub VolatileTenantState);
 define_request!(293, ResolveMove => ());
 
 /// A linearizable read at the source.
@@ -116,7 +116,21 @@ pub struct TenantResidence {
     /// Whether `location` names the partition, and it holds or has purged the tenant.
     pub is_resident: bool,
     pub has_incoming_copy: bool,
+    pub is_purged: bool,
+    /// If the partition holds the tenant, the LSN up to which storage nodes have made its records durable.
+    pub durable_lsn: Option<Lsn>,
+    /// If the partition keeps a copy from the tenant's departure, the epoch of that move.
+    pub departed_epoch: Option<u64>,
 }
+
+/// Makes the partition of `location` continue a lost tenant from the copy of its departure. Has no effect if the
+/// partition knows that location or a later one. Returns the location that it knows afterwards.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RestoreDepartedCopy {
+    pub tenant_id: TenantId,
+    pub location: TenantLocation,
+}
+define_request!(299, RestoreDepartedCopy => TenantLocation);
 
 /// A linearizable read.
 #[derive(Clone, Debug, Serialize, Deserialize)]

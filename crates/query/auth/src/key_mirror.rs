@@ -20,6 +20,7 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::keys::{ChangeTokenKeys, ChangedTokenKeys, GetTokenKeys, TokenKeys};
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{Result, error};
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     time::{self, Instant},
@@ -48,6 +49,8 @@ pub(crate) struct KeyMirror {
     admin_renewals: watch::Sender<()>,
     admin_lease_end_millis: AtomicU64,
     refresh_requests: Notify,
+    /// Why the controller and the first log partition had no leader at the last read, if that failed.
+    wait_reasons: Mutex<Vec<String>>,
     /// Copies of the first two channels' values, which every request reads without a lock.
     version: AtomicU64,
     lease_end_millis: AtomicU64,
@@ -67,6 +70,7 @@ impl KeyMirror {
             admin_renewals: watch::Sender::default(),
             admin_lease_end_millis: AtomicU64::new(0),
             refresh_requests: Notify::new(),
+            wait_reasons: Mutex::default(),
             lease_end_millis: AtomicU64::new(0),
             created_at: Instant::now(),
         });
@@ -98,14 +102,26 @@ impl KeyMirror {
     pub async fn wait_for_admin_lease(&self) -> Result<()> {
         let mut renewals = self.admin_renewals.subscribe();
         let renewal = renewals.wait_for(|()| self.has_admin_lease());
-        time::timeout(CONFIRMATION_TIMEOUT, renewal).await.map(drop).map_err(|_| {
-            error!(
-                Unavailable,
-                "cannot check the admin token: this query node has reached no controller within \
-                 {ADMIN_LEASE_DURATION:?} or since its start. Tenants' tokens, the cluster's status \
-                 and metrics still work"
-            )
-        })
+        if time::timeout(CONFIRMATION_TIMEOUT, renewal).await.is_ok() {
+            return Ok(());
+        }
+        Err(error!(
+            Unavailable,
+            "cannot check the admin token: this query node has reached no controller within \
+             {ADMIN_LEASE_DURATION:?} or since its start. Tenants' tokens, the cluster's status \
+             and metrics still work{}",
+            self.format_wait_reasons()
+        ))
+    }
+
+    async fn refresh_wait_reasons(self: Arc<Self>) {
+        let first_id = self.cluster.get_map().partitions.first().map(|partition| partition.id);
+        let reasons = self.cluster.list_wait_reasons(true, move |id| Some(id) == first_id).await;
+        *self.wait_reasons.lock() = reasons;
+    }
+
+    fn format_wait_reasons(&self) -> String {
+        self.wait_reasons.lock().iter().map(|reason| format!("; {reason}")).collect()
     }
 
     /// Waits for a read that starts after this call.
@@ -116,7 +132,8 @@ impl KeyMirror {
         time::timeout(CONFIRMATION_TIMEOUT, confirmation).await.map(drop).map_err(|_| {
             error!(
                 Unavailable,
-                "cannot check the token: the controller and every log partition are unavailable"
+                "cannot check the token: the controller and every log partition are unavailable{}",
+                self.format_wait_reasons()
             )
         })
     }
@@ -177,6 +194,9 @@ async fn refresh_keys(mirror: Weak<KeyMirror>) {
             let lease_end_millis = mirror.convert_to_millis(start_time + LEASE_DURATION);
             mirror.lease_end_millis.store(lease_end_millis, Ordering::Release);
             mirror.confirmed_at.send_replace(Some(start_time));
+            mirror.wait_reasons.lock().clear();
+        } else {
+            tokio::spawn(mirror.clone().refresh_wait_reasons());
         }
         tokio::select! {
             () = time::sleep_until(start_time + REFRESH_INTERVAL) => {}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
+    directory::LiveTenant,
     ownership::EndedOwnership,
     record::{Record, RecordOutcome, SessionGeneration},
     tenant::Principal,
@@ -40,7 +41,7 @@ pub struct Catalog {
     tenants_to_measure: OrdSet<TenantId>,
     /// Purged tenants, whose memory is freed in slices. No command reads them.
     #[serde(skip)]
-    discarded_tenants: Vec<Arc<Tenant>>,
+    pub(crate) discarded_tenants: Vec<Arc<Tenant>>,
     sessions: ClientSessions,
     backlog_bytes: u64,
     /// The number of tenants that have a backlog.
@@ -397,11 +398,20 @@ impl Catalog {
         tenants.map(|tenant| (tenant.id, tenant.last_lsn))
     }
 
+    pub fn list_live_tenants(&self) -> Vec<LiveTenant> {
+        self.tenants.values().filter_map(|tenant| tenant.describe_live_tenant()).collect()
+    }
+
+    /// Returns whether a forced recovery may have lost the deletion of a tenant. Visits every tenant.
+    pub fn has_recovered_tenant(&self) -> bool {
+        self.tenants.values().any(|tenant| tenant.last_surviving_lsn > Lsn::ZERO)
+    }
+
     pub fn get_settings(&self) -> &PartitionSettings {
         &self.settings
     }
 
-    pub(crate) fn has_had_tenants(&self) -> bool {
+    pub fn has_had_tenants(&self) -> bool {
         !self.tenants.is_empty() || !self.purged_tenants.is_empty()
     }
 

@@ -10,7 +10,7 @@ use pagefork_protocol::{
     record::{IdempotencyKey, Record, RequestId},
     storage::SegmentRecord,
     tenant::Principal,
-    tenant_moves::{ReclaimTenant, StoreTenantChunk, TenantMove},
+    tenant_moves::{ReclaimTenant, RestoreDepartedCopy, StoreTenantChunk, TenantMove},
 };
 use pagefork_types::{CellId, Lsn, NodeId, PartitionId, SegmentKey, TenantId, TenantLocation};
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,17 @@ pub enum MoveStep {
         locations: Vec<(TenantId, TenantLocation)>,
         needs_check: bool,
     },
+    /// Drops the backlog up to `durable_lsn` from the copy that a `Commit` has left in the source.
+    TrimDepartedCopy {
+        tenant_id: TenantId,
+        durable_lsn: Lsn,
+    },
+    /// Ignored unless the tenant's tombstone still has `location`.
+    DropDepartedCopy {
+        tenant_id: TenantId,
+        location: TenantLocation,
+    },
+    RestoreDepartedCopy(RestoreDepartedCopy),
 }
 
 /// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.

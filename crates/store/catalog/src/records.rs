@@ -30,6 +30,7 @@ impl Tenant {
                 | Record::LegacyCreateTenant { .. }
                 | Record::DeleteTenant { .. }
                 | Record::RestoreTenant { .. }
+                | Record::SetTenantName(_)
         ) || (context.rules_version.renews_leases_of_deleted_tenants()
             && matches!(record, Record::SetLease { .. } | Record::SetExportLease { .. }))
         {
@@ -202,6 +203,10 @@ impl Tenant {
                     self.token_list.add_token(*token, branch_count, context.now)?;
                 }
                 Ok(outcome)
+            }
+            Record::SetTenantName(name) => {
+                self.name = Some(name.into());
+                Ok(RecordOutcome::Done)
             }
             Record::StoreOutcome(result) => *result,
             Record::AddPredecessors(_) | Record::AddRefusals(_) => {

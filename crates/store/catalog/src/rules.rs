@@ -154,5 +154,9 @@ define_rules! {
         marks_recovered_timelines,
         /// A revocation or a purge removes its tokens from the list in batches.
         removes_tokens_in_batches,
+        /// The source of a move keeps a copy of the tenant for its retention period.
+        keeps_departed_copies,
+        /// A tenant's tokens can be rotated only a limited number of times in a week.
+        limits_token_rotations,
     }
 }

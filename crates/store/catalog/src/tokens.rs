@@ -3,6 +3,8 @@
 //! A forced recovery can lose rotations whose tokens are in use. Those stay valid until the next rotation,
 //! which must not issue one of them again, and after which only its own generation is accepted.
 
+use std::time::Duration;
+
 use imbl::OrdSet;
 use pagefork_protocol::tenant::Principal;
 use pagefork_types::{Result, Timestamp, TokenId, ensure, mix_bits};
@@ -14,15 +16,23 @@ const MIN_SKIPPED_GENERATION_COUNT: u16 = 4096;
 /// Separates the IDs of new tokens from those of 0.1.0. The next rotation skips beyond both.
 const UPGRADE_GENERATION_OFFSET: u16 = MIN_SKIPPED_GENERATION_COUNT / 2;
 
+/// A copy of the log that is younger than one window lacks the rotations of at most two, which the next rotation skips.
+const MAX_ROTATIONS_PER_WINDOW: u16 = MIN_SKIPPED_GENERATION_COUNT / 2;
+const ROTATION_WINDOW: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
+/// The end of the current window, and the number of rotations in it.
+pub(crate) type RotationWindow = (Timestamp, u16);
+
 #[derive(Clone)]
 pub(crate) struct Tokens {
     generation: u16,
     revoked_ids: OrdSet<TokenId>,
     /// Whether it is certain that no forced recovery has lost a rotation since `generation` began.
     is_generation_latest: bool,
+    rotation_window: RotationWindow,
 }
 
-type StoredTokens = (u16, OrdSet<TokenId>, bool);
+type StoredTokens = (u16, OrdSet<TokenId>, bool, RotationWindow);
 
 /// How a tenant was created, which determines the generations that its tokens can have.
 #[derive(Clone, Copy)]
@@ -39,15 +49,18 @@ impl Tokens {
             generation: 0,
             revoked_ids: OrdSet::new(),
             is_generation_latest: rules_version.skips_lost_token_generations(),
+            rotation_window: RotationWindow::default(),
         }
     }
 
-    pub fn from_stored((generation, revoked_ids, is_generation_latest): StoredTokens) -> Self {
-        Self { generation, revoked_ids, is_generation_latest }
+    pub fn from_stored(
+        (generation, revoked_ids, is_generation_latest, rotation_window): StoredTokens,
+    ) -> Self {
+        Self { generation, revoked_ids, is_generation_latest, rotation_window }
     }
 
     pub fn into_stored(self) -> StoredTokens {
-        (self.generation, self.revoked_ids, self.is_generation_latest)
+        (self.generation, self.revoked_ids, self.is_generation_latest, self.rotation_window)
     }
 
     pub fn get_generation(&self) -> u16 {
@@ -136,6 +149,20 @@ impl Tokens {
             "the tenant's tokens have been rotated {} times",
             u16::MAX
         );
+        if rules_version.limits_token_rotations() {
+            if self.rotation_window.0 <= now {
+                self.rotation_window = (now + ROTATION_WINDOW, 0);
+            }
+            let (end_time, rotation_count) = &mut self.rotation_window;
+            ensure!(
+                *rotation_count < MAX_ROTATIONS_PER_WINDOW,
+                QuotaExceeded,
+                "the tenant's tokens have been rotated {MAX_ROTATIONS_PER_WINDOW} times within a week; \
+                 revoke single tokens, or retry in {} seconds",
+                end_time.get_duration_since(now).as_secs() + 1
+            );
+            *rotation_count += 1;
+        }
         if !self.is_generation_latest && rules_version.skips_lost_token_generations() {
             let random_count = mix_bits(now.0) as u16 % MIN_SKIPPED_GENERATION_COUNT;
             self.generation +=

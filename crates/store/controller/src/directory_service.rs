@@ -10,9 +10,9 @@ use pagefork_protocol::{
     directory::{
         CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
         DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListTenants, PurgeTenant,
-        ResolveTenant, RestoreTenant, StoreTenantRefusal, WatchDirectory,
+        RelistTenants, ResolveTenant, RestoreTenant, StoreTenantRefusal, WatchDirectory,
     },
-    record::{AppendRecord, Record, RecordOutcome},
+    record::{AppendRecord, GetSessionGeneration, Record, RecordOutcome},
     tenant::Principal,
     tenant_moves::{ListTenantMoves, MoveTenant, TenantMoveList, TransferTenant},
     ticket::{Ticket, Ticketed},
@@ -30,6 +30,7 @@ use crate::{
 };
 
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
+const MOVE_SOURCE_TIMEOUT: Duration = Duration::from_secs(7);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Ends a move that itself makes each leader of its source fail.
 const MAX_MOVE_RESTARTS: u32 = 3;
@@ -87,11 +88,13 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     );
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
         let ResolveTenant { name } = request;
+        controller.wait_for_relisting().await?;
         controller.read_directory().await?.resolve_tenant(&name)
     });
     router.add_route(
         controller.clone(),
         async |controller: Arc<Controller>, request: ListTenants| {
+            controller.wait_for_relisting().await?;
             controller.read_directory().await?.list_tenants(request)
         },
     );
@@ -121,6 +124,11 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
             has_forced_recovery: membership.has_forced_recovery(),
         })
     });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let RelistTenants { partition_id } = request;
+        controller.group.confirm_leadership().await?;
+        controller.relist_tenants(partition_id).await?
+    });
     router.add_route(controller.clone(), Controller::watch_directory);
     router.add_route(controller.clone(), Controller::store_tenant_refusal);
 }
@@ -145,9 +153,17 @@ impl Controller {
         change: DirectoryChange,
     ) -> Result<Result<DirectoryEntry>> {
         validate_tenant_name(&name)?;
+        self.wait_for_relisting().await?;
+        let refusal = match change {
+            DirectoryChange::Move { .. } => self.check_move_source(request_key, &name).await?,
+            _ => None,
+        };
         let min_tenant_number = *(self.min_tenant_number.lock())
             .get_or_insert_with(|| choose_first_tenant_number(self.random.generate_u64()));
-        let command = Command::BeginChangeInTerm { request_key, name, change, min_tenant_number };
+        let command = match refusal {
+            Some(error) => Command::RefuseChange { request_key, error },
+            None => Command::BeginChangeInTerm { request_key, name, change, min_tenant_number },
+        };
         self.propose_once(ticket, command).await?;
         let outcome =
             self.state_machine.wait_for_state(|state| state.directory.get_outcome(request_key));
@@ -158,6 +174,30 @@ impl Controller {
                  {OUTCOME_TIMEOUT:?}; the controller keeps trying"
             )
         })
+    }
+
+    /// Returns the refusal of a new move whose source does not serve. Only the source can cancel one that has begun.
+    async fn check_move_source(
+        &self,
+        request_key: DirectoryRequestKey,
+        name: &str,
+    ) -> Result<Option<Error>> {
+        let directory = self.read_directory().await?;
+        let entry = directory.resolve_tenant(name).ok();
+        let Some(entry) = entry.filter(|_| !directory.is_request_key_used(request_key)) else {
+            return Ok(None);
+        };
+        let partition_id = self.cluster.locate_tenant(entry.id);
+        let request = GetSessionGeneration { partition_id };
+        let response = self.cluster.query_partition(partition_id, &request);
+        let is_serving = matches!(time::timeout(MOVE_SOURCE_TIMEOUT, response).await, Ok(Ok(_)));
+        Ok((!is_serving).then(|| {
+            error!(
+                Unavailable,
+                "the tenant stays in partition {partition_id}: a move needs every replica of that \
+                 partition, but it has no leader that responds"
+            )
+        }))
     }
 
     async fn store_tenant_refusal(
@@ -180,7 +220,7 @@ impl Controller {
 
     /// Returns a linearizable copy. A controller without partitions refuses: it may have lost its
     /// state, and must not report that the tenants of the real cluster are missing.
-    async fn read_directory(&self) -> Result<Directory> {
+    pub(crate) async fn read_directory(&self) -> Result<Directory> {
         self.group.confirm_leadership().await?;
         let state = self.state_machine.read_state();
         state.membership.check_partitions_exist()?;
@@ -269,7 +309,12 @@ impl Controller {
                 self.cluster.submit_to_tenant(&request).await?;
             }
         }
-        match self.cluster.submit_to_tenant(&request).await {
+        let result = self.cluster.submit_to_tenant(&request).await;
+        if result.is_ok() && matches!(request.record, Record::CreateTenant { .. }) {
+            let request = create_request(Record::SetTenantName(operation.entry.name.clone()));
+            self.cluster.submit_to_tenant(&request).await?;
+        }
+        match result {
             Ok(response) => Ok(Ok(match response.outcome {
                 RecordOutcome::TenantDeleted { restorable_until } => restorable_until,
                 _ => None,

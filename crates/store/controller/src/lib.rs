@@ -17,6 +17,7 @@ mod reported_members;
 mod state;
 mod state_machine;
 mod tenant_balancing;
+mod tenant_relisting;
 mod ticket_service;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
@@ -110,6 +111,8 @@ struct Controller {
     reported_members: Arc<Mutex<ReportedMembers>>,
     /// On the leader, the number from which its term assigns tenant IDs, once it is chosen.
     min_tenant_number: Mutex<Option<u32>>,
+    /// The last term in which this replica has asked every partition for unlisted tenants.
+    relisted_term: watch::Sender<Option<u64>>,
 }
 
 /// Opens this replica of the controller and registers its routes. Does not wait for its peers.
@@ -165,6 +168,7 @@ pub async fn start_controller(
         log_capacities: watch::Sender::default(),
         reported_members,
         min_tenant_number: Mutex::default(),
+        relisted_term: watch::Sender::default(),
     });
     membership_service::add_routes(&controller, router);
     directory_service::add_routes(&controller, router);
@@ -192,6 +196,7 @@ async fn run_leader_tasks(controller: Arc<Controller>) {
                 controller.balance_tenants(),
                 controller.complete_operations(),
                 controller.expire_deadlines(),
+                controller.relist_lost_tenants(term),
             )
         };
         tokio::select! {

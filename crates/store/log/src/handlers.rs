@@ -156,6 +156,7 @@ pub(crate) async fn admit_and_append(
         let term_nonce = get_term_nonce(node, &partition.machine.0.read());
         *action = PinAction::CreateInTerm { term_nonce };
     }
+    let committed_timeline_id = record.list_commits().next().map(|commit| commit.timeline_id);
     let command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
     let readiness = wait_until_writable(partition, &command);
@@ -173,6 +174,9 @@ pub(crate) async fn admit_and_append(
     partition.confirm_staged_commits(tenant_id).await?;
     if let Some(owner) = release_lock {
         partition.locks.release_lock(owner);
+        if let Some(timeline_id) = committed_timeline_id {
+            partition.locks.end_reservation((tenant_id, timeline_id));
+        }
     }
     let state = partition.machine.0.read();
     // A tenant that was purged or moved meanwhile has no update. An error would deny that the record was applied.

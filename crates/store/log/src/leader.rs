@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use pagefork_catalog::{Command, PartitionSettings};
 use pagefork_membership::NodeContext;
-use pagefork_protocol::{cluster::ClusterMap, directory::CheckTenantsAreLive};
+use pagefork_protocol::{
+    cluster::ClusterMap,
+    directory::{CheckTenantsAreLive, RelistTenants},
+};
 use pagefork_types::PartitionId;
 use tokio::time;
 
@@ -38,7 +41,8 @@ pub(crate) async fn run_leader_terms(
         if std::mem::replace(&mut previous_term, term) == term {
             partition.locks.extend_leases(interruption_time.elapsed());
         } else {
-            partition.locks.clear();
+            let may_have_holders = partition.machine.0.read().catalog.has_had_tenants();
+            partition.locks.clear(may_have_holders);
             partition.accounts.clear();
         }
         let delivery = Arc::new(Delivery::new(context.isolation));
@@ -56,6 +60,7 @@ pub(crate) async fn run_leader_terms(
                 biased;
                 () = install_settings(&partition, partition_id, &context, &delivery) => {}
                 () = resolve_deletions(&partition, &context) => {}
+                () = request_relisting(&partition, &context) => {}
                 () = run_timers(&partition) => {}
                 () = run_confirmations(&partition, &confirmations, config.confirmation_interval) => {}
                 () = run_usage_updates(&partition, &context.cluster) => {}
@@ -113,6 +118,18 @@ async fn resolve_deletions(partition: &Partition, context: &NodeContext) {
         }
         time::sleep(DELETION_RETRY_DELAY).await;
     }
+}
+
+/// Reports the tenants whose deletion a forced recovery may have lost. Never returns.
+async fn request_relisting(partition: &Partition, context: &NodeContext) {
+    let request = RelistTenants { partition_id: partition.id };
+    while partition.machine.0.read().catalog.has_recovered_tenant()
+        && let Err(error) = context.cluster.submit_to_controller(&request).await
+    {
+        tracing::warn!(%error, "cannot compare the partition's tenants with the directory");
+        time::sleep(DELETION_RETRY_DELAY).await;
+    }
+    std::future::pending().await
 }
 
 /// Keeps the catalog's list of storage nodes equal to the part of the cluster map that it needs.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pagefork_catalog::Tenant;
 use pagefork_protocol::{
+    directory::ListLiveTenants,
     history::ListHistory,
     lookup::{ListBranches, ListDeletedBranches},
     routing::{Routed, TenantRequest},
@@ -49,6 +50,11 @@ impl ListBuilder {
 }
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
+    router.add_route(node.clone(), async |node: Arc<LogNode>, ListLiveTenants { partition_id }| {
+        let partition = node.confirm_partition(partition_id).await?;
+        let catalog = partition.machine.0.read().catalog.clone();
+        Ok(node.context.environment.run_blocking(move || catalog.list_live_tenants()).await)
+    });
     let config =
         SemaphoreConfig::new(node.context.isolation, MAX_CONCURRENT_LISTS, MAX_WAITER_COUNT);
     let builder = ListBuilder { node: node.clone(), permits: FairSemaphore::new(config) };

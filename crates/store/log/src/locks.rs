@@ -5,12 +5,12 @@
 
 mod node_leases;
 
-use std::collections::{VecDeque, hash_map::Entry};
+use std::{collections::VecDeque, time::Duration};
 
 use pagefork_protocol::lookup::{LOCK_LEASE_DURATION, LockOwner};
 use pagefork_types::{Error, Result, TenantId, TimelineId, ensure, error};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{
     sync::oneshot,
     time::{self, Instant},
@@ -19,6 +19,8 @@ use tokio::{
 use self::node_leases::NodeLeaseTable;
 
 const MAX_WAITER_COUNT: usize = 10_000;
+/// A holder renews its lock within this time after an election.
+const RESERVATION_DURATION: Duration = Duration::from_millis(1500);
 
 pub(crate) type LockKey = (TenantId, TimelineId);
 
@@ -34,10 +36,15 @@ struct Locks {
     by_key: FxHashMap<LockKey, Lock>,
     /// The lock that each owner holds or waits for.
     keys: FxHashMap<LockOwner, LockKey>,
+    /// Until this time, a holder from the previous term may not have renewed its lock yet.
+    reservation_end: Option<Instant>,
+    /// The locks that were granted or reserved before `reservation_end`.
+    known_keys: FxHashSet<LockKey>,
 }
 
 struct Lock {
-    holder: LockOwner,
+    /// `None` while the lock is reserved for its holder from the previous term.
+    holder: Option<LockOwner>,
     expires_at: Instant,
     waiters: VecDeque<Waiter>,
 }
@@ -77,18 +84,30 @@ impl LockTable {
         }
     }
 
-    /// Takes or renews the lock. Fails with `LockTimeout` if another owner holds it.
+    /// Takes or renews a lock that `owner` was granted before, also if it is reserved. Fails with `LockTimeout` if
+    /// another owner holds it.
     pub fn try_lock(&self, key: LockKey, owner: LockOwner) -> Result<()> {
+        let mut locks = self.locks.lock();
+        if !locks.keys.contains_key(&owner)
+            && let Some(lock) = locks.by_key.get_mut(&key)
+        {
+            lock.holder.get_or_insert(owner);
+        }
+        locks.try_lock(key, owner).then_some(()).ok_or_else(create_timeout_error)
+    }
+
+    /// Like [`Self::try_lock`], for a new transaction. It also fails if the lock is reserved.
+    pub fn try_new_lock(&self, key: LockKey, owner: LockOwner) -> Result<()> {
         self.locks.lock().try_lock(key, owner).then_some(()).ok_or_else(create_timeout_error)
     }
 
     /// Extends the lease of a waiter, which may have been granted the lock meanwhile.
     pub fn renew_wait(&self, owner: LockOwner) -> Result<()> {
-        let Locks { by_key, keys } = &mut *self.locks.lock();
+        let Locks { by_key, keys, .. } = &mut *self.locks.lock();
         let lock = (keys.get(&owner).and_then(|key| by_key.get_mut(key)))
             .ok_or_else(|| error!(LockTimeout, "owner={owner} does not wait for a branch lock"))?;
         let expires_at = Instant::now() + LOCK_LEASE_DURATION;
-        if lock.holder == owner {
+        if lock.holder == Some(owner) {
             lock.expires_at = expires_at;
         } else {
             let index = lock.find_waiter_index(owner);
@@ -104,24 +123,30 @@ impl LockTable {
 
     pub fn release_expired_locks(&self) {
         let (mut locks, now) = (self.locks.lock(), Instant::now());
-        let holders: Vec<_> = locks
-            .by_key
-            .values()
-            .filter(|lock| lock.expires_at <= now)
-            .map(|lock| lock.holder)
-            .collect();
-        holders.into_iter().for_each(|holder| locks.release_lock(holder));
+        let expired_locks = locks.by_key.iter().filter(|(_, lock)| lock.expires_at <= now);
+        for key in Vec::from_iter(expired_locks.map(|(&key, _)| key)) {
+            locks.pass_lock(key);
+        }
+    }
+
+    /// Ends the reservation of a lock, because its holder has committed.
+    pub fn end_reservation(&self, key: LockKey) {
+        let mut locks = self.locks.lock();
+        locks.record_known_key(key);
+        if locks.by_key.get(&key).is_some_and(|lock| lock.holder.is_none()) {
+            locks.pass_lock(key);
+        }
     }
 
     pub fn list_holders(&self, tenant_id: TenantId) -> Vec<(TimelineId, LockOwner)> {
         let locks = self.locks.lock();
         let tenant_locks = locks.by_key.iter().filter(|(key, _)| key.0 == tenant_id);
-        tenant_locks.map(|(key, lock)| (key.1, lock.holder)).collect()
+        tenant_locks.filter_map(|(key, lock)| Some((key.1, lock.holder?))).collect()
     }
 
     /// Drops the tenant's locks, and cancels their waits.
     pub fn remove_tenant(&self, tenant_id: TenantId) {
-        let Locks { by_key, keys } = &mut *self.locks.lock();
+        let Locks { by_key, keys, .. } = &mut *self.locks.lock();
         by_key.retain(|key, _| key.0 != tenant_id);
         keys.retain(|_, key| key.0 != tenant_id);
     }
@@ -141,29 +166,39 @@ impl LockTable {
         }
     }
 
-    /// Drops every lock, and cancels every wait.
-    pub fn clear(&self) {
-        *self.locks.lock() = Locks::default();
+    /// Drops every lock, and cancels every wait. It starts a term, in which the previous leader's holders may return.
+    pub fn clear(&self, may_have_holders: bool) {
+        let reservation_end = may_have_holders.then(|| Instant::now() + RESERVATION_DURATION);
+        *self.locks.lock() = Locks { reservation_end, ..Default::default() };
     }
 }
 
 impl Locks {
+    /// Returns `reservation_end` if that has not passed, and this term has not seen `key` before.
+    fn record_known_key(&mut self, key: LockKey) -> Option<Instant> {
+        if self.reservation_end.take_if(|time| *time <= Instant::now()).is_some() {
+            self.known_keys = FxHashSet::default();
+        }
+        self.reservation_end.filter(|_| self.known_keys.insert(key))
+    }
+
     /// Takes or renews the lock, unless another owner holds it.
     fn try_lock(&mut self, key: LockKey, owner: LockOwner) -> bool {
         if self.keys.get(&owner).is_some_and(|previous_key| *previous_key != key) {
             self.release_lock(owner);
         }
         let expires_at = Instant::now() + LOCK_LEASE_DURATION;
+        self.record_known_key(key);
         let lock = self.by_key.entry(key).or_insert_with(|| Lock {
-            holder: owner,
+            holder: Some(owner),
             expires_at,
             waiters: VecDeque::new(),
         });
-        if lock.holder == owner {
+        if lock.holder == Some(owner) {
             lock.expires_at = expires_at;
             self.keys.insert(owner, key);
         }
-        lock.holder == owner
+        lock.holder == Some(owner)
     }
 
     /// Returns `None` if the lock was granted at once.
@@ -172,6 +207,10 @@ impl Locks {
         key: LockKey,
         owner: LockOwner,
     ) -> Result<Option<oneshot::Receiver<()>>> {
+        // A client waits only after it has found the lock taken, so a previous leader has granted an unknown one.
+        if let Some(expires_at) = self.record_known_key(key) {
+            self.by_key.insert(key, Lock { holder: None, expires_at, waiters: VecDeque::new() });
+        }
         if self.try_lock(key, owner) {
             return Ok(None);
         }
@@ -194,19 +233,24 @@ impl Locks {
     }
 
     fn release_lock(&mut self, owner: LockOwner) {
-        let Some(Entry::Occupied(mut entry)) =
-            self.keys.remove(&owner).map(|key| self.by_key.entry(key))
-        else {
-            return;
-        };
-        let lock = entry.get_mut();
-        if lock.holder != owner {
-            lock.waiters.remove(lock.find_waiter_index(owner));
-            return;
+        let Some(key) = self.keys.remove(&owner) else { return };
+        match self.by_key.get_mut(&key) {
+            Some(lock) if lock.holder != Some(owner) => {
+                lock.waiters.remove(lock.find_waiter_index(owner));
+            }
+            _ => self.pass_lock(key),
+        }
+    }
+
+    /// Takes the lock from its holder, and grants it to the next waiter.
+    fn pass_lock(&mut self, key: LockKey) {
+        let Some(lock) = self.by_key.get_mut(&key) else { return };
+        if let Some(holder) = lock.holder {
+            self.keys.remove(&holder);
         }
         while let Some(waiter) = lock.waiters.pop_front() {
             if waiter.expires_at > Instant::now() {
-                (lock.holder, lock.expires_at) = (waiter.owner, waiter.expires_at);
+                (lock.holder, lock.expires_at) = (Some(waiter.owner), waiter.expires_at);
                 // A waiter that has just timed out releases the lock itself.
                 let _ = waiter.grant.send(());
                 return;
@@ -214,7 +258,7 @@ impl Locks {
             // This cancels the wait. A client that is still running requests the lock again.
             self.keys.remove(&waiter.owner);
         }
-        entry.remove();
+        self.by_key.remove(&key);
     }
 }
 

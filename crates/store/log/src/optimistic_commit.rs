@@ -33,7 +33,8 @@ pub(crate) async fn lock_and_append(
     }
     let is_named = (partition.machine.0.read().catalog.get_tenant(append.tenant_id))
         .is_some_and(|tenant| tenant.get_timeline_id(&branch) == Some(commit.timeline_id));
-    if !is_named || partition.locks.try_lock((append.tenant_id, commit.timeline_id), owner).is_err()
+    if !is_named
+        || partition.locks.try_new_lock((append.tenant_id, commit.timeline_id), owner).is_err()
     {
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);

@@ -109,7 +109,7 @@ impl Partition {
         let find_head = |request: &OpenSnapshot| {
             let info = state.find_snapshot(request, state.catalog.get_time())?;
             if let Some(lock) = request.lock {
-                self.locks.try_lock((request.tenant_id, info.timeline.id), lock.owner)?;
+                self.locks.try_new_lock((request.tenant_id, info.timeline.id), lock.owner)?;
             }
             Ok(info)
         };

@@ -76,7 +76,7 @@ impl IdentityFile {
                     format.read_file::<(Identity, BootstrapId)>(&*file_system, &job_path)
                 {
                     content.0.check_match(&expected_identity)?;
-                    FORMAT.write_file(&*file_system, &job_path, &content)?;
+                    FORMAT.replace_small_file(&*file_system, &job_path, &content)?;
                 }
             }
             match FORMAT.read_file(&*file_system, &job_path) {
@@ -114,7 +114,7 @@ impl IdentityFile {
         if self.stored_bootstrap_id != Some(bootstrap_id) {
             let (file_system, path) = (self.environment.file_system.clone(), self.path.clone());
             let content = (self.identity.clone(), bootstrap_id);
-            let write = move || FORMAT.write_file(&*file_system, &path, &content);
+            let write = move || FORMAT.replace_small_file(&*file_system, &path, &content);
             self.environment.run_blocking(write).await?;
             self.stored_bootstrap_id = Some(bootstrap_id);
         }

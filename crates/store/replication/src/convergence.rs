@@ -37,8 +37,8 @@ impl GroupState {
     /// Returns a membership that was committed, and the group's latest, at a time during the call.
     pub async fn confirm_membership(&self) -> Result<(Membership, RemovalProof)> {
         let replica = self.get_replica()?;
-        let raft = replica.get_raft()?;
         let term = self.get_leader_term()?;
+        let raft = replica.get_raft()?;
         let state = raft.with_raft_state(|state| state.membership_state.clone());
         let state = state.await.map_err(convert_raft_error)?;
         self.confirm_leadership().await?;
@@ -375,7 +375,12 @@ impl Convergence<'_> {
         let voter_ids = view.membership.voter_ids().filter(|id| view.current_ids.contains(id));
         let replica_id = view.find_id(voter_ids, address)?;
         let (_, status) = self.group.collect_statuses([address.to_owned()]).await.pop_first()?;
-        (status.replica_id == replica_id && status.trust == Trust::Verified && status.is_healthy)
+        // An election takes several syncs, so leaders with equally slow disks must not replace each other.
+        let is_equally_slow = status.has_stalled_recently && self.group.node.wal.is_stalled();
+        (status.replica_id == replica_id
+            && status.trust == Trust::Verified
+            && status.is_healthy
+            && !is_equally_slow)
             .then_some(replica_id)
     }
 

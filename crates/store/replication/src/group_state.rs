@@ -126,6 +126,7 @@ impl GroupState {
                 && !self.node.wal.is_stalled()
                 && !self.node.is_space_low()
                 && !self.node.is_stopping.load(Ordering::Relaxed),
+            has_stalled_recently: self.node.wal.has_stalled_recently(),
             is_override_pending: self.is_override_pending.load(Ordering::Relaxed),
             time: self.node.environment.clock.get_time(),
         })

@@ -245,7 +245,7 @@ fn recover_directory(
     for (&group_id, identity) in &mut identities {
         if identity.format_version.is_some_and(|stored_version| stored_version < format_version) {
             identity.format_version = Some(format_version);
-            identity.write_file(file_system, directory, group_id)?;
+            identity.write_upgraded_file(file_system, directory, group_id)?;
         }
     }
 

@@ -91,6 +91,20 @@ impl Identity {
     ) -> Result<()> {
         IDENTITY_FORMAT.write_file(file_system, &get_identity_path(directory, group_id), self)
     }
+
+    /// Also succeeds on a full disk, because the node cannot start without it. Blocks.
+    pub fn write_upgraded_file(
+        &self,
+        file_system: &dyn FileSystem,
+        directory: &Path,
+        group_id: u32,
+    ) -> Result<()> {
+        IDENTITY_FORMAT.replace_small_file(
+            file_system,
+            &get_identity_path(directory, group_id),
+            self,
+        )
+    }
 }
 
 fn get_identity_path(directory: &Path, group_id: u32) -> PathBuf {

@@ -177,6 +177,8 @@ pub(crate) struct ReplicaStatus {
     pub is_leader: bool,
     /// Raft is running, the WAL is writable and not stalled, the disk is not low on space, and the node is not stopping.
     pub is_healthy: bool,
+    /// The WAL may stall again with its next batch.
+    pub has_stalled_recently: bool,
     pub is_override_pending: bool,
     /// The node's wall clock.
     pub time: Timestamp,

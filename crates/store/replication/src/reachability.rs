@@ -35,9 +35,16 @@ impl GroupState {
         self.node.control_rpc.call(voter_address, &request, PROBE_TIMEOUT).await.ok()
     }
 
-    /// Returns whether the node at `voter_address` answers a ping, and reaches as many required peers as this one.
+    /// Returns whether the node at `voter_address` exchanges pings with this one, and reaches as many required peers.
     pub async fn reaches_required_peers(&self, voter_address: &str) -> bool {
-        if self.node.count_reachable_peers(&[voter_address.to_owned()]).await == 0 {
+        let (addresses, own_addresses) =
+            ([voter_address.to_owned()], [self.node.config.address.clone()]);
+        let counts = tokio::join!(
+            biased;
+            self.node.count_reachable_peers(&addresses),
+            self.probe_from_voter(voter_address, &own_addresses),
+        );
+        if counts != (1, Some(1)) {
             return false;
         }
         let addresses = self.required_peers.lock().addresses.clone();
@@ -81,7 +88,7 @@ impl GroupState {
         }
     }
 
-    /// Returns the voters that cannot connect to this node, if they are a quorum without it, alone or with
+    /// Returns the voters that cannot exchange pings with this node, if they are a quorum without it, alone or with
     /// the voters that only they reach. Otherwise returns those that reach more required peers.
     async fn find_better_connected_voters(&self, replica: &Replica) -> BTreeSet<ReplicaId> {
         let Some(membership) = replica.find_membership() else { return BTreeSet::new() };
@@ -93,7 +100,14 @@ impl GroupState {
             let voter_ids = Vec::from_iter(membership.voter_ids().filter(|id| *id != replica.id));
             Vec::from_iter(join_all(voter_ids.into_iter().map(probe)).await.into_iter().flatten())
         };
-        let counts = probe_from_voters(vec![self.node.config.address.clone()]).await;
+        let mut counts = probe_from_voters(vec![self.node.config.address.clone()]).await;
+        // A link can drop large packets in one direction, and only a ping's request is large.
+        join_all(counts.iter_mut().map(async |(replica_id, count)| {
+            let addresses =
+                Vec::from_iter(get_address(&membership, *replica_id).map(str::to_owned));
+            *count = (*count).min(self.node.count_reachable_peers(&addresses).await);
+        }))
+        .await;
         let cut_ids = BTreeSet::from_iter(counts.iter().filter(|it| it.1 == 0).map(|it| it.0));
         if is_quorum(&membership, |id| cut_ids.contains(&id)) {
             return cut_ids;

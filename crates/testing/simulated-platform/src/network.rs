@@ -45,8 +45,10 @@ pub(crate) struct NetworkState {
     pub blocked_links: BTreeSet<(Arc<str>, Arc<str>)>,
     /// The hosts whose attempts to connect fail.
     pub blocked_clients: BTreeSet<Arc<str>>,
-    /// A longer write from or to such a host stalls its stream for ever.
-    pub max_segment_bytes: BTreeMap<Arc<str>, usize>,
+    /// A longer write from such a host stalls its stream for ever.
+    pub max_sent_bytes: BTreeMap<Arc<str>, usize>,
+    /// So does a longer write to such a host.
+    pub max_received_bytes: BTreeMap<Arc<str>, usize>,
     /// The names that resolve to a host of another name.
     pub dns_records: BTreeMap<String, Arc<str>>,
     listeners: BTreeMap<String, (Process, mpsc::UnboundedSender<Socket>)>,
@@ -126,7 +128,8 @@ impl NetworkState {
             delay_range: Duration::ZERO..=Duration::from_millis(2),
             blocked_links: BTreeSet::new(),
             blocked_clients: BTreeSet::new(),
-            max_segment_bytes: BTreeMap::new(),
+            max_sent_bytes: BTreeMap::new(),
+            max_received_bytes: BTreeMap::new(),
             dns_records: BTreeMap::new(),
             listeners: BTreeMap::new(),
             endpoints: BTreeMap::new(),
@@ -244,9 +247,9 @@ impl NetworkState {
         let endpoint = self.endpoints.get(&endpoint_id)?;
         let (arrival_time, segment) = endpoint.incoming_segments.front()?;
         if let Segment::Data(bytes) = segment
-            && [&endpoint.host_name, &endpoint.peer_host_name].into_iter().any(|name| {
-                self.max_segment_bytes.get(name).is_some_and(|&limit| bytes.len() > limit)
-            })
+            && (self.max_sent_bytes.get(&endpoint.peer_host_name).into_iter())
+                .chain(self.max_received_bytes.get(&endpoint.host_name))
+                .any(|&limit| bytes.len() > limit)
         {
             return None;
         }

@@ -13,14 +13,16 @@ use pagefork_auth::{Access, TokenLease, parse_bearer_token};
 use pagefork_hrana::format_branch_path;
 use pagefork_membership::ForkHome;
 use pagefork_protocol::{
-    directory::{StoreTenantRefusal, check_tenant_id},
+    directory::{
+        CheckTenantsAreLive, DirectoryEntry, ResolveTenant, StoreTenantRefusal, check_tenant_id,
+    },
     keys::TokenKey,
-    lookup::{GetBranch, GetTenant, SegmentInfo},
+    lookup::{GetBranch, GetTenant, GetTenantUpdate, SegmentInfo},
     record::{BranchCondition, BranchPrecondition, Fork, IdempotencyKey, Record, RecordOutcome},
     tenant::{BranchInfo, Engine, Principal, TenantInfo},
 };
 use pagefork_types::{
-    BranchId, ErrorCode, Result, TenantId, TimelineId, ensure, error, validate_branch_name,
+    BranchId, ErrorCode, Lsn, Result, TenantId, TimelineId, ensure, error, validate_branch_name,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -374,6 +376,22 @@ impl RequestContext {
         Err(error)
     }
 
+    /// Returns whether the directory lists a tenant that its log partition does not hold.
+    async fn is_tenant_lost(&self, tenant: &str) -> Result<bool> {
+        let (cluster, lookup) = (&self.state.cluster, ResolveTenant { name: tenant.to_owned() });
+        let Ok(DirectoryEntry { id: tenant_id, .. }) = cluster.query_controller(&lookup).await
+        else {
+            return Ok(false);
+        };
+        let request = GetTenantUpdate { tenant_id, known_lsn: Lsn(u64::MAX), commit_lsns: None };
+        if cluster.query_tenant(&request).await?.is_some() {
+            return Ok(false);
+        }
+        // A purge reaches the partition before the directory.
+        let request = CheckTenantsAreLive { tenant_ids: vec![tenant_id] };
+        Ok(cluster.query_controller(&request).await? == [(tenant_id, true)])
+    }
+
     async fn store_tenant_refusal(&self, tenant: &str, key: IdempotencyKey) -> Result<()> {
         let token = self.get_token().expect("RestRequest requires a token");
         let tenant_id = match self.state.authenticator.get_signer().read_tenant_grant(token)? {
@@ -390,6 +408,13 @@ impl RequestContext {
         let request = StoreTenantRefusal { name: tenant.to_owned(), tenant_id, principal, key };
         let cause = match self.state.cluster.submit_to_controller(&request).await {
             Ok(true) => return Ok(()),
+            Ok(false) if self.is_tenant_lost(tenant).await? => {
+                return Err(error!(
+                    TenantNotFound,
+                    "tenant {tenant:?} is listed, but a forced recovery has lost it; delete it with \
+                     purge=true, and restore a backup"
+                ));
+            }
             Ok(false) => "it has been created or undeleted meanwhile".to_owned(),
             Err(error) if error.code == ErrorCode::QuotaExceeded => return Err(error),
             Err(error) => format!("that outcome cannot be stored: {}", error.message),

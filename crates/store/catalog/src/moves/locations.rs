@@ -5,9 +5,11 @@
 //! - Of the copies of one tenant, the one that was activated last has the greatest location.
 
 use pagefork_protocol::tenant_moves::{MoveState, ReclaimTenant, TenantResidence};
-use pagefork_types::{Error, ErrorCode, PartitionId, Result, TenantId, TenantLocation, ensure};
+use pagefork_types::{
+    Error, ErrorCode, Lsn, PartitionId, Result, TenantId, TenantLocation, ensure,
+};
 
-use crate::{Catalog, Effects};
+use crate::{Catalog, Effects, Segment};
 
 impl Catalog {
     /// Fails with `TenantMoved` if another partition answers for the tenant. The absence of a tenant means
@@ -59,6 +61,15 @@ impl Catalog {
             is_resident: location.partition_id == own_id
                 && (self.get_tenant(tenant_id).is_some() || self.is_purged(tenant_id)),
             has_incoming_copy: self.has_incoming_copy(tenant_id),
+            is_purged: self.is_purged(tenant_id),
+            durable_lsn: self.get_tenant(tenant_id).map(|tenant| {
+                let get_first_record = |(_, segment): (_, &Segment)| {
+                    segment.list_records_after(Lsn::ZERO).next().map(|record| Lsn(record.lsn.0 - 1))
+                };
+                tenant.list_segments().filter_map(get_first_record).min().unwrap_or(tenant.last_lsn)
+            }),
+            departed_epoch: (self.moves.departed_copies.get(&tenant_id))
+                .map(|copy| copy.tenant.directory_version),
         }
     }
 

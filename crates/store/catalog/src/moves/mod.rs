@@ -4,14 +4,16 @@
 //! Invariants:
 //! - At most one catalog holds a tenant. The source removes it before the target activates it.
 //! - A frozen tenant answers lookups, and no record, deadline, trim or placement changes it.
-//! - A catalog that a tenant has left answers `TenantMoved` for ever. It never creates or purges that tenant.
+//! - A catalog that a tenant has left answers `TenantMoved` for ever. It never creates or purges that tenant,
+//!   and keeps a copy only for the loss of the target's log.
 
+mod departed_copies;
 mod locations;
 pub(crate) mod state;
 
 use pagefork_protocol::{
     quota::UsageCounters,
-    tenant_moves::{MoveDecision, StoreTenantChunk, TenantMove},
+    tenant_moves::{MoveDecision, RestoreDepartedCopy, StoreTenantChunk, TenantMove},
 };
 use pagefork_types::{Result, TenantId, TenantLocation, Timestamp, codec, ensure};
 
@@ -79,12 +81,7 @@ impl Catalog {
     /// Takes time proportional to the tenant's size.
     pub fn encode_frozen_tenant(&self, tenant_move: TenantMove) -> Result<Vec<StoreTenantChunk>> {
         self.check_move_is_pending(tenant_move)?;
-        let bytes = codec::encode(&TenantCopy {
-            time: self.get_time(),
-            tenant: self.tenants[&tenant_move.tenant_id].clone(),
-            outcomes: self.outcomes.copy_tenant(tenant_move.tenant_id),
-            rules_version: Some(self.rules_version),
-        });
+        let bytes = codec::encode(&self.copy_tenant(tenant_move.tenant_id));
         let chunk_count = bytes.len().div_ceil(CHUNK_BYTES) as u32;
         let create_chunk = |(index, bytes): (u32, &[u8])| StoreTenantChunk {
             tenant_move,
@@ -112,6 +109,7 @@ impl Catalog {
             MoveStep::Cancel { tenant_id, epoch } => self.cancel_move(tenant_id, epoch, effects),
             MoveStep::Commit(tenant_move) => {
                 self.check_move_is_pending(tenant_move)?;
+                self.keep_departed_copy(tenant_move.tenant_id);
                 self.record_departure(tenant_move.tenant_id, tenant_move.destination, effects);
             }
             MoveStep::StoreChunk(chunk) => {
@@ -126,6 +124,17 @@ impl Catalog {
             }
             MoveStep::Discard(tenant_move) => {
                 effects.needs_erasure |= self.moves.incoming.remove(&tenant_move).is_some();
+            }
+            MoveStep::TrimDepartedCopy { tenant_id, durable_lsn } => {
+                self.trim_departed_copy(tenant_id, durable_lsn, effects);
+            }
+            MoveStep::DropDepartedCopy { tenant_id, location } => {
+                if self.get_location(tenant_id) == location {
+                    self.drop_departed_copy(tenant_id, effects);
+                }
+            }
+            MoveStep::RestoreDepartedCopy(RestoreDepartedCopy { tenant_id, location }) => {
+                self.restore_departed_copy(tenant_id, location, effects)?;
             }
             MoveStep::Reclaim(request) => self.cede_lost_tenant(request, effects)?,
             MoveStep::CorrectLocations { partition_id, locations } => {
@@ -205,8 +214,23 @@ impl Catalog {
             AlreadyExists,
             "tenant_id={tenant_id} has already reached {destination:?}"
         );
-        let TenantCopy { time, tenant, outcomes, rules_version } = copy.decode_copy()?;
+        self.install_copy(copy.decode_copy()?, destination, counters, effects);
+        if let Some(time) = copy.recovery_time {
+            self.recover_tenant(tenant_id, time, effects);
+        }
+        Ok(())
+    }
+
+    fn install_copy(
+        &mut self,
+        TenantCopy { time, tenant, outcomes, rules_version }: &TenantCopy,
+        destination: TenantLocation,
+        counters: UsageCounters,
+        effects: &mut Effects,
+    ) {
+        let tenant_id = tenant.id;
         self.time = self.time.max(*time);
+        self.drop_departed_copy(tenant_id, effects);
         self.moves.departures.remove(&tenant_id);
         self.moves.arrivals.insert(tenant_id, destination);
         self.insert_tenant(tenant.clone(), effects);
@@ -221,10 +245,6 @@ impl Catalog {
                 context.effects.segment_records.extend(deliveries);
             }
         });
-        if let Some(time) = copy.recovery_time {
-            self.recover_tenant(tenant_id, time, effects);
-        }
-        Ok(())
     }
 
     pub(crate) fn cancel_outgoing_moves(&mut self) {

@@ -27,6 +27,9 @@ pub(crate) struct Moves {
     /// This catalog's partition.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<7, _, _>")]
     pub partition_id: Option<PartitionId>,
+    /// Each has a tombstone in `departures`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map_since::<8, _, _, _, _>")]
+    pub departed_copies: OrdMap<TenantId, Arc<TenantCopy>>,
 }
 
 /// Everything that moves with a tenant.

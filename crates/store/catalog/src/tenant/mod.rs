@@ -4,9 +4,11 @@ mod stored;
 
 use std::time::Duration;
 
+use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
     backup::{PinId, RestoreSource},
+    directory::LiveTenant,
     policy::TenantPolicy,
     record::RecordOutcome,
     retention::LeaseId,
@@ -43,6 +45,8 @@ pub(crate) struct ApplyContext<'a> {
 #[serde(from = "stored::StoredTenant", into = "stored::StoredTenant")]
 pub struct Tenant {
     pub(crate) id: TenantId,
+    /// See `Record::SetTenantName`.
+    pub(crate) name: Option<ArcStr>,
     pub(crate) engine: Engine,
     pub(crate) layout: TenantLayout,
     pub(crate) settings: TenantSettings,
@@ -154,6 +158,7 @@ impl Tenant {
         validate_settings(&settings)?;
         let mut tenant = Self {
             id,
+            name: None,
             engine,
             layout,
             settings,
@@ -207,6 +212,16 @@ impl Tenant {
             connection_count: 0,
             restorable_branch_count: 0,
         }
+    }
+
+    /// Returns `None` for a deleted tenant.
+    pub fn describe_live_tenant(&self) -> Option<LiveTenant> {
+        (self.lifecycle == Lifecycle::Live).then(|| LiveTenant {
+            id: self.id,
+            name: self.name.as_ref().map(ArcStr::to_string),
+            engine: self.engine,
+            created_at: self.created_at,
+        })
     }
 
     pub fn get_policy(&self) -> TenantPolicy {

@@ -33,7 +33,7 @@ use crate::{
     },
     tenant::{Deadline, Lifecycle},
     token_list::TokenList,
-    tokens::Tokens,
+    tokens::{RotationWindow, Tokens},
 };
 
 #[derive(Serialize, Deserialize)]
@@ -108,6 +108,10 @@ pub(super) struct StoredTenant {
     undelete_lsn: Lsn,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
     upgraded_at: Timestamp,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
+    rotation_window: RotationWindow,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
+    name: Option<ArcStr>,
 }
 
 impl From<Tenant> for StoredTenant {
@@ -144,11 +148,13 @@ impl From<Tenant> for StoredTenant {
             recovered_timelines,
             undelete_lsn,
             upgraded_at,
+            name,
             retention,
         } = tenant;
         let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
         let (live_branches, restorable_index, replaced_timelines) = names.into_stored();
-        let (token_generation, revoked_tokens, is_token_generation_latest) = tokens.into_stored();
+        let (token_generation, revoked_tokens, is_token_generation_latest, rotation_window) =
+            tokens.into_stored();
         let (retention, time_index, pins, pin_history) = retention.into_stored();
         Self {
             id,
@@ -194,6 +200,8 @@ impl From<Tenant> for StoredTenant {
             recovered_timelines,
             undelete_lsn,
             upgraded_at,
+            rotation_window,
+            name,
         }
     }
 }
@@ -231,6 +239,7 @@ impl From<StoredTenant> for Tenant {
             recovered_timelines: stored.recovered_timelines,
             undelete_lsn: stored.undelete_lsn,
             upgraded_at: stored.upgraded_at,
+            name: stored.name,
             timelines: Timelines::from_stored((
                 stored.timelines,
                 stored.packed_timelines,
@@ -241,6 +250,7 @@ impl From<StoredTenant> for Tenant {
                 stored.token_generation,
                 stored.revoked_tokens,
                 stored.is_token_generation_latest,
+                stored.rotation_window,
             )),
             retention: Retention::from_stored((
                 stored.retention,

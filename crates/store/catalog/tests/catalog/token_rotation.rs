@@ -69,3 +69,25 @@ fn distinguish_new_tokens_from_those_before_an_upgrade() {
     rotate_tokens(&mut fixture);
     assert!(fixture.catalog.find_tenant(fixture.tenant_id, principal).is_err());
 }
+
+#[test]
+fn reissue_no_token_after_the_loss_of_many_rotations() {
+    let mut fixture = Fixture::new();
+    let surviving_catalog = fixture.catalog.clone();
+    let get_generation = |fixture: &Fixture| fixture.get_tenant().get_info().token_generation;
+    for _ in 0..7 {
+        for _ in 0..8200 {
+            let Err(error) = fixture.append_record(Record::RevokeAllTokens) else { continue };
+            assert_eq!(error.code, pagefork_types::ErrorCode::QuotaExceeded);
+            break;
+        }
+        let time = fixture.catalog.get_time() + std::time::Duration::from_secs(24 * 3600);
+        fixture.catalog.advance_time(time, &mut fixture.effects);
+    }
+    rotate_tokens(&mut fixture);
+    let lost_generation = get_generation(&fixture);
+    fixture.catalog = surviving_catalog;
+    fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+    rotate_tokens(&mut fixture);
+    assert!(get_generation(&fixture) > lost_generation, "lost_generation={lost_generation}");
+}

@@ -8,9 +8,11 @@
 //! - A name has at most one operation in progress, so a tenant's records reach its partition in the
 //!   order of their `directory_version`, apart from duplicates, which the partition ignores.
 //! - A live entry always refers to a tenant that its partition has created.
-//! - A tenant ID is never reused, and keeps its name for life.
+//! - A tenant ID is never reused, and keeps its name for life, unless `relisting` finds that name in use.
 //! - A request key has one outcome, success or error, for [`OUTCOME_RETENTION`]. That covers a client's
 //!   retries, each of which has a ticket of its own.
+
+mod relisting;
 
 use std::{collections::BTreeSet, ops::Bound, time::Duration};
 
@@ -22,11 +24,12 @@ use pagefork_protocol::{
     tenant::{Engine, TenantSettings},
 };
 use pagefork_types::{
-    ErrorCode, PartitionId, Result, TenantId, TenantLayout, TenantLocation, Timestamp, ensure,
-    error,
+    Error, ErrorCode, PartitionId, Result, TenantId, TenantLayout, TenantLocation, Timestamp,
+    ensure, error,
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::relisting::UnlistedTenant;
 use super::{
     Membership,
     name_changes::NameChanges,
@@ -346,6 +349,18 @@ impl Directory {
             Err(error) => self.set_outcome(request_key, Err(error), now),
         }
         Ok(())
+    }
+
+    /// Makes `error` the outcome of `request_key`, unless that is used.
+    pub(super) fn refuse_change(
+        &mut self,
+        request_key: DirectoryRequestKey,
+        error: Error,
+        now: Timestamp,
+    ) {
+        if !self.is_request_key_used(request_key) {
+            self.set_outcome(request_key, Err(error), now);
+        }
     }
 
     fn add_operation(&mut self, operation: Operation) {

@@ -31,7 +31,9 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use directory::{Directory, DirectoryChange, Operation, PartitionAction, RecordResult};
+pub(crate) use directory::{
+    Directory, DirectoryChange, Operation, PartitionAction, RecordResult, UnlistedTenant,
+};
 pub(crate) use membership::{ClusterSettings, Membership};
 pub(crate) use placement::{
     LogNodeLoad, LogNodeLoads, can_join_replicas, has_domain_excess, is_partition_stable,
@@ -133,6 +135,12 @@ pub(crate) enum Command {
     RotateTokenKey(ChangeTokenKeys),
     /// Ignored unless a forced recovery may have lost the partition, and enough of its replicas are known.
     ReadmitPartition(ReadmitPartition),
+    RelistTenant(Box<UnlistedTenant>),
+    /// Gives `request_key` the outcome `error`, unless it has an operation or an outcome.
+    RefuseChange {
+        request_key: DirectoryRequestKey,
+        error: Error,
+    },
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -337,6 +345,12 @@ impl ControllerState {
                 if let Some(replicas) = self.plan_replacement(partition_id, includes_draining) {
                     self.membership.replace_partition(partition_id, replicas);
                 }
+            }
+            Command::RelistTenant(tenant) => {
+                self.directory.relist_tenant(*tenant, self.membership.get_map())?
+            }
+            Command::RefuseChange { request_key, error } => {
+                self.directory.refuse_change(request_key, error, self.time)
             }
             Command::ReadmitPartition(request) => self.membership.readmit_partition(request),
             Command::ReadmitNode { node_id, descriptor, map_version } => {

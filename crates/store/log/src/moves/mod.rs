@@ -2,6 +2,7 @@
 //!
 //! Invariant: the two leaders end every move that has begun, so a frozen tenant never waits for the controller.
 
+mod departed_copies;
 mod partition_discovery;
 mod recovery;
 mod replica_checks;
@@ -35,6 +36,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     target::add_routes(node, router);
     router.add_route(node.clone(), recovery::list_tenant_locations);
     router.add_route(node.clone(), recovery::cede_tenant);
+    router.add_route(node.clone(), departed_copies::restore_departed_copy);
     router.add_route(node.clone(), recovery::get_tenant_residences);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetMoveState| {
         let partition = node.confirm_partition(request.partition_id).await?;
@@ -109,6 +111,7 @@ pub(crate) async fn resolve_interrupted_moves(partition: &Partition, context: &N
         cancel_outgoing_moves,
         resolve_incoming_moves,
         recovery::run_location_checks(partition, &context.cluster),
+        departed_copies::maintain_departed_copies(partition, &context.cluster),
         partition_discovery::request_readmission(partition, &context.cluster),
     );
 }

@@ -22,6 +22,8 @@ pub(super) struct Discovery {
     pub locations: Vec<(TenantId, TenantLocation)>,
     /// Whether the controller has confirmed that `locations` has each tenant's last move.
     pub has_all_moves: bool,
+    /// Those of the log nodes that have responded.
+    pub responding_addresses: BTreeSet<String>,
 }
 
 /// Returns the founded partitions and the tenant locations that any responding controller, log node or storage node
@@ -53,12 +55,16 @@ pub(super) async fn discover_partitions(cluster: &Cluster) -> Result<Discovery> 
         ),
         _ => Default::default(),
     };
+    let responding_addresses = (own_map.list_nodes(NodeRole::Log).zip(&log_responses))
+        .filter(|(_, response)| matches!(response, Ok(Ok(_))))
+        .map(|(node, _)| node.descriptor.address.clone())
+        .collect();
     let maps = storage_responses.into_iter().chain(log_responses).filter_map(|it| it.ok()?.ok()?);
     for map in maps.chain([own_map]) {
         partition_ids.extend(map.list_founded_partitions().map(|partition| partition.id));
         locations.extend(map.list_tenant_locations());
     }
-    Ok(Discovery { partition_ids, locations, has_all_moves })
+    Ok(Discovery { partition_ids, locations, has_all_moves, responding_addresses })
 }
 
 /// Reports the partition to the controller while a tenant has moved to it and the map lacks it. Heartbeats do that

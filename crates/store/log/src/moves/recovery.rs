@@ -7,14 +7,21 @@
 //! - The copy that was activated last continues. Only that copy raises its location, so every partition chooses it.
 //! - A partition replaces a tombstone only once the target of that move has applied the decision.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::future::{join_all, try_join_all};
 use pagefork_catalog::{Catalog, MoveStep};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     cluster::ClusterMap,
-    tenant_moves::{GetTenantResidences, ListTenantLocations, ReclaimTenant, TenantResidence},
+    tenant_moves::{
+        GetTenantResidences, ListTenantLocations, ReclaimTenant, RestoreDepartedCopy,
+        TenantResidence,
+    },
 };
 use pagefork_types::{PartitionId, Result, TenantId, TenantLocation, ensure};
 use tokio::time;
@@ -62,13 +69,20 @@ impl Partition {
         }
     }
 
-    /// Returns whether the operator's list of survivors omits every replica of `partition_id`.
-    fn is_declared_destroyed(&self, map: &ClusterMap, partition_id: PartitionId) -> bool {
+    /// Returns whether the operator's list of survivors omits every replica of `partition_id`, and none has responded.
+    fn is_declared_destroyed(
+        &self,
+        map: &ClusterMap,
+        partition_id: PartitionId,
+        responding_addresses: &BTreeSet<String>,
+    ) -> bool {
         let survivors = self.force_recovery.as_deref().unwrap_or_default();
         let replicas = map.list_replica_addresses(partition_id);
         !survivors.is_empty()
             && !replicas.is_empty()
-            && replicas.iter().all(|it| !survivors.contains(it))
+            && replicas
+                .iter()
+                .all(|it| !survivors.contains(it) && !responding_addresses.contains(it))
     }
 
     async fn set_locations(
@@ -136,7 +150,7 @@ async fn check_locations(partition: &Partition, cluster: &Cluster, map: &Cluster
 
 async fn apply_lost_moves(partition: &Partition, cluster: &Cluster) -> Result<()> {
     let own_id = partition.id;
-    let Discovery { mut partition_ids, mut locations, has_all_moves } =
+    let Discovery { mut partition_ids, mut locations, has_all_moves, responding_addresses } =
         discover_partitions(cluster).await?;
     partition_ids.remove(&own_id);
     let queries = partition_ids.iter().map(|&partition_id| async move {
@@ -148,7 +162,8 @@ async fn apply_lost_moves(partition: &Partition, cluster: &Cluster) -> Result<()
     for (partition_id, result) in join_all(queries).await {
         let Err(error) = result.map(|response| locations.extend(response)) else { continue };
         partition_ids.remove(&partition_id);
-        if !partition.is_declared_destroyed(&cluster.get_map(), partition_id) {
+        if !partition.is_declared_destroyed(&cluster.get_map(), partition_id, &responding_addresses)
+        {
             peer_error = Some(error);
         }
     }
@@ -186,9 +201,14 @@ async fn apply_lost_moves(partition: &Partition, cluster: &Cluster) -> Result<()
             new_locations.extend((!is_candidate).then_some((tenant_id, location)));
             continue;
         }
-        let Some(new_location) = choose_location(location, &residences) else { continue };
+        let Some(mut new_location) = choose_location(location, &residences) else { continue };
+        if let Some(location) = choose_departed_copy(own_id, location, &residences) {
+            let request = RestoreDepartedCopy { tenant_id, location };
+            new_location = cluster.query_partition(location.partition_id, &request).await?;
+        }
         if new_location.partition_id == own_id
             && new_location != location
+            && location.partition_id != own_id
             && !residences[&location.partition_id].is_resident
         {
             // That partition may have ended its own check before this copy returned.
@@ -237,6 +257,20 @@ fn choose_location(
         }
         _ => Some(latest_location),
     }
+}
+
+/// If the tenant is lost in the partition `own_id`, returns the location at which its last departed copy continues.
+fn choose_departed_copy(
+    own_id: PartitionId,
+    latest_location: TenantLocation,
+    residences: &BTreeMap<PartitionId, TenantResidence>,
+) -> Option<TenantLocation> {
+    if latest_location.partition_id != own_id || residences.values().any(|it| it.is_resident) {
+        return None;
+    }
+    let copies = residences.iter().filter_map(|(&id, it)| Some((it.departed_epoch?, id)));
+    let reclaim_count = latest_location.reclaim_count + 1;
+    Some(TenantLocation { reclaim_count, partition_id: copies.max()?.1, ..latest_location })
 }
 
 /// Two recovered partitions wait for each other's answer, so this precedes their own checks.

@@ -43,13 +43,18 @@ pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let partition = node.find_partition(tenant_move.source_id)?;
         partition.group.confirm_leadership().await?;
         let decision = partition.machine.0.read().catalog.get_move_decision(tenant_move);
-        let state = VolatileTenantState {
-            lock_holders: partition.locks.list_holders(tenant_move.tenant_id),
-            counters: partition.accounts.get_counters(tenant_move.tenant_id),
-            reserved_connection_count: partition.accounts.count_reservations(tenant_move.tenant_id),
-        };
-        Ok((decision, state))
+        Ok((decision, partition.get_volatile_state(tenant_move.tenant_id)))
     });
+}
+
+impl Partition {
+    fn get_volatile_state(&self, tenant_id: TenantId) -> VolatileTenantState {
+        VolatileTenantState {
+            lock_holders: self.locks.list_holders(tenant_id),
+            counters: self.accounts.get_counters(tenant_id),
+            reserved_connection_count: self.accounts.count_reservations(tenant_id),
+        }
+    }
 }
 
 async fn transfer_tenant(
@@ -128,7 +133,8 @@ async fn perform_move(
     partition.propose_move_step(MoveStep::Commit(tenant_move)).await?;
 
     // Without this request, the target asks for the decision by itself.
-    let is_active = query_peer(cluster, target_id, &ResolveMove(tenant_move)).await.is_ok();
+    let request = ResolveMove(tenant_move, partition.get_volatile_state(tenant_id));
+    let is_active = query_peer(cluster, target_id, &request).await.is_ok();
     partition.locks.remove_tenant(tenant_id);
     let pause = freeze_time.elapsed();
     tracing::info!(%tenant_id, %target_id, size_bytes, ?pause, is_active, "moved a tenant");

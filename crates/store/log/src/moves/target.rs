@@ -27,9 +27,9 @@ pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         read_partition_time(&partition).await
     });
     router.add_route(node.clone(), store_chunk);
-    router.add_route(node.clone(), async |node: Arc<LogNode>, ResolveMove(tenant_move)| {
+    router.add_route(node.clone(), async |node: Arc<LogNode>, ResolveMove(tenant_move, state)| {
         let partition = node.find_led_partition(tenant_move.destination.partition_id)?;
-        resolve_move(&partition, &node.context, tenant_move).await
+        activate_tenant(&partition, &node.context, tenant_move, state).await
     });
 }
 

@@ -20,6 +20,7 @@ pub(super) fn create_status(replica_id: ReplicaId) -> ReplicaStatus {
         external_members: Ok(Vec::new()),
         is_leader: false,
         is_healthy: true,
+        has_stalled_recently: false,
         is_override_pending: false,
         time: Default::default(),
     }

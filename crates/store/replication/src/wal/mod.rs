@@ -48,6 +48,8 @@ use crate::{
 const MAX_PENDING_BYTES: usize = 128 * 1024 * 1024;
 /// A disk that takes this long for one batch is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers an election on disks whose every sync stalls.
+const RECENT_STALL_DURATION: Duration = Duration::from_secs(60);
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs on the writer's thread.
@@ -95,6 +97,8 @@ struct WriteQueue {
     failed_batch: Option<(Box<Writer>, EncodedBatch)>,
     /// When the writer took the batch that is not durable yet, or was asked to.
     batch_start_time: Option<Instant>,
+    /// When the last batch that took `STALL_TIMEOUT` ended.
+    last_stall_time: Option<Instant>,
     /// The result of the last attempt to write.
     write_error: Option<Error>,
 }
@@ -172,6 +176,7 @@ impl Wal {
                 idle_writer: Some(Box::new(writer)),
                 failed_batch: None,
                 batch_start_time: None,
+                last_stall_time: None,
                 write_error: None,
             }),
             write_failed: Notify::new(),
@@ -203,6 +208,15 @@ impl Wal {
 
     pub fn is_stalled(&self) -> bool {
         self.queue.lock().batch_start_time.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
+    }
+
+    pub fn has_stalled_recently(&self) -> bool {
+        self.is_stalled()
+            || self
+                .queue
+                .lock()
+                .last_stall_time
+                .is_some_and(|time| time.elapsed() < RECENT_STALL_DURATION)
     }
 
     pub fn append_entries(
@@ -315,6 +329,9 @@ impl Wal {
             // Read before the queue, so that the batch holds the records that made segments obsolete.
             let first_segment_number = self.segments.lock().get_first_needed_number();
             let mut queue = self.queue.lock();
+            if queue.batch_start_time.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT) {
+                queue.last_stall_time = Some(Instant::now());
+            }
             if queue.write_error.take().is_some() {
                 tracing::info!("the WAL is writable again");
             }

@@ -103,3 +103,18 @@ fn replace_a_leader_whose_links_drop_large_packets() {
         }
     });
 }
+
+#[test]
+fn replace_a_leader_whose_large_packets_are_dropped() {
+    run_seeds(8, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        cluster.simulation.drop_large_sent_segments(&cluster.nodes[0].host, 3000);
+        wait_for_successor(cluster).await;
+        cluster.commit_numbers(3).await;
+        // Node 0 is the preferred leader.
+        for _ in 0..600 {
+            time::sleep(Duration::from_millis(100)).await;
+            assert!(!cluster.nodes[0].is_leader());
+        }
+    });
+}

@@ -94,3 +94,17 @@ fn elect_a_leader_while_every_sync_takes_seconds() {
         assert!(cluster.nodes[1..].iter().any(|node| node.is_leader()), "job_delay={job_delay:?}");
     });
 }
+
+#[test]
+fn keep_a_leader_while_every_sync_exceeds_the_stall_timeout() {
+    run_seeds(12, (3, 3), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        let job_delay = Duration::from_millis([5500, 6000, 8000][seed as usize % 3]);
+        for node in &cluster.nodes[1..] {
+            node.host.set_job_delay(job_delay..=job_delay);
+        }
+        cluster.nodes[0].host.crash_process();
+        time::sleep(job_delay * 20).await;
+        assert!(cluster.nodes[1..].iter().any(|node| node.is_leader()), "job_delay={job_delay:?}");
+    });
+}

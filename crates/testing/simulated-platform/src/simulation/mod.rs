@@ -210,7 +210,13 @@ impl Simulation {
 
     /// Stalls each stream from or to `host` at its first write of over `max_bytes`, as a wrong MTU does.
     pub fn drop_large_segments(&self, host: &Host, max_bytes: usize) {
-        self.network.lock().max_segment_bytes.insert(host.name.clone(), max_bytes);
+        self.drop_large_sent_segments(host, max_bytes);
+        self.network.lock().max_received_bytes.insert(host.name.clone(), max_bytes);
+    }
+
+    /// Like [`Self::drop_large_segments`], only for the writes of `host`.
+    pub fn drop_large_sent_segments(&self, host: &Host, max_bytes: usize) {
+        self.network.lock().max_sent_bytes.insert(host.name.clone(), max_bytes);
     }
 
     /// Makes new connections to `dns_name` reach `host`.

@@ -465,3 +465,18 @@ fn remove_a_controller_only_after_the_storage_nodes_have_stored_its_drain() {
         cluster.submit_request(&request).await.unwrap();
     });
 }
+
+#[test]
+fn name_the_absent_members_of_rebooted_groups() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        for nodes in [&cluster.controllers, &cluster.log_nodes] {
+            nodes.iter().for_each(|node| node.host.get_disk().lose_power());
+            nodes[..2].iter().for_each(|node| drop(node.start_process()));
+        }
+        time::sleep(Duration::from_secs(10)).await;
+        let health = pagefork_membership::ClusterHealth::collect_health(&cluster.cluster).await;
+        let problems = health.list_problems().join("\n");
+        assert!(problems.contains("Controller2:1") && problems.contains("Log2:1"), "{problems}");
+    });
+}

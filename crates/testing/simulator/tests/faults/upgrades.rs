@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use pagefork_controller::{ControllerConfig, start_controller};
 use pagefork_membership::SharedBootstrapId;
 use pagefork_platform::MetadataFormat;
-use pagefork_protocol::cluster::{ClusterMap, NodeRole, Ping, SendHeartbeat};
+use pagefork_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRole, Ping, SendHeartbeat};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_simulated_platform::{Simulation, run_simulation};
 use pagefork_types::BootstrapId;
@@ -157,4 +157,28 @@ fn close_a_connection_between_legacy_nodes_when_one_receives_the_bootstrap_id() 
             assert!(client.send_request("server:1", &Ping).await.is_err());
         });
     }
+}
+
+#[test]
+fn start_on_a_full_disk_after_an_upgrade() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let bootstrap_id = cluster.cluster.get_map().bootstrap_id;
+        for node in [&cluster.controllers[0], &cluster.log_nodes[0], &cluster.storage_nodes[0]] {
+            let TestNode { host, config, .. } = node;
+            host.crash_process();
+            let NodeDescriptor { role, address, .. } = &config.descriptor;
+            let content = (config.cluster_id, role, address, bootstrap_id);
+            let format = MetadataFormat { magic: *b"PFNODEID", version: 7 };
+            let (file_system, path) =
+                (host.get_disk().get_file_system(), "/data/identity".as_ref());
+            format.write_file(&*file_system, path, &content).unwrap();
+            host.get_disk().set_capacity(0);
+            node.start_process().await.unwrap();
+            let file_system = host.get_disk().get_file_system();
+            let error = format.read_file::<()>(&*file_system, path).unwrap_err();
+            assert!(error.message.contains("newer release"), "{error}");
+            assert!(is_reachable(&cluster, node).await);
+        }
+    });
 }

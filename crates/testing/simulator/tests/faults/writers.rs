@@ -203,3 +203,32 @@ fn keep_the_lock_while_a_bulk_read_crosses_a_slow_link() {
         }
     });
 }
+
+#[test]
+fn keep_a_lock_from_its_waiters_through_an_election() {
+    for delay_ms in (0..800).step_by(100) {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let tenant = TestTenant::create(&cluster, 1).await;
+            let (client, address) = (&tenant.client, tenant.get_main_address());
+            for node in &cluster.log_nodes {
+                let (_, lock) = client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+                let hold_lock = async {
+                    time::sleep(Duration::from_millis(delay_ms + 50)).await;
+                    node.host.crash_process();
+                    time::sleep(2 * LOCK_LEASE_DURATION).await;
+                    drop(lock);
+                    Instant::now()
+                };
+                let wait_for_lock = async {
+                    client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+                    Instant::now()
+                };
+                let (release_time, grant_time) = tokio::join!(biased; hold_lock, wait_for_lock);
+                assert!(release_time <= grant_time, "delay_ms={delay_ms}");
+                node.start_process();
+                cluster.wait_until_serving().await;
+            }
+        });
+    }
+}

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use pagefork_protocol::tenant_moves::MoveTenant;
 use pagefork_simulated_platform::run_simulation;
+use pagefork_types::ErrorCode;
 use tokio::time;
 
 use super::fixture::{Fixture, NETWORK_DELAY, list_hosts};
@@ -60,4 +62,46 @@ fn erase_a_copy_that_only_a_deposed_leader_has_stored() {
     };
     assert!((0..100).step_by(2).any(run_step));
     assert!(truncation_count > 0);
+}
+
+#[test]
+fn serve_the_tenant_if_the_target_loses_its_connections_at_any_step() {
+    let run_step = |step_index: u32| {
+        run_simulation(0, async |simulation| {
+            let (fixture, mut tenant) = Fixture::start(&simulation).await;
+            let [source_id, target_id] = fixture.get_partition_ids();
+            let target_leader = fixture.find_leader(target_id).await;
+            let cut_time = time::Instant::now() + NETWORK_DELAY * step_index;
+            let cut_links = async {
+                time::sleep_until(cut_time).await;
+                simulation.block_outbound_connections(&target_leader.host);
+                for node in fixture.list_replicas(source_id) {
+                    simulation.reset_connections(&node.host);
+                }
+            };
+            let move_tenant = async { (fixture.move_tenant().await, time::Instant::now()).1 };
+            let ((), end_time) = tokio::join!(biased; cut_links, move_tenant);
+            tenant.write_pages(0..1, 1).await.unwrap();
+            end_time < cut_time
+        })
+    };
+    assert!((0..200).step_by(2).any(run_step));
+}
+
+#[test]
+fn refuse_a_move_for_good_while_its_source_has_no_quorum() {
+    run_simulation(0, async |simulation| {
+        let (fixture, _) = Fixture::start(&simulation).await;
+        let [source_id, _] = fixture.get_partition_ids();
+        let nodes = fixture.list_replicas(source_id);
+        nodes[..2].iter().for_each(|node| node.host.crash_process());
+        let name = "tenant-1".to_owned();
+        let request = MoveTenant { request_key: 2, name, tenant_id: None, partition_id: None };
+        let submit_move = async || fixture.nodes.cluster.submit_to_controller(&request).await;
+        assert_eq!(submit_move().await.unwrap().unwrap_err().code, ErrorCode::Unavailable);
+        nodes[..2].iter().for_each(|node| drop(node.start_process()));
+        time::sleep(CUT_DURATION).await;
+        assert_eq!(submit_move().await.unwrap().unwrap_err().code, ErrorCode::Unavailable);
+        fixture.check_location(source_id).await;
+    });
 }

@@ -6,11 +6,13 @@ use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
     cluster::NodeRole,
     directory::{DeleteTenant, RestoreTenant},
-    tenant_moves::MoveTenant,
+    record::{GetSessionGeneration, Record},
+    tenant::{Principal, TenantSettingsUpdate},
+    tenant_moves::{MoveTenant, TransferTenant},
 };
 use pagefork_simulated_platform::{DiskCopy, Simulation, run_simulation};
 use pagefork_storage::StorageConfig;
-use pagefork_types::{ErrorCode, PartitionId};
+use pagefork_types::{ErrorCode, PartitionId, TenantLocation};
 use tokio::time;
 
 use super::{
@@ -20,13 +22,13 @@ use super::{
 use crate::{cluster::TestNode, tenant::TestTenant};
 
 /// Returns the first node's disk once it holds every commit and its confirmation.
-async fn copy_first_disk(nodes: &[TestNode]) -> DiskCopy {
+pub async fn copy_first_disk(nodes: &[TestNode]) -> DiskCopy {
     time::sleep(Duration::from_secs(1)).await;
     nodes[0].host.get_disk().create_copy()
 }
 
 /// Checks the pages through a query node without hints, and then commits through the existing one.
-async fn check_tenant(simulation: &Simulation, fixture: &Fixture, tenant: &mut TestTenant) {
+pub async fn check_tenant(simulation: &Simulation, fixture: &Fixture, tenant: &mut TestTenant) {
     let query_node = TestNode::new(simulation, NodeRole::Query, 1);
     tenant.connect_through(&query_node).await.verify_pages().await;
     tenant.write_pages(0..1, 100).await.unwrap();
@@ -38,14 +40,14 @@ async fn check_tenant(simulation: &Simulation, fixture: &Fixture, tenant: &mut T
     assert_eq!(segment_counts.sum::<u64>(), 1);
 }
 
-async fn move_to_partition(fixture: &Fixture, request_key: u128, partition_id: PartitionId) {
+pub async fn move_to_partition(fixture: &Fixture, request_key: u128, partition_id: PartitionId) {
     let (name, partition_id) = ("tenant-1".to_owned(), Some(partition_id));
     let request = MoveTenant { request_key, name, tenant_id: None, partition_id };
     fixture.nodes.submit_request(&request).await.unwrap().unwrap();
 }
 
 /// Adds three log nodes, and returns the partition that the controller creates for them.
-async fn add_partition(simulation: &Simulation, fixture: &mut Fixture) -> PartitionId {
+pub async fn add_partition(simulation: &Simulation, fixture: &mut Fixture) -> PartitionId {
     for index in 6..9 {
         let node = TestNode::new(simulation, NodeRole::Log, index);
         node.start_process();
@@ -212,10 +214,19 @@ fn readmit_a_partition_that_the_controllers_have_lost() {
 #[test]
 fn purge_a_tenant_without_any_copy_only_on_request() {
     run_simulation(0, async |simulation| {
-        let (fixture, _) = Fixture::start(&simulation).await;
+        let (fixture, tenant) = Fixture::start(&simulation).await;
+        // The source keeps its copy for the retention period.
+        let update = TenantSettingsUpdate { retention_seconds: Some(1), ..Default::default() };
+        let record = Record::UpdateTenant(update);
+        tenant
+            .client
+            .append_record(fixture.tenant_id, Principal::Admin, record, None)
+            .await
+            .unwrap();
         let target = fixture.list_replicas(fixture.get_partition_ids()[1]);
         let disk_copy = copy_first_disk(&target).await;
         fixture.move_tenant().await.unwrap();
+        time::sleep(SETTLING_DURATION).await;
         force_recovery(&target, &disk_copy);
         for (request_key, purge, expected) in
             [(2, false, Err(ErrorCode::InvalidArgument)), (3, true, Ok(()))]
@@ -267,4 +278,38 @@ fn serve_beside_a_destroyed_partition_only_if_the_controller_or_the_operator_rul
             assert_eq!(result.err(), must_wait.then_some(ErrorCode::Unavailable));
         });
     }
+}
+
+#[test]
+fn wait_for_an_unlisted_partition_whose_node_responds() {
+    run_simulation(0, async |simulation| {
+        let (fixture, mut tenant) = Fixture::start(&simulation).await;
+        let [source, target] = fixture.get_partition_ids().map(|id| fixture.list_replicas(id));
+        let controllers = &fixture.nodes.controllers;
+        let disk_copies = [copy_first_disk(&source).await, copy_first_disk(controllers).await];
+        // Without the controller, the move reaches no cluster map.
+        let [source_id, target_id] = fixture.get_partition_ids();
+        let destination = TenantLocation { epoch: 100, reclaim_count: 0, partition_id: target_id };
+        let request = TransferTenant { tenant_id: fixture.tenant_id, destination };
+        fixture.nodes.cluster.submit_to_tenant(&request).await.unwrap().unwrap();
+        tenant.write_pages(0..32, 1).await.unwrap();
+        target[1..].iter().for_each(|node| node.host.crash_process());
+        force_recovery(controllers, &disk_copies[1]);
+        force_recovery(&source, &disk_copies[0]);
+        let addresses =
+            Vec::from_iter(source.iter().map(|it| it.config.descriptor.address.clone()));
+        for mut node in source {
+            let addresses = addresses.clone();
+            node.log_config.adjust_replication =
+                Arc::new(move |it| it.force_recovery = Some(addresses.clone()));
+            node.start_process();
+        }
+        time::sleep(2 * SETTLING_DURATION).await;
+        let request = GetSessionGeneration { partition_id: source_id };
+        fixture.nodes.cluster.query_partition(source_id, &request).await.unwrap_err();
+        target[1..].iter().for_each(|node| drop(node.start_process()));
+        time::sleep(SETTLING_DURATION).await;
+        fixture.check_location(target_id).await;
+        tenant.verify_pages().await;
+    });
 }

@@ -2,10 +2,12 @@
 
 mod balancing;
 mod cut_links;
+mod departed_copies;
 mod fixture;
 mod interruptions;
 mod lost_moves;
 mod recoveries;
+mod relisted_tenants;
 mod replica_checks;
 mod segment_counts;
 mod sessions;

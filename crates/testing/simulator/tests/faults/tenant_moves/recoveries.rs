@@ -6,7 +6,6 @@ use pagefork_membership::ClusterHealth;
 use pagefork_protocol::directory::{DeleteTenant, RestoreTenant};
 use pagefork_simulated_platform::{DiskCopy, run_simulation};
 use pagefork_storage::StorageConfig;
-use pagefork_types::ErrorCode;
 use tokio::time;
 
 use super::fixture::{Fixture, NETWORK_DELAY};
@@ -115,8 +114,7 @@ fn start_a_new_history_in_a_recovered_target() {
     };
     assert!((0..100).step_by(2).any(run_step));
     outcomes.dedup();
-    // A log that has lost the whole copy has lost the tenant, as it would lose a newly created one.
-    assert_eq!(outcomes, [Err(ErrorCode::TenantNotFound), Ok(())]);
+    assert_eq!(outcomes, [Ok(())]);
 }
 
 #[test]
