@@ -16,5 +16,8 @@ the roots. It names the tenants of any older backup that shares no tenant with a
 **Tests.** The six of `replacement_clusters` in the backup tests. Each failed before. `recovery::separate_tenants_with_one_name` let a second cluster replace the first one's
 backup with an unrelated tenant of the same name, and now names that tenant.
 
+A model tester of this fix found that a tenant whose partition was unavailable still counted as restored, so one `create` during an outage ended the check.
+Only a known restore source counts now. `pass::tests::count_no_tenant_of_unknown_origin_as_restored` failed before.
+
 **Cost.** A restore lists all of the cluster's tenants for its receipt, and without a backup ID or names it reads every root. Neither was timed.
 A replacement cluster that deletes one restored tenant and restores another again before its first backup is now refused. So is a new cluster that only creates the backed-up names.

@@ -48,6 +48,12 @@ pub(crate) fn get_restore_source(summary: &TenantSummary) -> Option<RestoreSourc
     }
 }
 
+/// A tenant that was only created under a backed-up name, or whose origin is unknown, counts only if that name is one
+/// of the `copied_names`, which were restored under another.
+fn has_restored_name(summary: &TenantSummary, copied_names: &FxHashSet<&String>) -> bool {
+    get_restore_source(summary).is_some() || copied_names.contains(&summary.name)
+}
+
 fn is_incomplete(summary: &TenantSummary) -> bool {
     matches!(summary.status, TenantStatus::Restoring(_) | TenantStatus::Absent)
 }
@@ -263,10 +269,7 @@ impl BackupJob {
             .map(|it| &it.name)
             .collect();
         for summary in summaries {
-            // A tenant that was only created under a backed-up name needs a restore under another name beside it.
-            let is_created =
-                matches!(summary.status, TenantStatus::Live(it) if it.restore_source.is_none());
-            if !is_created || copied_names.contains(&summary.name) {
+            if has_restored_name(summary, &copied_names) {
                 names.remove(&summary.name);
             }
         }
@@ -298,5 +301,22 @@ impl BackupJob {
             .buffer_unordered(MAX_CONCURRENT_REQUESTS)
             .try_all(std::future::ready)
             .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_types::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn count_no_tenant_of_unknown_origin_as_restored() {
+        for status in [TenantStatus::Unavailable, TenantStatus::Absent] {
+            let (id, partition_id, created_at) = (TenantId(1), PartitionId(1), Timestamp(1));
+            let summary =
+                TenantSummary { name: "blog".into(), id, partition_id, created_at, status };
+            assert!(!has_restored_name(&summary, &FxHashSet::default()), "status={status:?}");
+        }
     }
 }
