@@ -13,7 +13,6 @@ const MAX_GENERATION_AGE: Duration = Duration::from_secs(MIN_GENERATION_DURATION
 /// The request IDs of this process for one partition.
 pub(crate) struct RequestIds {
     client_id: u64,
-    pub staging_window: crate::client::appends::staging_window::StagingWindow,
     state: Mutex<SequenceNumbers>,
     /// The partition's generation, and when it was received.
     generation: Mutex<Option<(SessionGeneration, Instant)>>,
@@ -33,12 +32,7 @@ pub(crate) struct RequestGuard {
 
 impl RequestIds {
     pub fn new(client_id: u64) -> Self {
-        Self {
-            client_id,
-            staging_window: Default::default(),
-            state: Mutex::default(),
-            generation: Mutex::default(),
-        }
+        Self { client_id, state: Mutex::default(), generation: Mutex::default() }
     }
 
     pub fn get_recent_generation(&self) -> Option<SessionGeneration> {

@@ -104,8 +104,9 @@ impl Client {
         let tenant_id = append.get_record().tenant_id;
         let _permit = match append.get_record().record {
             Record::AddStageChunk { stage_id, .. } => {
-                let window = self.get_request_ids(partition_id);
-                Some(Box::pin(window.staging_window.acquire_permit(tenant_id, stage_id)).await)
+                let permit =
+                    self.0.staging_window.acquire_permit(partition_id, (tenant_id, stage_id));
+                Some(Box::pin(permit).await)
             }
             _ => None,
         };

@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     BranchLock, Snapshot,
     client::{
-        appends::RetryPolicy,
+        appends::{RetryPolicy, staging_window::StagingWindow},
         batches::Batches,
         lock::write_queue::WriteQueues,
         node_lease::NodeLeases,
@@ -71,6 +71,7 @@ pub(crate) struct ClientState {
     pub node_leases: NodeLeases,
     pub write_queues: WriteQueues,
     batches: Batches,
+    staging_window: StagingWindow,
     pub renewals: Arc<Renewals>,
     pub is_write_throttling_disabled: tokio::sync::SetOnce<()>,
     quotas: Quotas,
@@ -107,6 +108,7 @@ impl Client {
             storage_monitor: StorageMonitor::new(&cluster),
             node_leases: NodeLeases::default(),
             batches: Batches::new(&cluster),
+            staging_window: StagingWindow::default(),
             bulk_cluster: bulk_cluster.clone(),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,

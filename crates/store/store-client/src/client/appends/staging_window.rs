@@ -1,11 +1,11 @@
-//! Bounds the chunks that this node has in flight to one log partition.
+//! Bounds the chunks that this node has in flight to each log partition.
 //!
 //! Every stage may have one chunk in flight, so a tenant whose chunks the leader delays stops no other. The stages
 //! share the further permits.
 
 use std::sync::{Arc, Weak};
 
-use pagefork_types::{StageId, TenantId};
+use pagefork_types::{PartitionId, StageId, TenantId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -13,28 +13,25 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// 6 MiB, which is three times what a leader replicates at once.
 const SHARED_CHUNK_COUNT: usize = 24;
 
+#[derive(Default)]
 pub(crate) struct StagingWindow {
-    shared_permits: Arc<Semaphore>,
+    shared_permits: Mutex<FxHashMap<PartitionId, Arc<Semaphore>>>,
     stage_permits: Mutex<FxHashMap<(TenantId, StageId), Weak<Semaphore>>>,
-}
-
-impl Default for StagingWindow {
-    fn default() -> Self {
-        let shared_permits = Arc::new(Semaphore::new(SHARED_CHUNK_COUNT));
-        Self { shared_permits, stage_permits: Mutex::default() }
-    }
 }
 
 impl StagingWindow {
     pub async fn acquire_permit(
         &self,
-        tenant_id: TenantId,
-        stage_id: StageId,
+        partition_id: PartitionId,
+        stage: (TenantId, StageId),
     ) -> OwnedSemaphorePermit {
+        let create_permits = || Arc::new(Semaphore::new(SHARED_CHUNK_COUNT));
+        let shared_permits =
+            self.shared_permits.lock().entry(partition_id).or_insert_with(create_permits).clone();
         let permit = tokio::select! {
             biased;
-            permit = self.get_stage_permits((tenant_id, stage_id)).acquire_owned() => permit,
-            permit = self.shared_permits.clone().acquire_owned() => permit,
+            permit = self.get_stage_permits(stage).acquire_owned() => permit,
+            permit = shared_permits.acquire_owned() => permit,
         };
         permit.expect("no semaphore is closed")
     }
