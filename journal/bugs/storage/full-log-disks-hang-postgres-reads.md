@@ -13,4 +13,4 @@ its segments, and branches can still be deleted. It includes SQLite's small dele
 
 **Cost.** None with free space.
 
-**Not covered.** The first start of an empty branch, and a start that must persist more than 256 KiB, still wait for space.
+**Not covered.** A start that must commit more than 256 KiB at once still waits for space.

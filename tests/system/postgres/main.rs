@@ -286,6 +286,7 @@ fn main() -> ExitCode {
         storage::refuse_growth_at_the_storage_quota: [15, 18],
         storage_quota::accept_only_statements_that_free_space: [15, 18],
         storage_quota::read_and_drop_without_a_reserve: [15, 18],
+        storage_quota::initialize_no_empty_branch: [18],
         storage_quota::cancel_running_statement_that_writes_only_wal: [18],
         storage_quota::count_and_keep_unlogged_rows_of_a_fork: [18],
         templates::share_neither_identifier_nor_data: [15, 18],

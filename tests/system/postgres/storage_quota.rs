@@ -1,6 +1,6 @@
 //! At the storage quota, writes are refused before they run, and reads and deletions work.
 
-use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
+use pagefork_sdk::{CreateBranchRequest, QuotaUpdate, UpdateTenantRequest};
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use tokio_postgres::Client;
 
@@ -111,6 +111,18 @@ pub async fn read_and_drop_without_a_reserve(major_version: u8) -> TestResult {
     assert_eq!(run_query(&session, "SELECT count(*) FROM items").await, "4000");
     run_query(&session, "TRUNCATE items").await;
     run_query(&session, "DROP TABLE items").await;
+    Ok(())
+}
+
+pub async fn initialize_no_empty_branch(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let request = CreateBranchRequest { empty: true, ..CreateBranchRequest::new("empty", "main") };
+    fixture.admin.create_branch(TENANT, &request).await.unwrap();
+    exceed_storage_quota(&fixture, &fixture.connect(0, "main").await).await;
+    let error = connect_url(&fixture.format_url(1, "empty"), &fixture.token).await.err().unwrap();
+    assert_eq!(error.code().map(|code| code.code()), Some("53100"), "{error:?}");
+    set_storage_quota(&fixture, 1 << 30).await;
+    assert_eq!(run_query(&fixture.connect(1, "empty").await, "SELECT 1").await, "1");
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use pagefork_protocol::quota::StorageState;
+use pagefork_types::{Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::branch::Branch;
@@ -17,6 +18,18 @@ impl Branch {
             return StorageState::ReserveExhausted;
         }
         self.quota.get_storage_state()
+    }
+
+    /// Precedes the copy of a template, whose commits the log would not refuse for the quota.
+    pub async fn check_space_for_template(&self) -> Result<()> {
+        self.quota.refresh_grant().await;
+        ensure!(
+            self.get_storage_state() == StorageState::WithinQuota,
+            StorageFull,
+            "an empty branch cannot be initialized, because the tenant has reached its quota \
+             max_storage_bytes or the disks are full"
+        );
+        Ok(())
     }
 
     /// Returns the state by which the process accepts or refuses a writing statement.

@@ -56,6 +56,7 @@ impl Template {
 
 impl Branch {
     pub async fn copy_template(&self, template: &Template, system_identifier: u64) -> Result<()> {
+        self.check_space_for_template().await?;
         let mut inode_ids = Vec::with_capacity(template.0.len());
         for entry in &template.0 {
             let parent = entry.parent_index.map_or(InodeId::ROOT, |index| inode_ids[index]);
