@@ -27,3 +27,6 @@ Only the tester's script checked the end of an abandoned start.
 ## Cost and limits
 
 One tenant can have about one session for every eight permitted files, and the default instance limit is one for every eight instead of six. About 500 throttled instances that all prefetch can still fill the queue.
+
+The overload is only reduced. With a development build on a busy machine, `tests/known_issues/postgres_overload_admits_every_fork.py` had 983 forks refused, and 443 of 497 admitted jobs still failed.
+The likely cause is that a slow start leaves the queue after 500 ms, and then no longer counts.
