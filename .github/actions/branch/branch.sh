@@ -91,7 +91,8 @@ create_branch() {
   send_request POST branches "$body" || exit_with_error "$(read_field message)"
   require_ttl
   if [[ -n ${2:-} ]]; then
-    send_request POST "branches/$(encode_segment "$PAGEFORK_BRANCH")/reset" "" "$precondition" ||
+    body=$(jq --null-input --arg source "$PAGEFORK_PARENT" '{$source}')
+    send_request POST "branches/$(encode_segment "$PAGEFORK_BRANCH")/reset" "$body" "$precondition" ||
       exit_with_error "$(read_field message)"
   fi
   url=$(read_field url)

@@ -274,3 +274,25 @@ async fn summarize_the_diff_and_reset_the_branch() {
         1
     );
 }
+
+#[tokio::test]
+#[ignore = "needs curl, jq"]
+async fn reset_from_a_recreated_parent() {
+    let fixture = Fixture::start().await;
+    for (operation, branch, parent) in [
+        ("create", "pr-1", "main"),
+        ("create", "pr-2", "pr-1"),
+        ("recreate", "pr-1", "main"),
+        ("reset", "pr-2", "pr-1"),
+    ] {
+        let inputs = [
+            ("token", &*fixture.fork_token),
+            ("operation", operation),
+            ("branch", branch),
+            ("parent", parent),
+        ];
+        run_action_with_inputs(&fixture, &inputs).await.unwrap();
+    }
+    let parent = fixture.admin.get_branch("acme", "pr-1").await.unwrap();
+    assert_eq!(fixture.admin.get_branch("acme", "pr-2").await.unwrap().parent_id, Some(parent.id));
+}

@@ -265,3 +265,19 @@ async fn replay_a_token_creation_whose_precondition_names_a_former_tenant() {
     create_tenant(admin, TENANT).await;
     assert_eq!(create_token().await, expected_body);
 }
+
+#[tokio::test]
+async fn end_the_retries_of_a_deleted_tenants_creation_and_undelete() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    for (path, body) in
+        [("/v1/tenants", r#"{"name": "shop"}"#), ("/v1/tenants/shop/undelete", "{}")]
+    {
+        let headers = [("Idempotency-Key", path)];
+        let send_change =
+            async || admin.send_raw(Method::POST, path, &headers, body).await.unwrap();
+        send_change().await.check_status().unwrap();
+        admin.delete_tenant("shop", false).await.unwrap();
+        assert_eq!(send_change().await.status.as_u16(), 404, "path={path}");
+    }
+}

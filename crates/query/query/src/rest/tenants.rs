@@ -2,8 +2,9 @@ use std::sync::Arc;
 
 use axum::{Json, http::StatusCode};
 use pagefork_api::{
-    CreateTenantRequest, CreatedTenant, DeleteOptions, Engine, ListOptions, MoveTenantRequest,
-    Tenant, TenantList, TenantSummary, UndeleteTenantRequest, UpdateTenantRequest,
+    CreateTenantRequest, CreatedTenant, DeleteOptions, Engine, IDEMPOTENCY_KEY_HEADER, ListOptions,
+    MoveTenantRequest, Tenant, TenantList, TenantSummary, UndeleteTenantRequest,
+    UpdateTenantRequest,
 };
 use pagefork_auth::Access;
 use pagefork_protocol::{
@@ -89,9 +90,15 @@ async fn submit_creation(
             error!(OutcomeUnknown, "the tenant was created, but may still have main: {cause}")
         })?;
     } else if request.engine != tenant::Engine::Sqlite {
-        state.postgres.initialize_tenant(entry.id).await.map_err(|cause| {
-            error!(OutcomeUnknown, "the tenant was created, but its database cannot start: {cause}")
-        })?;
+        // The request may be repeated after the deletion of the tenant or of `main`.
+        if let Err(cause) = state.postgres.initialize_tenant(entry.id).await
+            && !matches!(cause.code, ErrorCode::TenantNotFound | ErrorCode::BranchNotFound)
+        {
+            return Err(error!(
+                OutcomeUnknown,
+                "the tenant was created, but its database cannot start: {cause}"
+            ));
+        }
     }
     Ok(entry)
 }
@@ -269,7 +276,8 @@ fn create_tenant_id_error() -> Error {
     error!(InvalidArgument, "the precondition tenant_id does not apply to a deleted tenant; use id")
 }
 
-/// Fails only with `OutcomeUnknown`, because any other error would state that nothing was applied.
+/// Fails only with `OutcomeUnknown`, because any other error would state that nothing was applied. The exception
+/// is `TenantNotFound` for a request with an `Idempotency-Key`, whose repetition could never succeed.
 async fn describe_changed_tenant(
     context: &RequestContext,
     entry: DirectoryEntry,
@@ -284,6 +292,14 @@ async fn describe_changed_tenant(
     )?;
     let access = Access { tenant_id: entry.id, principal: Principal::Admin, expires_at: None };
     let (info, _) = context.fetch_tenant(access).await.map_err(|cause| {
+        if cause.code == ErrorCode::TenantNotFound
+            && context.headers.contains_key(IDEMPOTENCY_KEY_HEADER)
+        {
+            return error!(
+                TenantNotFound,
+                "the change was applied, but tenant {:?} has since been deleted", entry.name
+            );
+        }
         error!(OutcomeUnknown, "the change was applied, but the tenant cannot be read: {cause}")
     })?;
     Ok(describe_tenant(context, entry.name, info).await)
