@@ -34,9 +34,10 @@ The `expect_failure_*` tests of the file below show them.
 
 **Found by** a model tester of the known issues. Such an index returns no numbers, so the check had none to compare.
 
-**Fix.** It is compared with each number of the row that has the document's rowid, in every ordinary table. A text of under 12 characters also occurs in prose, so it
-counts only in a column that has an indexed column's name. Refusing every index with a term of 15 digits lost: it refuses card numbers, and misses `3.3`.
+**Fix.** It is compared with each number of the row that has the document's rowid, in every ordinary table. Only a text of at least 15 characters counts, and only
+if its digits begin one of the index's terms, which excludes `trigram`. The first version looked up every number, and counted a short text in a column of the same name. A model tester
+measured imports that were 30 to 200 times slower, and got a refusal for `round(price, 2)`, whose index equals a stale one. Refusing every index with a term of 15 digits lost: it refuses card numbers, and misses `3.3`.
 
 **Tests.** `refuse_only_stale_real_tokens_of_a_contentless_index` and `refuse_stale_tokens_behind_a_content_view`.
 
-**Cost.** One scan of every table for each such index. It was not measured.
+**Cost.** One scan of such an index's terms, and if one has seven digits, of every table. It was not measured.

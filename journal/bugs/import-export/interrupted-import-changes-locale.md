@@ -15,6 +15,7 @@ The abandoned backend continued its statement, and blocked the rename that resto
 The command terminates its own backend before it restores the locale. The replacement finishes after the first signal.
 
 **Still open:** after SIGKILL, the empty target keeps the dump's locale. Avoiding that needs an import into the new database before it takes the target's name, which was not attempted.
+`CREATE DATABASE` cannot be part of a transaction, so that order would instead leave the new database after every kill. `killed_import_changes_locale.py` in `tests/known_issues` shows it.
 
 ## Tests
 

@@ -12,3 +12,5 @@ Keeping the tenant closed, as during a restore, lost, because a PostgreSQL copy 
 **Cost.** A new field, and seven more records. The new `main` has a fork point that contains the copy.
 
 **Still open.** An empty `main` exists while the node handles the creation, and stays if that node fails then. The command reports that as an error, unless it was killed too.
+
+**Regressions.** A model tester found that `initial_branch` expired with the default TTL, and that `max_branches=1` made the copy fail. The node now removes that TTL, and the command applies that quota at the end. The test has both cases.

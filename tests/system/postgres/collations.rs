@@ -510,6 +510,7 @@ pub async fn serve_what_cannot_be_verified(major_version: u8) -> TestResult {
         CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN has_at($1); END';
         CREATE TABLE users (email text CONSTRAINT valid_email CHECK (is_valid(email)));
         CREATE INDEX by_validity ON users (is_valid(email)); INSERT INTO users VALUES ('a@b');
+        CREATE FUNCTION get_version() RETURNS int RETURN 1; CREATE FUNCTION public.get_version() RETURNS int RETURN 2;
         CREATE TABLE emails (email text) PARTITION BY LIST (is_valid(email));
         CREATE TABLE valid_emails PARTITION OF emails FOR VALUES IN (true); INSERT INTO emails TABLE users"#;
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;

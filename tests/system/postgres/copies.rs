@@ -143,6 +143,22 @@ pub async fn copy_the_properties_that_a_dump_omits(major_version: u8) -> TestRes
     Ok(())
 }
 
+pub async fn copy_the_closed_database_of_another_role(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let main = fixture.connect(0, "main").await;
+    for sql in [
+        "CREATE ROLE app ROLE postgres",
+        "CREATE DATABASE seeds OWNER app ALLOW_CONNECTIONS false",
+        "REVOKE app FROM postgres",
+    ] {
+        run_query(&main, sql).await;
+    }
+    run_pagefork(&fixture, &directory, "branch create acme copy --detach").await.unwrap();
+    let query = "SELECT concat(datdba::regrole, ' ', datallowconn) FROM pg_database WHERE datname = 'seeds'";
+    assert_eq!(run_query(&fixture.connect(0, "copy").await, query).await, "app f");
+    Ok(())
+}
+
 pub async fn copy_a_grant_on_the_statistics_functions(major_version: u8) -> TestResult {
     let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
     let main = fixture.connect(0, "main").await;
@@ -470,6 +486,10 @@ pub async fn require_an_option_for_each_omission(major_version: u8) -> TestResul
         "57014",
     );
     check_option("export acme main dump.sql", "--skip-invalid-indexes").await;
+
+    run_query(&main, "CREATE EXTENSION hstore; ALTER EXTENSION hstore ADD TABLE carts").await;
+    let result = run_pagefork(&fixture, &directory, "export acme main -").await;
+    assert_contains(&result.unwrap_err(), "added to an extension: table public.carts");
     Ok(())
 }
 

@@ -13,7 +13,7 @@ const SCHEMA: &str = "CREATE ROLE app; CREATE ROLE analyst; GRANT app TO postgre
     CREATE TRIGGER audit AFTER UPDATE ON users FOR EACH ROW EXECUTE FUNCTION audit()";
 
 /// Each statement, with the type of the only object that it changes.
-const CHANGES: [(&str, &str); 43] = [
+const CHANGES: [(&str, &str); 44] = [
     ("GRANT SELECT (name) ON users TO PUBLIC", "table"),
     ("ALTER TABLE users REPLICA IDENTITY FULL", "table"),
     ("ALTER TABLE users ALTER name SET STORAGE PLAIN", "table"),
@@ -55,6 +55,7 @@ const CHANGES: [(&str, &str); 43] = [
     ("ALTER COLLATION bytes OWNER TO app", "collation"),
     ("CREATE CONVERSION latin FOR 'UTF8' TO 'LATIN1' FROM utf8_to_iso8859_1", "conversion"),
     ("GRANT SET ON PARAMETER session_replication_role TO app", "privileges"),
+    ("GRANT analyst TO pg_stat_scan_tables", "role"),
     ("CREATE DATABASE other", "database"),
     ("ALTER DATABASE other SET work_mem = '8MB'", "setting"),
 ];
@@ -178,5 +179,21 @@ pub async fn report_changed_passwords(major_version: u8) -> TestResult {
     assert_eq!(run_command(&mut command).await, "Changed password app\n  PASSWORD '********'\n");
     let read_token = fixture.create_token(TokenAccess::Read, None).await.token;
     run_command(command.env("PAGEFORK_TOKEN", read_token)).await;
+
+    // None of these may prevent a diff.
+    let feature = fixture.connect(0, "feature").await;
+    run_query(&feature, "CREATE DATABASE legacy ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
+        .await;
+    let url = fixture.format_url(0, "feature") + "?dbname=legacy";
+    let sql =
+        "COMMENT ON DATABASE legacy IS 'café au lait'; CREATE ROLE \"rené_app\" PASSWORD 'third'";
+    run_query(&connect_url(&url, &fixture.token).await.unwrap(), sql).await;
+    let sql = "CREATE TEMP TABLE notes (); COMMENT ON TABLE notes IS 'temporary'; CREATE ROLE owners ROLE postgres;
+        ALTER ROLE postgres SET role = owners; ALTER ROLE postgres SET quote_all_identifiers = on";
+    run_query(&feature, sql).await;
+    let output = run_command(command.env("PAGEFORK_TOKEN", &fixture.token)).await;
+    assert_contains(&output, "Changed password app");
+    assert_contains(&output, "xe9 au lait");
+    assert!(!output.contains("temporary"), "{output}");
     Ok(())
 }

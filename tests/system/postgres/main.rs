@@ -179,6 +179,7 @@ fn main() -> ExitCode {
         copies::export_the_settings_of_the_role_postgres: [15, 18],
         copies::apply_the_owner_and_grants_of_an_archive: [15, 18],
         copies::copy_compressed_values_with_little_temporary_space: [15],
+        copies::copy_the_closed_database_of_another_role: [15, 18],
         copies::copy_the_large_object_of_a_role: [15, 18],
         copies::require_an_option_for_each_omission: [18],
         copies::skip_a_partly_dropped_database: [18],

@@ -29,6 +29,9 @@ pub(crate) struct Table {
     /// Only on SQLite.
     #[serde(default)]
     pub has_rowids: bool,
+    /// Only on SQLite.
+    #[serde(default)]
+    pub root_page: u32,
     /// Identifies the encoding of SQLite's stored text.
     pub encoding: Option<String>,
 }

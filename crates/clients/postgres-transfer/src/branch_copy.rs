@@ -24,8 +24,10 @@ use crate::{
 /// A `datconnlimit` of -2 marks an interrupted `DROP DATABASE`.
 const LIST_DATABASES: &str = "SELECT datname FROM pg_database
     WHERE datname NOT IN ('template0', 'template1') AND datconnlimit <> -2 ORDER BY oid";
-const LIST_OPENING_STATEMENTS: &str =
-    "SELECT format('ALTER DATABASE %I ALLOW_CONNECTIONS true', datname)
+/// Only a member of its owner can alter a database.
+const LIST_OPENING_STATEMENTS: &str = "SELECT concat(
+        CASE WHEN NOT pg_has_role(session_user, datdba, 'USAGE') THEN format('GRANT %s TO SESSION_USER; ', datdba::regrole) END,
+        format('ALTER DATABASE %I ALLOW_CONNECTIONS true', datname))
     FROM pg_database WHERE datname NOT IN ('template0', 'template1') AND datconnlimit <> -2 AND NOT datallowconn";
 const LIST_FINAL_STATEMENTS: &str = "SELECT format(
         'ALTER DATABASE %I IS_TEMPLATE %s ALLOW_CONNECTIONS %s; COMMENT ON DATABASE %1$I IS %4$L',

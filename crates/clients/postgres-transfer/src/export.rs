@@ -44,6 +44,17 @@ const LIST_INVALID_CONSTRAINT_INDEXES: &str = "SELECT convert_to(
     FROM pg_catalog.pg_index JOIN pg_catalog.pg_class ON oid = indexrelid
     WHERE NOT indisvalid AND (indisunique OR indisexclusion) AND relkind = 'i' AND relpersistence <> 't'
         AND relnamespace <> 'pg_toast'::regnamespace AND (indisready OR NOT $1)";
+/// An extension's script runs as the bootstrap superuser, whose objects have no dependency on their owner. The views and
+/// functions of `pg_stat_statements` are exempt.
+const LIST_ADDED_EXTENSION_MEMBERS: &str = "WITH members AS (
+        SELECT refobjid AS extension_id, classid, objid, (classid, objid) IN (
+            SELECT classid, objid FROM pg_shdepend JOIN pg_database ON oid = dbid
+            WHERE datname = current_database() AND deptype = 'o') AS has_tenant_owner
+        FROM pg_depend WHERE deptype = 'e' AND classid IN ('pg_class'::regclass, 'pg_proc'::regclass))
+    SELECT convert_to(string_agg(pg_describe_object(classid, objid, 0), ', ' ORDER BY objid), getdatabaseencoding())
+    FROM members JOIN pg_extension ON oid = extension_id
+    WHERE has_tenant_owner AND extension_id IN (SELECT extension_id FROM members WHERE NOT has_tenant_owner)
+        AND (extname <> 'pg_stat_statements' OR objid IN (SELECT oid FROM pg_class WHERE relkind <> 'v'))";
 
 pub struct ExportSource<'a> {
     pub url: &'a str,
@@ -158,6 +169,15 @@ async fn connect_to_source(
             "the contents of unlogged tables and sequences are not kept for a past position: \
              {names:.500}; export without --lsn and --timestamp, or export a fork at the position, \
              in which they are empty"
+        );
+    }
+    let names =
+        connection.query_one_scalar::<Option<Vec<u8>>, _>(LIST_ADDED_EXTENSION_MEMBERS, &[]);
+    if let Some(names) = names.await? {
+        bail!(
+            "a dump would omit these objects, which were added to an extension: {:.500}\n\
+             hint: run ALTER EXTENSION ... DROP for each",
+            String::from_utf8_lossy(&names)
         );
     }
     let list_invalid_indexes = async |is_enforced_only: bool| {

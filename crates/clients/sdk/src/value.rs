@@ -3,6 +3,7 @@
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
 use pagefork_api::SqlValue;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
+use serde_json::value::RawValue;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value {
@@ -50,6 +51,14 @@ impl Serialize for Value {
                 map.serialize_entry("type", "integer")?;
                 map.serialize_entry("value", &format_args!("{integer}"))?;
             }
+            // As in SQLite.
+            Self::Float(float) if float.is_nan() => map.serialize_entry("type", "null")?,
+            Self::Float(float) if float.is_infinite() => {
+                let text = if *float > 0.0 { "1e999" } else { "-1e999" };
+                let value: &RawValue = serde_json::from_str(text).expect("it is JSON");
+                map.serialize_entry("type", "float")?;
+                map.serialize_entry("value", value)?;
+            }
             Self::Float(float) => {
                 map.serialize_entry("type", "float")?;
                 map.serialize_entry("value", float)?;
@@ -89,6 +98,14 @@ mod tests {
             [Value::Null, i64::MIN.into(), 0.1.into(), "\"ü\n".into(), vec![0, 255].into()];
         let json = serde_json::to_string(&values).unwrap();
         assert_eq!(serde_json::from_str::<Vec<Value>>(&json).unwrap(), values);
+    }
+
+    #[test]
+    fn encode_infinity_and_nan() {
+        let values = [f64::INFINITY, f64::NEG_INFINITY, f64::NAN].map(Value::Float);
+        let json = serde_json::to_string(&values).unwrap();
+        let expected_values = [f64::INFINITY.into(), f64::NEG_INFINITY.into(), Value::Null];
+        assert_eq!(serde_json::from_str::<Vec<Value>>(&json).unwrap(), expected_values);
     }
 
     #[test]

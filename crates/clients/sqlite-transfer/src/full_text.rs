@@ -24,7 +24,7 @@ pub(crate) fn find_stale_fts5_table(connection: &Connection) -> Result<Option<St
         let mut checks = Vec::from_iter(
             columns.iter().map(|it| format_stale_row_queries(module, &table, &table_sql, it)),
         );
-        if let Some(query) = module.format_source_query(&table_sql, &columns) {
+        for query in module.format_source_statements(&table, &table_sql).unwrap_or_default() {
             let sources = ignore_sql_error(query_texts(connection, &query, []))?;
             checks
                 .extend(sources.iter().flatten().map(|it| module.format_queries(&table, None, it)));

@@ -4,7 +4,7 @@
 pub mod file_protocol;
 pub mod free_space;
 pub mod header;
-mod record;
+pub mod record;
 pub mod tokenizer;
 pub mod tree_page;
 mod tree_search;

@@ -6,7 +6,7 @@ use crate::varint::split_varint;
 
 /// The variants are in SQLite's sort order.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(crate) enum Field<'a> {
+pub enum Field<'a> {
     Null,
     /// The integer orders the values that round to the same real number.
     Number(f64, i64),
@@ -25,7 +25,7 @@ impl Field<'_> {
         Self::Number(value as f64, value)
     }
 
-    pub fn compare_with(self, other: Self, collation: Collation) -> Option<Ordering> {
+    pub(crate) fn compare_with(self, other: Self, collation: Collation) -> Option<Ordering> {
         match (self, other, collation) {
             (Self::Text(left), Self::Text(right), Collation::NoCase) => {
                 let [left, right] = [left, right].map(|it| it.iter().map(u8::to_ascii_lowercase));
@@ -37,7 +37,7 @@ impl Field<'_> {
 }
 
 /// Stops at a malformed field.
-pub(crate) fn list_fields(record: &[u8]) -> impl Iterator<Item = Field<'_>> {
+pub fn list_fields(record: &[u8]) -> impl Iterator<Item = Field<'_>> {
     let split_record = || {
         let (header, body) = record.split_at_checked(split_varint(record)?.0 as usize)?;
         Some((split_varint(header)?.1, body))

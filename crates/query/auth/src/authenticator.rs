@@ -27,6 +27,7 @@ use tokio::{sync::Mutex, time::Instant};
 use crate::{
     TokenSigner,
     directory_mirror::DirectoryMirror,
+    key_history::KeyHistory,
     key_mirror::KeyMirror,
     revocations::{RENEWAL_AGE, RevocationStatus},
     token::{Grant, VerifiedToken, parse_key_id},
@@ -81,6 +82,7 @@ pub struct Authenticator(Arc<AuthenticatorState>);
 
 struct AuthenticatorState {
     keys: Arc<KeyMirror>,
+    key_history: Arc<KeyHistory>,
     clock: Arc<dyn Clock>,
     cluster: Cluster,
     directory: Arc<DirectoryMirror>,
@@ -101,8 +103,10 @@ impl Authenticator {
         cluster: Cluster,
         data_directory: &Path,
     ) -> Self {
+        let keys = KeyMirror::start(secret.clone(), cluster.clone());
         Self(Arc::new(AuthenticatorState {
-            keys: KeyMirror::start(secret.clone(), cluster.clone()),
+            key_history: KeyHistory::start(secret.clone(), keys.subscribe_to_signer()),
+            keys,
             clock: environment.clock.clone(),
             directory: DirectoryMirror::start(environment, cluster.clone(), data_directory).await,
             cluster,
@@ -339,13 +343,14 @@ impl Authenticator {
         }
     }
 
-    /// Returns `None` unless one of the node's keys signed `token`. The token may have expired.
+    /// Returns `None` unless one of the node's keys signed `token`. The token may have expired, and its key ended.
     pub async fn identify_actor(&self, token: &str) -> Option<Actor> {
         let token = match self.verify_signature(token) {
             Ok(token) => token,
             Err(_) => {
                 self.wait_for_confirmed_keys(Some(token)).await.ok()?;
-                self.verify_signature(token).ok()?
+                (self.verify_signature(token).ok())
+                    .or_else(|| self.0.key_history.identify_token(token).map(Arc::new))?
             }
         };
         Some(match &token.claims.grant {
@@ -372,7 +377,13 @@ impl Authenticator {
     /// Counts a request with an expired or revoked `token`, and returns its refusal after
     /// [`MAX_REFUSAL_COUNT`] of them. No quota limits such requests, so they could flood the audit log.
     pub async fn check_refusal_limit(&self, token: &str) -> Result<()> {
-        let token = self.verify_signature(token)?;
+        let token = match self.verify_signature(token) {
+            Ok(token) => token,
+            Err(error) => {
+                let count = self.0.key_history.count_refusal(token);
+                return count.filter(|&count| count <= MAX_REFUSAL_COUNT).map(drop).ok_or(error);
+            }
+        };
         let mut result = token.check_validity(self.0.clock.get_time());
         if let (Ok(()), Grant::Tenant(grant)) = (&result, &token.claims.grant) {
             result = self.refuse_revoked_token(grant.tenant_id, token.get_principal()).await;

@@ -9,6 +9,7 @@
 mod authenticator;
 mod certificate;
 mod directory_mirror;
+mod key_history;
 mod key_mirror;
 mod public_error;
 mod redaction;

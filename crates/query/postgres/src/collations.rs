@@ -29,11 +29,13 @@ const FIND_OUTDATED_COLLATION: &str = "SELECT collname FROM pg_collation
     WHERE collname = 'und-x-icu' AND collversion <> pg_collation_actual_version(oid)";
 const DROP_CHECKER_ROLE: &str = include_str!("../assets/drop_checker_role.sql");
 const REFUSE_NEW_KEYS: &str = include_str!("../assets/refuse_new_keys.sql");
-/// Adds every schema to `search_path`, unless two of them have a function of the same name.
+/// Adds every schema to `search_path`, unless two of them have a function whose name occurs in a function's body.
 const EXTEND_SEARCH_PATH: &str = "SELECT FROM set_config('search_path', concat_ws(', ',
     nullif(current_setting('search_path'), ''),
     (SELECT string_agg(oid::regnamespace::text, ', ') FROM pg_namespace WHERE oid >= 16384 AND NOT EXISTS (
-        SELECT FROM pg_proc WHERE oid >= 16384 GROUP BY proname HAVING min(pronamespace) <> max(pronamespace)))), true);";
+        SELECT FROM pg_proc WHERE oid >= 16384 GROUP BY proname HAVING min(pronamespace) <> max(pronamespace)
+            AND EXISTS (SELECT FROM pg_proc AS caller WHERE caller.oid >= 16384 AND caller.probin IS NULL
+                AND strpos(lower(caller.prosrc), lower(pg_proc.proname)) > 0)))), true);";
 /// In `assets/list_constraint_checks.sql`, it precedes a partition's OID in place of a constraint's.
 const PARTITION_ID_PREFIX: char = '0';
 /// The SQLSTATE classes of a lack of resources, a shutdown and an I/O error. The next start can succeed.

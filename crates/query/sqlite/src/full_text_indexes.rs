@@ -12,7 +12,10 @@ pub(crate) const FTS4_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema
     WHERE type = 'table' AND rootpage = 0 AND name || '_segdir' IN (SELECT name FROM sqlite_schema)";
 /// FTS3 and FTS4 read a term's whole document list to match one row.
 const MAX_FTS4_LOOKUP_COUNT: i32 = 1000;
-const MIN_UNAMBIGUOUS_TEXT_LENGTH: usize = 12;
+/// A shorter text can be that of a rounded number, or occur in another value.
+const MIN_UNAMBIGUOUS_TEXT_LENGTH: usize = 15;
+/// Such a text has this many digits before or after its point.
+const KEY_DIGIT_COUNT: usize = 7;
 const MAX_REAL_TEXT_LENGTH: usize = "-1.2345678901234567e-100".len();
 /// FTS5 takes a name for the first of these options that begins with it.
 const FTS5_OPTIONS: [&str; 10] = [
@@ -48,20 +51,19 @@ pub fn format_stale_row_queries(
         return Vec::new();
     }
     let column = quote_identifier(column);
-    let source = format!(
-        "SELECT _rowid_ AS id, {column} AS value, 0 AS min_length FROM main.{}",
-        quote_identifier(table)
-    );
+    let source =
+        format!("SELECT _rowid_ AS id, {column} AS value FROM main.{}", quote_identifier(table));
     module.format_queries(table, Some(&column), &source)
 }
 
 impl FullTextModule {
-    /// Returns a query for the `source` of [`Self::format_queries`] of each ordinary table, if `table` does not
-    /// return the numbers that a deletion passes to it: it is contentless, or its content is a view.
+    /// Returns statements to run in order, if `table` does not return the numbers that a deletion passes to it: it
+    /// is contentless, or its content is a view. The last returns a `source` of [`Self::format_queries`] for each
+    /// ordinary table.
     ///
-    /// Such an index is compared with every number of the row that has its rowid. A short text can occur in
-    /// another value, so it counts only in a column that has the name of one of `columns`, and is indexed.
-    pub fn format_source_query(self, table_sql: &str, columns: &[String]) -> Option<String> {
+    /// Such an index is compared with the numbers of the row that has its rowid. A lookup is slow, so a source has
+    /// only the numbers whose digits begin one of the index's terms.
+    pub fn format_source_statements(self, table: &str, table_sql: &str) -> Option<Vec<String>> {
         let quote_text = |text: &str| format!("'{}'", text.replace('\'', "''"));
         let content = parse_option(table_sql, "content")?;
         let deletes_by_value = self == Self::Fts5
@@ -74,23 +76,48 @@ impl FullTextModule {
                 quote_text(name)
             ),
         };
-        let names = columns.iter().filter(|it| !is_unindexed_column(self, table_sql, it));
-        let names = Vec::from_iter(names.map(|it| quote_text(it))).join(", ");
-        Some(format!(
-            r#"SELECT format('SELECT source._rowid_ AS id, CASE field.column1 %s END AS value,
-                    field.column2 AS min_length FROM main."%w" AS source CROSS JOIN (VALUES %s) AS field',
-                group_concat(format('WHEN %d THEN source."%w"', cid, field.name), ' '), entry.name,
-                group_concat(format('(%d, %d)', cid,
-                    iif(field.name COLLATE NOCASE IN ({names}), 0, {MIN_UNAMBIGUOUS_TEXT_LENGTH}))))
-            FROM sqlite_schema AS entry, pragma_table_info(entry.name) AS field
-            WHERE entry.type = 'table' AND rootpage > 0 AND {condition}
-                AND entry.name NOT IN (SELECT name FROM pragma_table_list WHERE wr OR type = 'shadow')
-            GROUP BY entry.name"#
-        ))
+        let vocabulary = match self {
+            Self::Fts4 => format!("fts4aux(main, {})", quote_identifier(table)),
+            Self::Fts5 => format!("fts5vocab(main, {}, row)", quote_identifier(table)),
+        };
+        let format_keys = |text: &str| {
+            [format!("ltrim({text}, '-')"), format!("substr({text}, instr({text}, '.') + 1)")]
+                .map(|digits| format!("substr({digits}, 1, {KEY_DIGIT_COUNT})"))
+        };
+        let ([term_key, term_fraction_key], [key, fraction_key]) =
+            (format_keys("term"), format_keys("text"));
+        let digits = "[0-9]".repeat(KEY_DIGIT_COUNT);
+        let filter = quote_text(&format!(
+            ") WHERE typeof(value) = 'real') WHERE length(text) >= {MIN_UNAMBIGUOUS_TEXT_LENGTH}
+                AND ({key} IN temp.pagefork_keys OR {fraction_key} IN temp.pagefork_keys)"
+        ));
+        Some(vec![
+            "DROP TABLE IF EXISTS temp.pagefork_terms".to_owned(),
+            "DROP TABLE IF EXISTS temp.pagefork_keys".to_owned(),
+            format!("CREATE VIRTUAL TABLE temp.pagefork_terms USING {vocabulary}"),
+            "CREATE TABLE temp.pagefork_keys (digits TEXT PRIMARY KEY) WITHOUT ROWID".to_owned(),
+            format!(
+                "INSERT OR IGNORE INTO temp.pagefork_keys
+                SELECT iif(column1, {term_key}, {term_fraction_key})
+                FROM temp.pagefork_terms CROSS JOIN (VALUES (true), (false)) WHERE term GLOB '*{digits}*'"
+            ),
+            format!(
+                r#"SELECT format('SELECT * FROM (SELECT *, printf(''%%!.15g'', value) AS text FROM (
+                        SELECT source._rowid_ AS id, CASE field.column1 %s END AS value
+                        FROM main."%w" AS source CROSS JOIN (VALUES %s) AS field',
+                    group_concat(format('WHEN %d THEN source."%w"', cid, field.name), ' '), entry.name,
+                    group_concat(format('(%d)', cid))) || {filter}
+                FROM main.sqlite_schema AS entry, pragma_table_info(entry.name, 'main') AS field
+                WHERE entry.type = 'table' AND rootpage > 0 AND {condition}
+                    AND EXISTS (SELECT 1 FROM temp.pagefork_keys)
+                    AND entry.name NOT IN (SELECT name FROM pragma_table_list WHERE wr OR type = 'shadow')
+                GROUP BY entry.name"#
+            ),
+        ])
     }
 
-    /// Like [`format_stale_row_queries`]. `source` returns the `id` and a `value` of each document, and the
-    /// `min_length` of an earlier text that counts. `column` is quoted.
+    /// Like [`format_stale_row_queries`]. `source` returns the `id` and a `value` of each document.
+    /// `column` is quoted.
     pub fn format_queries(self, table: &str, column: Option<&str>, source: &str) -> Vec<String> {
         let table = quote_identifier(table);
         let format_query = |format_pattern: &dyn Fn(&str) -> String, row_limit: i32| {
@@ -103,9 +130,9 @@ impl FullTextModule {
             });
             format!(
             "SELECT old_text FROM (
-                SELECT * FROM (SELECT id, printf('%!.15g', value) AS old_text, value || '' AS new_text,
-                    min_length FROM ({source}) WHERE typeof(value) = 'real')
-                WHERE old_text != new_text AND length(old_text) >= min_length LIMIT {row_limit}
+                SELECT * FROM (SELECT id, printf('%!.15g', value) AS old_text, value || '' AS new_text
+                    FROM ({source}) WHERE typeof(value) = 'real')
+                WHERE old_text != new_text LIMIT {row_limit}
             ) AS candidate WHERE {old_match} AND NOT {new_match} LIMIT 1"
         )
         };

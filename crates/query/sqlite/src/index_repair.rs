@@ -124,8 +124,8 @@ async fn has_stale_tokens(
     let mut checks = Vec::from_iter(
         columns.iter().map(|column| format_stale_row_queries(module, table, &table_sql, column)),
     );
-    if let Some(query) = module.format_source_query(&table_sql, &columns) {
-        let sources = query_texts(connection, &query).await?;
+    for sql in module.format_source_statements(table, &table_sql).unwrap_or_default() {
+        let sources = query_texts(connection, &sql).await?;
         checks.extend(sources.iter().map(|source| module.format_queries(table, None, source)));
     }
     for queries in checks {

@@ -1,8 +1,8 @@
 //! The roles, revocation and audit events of named admin tokens.
 
 use pagefork_sdk::{
-    AdminRole, ApiClient, CreateAdminTokenRequest, CreateTenantRequest, KeyKind, Method,
-    RotateKeyRequest,
+    AdminRole, ApiClient, AuditOptions, CreateAdminTokenRequest, CreateTenantRequest, KeyKind,
+    Method, RotateKeyRequest,
 };
 use pagefork_test_support::{
     NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, capture_output, create_client_command,
@@ -161,4 +161,32 @@ async fn repeat_a_tenants_creation_only_for_the_same_token() {
         let response = client.send_raw(Method::POST, "/v1/tenants", &headers, body).await.unwrap();
         assert_eq!(response.status, expected_status, "name={name}");
     }
+}
+
+#[tokio::test]
+async fn record_reads_of_logs_and_the_requests_of_a_revoked_operator() {
+    let cluster = start_cluster().await;
+    let ada = create_operator(&cluster, "ada", AdminRole::Full).await;
+    ada.send_raw(Method::GET, "/v1/tenants/acme/branches/main/logs", &[], "").await.unwrap();
+    let id = cluster.client.list_admin_tokens().await.unwrap()[0].id;
+    cluster.client.revoke_admin_token(id).await.unwrap();
+    wait_until_refused(&ada).await;
+    for _ in 0..110 {
+        assert_eq!(ada.delete_tenant("acme", true).await.unwrap_err().get_status(), Some(401));
+    }
+    let last_client = cluster.create_client(1, &cluster.get_description().admin_token);
+    last_client.delete_tenant("acme", false).await.unwrap();
+    let (options, mut events) =
+        (AuditOptions { limit: Some(200), ..Default::default() }, Vec::new());
+    let is_complete = async || {
+        events = cluster.client.list_audit_events(&options).await.unwrap().events;
+        events
+            .iter()
+            .any(|event| event.action == "DELETE /v1/tenants/acme" && event.outcome == "ok")
+    };
+    wait_until(is_complete, TEST_TIMEOUT).await;
+    let count_events = |prefix| {
+        events.iter().filter(|it| it.actor == "admin:ada" && it.action.starts_with(prefix)).count()
+    };
+    assert_eq!(["READ LOGS", "DELETE /v1/tenants/acme"].map(count_events), [1, 100]);
 }

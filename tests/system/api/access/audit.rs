@@ -1,4 +1,6 @@
-use pagefork_sdk::{ApiClient, AuditOptions, CreateBranchRequest, Method, TokenAccess};
+use pagefork_sdk::{
+    ApiClient, AuditOptions, CreateBranchRequest, Method, TokenAccess, UpdateBranchRequest,
+};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, assert_contains, wait_until};
 
 use crate::access::fixture::*;
@@ -146,4 +148,33 @@ async fn limit_the_events_of_a_revoked_token() {
     wait_until(async || list_actions(admin).await.contains(&last_action), TEST_TIMEOUT).await;
     let actions = list_actions(admin).await;
     assert_eq!(actions.iter().filter(|it| it.starts_with("DELETE /v1/tenants/acme ")).count(), 100);
+}
+
+#[tokio::test]
+async fn record_a_fork_that_changes_a_branch_with_a_later_ttl() {
+    let cluster = start_cluster().await;
+    let admin = &cluster.client;
+    create_tenant(admin, "acme", "marker").await;
+    for name in ["staging", "throwaway"] {
+        let ttl_seconds = (name == "throwaway").then_some(3600);
+        let request = CreateBranchRequest { ttl_seconds, ..CreateBranchRequest::new(name, "main") };
+        admin.create_branch("acme", &request).await.unwrap();
+        let update = UpdateBranchRequest { ttl_seconds: Some(Some(3600)), protected: None };
+        admin.update_branch("acme", name, &update).await.unwrap();
+        for replace in [false, true] {
+            let request =
+                CreateBranchRequest { replace, if_not_exists: !replace, ..request.clone() };
+            admin.create_branch("acme", &request).await.unwrap();
+        }
+    }
+    admin.delete_branch("acme", "target", false).await.unwrap();
+    let last_action = "DELETE /v1/tenants/acme/branches/target ok".to_owned();
+    wait_until(async || list_actions(admin).await.contains(&last_action), TEST_TIMEOUT).await;
+    let fork_action = "POST /v1/tenants/acme/branches ok";
+    let actions = list_actions(admin).await;
+    assert_eq!(
+        actions[2..5],
+        [fork_action, fork_action, "PATCH /v1/tenants/acme/branches/staging ok"]
+    );
+    assert_eq!(actions[1], "PATCH /v1/tenants/acme/branches/throwaway ok");
 }

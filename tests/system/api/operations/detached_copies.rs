@@ -1,6 +1,6 @@
 //! `branch create --detach`, `--schema-only` and `tenant create --template` on SQLite.
 
-use pagefork_sdk::Value;
+use pagefork_sdk::{CreateTenantRequest, Value};
 use pagefork_test_support::{TEST_TIMEOUT, assert_contains, wait_until};
 
 use crate::operations::fixture::*;
@@ -105,7 +105,7 @@ async fn create_main_only_from_a_complete_template_copy() {
     let script = "pagefork sql acme main 'CREATE TABLE files AS SELECT randomblob(8 << 20)'
         pagefork tenant create killed --template acme --quota write_bytes_per_second=1024 &
         until pagefork tenant show killed; do kill -0 $!; done; kill -KILL $!
-        pagefork tenant create copy --template acme --default-ttl 1h";
+        pagefork tenant create copy --template acme --default-ttl 1h --quota max_branches=1";
     fixture.run_script(script).await.unwrap();
     let is_main_missing = async || {
         let result = admin.execute_sql("killed", "main", "SELECT 1").await;
@@ -116,5 +116,13 @@ async fn create_main_only_from_a_complete_template_copy() {
     let branches = admin.list_all_branches("copy", false).await.unwrap();
     let states = branches.iter().map(|it| (&*it.name, it.protected, it.expires_at));
     assert_eq!(Vec::from_iter(states), [("main", true, None)]);
-    assert_eq!(admin.get_tenant("copy").await.unwrap().default_ttl_seconds, Some(3600));
+    let tenant = admin.get_tenant("copy").await.unwrap();
+    assert_eq!((tenant.default_ttl_seconds, tenant.quota.max_branches), (Some(3600), 1));
+
+    let (initial_branch, default_ttl_seconds) = (Some("trunk".to_owned()), Some(3600));
+    let request = CreateTenantRequest::new("custom");
+    let request = CreateTenantRequest { initial_branch, default_ttl_seconds, ..request };
+    admin.create_tenant(&request).await.unwrap();
+    let branch = admin.get_branch("custom", "trunk").await.unwrap();
+    assert_eq!((branch.expires_at, branch.parent), (None, None));
 }

@@ -98,9 +98,8 @@ async fn refuse_only_stale_real_tokens_of_a_contentless_index() {
         ("stale", "", OLD_TEXT, "", true),
         ("terms", ", detail=none", OLD_TEXT, "", true),
         ("renamed", "", OLD_TEXT, rename_sql, true),
-        ("short", "", "rating", PRODUCT_SQL, true),
+        ("rounded", "", "rating", PRODUCT_SQL, false),
         ("current", "", "rating", "", false),
-        ("unrelated", "", "rating", &format!("{PRODUCT_SQL} {rename_sql}"), false),
         ("deletable", ", contentless_delete=1", OLD_TEXT, "", false),
     ] {
         let module = format!("fts5(name, rating, content=''{options})");

@@ -220,6 +220,32 @@ async fn import_dump_in_every_encoding_and_from_standard_input() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn compare_imported_tables_whose_key_needs_the_application() {
+    let fixture = Fixture::start().await;
+    for page_size in [512, 16384] {
+        let name = &format!("size-{page_size}");
+        let local = fixture.create_database(name, &format!("PRAGMA page_size = {page_size}"), 500);
+        local.create_collation("reversed", |left, right| right.cmp(left)).unwrap();
+        let setup = "CREATE TABLE tags (body, name COLLATE reversed PRIMARY KEY) WITHOUT ROWID;
+            INSERT INTO tags SELECT format('%.*c', id * 10, 'x'), 'tag' || id FROM t";
+        let change =
+            "UPDATE tags SET body = substr(body, 2) || 'y' WHERE name IN ('tag1', 'tag500');
+            DELETE FROM tags WHERE name LIKE 'tag2_'; INSERT INTO tags VALUES (1, 'new')";
+        fixture.create_tenant(name).await;
+        for (branch, script) in [("first", setup), ("second", change)] {
+            local.execute_batch(script).unwrap();
+            fixture.run_pagefork(&["branch", "create", name, branch]).await.unwrap();
+            fixture.run_pagefork(&["import", name, branch, name]).await.unwrap();
+        }
+        let result =
+            fixture.run_pagefork(&["branch", "diff", name, "second", "--base", "first"]).await;
+        assert_eq!(result.unwrap(), "Rows of tags: 1 inserted, 2 updated, 10 deleted\n");
+        let result = fixture.run_pagefork(&["branch", "diff", name, "first"]).await;
+        assert_contains(&result.unwrap(), "Rows of tags: 500 inserted, 0 updated, 0 deleted");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn import_schema_that_needs_the_application() {
     let fixture = Fixture::start().await;
     let local = fixture.create_database("app.db", "", 10);

@@ -102,7 +102,7 @@ WITH schemas AS (
     FROM relations JOIN pg_rewrite ON ev_class = relations.oid LEFT JOIN states ON code = ev_enabled::text WHERE rulename <> '_RETURN'
     UNION ALL SELECT NULL, NULL, 'policy', concat(nullif(schemaname, 'public') || '.', tablename, '.', policyname),
         concat('AS ', permissive, ' FOR ', cmd, ' TO ', roles, ' USING ' || qual, ' WITH CHECK ' || with_check), NULL
-    FROM pg_policies
+    FROM pg_policies WHERE schemaname !~ '^pg_temp'
     UNION ALL SELECT pg_proc.tableoid, oid, 'function', oid::regprocedure::text, CASE WHEN prokind <> 'a' THEN pg_get_functiondef(oid) ELSE
         concat('AGGREGATE (', pg_get_function_arguments(oid), ') PARALLEL ', proparallel, ' ', to_jsonb(pg_aggregate) || jsonb_build_object(
             'aggsortop', aggsortop::regoperator, 'aggtranstype', aggtranstype::regtype, 'aggmtranstype', aggmtranstype::regtype)) END, NULL
@@ -178,7 +178,9 @@ WITH schemas AS (
         to_jsonb(roles) - '{oid,rolname,rolpassword,rolconfig}'::text[], 'COMMENT ' || shobj_description(oid, 'pg_authid'),
         (SELECT string_agg(DISTINCT item, E'\n' ORDER BY item) FROM pg_auth_members AS membership,
             format('IN ROLE %s %s', roleid::regrole, to_jsonb(membership) - '{oid,roleid,member,grantor}'::text[]) AS item
-            WHERE member = roles.oid)), NULL
+            WHERE member = roles.oid),
+        (SELECT string_agg(DISTINCT item, E'\n' ORDER BY item) FROM pg_auth_members, concat('ROLE ', member::regrole) AS item
+            WHERE roleid = roles.oid AND member NOT IN (SELECT oid FROM roles))), NULL
     FROM roles
     UNION ALL SELECT NULL, NULL, 'setting', concat(name, ' of role ' || nullif(setrole, 0)::regrole,
         CASE setdatabase WHEN 0 THEN ' in every database' END,
@@ -192,10 +194,16 @@ WITH schemas AS (
     UNION ALL SELECT NULL, NULL, 'comment', pg_describe_object(classoid, objoid, objsubid), description, NULL
     FROM pg_description
     WHERE (objoid >= 16384 OR classoid IN ('pg_namespace'::regclass, 'pg_largeobject'::regclass)) AND (classoid, objoid) NOT IN (TABLE extension_members)
+        AND starts_with((pg_identify_object_as_address(classoid, objoid, 0)).object_names[1], 'pg_temp') IS NOT TRUE
+), results (result) AS MATERIALIZED (
+    SELECT left(json_build_object('object_type', object_type, 'name', coalesce(name, ''), 'table', "table", 'definition', concat_ws(E'\n', definition,
+        'OWNER ' || nullif(owner_id::regrole::text, 'postgres'),
+        CASE WHEN NOT (acl @> default_acl AND acl <@ default_acl) THEN
+            'PRIVILEGES ' || ARRAY(SELECT item::text FROM unnest(acl) AS item ORDER BY 1)::text END))::text, $1)
+    FROM objects LEFT JOIN owners USING (class_id, object_id)
+    WHERE class_id IS NULL OR (class_id, object_id) NOT IN (TABLE extension_members)
 )
-SELECT left(json_build_object('object_type', object_type, 'name', coalesce(name, ''), 'table', "table", 'definition', concat_ws(E'\n', definition,
-    'OWNER ' || nullif(owner_id::regrole::text, 'postgres'),
-    CASE WHEN NOT (acl @> default_acl AND acl <@ default_acl) THEN
-        'PRIVILEGES ' || ARRAY(SELECT item::text FROM unnest(acl) AS item ORDER BY 1)::text END))::text, $1)
-FROM objects LEFT JOIN owners USING (class_id, object_id)
-WHERE class_id IS NULL OR (class_id, object_id) NOT IN (TABLE extension_members)
+-- Unlike a conversion, `decode` accepts invalid bytes.
+SELECT CASE WHEN getdatabaseencoding() IN ('UTF8', 'SQL_ASCII') THEN decode(replace(result, '\', '\\'), 'escape')
+    ELSE convert_to(result, 'UTF8') END
+FROM results

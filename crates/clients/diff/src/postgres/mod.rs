@@ -3,6 +3,8 @@
 mod passwords;
 mod sequences;
 
+use std::str::Utf8Chunk;
+
 use anyhow::{Context, Result, anyhow};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pagefork_postgres_transfer::convert_error;
@@ -24,6 +26,7 @@ use crate::{
 
 /// Gives both sessions one snapshot each, the same text for equal values, and a similar order of rows.
 const BEGIN_COMPARISON: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET search_path = pg_catalog;
+    SET ROLE NONE; SET quote_all_identifiers = off; SET standard_conforming_strings = on; SET array_nulls = on;
     SET timezone = 'UTC'; SET datestyle = 'ISO'; SET intervalstyle = postgres; SET extra_float_digits = 3;
     SET bytea_output = hex; SET lc_monetary = 'C'; SET row_security = off; SET statement_timeout = 0;
     SET idle_in_transaction_session_timeout = 0; SET synchronize_seqscans = off; SET max_parallel_workers_per_gather = 0";
@@ -146,7 +149,7 @@ async fn list_objects(session: &Client, limit: MemoryLimit) -> Result<Vec<Schema
     let rows = session.query_raw(include_str!("list_objects.sql"), [max_length]).await;
     let (mut rows, mut objects, mut size_bytes) = (Box::pin(rows?), Vec::<SchemaObject>::new(), 0);
     while let Some(row) = rows.try_next().await? {
-        let text: &str = row.try_get(0)?;
+        let text = &decode_text(row.try_get(0)?, r"\\x");
         size_bytes += text.len();
         limit.check_size(size_bytes)?;
         objects.push(serde_json::from_str(text)?);
@@ -155,6 +158,15 @@ async fn list_objects(session: &Client, limit: MemoryLimit) -> Result<Vec<Schema
         (&left.name, &left.object_type).cmp(&(&right.name, &right.object_type))
     });
     Ok(objects)
+}
+
+/// A shared catalog has the encoding of whichever session wrote it. Each invalid byte becomes `prefix` and its digits.
+fn decode_text(bytes: &[u8], prefix: &str) -> String {
+    let decode_chunk = |chunk: Utf8Chunk<'_>| {
+        let escapes = chunk.invalid().iter().map(|byte| format!("{prefix}{byte:02x}"));
+        chunk.valid().to_owned() + &String::from_iter(escapes)
+    };
+    bytes.utf8_chunks().map(decode_chunk).collect()
 }
 
 /// Without `table`, the stream is empty.

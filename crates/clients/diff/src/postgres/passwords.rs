@@ -8,8 +8,10 @@ use pagefork_sdk::{ApiClient, ChangeKind, SchemaChange};
 use tokio::try_join;
 use tokio_postgres::error::SqlState;
 
+use super::decode_text;
+
 const ENABLE_VERIFIERS: &str = "options=-c%20pagefork.can_read_verifiers%3Don";
-const LIST_VERIFIERS: &str = "SELECT rolname::text, sha256(convert_to(rolpassword, 'UTF8'))
+const LIST_VERIFIERS: &str = r"SELECT decode(replace(rolname, '\', '\\'), 'escape'), sha256(convert_to(rolpassword, 'UTF8'))
     FROM pg_authid WHERE rolpassword IS NOT NULL";
 const HIDDEN_DEFINITION: &str = "PASSWORD '********'";
 
@@ -42,8 +44,12 @@ async fn hash_verifiers(client: &ApiClient, url: &str) -> Result<BTreeMap<String
     let separator = if url.contains('?') { '&' } else { '?' };
     let url = format!("{url}{separator}{ENABLE_VERIFIERS}");
     let session = connect_for_catalog_queries(client, &url).await?;
+    session.batch_execute("SET ROLE NONE").await.map_err(convert_error)?;
     match session.query(LIST_VERIFIERS, &[]).await {
-        Ok(rows) => rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect(),
+        Ok(rows) => rows
+            .iter()
+            .map(|row| Ok((decode_text(row.try_get(0)?, r"\x"), row.try_get(1)?)))
+            .collect(),
         Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
             Ok(BTreeMap::new())
         }

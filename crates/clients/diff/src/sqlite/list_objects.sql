@@ -2,6 +2,7 @@ SELECT json_object('object_type', object.type, 'name', object.name, 'definition'
     'table', CASE WHEN object.type = 'table' AND rootpage > 0 THEN json_object(
         'quoted_name', format('"%w"', object.name),
         'has_rowids', json(iif(object.name IN (SELECT name FROM pragma_table_list WHERE wr), 'false', 'true')),
+        'root_page', rootpage,
         'encoding', hex(CAST('a' AS BLOB)),
         'columns', json((
             SELECT json_group_array(json_object(

@@ -1,17 +1,21 @@
 //! Compares two positions of a SQLite tenant. It reads every row, unless no page was written between them.
 
 mod rows;
+mod tree_rows;
 
 use std::{hash::RandomState, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pagefork_sdk::{ApiClient, ApiError, BranchDiff, ChangedPagesOptions, SqlStream, TableChange};
 use tokio::{
     time::{Instant, sleep},
     try_join,
 };
 
-use self::rows::{RowQuery, read_rows};
+use self::{
+    rows::{RowQuery, read_rows},
+    tree_rows::{PageSource, read_tree_rows},
+};
 use crate::{
     MemoryLimit,
     comparison::{SchemaObject, TablePair, compare_rows, compare_schemas, list_added_columns},
@@ -34,10 +38,11 @@ pub async fn diff_sqlite_branch(
 ) -> Result<BranchDiff> {
     let options = ChangedPagesOptions { base: base.map(str::to_owned) };
     let changes = client.list_changed_pages(tenant, branch, &options).await?;
-    let mut base = client.open_stream_at(tenant, base.unwrap_or(branch), changes.base_lsn);
-    let mut head = client.open_stream_at(tenant, branch, changes.lsn);
+    let sources = [(base.unwrap_or(branch), changes.base_lsn), (branch, changes.lsn)]
+        .map(|(branch, lsn)| PageSource { client, tenant, branch, lsn });
+    let [mut base, mut head] = sources.map(|it| client.open_stream_at(tenant, it.branch, it.lsn));
     let is_schema_only = is_schema_only || changes.page_numbers.is_some_and(|it| it.is_empty());
-    let result = compare_positions([&mut base, &mut head], is_schema_only, limit).await;
+    let result = compare_positions([&mut base, &mut head], sources, is_schema_only, limit).await;
     // A stream that stays open expires.
     let _ = tokio::join!(base.close(), head.close());
     result
@@ -45,6 +50,7 @@ pub async fn diff_sqlite_branch(
 
 async fn compare_positions(
     [base, head]: [&mut SqlStream; 2],
+    sources: [PageSource<'_>; 2],
     is_schema_only: bool,
     limit: MemoryLimit,
 ) -> Result<BranchDiff> {
@@ -66,6 +72,9 @@ async fn compare_positions(
                 if retry_count > 0 {
                     sleep(RETRY_DELAY).await;
                     try_join!(restart_transaction(base), restart_transaction(head))?;
+                }
+                if needs_collation([&mut *base, &mut *head], pair).await? {
+                    return compare_trees(sources, name, pair, &hash_builder, limit).await;
                 }
                 compare_tables([&mut *base, &mut *head], name, pair, &hash_builder, limit).await
             };
@@ -103,6 +112,48 @@ async fn compare_tables(
     compare_rows(name, streams.into(), limit).await
 }
 
+/// Returns whether SQL cannot scan one of the tables, because its key has an application's collation.
+async fn needs_collation(streams: [&mut SqlStream; 2], pair: TablePair<'_>) -> Result<bool> {
+    for (stream, table) in streams.into_iter().zip(pair) {
+        let Some(table) = table.filter(|table| !table.has_rowids) else { continue };
+        match stream
+            .execute(format!("SELECT 1 FROM {} NOT INDEXED LIMIT 0", table.quoted_name))
+            .await
+        {
+            Err(error) if is_sql_error(&error) => return Ok(true),
+            result => drop(result?),
+        }
+    }
+    Ok(false)
+}
+
+async fn compare_trees(
+    sources: [PageSource<'_>; 2],
+    name: &str,
+    pair: TablePair<'_>,
+    hash_builder: &RandomState,
+    limit: MemoryLimit,
+) -> Result<Option<TableChange>> {
+    if let [Some(base), Some(head)] = pair {
+        ensure!(
+            (&base.columns, &base.encoding, base.has_rowids)
+                == (&head.columns, &head.encoding, head.has_rowids),
+            "its key has an application's collation, so its rows can be compared only if its columns are \
+             unchanged; use --schema-only"
+        );
+    }
+    let streams = [0, 1].map(|index| read_tree_rows(sources[index], pair[index], hash_builder));
+    compare_rows(name, streams, limit).await
+}
+
+/// Returns whether SQLite has refused the statement itself.
+fn is_sql_error(error: &ApiError) -> bool {
+    matches!(error, ApiError::Sql(_))
+        && error
+            .get_code()
+            .is_some_and(|code| code.starts_with("SQL_") || code.starts_with("SQLITE_ERROR"))
+}
+
 /// Returns whether a query node has failed, or has lost the stream in a restart.
 fn is_interruption(error: &anyhow::Error) -> bool {
     const CODES: [&str; 3] = ["STREAM_EXPIRED", "TRANSACTION_ABORTED", "UNAVAILABLE"];
@@ -133,9 +184,7 @@ async fn evaluate_default(stream: &mut SqlStream, expression: &str) -> Result<St
     match stream.execute(format!("SELECT quote(({expression}\n))")).await {
         Ok(result) => Ok(result.rows[0][0].as_text().context("a default is not UTF-8")?.to_owned()),
         // An expression that needs the application's function equals no stored value as text either.
-        Err(error @ ApiError::Sql(_))
-            if error.get_code().is_some_and(|it| it.starts_with("SQL")) =>
-        {
+        Err(error) if is_sql_error(&error) => {
             let text = expression.trim_matches(['"', '`', '[', ']']);
             Ok(format!("'{}'", text.replace('\'', "''")))
         }

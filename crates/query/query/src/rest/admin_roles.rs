@@ -27,6 +27,7 @@ pub(super) fn describe_data_read(method: &Method, route: &str) -> Option<&'stati
         "branches/{branch}/database" => Some("EXPORT"),
         "branches/{branch}/pages/{page_number}" => Some("READ PAGES"),
         "branches/{branch}/diff" => Some("DIFF"),
+        "branches/{branch}/logs" => Some("READ LOGS"),
         "sessions" => Some("READ SESSIONS"),
         _ => None,
     }

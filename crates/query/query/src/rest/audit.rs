@@ -1,8 +1,8 @@
 //! The audit log. See journal/decisions/audit-log.md.
 //!
 //! Every REST request that can change something and has a genuine token becomes an event, whatever
-//! its outcome. The exceptions are the bulk of all requests: forks, and deletions of branches with a
-//! TTL. An event goes to the node's log and to the `AuditQueue` before the response.
+//! its outcome. The exceptions are the bulk of all requests: forks that change no existing branch but a
+//! throwaway, and deletions of throwaways. An event goes to the node's log and to the `AuditQueue` before the response.
 
 use std::sync::{Arc, OnceLock};
 
@@ -26,7 +26,7 @@ use super::{
     audit_queue::EventCompletion,
     error::{PublicCode, RestError, RestResult},
     paging::PageRequest,
-    request::{NoFields, RestRequest, get_bearer_token},
+    request::{NoFields, RequestContext, RestRequest, get_bearer_token},
     time::convert_to_api_time,
     token_id::format_token_id,
 };
@@ -76,17 +76,38 @@ pub(super) async fn audit_request(
         return RestError::from(error).into_response();
     }
     let event = create_event(&state, actor, method, uri);
-    let (mut pending, durability) = PendingEvent::begin(state, event).await;
+    let (pending, durability) = PendingEvent::begin(state, event).await;
     request.extensions_mut().insert(pending.note.clone());
-    let response = run_request(request).await;
-    pending.event.outcome =
-        response.extensions().get().map_or("ok", |&PublicCode(code)| code).to_owned();
-    drop(pending);
-    let _ = durability.await;
-    response
+    pending.finish(run_request(request).await, durability).await
+}
+
+/// Runs `operation` as an event, for a fork that [`audit_request`] has exempted by its path.
+pub(super) async fn audit_fork(
+    context: &RequestContext,
+    tenant: &str,
+    detail: String,
+    operation: impl Future<Output = Response>,
+) -> Response {
+    let (state, token) = (&context.state, get_bearer_token(&context.headers).unwrap_or_default());
+    let actor = state.authenticator.identify_actor(token).await;
+    let (Some(actor), Ok(uri)) = (actor, format!("/v1/tenants/{tenant}/branches").parse()) else {
+        return operation.await;
+    };
+    let event = create_event(state, actor, &Method::POST, &uri);
+    let (pending, durability) = PendingEvent::begin(state.clone(), event).await;
+    pending.note.detail.get_or_init(|| detail);
+    pending.finish(operation.await, durability).await
 }
 
 impl PendingEvent {
+    async fn finish(mut self, response: Response, durability: oneshot::Receiver<()>) -> Response {
+        self.event.outcome =
+            response.extensions().get().map_or("ok", |&PublicCode(code)| code).to_owned();
+        drop(self);
+        let _ = durability.await;
+        response
+    }
+
     /// The receiver resolves once the completed event is durable.
     async fn begin(state: Arc<RestState>, event: AuditEvent) -> (Self, oneshot::Receiver<()>) {
         let completion = state.audit_queue.clone().begin_event(event.clone()).await;

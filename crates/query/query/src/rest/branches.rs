@@ -16,9 +16,10 @@ use pagefork_protocol::{
     tenant::{BranchInfo, Engine, Position, TtlOrigin},
 };
 use pagefork_store_client::{BranchAddress, ListPermit};
-use pagefork_types::{Lsn, PageNumber, Result, TimelineId, error, validate_branch_name};
+use pagefork_types::{ErrorCode, Lsn, PageNumber, Result, TimelineId, error, validate_branch_name};
 
 use super::{
+    audit::audit_fork,
     error::{RestResult, create_outcome_error},
     page_response::create_page_response,
     paging::PageRequest,
@@ -39,7 +40,14 @@ type BranchPath = (String, String);
         (status = 200, description = "The existing branch, for `if_not_exists`", body = Branch)))]
 pub(super) async fn create_branch(
     RestRequest { mut context, path: tenant, body, .. }: RestRequest<String, CreateBranchRequest>,
-) -> RestResult<(StatusCode, Json<Branch>)> {
+) -> RestResult<Response> {
+    let existing_name = body.name.as_deref().filter(|_| body.replace || body.if_not_exists);
+    let audit_detail = match existing_name {
+        Some(name) if has_later_ttl(&context, &tenant, name).await => {
+            serde_json::to_string(&body).ok()
+        }
+        _ => None,
+    };
     let fork = Fork {
         name: body.name.map(check_name).transpose()?,
         parent: body.parent.map_or_else(|| context.get_default_parent(), check_name)?,
@@ -63,7 +71,19 @@ pub(super) async fn create_branch(
         }
         true => Record::CreateOrphan { fork, is_empty: body.empty },
     };
-    append_branch_record(&context, &tenant, record).await
+    let append = async { append_branch_record(&context, &tenant, record).await.into_response() };
+    Ok(match audit_detail {
+        Some(detail) => Box::pin(audit_fork(&context, &tenant, detail, append)).await,
+        None => append.await,
+    })
+}
+
+/// Returns whether `name` may be a branch that is no throwaway, but that a fork can delete or renew.
+async fn has_later_ttl(context: &RequestContext, tenant: &str, name: &str) -> bool {
+    match context.run_with_access(tenant, |access| context.fetch_branch(access, name)).await {
+        Ok(info) => info.expires_at.is_some() && info.ttl_origin != Some(TtlOrigin::Creation),
+        Err(error) => error.code == ErrorCode::Unavailable,
+    }
 }
 
 /// List the branches that the token can see, or the restorable ones

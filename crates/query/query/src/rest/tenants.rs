@@ -65,6 +65,11 @@ pub(super) async fn create_tenant(
         retention_seconds.unwrap_or(TenantSettings::default().retention_seconds);
     let quota = Quota::default().apply_update(&quota.unwrap_or_default().list_values());
     quota.validate_values()?;
+    if initial_branch.is_some() && quota.max_branches < 2 {
+        return Err(
+            error!(InvalidArgument, "initial_branch needs max_branches of at least 2").into()
+        );
+    }
     let settings =
         TenantSettings { retention_seconds, default_ttl_seconds, quota, is_restoring: false };
     let request_key = create_request_key(&context, &("create", &name, engine, &settings)).await?;
@@ -113,19 +118,24 @@ async fn replace_main_branch(state: &RestState, tenant_id: TenantId, name: Strin
         _ => return Ok(()),
     }
     let fork = Fork {
-        name: Some(name),
+        name: Some(name.clone()),
         parent: main(),
         position: Position::Head,
         ttl_seconds: None,
-        if_not_exists: true,
+        if_not_exists: false,
     };
     for record in [
-        Record::Fork(fork),
+        Record::CreateOrphan { fork, is_empty: false },
+        // It has received the tenant's default TTL.
+        Record::UpdateBranch { name, ttl_seconds: Some(None), protected: None },
         Record::UpdateBranch { name: main(), ttl_seconds: None, protected: Some(false) },
         Record::DeleteBranch { name: main(), purge: true },
     ] {
         let access = Access { tenant_id, principal, expires_at: None };
-        append_record_once(state, access, &record, None).await?;
+        match append_record_once(state, access, &record, None).await {
+            Err(error) if error.code != ErrorCode::AlreadyExists => return Err(error),
+            _ => {}
+        }
     }
     Ok(())
 }

@@ -205,7 +205,7 @@ impl<'a> Job<'a> {
         self.statistics.lock().record_latency(Step::FirstRow, arrival.elapsed());
         let mut model = self.open_model(position, min_position).await?;
         check_answer(&mut model, &queries, &answer)?;
-        Ok(Fork { model, migration: None, earliest_expiry: start + ttl })
+        Ok(Fork { model, migration: None, start_time: start, earliest_expiry: start + ttl })
     }
 
     async fn use_fork(&self, fork: &mut Fork<'a>, random: &mut Random) -> Result<(), JobError> {
@@ -305,7 +305,8 @@ impl<'a> Job<'a> {
         let lifetimes = LogNormal::new(MEDIAN_LIFETIME_SECONDS.ln(), LIFETIME_SIGMA)
             .expect("LIFETIME_SIGMA is positive");
         let lifetime_seconds = lifetimes.sample(random).min(MAX_LIFETIME_SECONDS) * lifetime_scale;
-        early_end.run_until_cancelled(time::sleep(Duration::from_secs_f64(lifetime_seconds))).await;
+        let end_time = fork.start_time + Duration::from_secs_f64(lifetime_seconds);
+        early_end.run_until_cancelled(time::sleep_until(end_time)).await;
 
         let permit = self.context.active_jobs.acquire().await.expect("it is never closed");
         match self.read_own_writes(&mut fork).await {
@@ -440,7 +441,8 @@ impl<'a> Job<'a> {
 struct Fork<'a> {
     model: BranchModel<'a>,
     migration: Option<Migration>,
-    /// The TTL, counted from before the fork request.
+    /// Precedes the fork request. The lifetime counts from it, like the TTL.
+    start_time: Instant,
     earliest_expiry: Instant,
 }
 

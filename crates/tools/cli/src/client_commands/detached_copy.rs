@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use pagefork_postgres_transfer::copy_postgres_branch;
 use pagefork_sdk::{
-    ApiClient, Branch, CreateBranchRequest, CreateTenantRequest, CreatedTenant, Tenant,
-    UpdateBranchRequest, UpdateTenantRequest, is_postgres_url,
+    ApiClient, Branch, CreateBranchRequest, CreateTenantRequest, CreatedTenant, QuotaUpdate,
+    Tenant, UpdateBranchRequest, UpdateTenantRequest, is_postgres_url,
 };
 use pagefork_sqlite_transfer::{BranchCopy, SignalListener, copy_sqlite_branch};
 use pagefork_types::{MAIN_BRANCH, validate_branch_name};
@@ -83,8 +83,13 @@ pub async fn create_tenant_from_template(
     );
     request.postgres_version = request.postgres_version.or(template.postgres_version);
     request.initial_branch = Some(STAGING_BRANCH.to_owned());
-    // It must apply neither to the staging branch nor to `main`.
-    let default_ttl_seconds = request.default_ttl_seconds.take();
+    // These apply only once `main` has replaced the staging branch.
+    let max_branches = request.quota.as_mut().and_then(|quota| quota.max_branches.take());
+    let final_update = UpdateTenantRequest {
+        default_ttl_seconds: Some(request.default_ttl_seconds.take()),
+        quota: Some(QuotaUpdate { max_branches, ..Default::default() }),
+        ..Default::default()
+    };
     let signals = SignalListener::new()?;
     let copy_source = async |source: &Branch| {
         let mut created = client.create_tenant(&request).await?;
@@ -106,7 +111,7 @@ pub async fn create_tenant_from_template(
             )
             .await?;
             created.tenant =
-                create_main_branch(&target_client, target_tenant, default_ttl_seconds).await?;
+                create_main_branch(&target_client, target_tenant, &final_update).await?;
             anyhow::Ok(())
         };
         if let Err(error) = copy.await {
@@ -124,18 +129,14 @@ pub async fn create_tenant_from_template(
 async fn create_main_branch(
     client: &ApiClient,
     tenant: &str,
-    default_ttl_seconds: Option<u64>,
+    final_update: &UpdateTenantRequest,
 ) -> Result<Tenant> {
     let request = CreateBranchRequest::new(MAIN_BRANCH, STAGING_BRANCH);
     client.create_branch(tenant, &CreateBranchRequest { orphan: true, ..request }).await?;
     let request = UpdateBranchRequest { protected: Some(true), ..Default::default() };
     client.update_branch(tenant, MAIN_BRANCH, &request).await?;
     client.delete_branch(tenant, STAGING_BRANCH, true).await?;
-    let request = UpdateTenantRequest {
-        default_ttl_seconds: Some(default_ttl_seconds),
-        ..Default::default()
-    };
-    Ok(client.update_tenant(tenant, &request).await?)
+    Ok(client.update_tenant(tenant, final_update).await?)
 }
 
 async fn copy_branch(
