@@ -42,7 +42,3 @@ def try_sql(cluster: Cluster, user_name: str, password: str, *statements: str) -
     except psycopg.Error as error:
         print(f"{user_name}: {error}")
         return None
-
-
-def list_audit_actions(cluster: Cluster, tenant: str, actor: str) -> list[str]:
-    return [event["action"] for event in cluster.call_api("GET", f"/v1/audit?tenant={tenant}")["events"] if event["actor"] == actor]

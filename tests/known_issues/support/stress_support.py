@@ -68,15 +68,6 @@ def create_insert_statement(megabytes: float, value: str = "randomblob(3900)") -
     return f"WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s WHERE x < {int(megabytes * 250)}) INSERT INTO t(b) SELECT {value} FROM s"
 
 
-def create_tenants(cluster: Cluster, tenant_count: int) -> list[str]:
-    """Creates SQLite tenants that each have the empty table t, and returns their names."""
-    tenants = [f"tenant-{index}" for index in range(tenant_count)]
-    for tenant in tenants:
-        cluster.call_api("POST", "/v1/tenants", {"name": tenant})
-        cluster.execute_sql(tenant, "main", "CREATE TABLE t(id INTEGER PRIMARY KEY, b BLOB)")
-    return tenants
-
-
 def run_branch_jobs(cluster: Cluster, urls: list[str], *flags: str) -> tuple[dict[str, Any], list[str]]:
     """Runs `pagefork bench branch-jobs` against urls. Returns its report and its lines about single jobs."""
     result = cluster.run_command(
