@@ -1,7 +1,7 @@
 //! Suspends statements in a [`MemoryQueue`] while more than half of the node's or their tenant's SQL memory is used.
 //!
-//! Invariants: a tenant that uses little memory does not wait for those that use much, and the holder of a branch
-//! lock waits only when it would otherwise risk the memory limit.
+//! Invariants: a small statement of a tenant that uses little memory does not wait for those that use much, and the
+//! holder of a branch lock waits only when it would otherwise risk the memory limit.
 
 use std::{
     sync::{
@@ -66,12 +66,17 @@ impl MemoryAdmission {
         })
     }
 
-    fn needs_reservation(&self, tenant_id: TenantId, has_lock: bool) -> bool {
+    /// `is_small` says whether the statement still fits a small reservation.
+    fn needs_reservation(&self, tenant_id: TenantId, has_lock: bool, is_small: bool) -> bool {
         let MemoryQueueConfig { max_node_bytes, max_tenant_bytes, large_reservation_bytes, .. } =
             self.config;
         let node_bytes = self.limiter.get_node_bytes();
         if node_bytes <= max_tenant_bytes / 2 {
             return false;
+        }
+        // The limiter refuses a growing tenant from 3/4 on, so a burst of unfinished statements must stop before that.
+        if !is_small && node_bytes > self.max_bytes / 8 * 5 {
+            return true;
         }
         let tenant_bytes = self.limiter.get_tenant_bytes(tenant_id);
         if self.is_light_tenant(tenant_bytes) && node_bytes < self.max_bytes / 8 * 7 {
@@ -196,7 +201,7 @@ impl StatementMemory {
     /// Waits while memory is short, unless the statement has already waited.
     pub async fn wait_for_start(&mut self, is_first_statement: bool) {
         if self.last_request.is_none()
-            && self.admission.needs_reservation(self.tenant_id, self.has_lock)
+            && self.admission.needs_reservation(self.tenant_id, self.has_lock, true)
         {
             let kind = match is_first_statement {
                 true => MemoryRequestKind::Transaction,
@@ -224,7 +229,7 @@ impl StatementMemory {
             Some(kind) if is_small || kind == MemoryRequestKind::Growth => return None,
             _ => MemoryRequestKind::Growth,
         };
-        self.admission.needs_reservation(self.tenant_id, self.has_lock).then_some(kind)
+        self.admission.needs_reservation(self.tenant_id, self.has_lock, is_small).then_some(kind)
     }
 
     // Never inlined: the clock and a contended lock use thread-local storage.
@@ -295,6 +300,17 @@ mod tests {
         let mut memory = StatementMemory::new(MemoryAdmission::new(limiter), TenantId(1), false);
         memory.wait_for_reservation(MemoryRequestKind::Growth).await;
         memory
+    }
+
+    #[test]
+    fn queue_only_the_large_statements_of_a_light_tenant_before_the_limiter_refuses_them() {
+        const MIB: usize = 1 << 20;
+        let limiter =
+            Limiter::new(Limit { unit: "bytes", per_tenant: 48 * MIB, per_node: 96 * MIB });
+        let _permits = [1, 2].map(|id| limiter.acquire_permit(TenantId(id), 32 * MIB).unwrap());
+        let mut memory = StatementMemory::new(MemoryAdmission::new(limiter), TenantId(3), true);
+        assert_eq!(memory.find_needed_request(0, MIB / 4), None);
+        assert_eq!(memory.find_needed_request(0, MIB), Some(MemoryRequestKind::Growth));
     }
 
     #[tokio::test(start_paused = true)]
