@@ -12,6 +12,9 @@
 
 **Test.** `place_a_new_segment_in_a_domain_whose_nodes_are_nearly_full` in the catalog's tests, which was an expected failure.
 
+A model tester of this fix filled two domains, and new tenants could not write. A segment now takes a nearly full node only if two replicas with free space remain.
+`place_two_replicas_of_a_new_segment_on_nodes_with_free_space` failed before.
+
 **Cost.** Such a node keeps filling with new segments, and may fall behind.
 
-**Not covered.** A repair takes no nearly full node, where it might never finish. The replacement of a lost replica can therefore share a domain, as after the loss of a whole domain.
+**Not covered.** A repair takes no nearly full node, where it might never finish. The replacement of a lost replica can therefore share a domain, as after the loss of a whole domain. So do new segments while two of three domains are nearly full.

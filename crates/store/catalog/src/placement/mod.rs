@@ -208,7 +208,8 @@ impl PartitionSettings {
     }
 
     /// A node of `current_ids` stays eligible when its disk is full. An unreachable one stays eligible
-    /// unless `needs_healthy_nodes`. With `uses_full_domains`, a full node precedes a second one of a domain.
+    /// unless `needs_healthy_nodes`. With `uses_full_domains`, a full node precedes a second one of a domain
+    /// if two others with free space remain, which a commit needs.
     fn choose_nodes(
         &self,
         key: SegmentKey,
@@ -224,8 +225,13 @@ impl PartitionSettings {
             let cell_id: Option<CellId> = is_local.then_some(self.cell_id).or(first_cell_id);
             let hash = mix_bits(segment_hash ^ u64::from(node.id.0));
             let is_full = assignment.is_disk_full && !is_current;
+            let may_be_full = || {
+                let full_count =
+                    chosen_nodes.iter().filter(|it| it.assignment.is_disk_full).count();
+                uses_full_domains && full_count + 2 < self.storage_replica_count as usize
+            };
             (
-                (node.is_lost(), assignment.is_draining, is_full && !uses_full_domains),
+                (node.is_lost(), assignment.is_draining, is_full && !may_be_full()),
                 node.count_domain_conflicts(chosen_nodes),
                 is_full,
                 needs_healthy_nodes && !node.is_healthy() && !is_current,

@@ -236,3 +236,16 @@ fn place_a_new_segment_in_a_domain_whose_nodes_are_nearly_full() {
     settings.storage_nodes[0].assignment.is_disk_full = true;
     assert!(!settings.place_segment(SEGMENT, true).contains(&NodeId(0)));
 }
+
+#[test]
+fn place_two_replicas_of_a_new_segment_on_nodes_with_free_space() {
+    for replica_count in [2, 3] {
+        let mut settings = create_settings(9, 9);
+        settings.storage_replica_count = replica_count;
+        for node in &mut settings.storage_nodes {
+            node.assignment.is_disk_full = node.id.0 % 3 != 0;
+        }
+        let node_ids = settings.place_segment(SEGMENT, true);
+        assert_eq!(node_ids.iter().filter(|id| id.0 % 3 == 0).count(), 2, "node_ids={node_ids:?}");
+    }
+}
