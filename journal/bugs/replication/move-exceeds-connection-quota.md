@@ -6,8 +6,10 @@
 
 **Cause.** The target's account had no reservations until each query node's next report.
 
-**Fix.** The move carries the sum of the reservations. The target counts it for 3 s, less the open connections in each node's first report.
+**Fix.** The move carries each query node's reservation. The target counts it until that node reports, or for 3 s. A node uses one client ID for all partitions.
 
-**Test.** `tenant_moves::sessions::count_open_connections_after_a_move` in the simulator's fault tests. It failed before.
+**Rejected.** The first version carried only the sum. A model tester found that a connection which closed during the move then counted for 3 s, and logins within the quota were refused.
 
-**Cost.** A connection that closes during a move can count for 3 s longer.
+**Tests.** `tenant_moves::sessions::count_open_connections_after_a_move` in the simulator's fault tests failed before the fix, and `reopen_a_connection_that_closed_during_a_move` with its first version.
+
+**Cost.** None.

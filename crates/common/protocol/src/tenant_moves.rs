@@ -88,7 +88,8 @@ pub enum MoveDecision {
 pub struct VolatileTenantState {
     pub lock_holders: Vec<(TimelineId, LockOwner)>,
     pub counters: UsageCounters,
-    pub reserved_connection_count: u64,
+    /// The reserved connections, by `ReportUsage::client_id`.
+    pub reservations: Vec<(u64, u64)>,
 }
 
 /// A linearizable read of the last location that a partition knows for each tenant that has moved. Fails with

@@ -52,7 +52,7 @@ impl Partition {
         VolatileTenantState {
             lock_holders: self.locks.list_holders(tenant_id),
             counters: self.accounts.get_counters(tenant_id),
-            reserved_connection_count: self.accounts.count_reservations(tenant_id),
+            reservations: self.accounts.list_reservations(tenant_id),
         }
     }
 }

@@ -76,7 +76,7 @@ async fn activate_tenant(
     partition: &Partition,
     context: &NodeContext,
     tenant_move: TenantMove,
-    VolatileTenantState { lock_holders, counters, reserved_connection_count }: VolatileTenantState,
+    VolatileTenantState { lock_holders, counters, reservations }: VolatileTenantState,
 ) -> Result<()> {
     let copy = partition.machine.0.read().catalog.get_incoming_copy(tenant_move);
     let list_owners = move || {
@@ -92,9 +92,7 @@ async fn activate_tenant(
             for (timeline_id, owner) in lock_holders {
                 let _ = partition.locks.try_lock((tenant_move.tenant_id, timeline_id), owner);
             }
-            partition
-                .accounts
-                .inherit_reservations(tenant_move.tenant_id, reserved_connection_count);
+            partition.accounts.inherit_reservations(tenant_move.tenant_id, reservations);
             for address in owner_addresses.unwrap_or_default() {
                 partition.locks.node_leases.renew_lease(&address, NodeCondition::Recovering);
             }

@@ -88,7 +88,8 @@ impl Account {
         }
 
         let max_connections = quota.max_connections;
-        let other_count = self.count_reservations(now).saturating_add(inherited_count);
+        let other_count = inherited_count
+            + self.clients.iter().map(|client| client.reserved_connection_count).sum::<u64>();
         let connection_count =
             report.requested_connection_count.min(max_connections.saturating_sub(other_count));
         if sequence_number >= client.sequence_number {
@@ -123,13 +124,12 @@ impl Account {
         self.clients.retain(|client| now < client.reported_at + GRANT_TIMEOUT);
     }
 
-    pub fn has_client(&self, client_id: u64) -> bool {
-        self.clients.iter().any(|client| client.client_id == client_id)
-    }
-
-    pub fn count_reservations(&mut self, now: Instant) -> u64 {
+    pub fn list_reservations(&mut self, now: Instant) -> Vec<(u64, u64)> {
         self.remove_lapsed_clients(now);
-        self.clients.iter().map(|client| client.reserved_connection_count).sum()
+        self.clients
+            .iter()
+            .map(|client| (client.client_id, client.reserved_connection_count))
+            .collect()
     }
 
     pub fn count_connections(&mut self, now: Instant) -> u64 {

@@ -17,7 +17,7 @@ pub(crate) struct Accounts(
 
 /// For each tenant that has just arrived, the connections that its former partition had reserved for query nodes
 /// which have not reported here yet, and when those lapse. Its lock is taken last.
-type InheritedReservations = Mutex<FxHashMap<TenantId, (u64, Instant)>>;
+type InheritedReservations = Mutex<FxHashMap<TenantId, (Vec<(u64, u64)>, Instant)>>;
 
 impl Accounts {
     pub fn clear(&self) {
@@ -33,26 +33,33 @@ impl Accounts {
         self.0.lock().get(&tenant_id).map(|account| account.counters).unwrap_or_default()
     }
 
-    pub fn count_reservations(&self, tenant_id: TenantId) -> u64 {
-        let count =
-            self.0.lock().get_mut(&tenant_id).map(|it| it.count_reservations(Instant::now()));
-        count.unwrap_or(0).saturating_add(self.claim_reservations(tenant_id, 0))
+    /// Returns pairs of a client's ID and its reserved connections.
+    pub fn list_reservations(&self, tenant_id: TenantId) -> Vec<(u64, u64)> {
+        let (mut accounts, now) = (self.0.lock(), Instant::now());
+        let mut reservations =
+            accounts.get_mut(&tenant_id).map(|it| it.list_reservations(now)).unwrap_or_default();
+        if let Some((inherited, _)) = self.1.lock().get(&tenant_id).filter(|it| now < it.1) {
+            reservations.extend(inherited);
+        }
+        reservations
     }
 
-    pub fn inherit_reservations(&self, tenant_id: TenantId, connection_count: u64) {
-        let (mut reservations, now) = (self.1.lock(), Instant::now());
-        reservations.retain(|_, &mut (_, end_time)| now < end_time);
-        reservations.insert(tenant_id, (connection_count, now + GRANT_TIMEOUT));
+    pub fn inherit_reservations(&self, tenant_id: TenantId, reservations: Vec<(u64, u64)>) {
+        let (mut tenants, now) = (self.1.lock(), Instant::now());
+        tenants.retain(|_, &mut (_, end_time)| now < end_time);
+        tenants.insert(tenant_id, (reservations, now + GRANT_TIMEOUT));
     }
 
-    /// Subtracts the connections in a query node's first report from the inherited reservations. Returns the rest.
-    pub(super) fn claim_reservations(&self, tenant_id: TenantId, connection_count: u64) -> u64 {
-        let mut reservations = self.1.lock();
-        let reservation = reservations.get_mut(&tenant_id).filter(|it| Instant::now() < it.1);
-        reservation.map_or(0, |(count, _)| {
-            *count = count.saturating_sub(connection_count);
-            *count
-        })
+    /// Removes the inherited reservation of a client that reports. Returns the sum of the others.
+    pub(super) fn claim_reservation(&self, tenant_id: TenantId, client_id: u64) -> u64 {
+        let mut tenants = self.1.lock();
+        tenants.get_mut(&tenant_id).filter(|it| Instant::now() < it.1).map_or(
+            0,
+            |(reservations, _)| {
+                reservations.retain(|&(id, _)| id != client_id);
+                reservations.iter().map(|&(_, count)| count).sum()
+            },
+        )
     }
 
     pub(super) fn list_tenant_ids(&self) -> Vec<TenantId> {

@@ -67,10 +67,8 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Re
             if is_rationed { StorageState::ReserveExhausted } else { tenant.get_storage_state() };
         let account = (accounts.entry(report.tenant_id))
             .or_insert_with(|| Account::new(&quota, tenant.get_usage().counters, now).into());
-        let claimed_count =
-            if account.has_client(request.client_id) { 0 } else { report.open_connection_count };
         let inherited_count =
-            partition.accounts.claim_reservations(report.tenant_id, claimed_count);
+            partition.accounts.claim_reservation(report.tenant_id, request.client_id);
         let grant = account.apply_report(
             (request.client_id, request.sequence_number),
             report,

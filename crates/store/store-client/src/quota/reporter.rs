@@ -56,7 +56,8 @@ impl ReportQueue {
 pub(crate) struct Quotas(Arc<Reporter>);
 
 struct Reporter {
-    environment: Environment,
+    /// The same for all partitions, so that a reservation follows its tenant's move.
+    client_id: u64,
     cluster: Cluster,
     runtime: Handle,
     metrics: Arc<QuotaMetrics>,
@@ -68,7 +69,7 @@ struct Reporter {
 impl Quotas {
     pub fn new(environment: Environment, cluster: Cluster, registry: &mut Registry) -> Self {
         let reporter = Arc::new(Reporter {
-            environment,
+            client_id: environment.random.generate_u64(),
             cluster,
             runtime: Handle::current(),
             metrics: QuotaMetrics::register(registry).into(),
@@ -131,7 +132,7 @@ impl Reporter {
     fn get_queue(self: &Arc<Self>, partition_id: PartitionId) -> Arc<ReportQueue> {
         let start_reports = || {
             let queue = Arc::<ReportQueue>::default();
-            let client_id = self.environment.random.generate_u64();
+            let client_id = self.client_id;
             let request =
                 ReportUsage { partition_id, client_id, sequence_number: 0, reports: vec![] };
             let task = run_reports(Arc::downgrade(self), queue.clone(), request);

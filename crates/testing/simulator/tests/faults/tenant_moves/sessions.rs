@@ -141,3 +141,22 @@ fn count_open_connections_after_a_move() {
         }
     });
 }
+
+#[test]
+fn reopen_a_connection_that_closed_during_a_move() {
+    run_simulation(0, async |simulation| {
+        let (fixture, tenant) = Fixture::start(&simulation).await;
+        let quota = Quota::NAMES.map(|name| (name == "max_connections").then_some(1)).into();
+        let record = Record::UpdateTenant(TenantSettingsUpdate { quota, ..Default::default() });
+        let tenant_id = fixture.tenant_id;
+        tenant.client.append_record(tenant_id, Principal::Admin, record, None).await.unwrap();
+        let quota = tenant.client.get_tenant_quota(tenant_id);
+        time::sleep(Duration::from_secs(5)).await;
+        let permit = quota.acquire_connection().await.unwrap();
+        time::sleep(Duration::from_secs(5)).await;
+        fixture.move_tenant().await.unwrap();
+        drop(permit);
+        time::sleep(Duration::from_millis(1500)).await;
+        drop(quota.acquire_connection().await.unwrap());
+    });
+}
