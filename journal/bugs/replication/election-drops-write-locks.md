@@ -13,3 +13,5 @@
 **Cost.** The writers of a contended branch wait up to 1.5 s longer after a change of leader if the holder has ended meanwhile.
 
 **Open.** A writer that arrives after the election, and before any waiter and the holder's renewal, still takes the lock.
+`expect_failure_new_writer_overtakes_a_holder_after_an_election` shows that. The overtaken holder's next renewal takes the lock again, although its commit must fail, and so delays other writers until it ends.
+One seed of the simulator's mode `model` met that after a transfer of leadership, as a `HeadMoved` that the model does not expect. A renewal that names its snapshot's LSN could be refused then.

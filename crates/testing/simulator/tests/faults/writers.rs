@@ -232,3 +232,24 @@ fn keep_a_lock_from_its_waiters_through_an_election() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "a new writer took the lock")]
+fn expect_failure_new_writer_overtakes_a_holder_after_an_election() {
+    for delay_ms in (0..800).step_by(100) {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let tenant = TestTenant::create(&cluster, 1).await;
+            let (client, address) = (&tenant.client, tenant.get_main_address());
+            for node in &cluster.log_nodes {
+                let _lock = client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+                time::sleep(Duration::from_millis(delay_ms)).await;
+                node.host.crash_process();
+                let result = client.lock_branch(&address, Duration::ZERO).await;
+                assert!(result.is_err(), "a new writer took the lock after delay_ms={delay_ms}");
+                node.start_process();
+                cluster.wait_until_serving().await;
+            }
+        });
+    }
+}
