@@ -89,6 +89,7 @@ assert.deepEqual((await pools[2].query("SELECT session_user")).rows, [{ session_
 for (const userSuffix of ["", "~~app"]) {
   await assert.rejects(neon(formatUrl("wrong", userSuffix))`SELECT 1`.then(), { code: "28P01" });
 }
+await assert.rejects(neon(formatUrl("x".repeat(1025), "~~app"))`SELECT 1`.then(), /at most 1024/);
 await Promise.all(pools.map((pool) => pool.end()));
 
 // Each unread error has 18 MB, and counts against the tenant's request memory.

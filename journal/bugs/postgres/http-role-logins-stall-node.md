@@ -12,7 +12,8 @@ The node is the SCRAM client of its own login, and ran PBKDF2 and the password's
 
 ## Fix
 
-Both run on other threads, one at a time for each tenant, and on at most a quarter of the cores or two. They are not charged to the tenant's quota, because the caller has not logged in yet.
+Both run on other threads, one at a time for each tenant and client address, and on at most a quarter of the cores or two. They are not charged to the tenant's quota, because the caller has not logged in yet.
+A first version had one queue for each tenant. A model tester blocked it for 38 s with 64 wrong passwords of 19 kB from another address, so a password is also limited to 1,024 bytes.
 
 ## Tests
 
@@ -20,4 +21,4 @@ The unit test of `password_hashing.rs`.
 
 ## Cost
 
-A tenant's role logins through one node's `POST /sql` are limited to what one core hashes.
+One address's logins to a tenant's roles through one node's `POST /sql` are limited to what one core hashes.

@@ -377,6 +377,8 @@ async fn check_concurrent_increments(cluster: TestCluster) {
 async fn match_local_sqlite_past_the_lock_page_with_bounded_memory() {
     let cluster = start_cluster().await;
     let mut pair = DatabasePair::create(&cluster, "large").await;
+    // The writeback of a file of this size would delay the syncs of the log nodes, which share its disk.
+    pair.local = rusqlite::Connection::open_in_memory().unwrap();
     // Every overflow page contains its row's ID, so a page that moved fails the comparison.
     let row_data = "replace(hex(zeroblob(250)), '0', format('%.20c', ' ') || format('%020d', i))";
     pair.compare_script(&format!(

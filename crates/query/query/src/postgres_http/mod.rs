@@ -4,7 +4,7 @@ mod password_hashing;
 mod request;
 mod session;
 
-use std::{io, sync::OnceLock};
+use std::{io, net::IpAddr, sync::OnceLock};
 
 use axum::{
     Extension, Router,
@@ -39,7 +39,8 @@ async fn handle_request(
     body: Body,
 ) -> Response {
     let tenant_id = OnceLock::new();
-    let run_client = |stream| run_request(&routes, stream, &tenant_id, &headers, body);
+    let run_client =
+        |stream| run_request(&routes, connection.ip, stream, &tenant_id, &headers, body);
     let result = routes.run_session(&connection, |id| _ = tenant_id.set(id), run_client).await;
     let (status, body) = match result {
         Ok(body) => (StatusCode::OK, body),
@@ -59,6 +60,7 @@ fn create_body(bytes: Vec<u8>, permit: Option<Permit>) -> Bytes {
 
 async fn run_request(
     routes: &PostgresRoutes,
+    client_ip: IpAddr,
     stream: DuplexStream,
     tenant_id: &OnceLock<TenantId>,
     headers: &HeaderMap,
@@ -76,7 +78,8 @@ async fn run_request(
     }
     let begin_statement = format_begin_statement(headers)?;
     let mut session =
-        open_session(routes, stream, get_header(headers, "Neon-Connection-String")).await?;
+        open_session(routes, client_ip, stream, get_header(headers, "Neon-Connection-String"))
+            .await?;
     let tenant_id = *tenant_id.get().expect("a login sets the tenant");
     let [mut request_permit, response_permit] =
         [(); 2].map(|()| routes.memory_limiter.create_empty_permit(tenant_id));
@@ -135,6 +138,7 @@ fn format_begin_statement(headers: &HeaderMap) -> pagefork_types::Result<String>
 /// Ignores the URL's host and its TLS parameters. An error does not quote the URL, which holds a password.
 async fn open_session(
     routes: &PostgresRoutes,
+    client_ip: IpAddr,
     stream: DuplexStream,
     url: &str,
 ) -> Result<Session, QueryError> {
@@ -151,7 +155,7 @@ async fn open_session(
         vec![("user", &*user), ("database", &*database), ("client_encoding", "UTF8")];
     parameters.extend(settings.iter().map(|(name, value)| (&**name, &**value)));
     // The server checks the user name before it asks for a password.
-    let tenant_name = user.split('~').next().unwrap_or_default();
-    Session::log_in(stream, &parameters, password.as_bytes(), &routes.password_hasher, tenant_name)
+    let source = (user.split('~').next().unwrap_or_default().to_owned(), client_ip);
+    Session::log_in(stream, &parameters, password.as_bytes(), &routes.password_hasher, &source)
         .await
 }

@@ -2,7 +2,10 @@
 //!
 //! It precedes the login, so it cannot be charged to the tenant's quota, which any caller could then spend.
 
-use std::{convert::Infallible, panic::resume_unwind, sync::Arc, thread::available_parallelism};
+use std::{
+    convert::Infallible, net::IpAddr, panic::resume_unwind, sync::Arc,
+    thread::available_parallelism,
+};
 
 use quick_cache::sync::Cache;
 use tokio::sync::{Mutex, Semaphore};
@@ -10,9 +13,12 @@ use tokio::sync::{Mutex, Semaphore};
 const MAX_QUEUE_COUNT: usize = 16_384;
 const CORES_PER_THREAD: usize = 4;
 
+/// A tenant's name and a client's address.
+pub(super) type LoginSource = (String, IpAddr);
+
 pub(crate) struct PasswordHasher {
-    /// By tenant name. Each tenant has one task running or waiting for a thread, so tenants take turns.
-    queues: Cache<String, Arc<Mutex<()>>>,
+    /// Each source has one task running or waiting for a thread, so sources take turns.
+    queues: Cache<LoginSource, Arc<Mutex<()>>>,
     threads: Arc<Semaphore>,
 }
 
@@ -25,11 +31,11 @@ impl PasswordHasher {
 
     pub(super) async fn run_task<T: Send + 'static>(
         &self,
-        tenant_name: &str,
+        source: &LoginSource,
         task: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let Ok(queue) =
-            self.queues.get_or_insert_with(tenant_name, || Ok::<_, Infallible>(Arc::default()));
+            self.queues.get_or_insert_with(source, || Ok::<_, Infallible>(Arc::default()));
         // The task owns them, because it outlives a client that disconnects.
         let permits = (queue.lock_owned().await, self.threads.clone().acquire_owned().await);
         let result = tokio::task::spawn_blocking(move || {
@@ -49,12 +55,15 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn run_a_task_before_the_backlog_of_another_tenant() {
+    async fn run_a_task_before_the_backlog_of_another_source() {
         let hasher = PasswordHasher::new();
+        let [busy_source, quiet_source] =
+            [1, 2].map(|host| ("acme".into(), [10, 0, 0, host].into()));
         let (senders, receivers): (Vec<_>, Vec<_>) =
             (0..1000).map(|_| mpsc::channel::<()>()).unzip();
-        let backlog = receivers.into_iter().map(|it| hasher.run_task("busy", move || it.recv()));
-        let quiet_task = hasher.run_task("quiet", move || drop(senders));
+        let backlog =
+            receivers.into_iter().map(|it| hasher.run_task(&busy_source, move || it.recv()));
+        let quiet_task = hasher.run_task(&quiet_source, move || drop(senders));
         let (results, ()) = tokio::join!(join_all(backlog), quiet_task);
         assert_eq!(results, [Err(mpsc::RecvError); 1000]);
     }

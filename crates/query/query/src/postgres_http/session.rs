@@ -17,8 +17,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
-use super::PasswordHasher;
+use super::password_hashing::{LoginSource, PasswordHasher};
 
+/// Bounds the time for which a client without a valid password occupies a thread.
+const MAX_PASSWORD_BYTES: usize = 1024;
 const READ_BYTES: usize = 16 * 1024;
 /// Each field of an `ErrorResponse`, with its name in JSON.
 const ERROR_FIELDS: [(u8, &str); 14] = [
@@ -112,7 +114,7 @@ impl Session {
         parameters: &[(&str, &str)],
         password: &[u8],
         hasher: &PasswordHasher,
-        tenant_name: &str,
+        source: &LoginSource,
     ) -> Result<Self, QueryError> {
         let mut session = Self {
             stream,
@@ -128,17 +130,23 @@ impl Session {
                 Message::AuthenticationCleartextPassword => {
                     frontend::password_message(password, &mut session.output)?
                 }
+                Message::AuthenticationSasl(_) if password.len() > MAX_PASSWORD_BYTES => {
+                    let message = format!(
+                        "a role's password can have at most {MAX_PASSWORD_BYTES} bytes over HTTP"
+                    );
+                    return Err(io::Error::other(message).into());
+                }
                 Message::AuthenticationSasl(_) => {
                     let password = password.to_vec();
                     // Normalizes the password, which takes long for some characters.
                     let begin = move || ScramSha256::new(&password, ChannelBinding::unsupported());
-                    let message = scram.insert(hasher.run_task(tenant_name, begin).await).message();
+                    let message = scram.insert(hasher.run_task(source, begin).await).message();
                     frontend::sasl_initial_response(SCRAM_SHA_256, message, &mut session.output)?
                 }
                 Message::AuthenticationSaslContinue(body) => {
                     let mut scram = scram.take().expect("the node's server begins the exchange");
                     let update = move || scram.update(body.data()).map(|()| scram);
-                    let scram = hasher.run_task(tenant_name, update).await?;
+                    let scram = hasher.run_task(source, update).await?;
                     frontend::sasl_response(scram.message(), &mut session.output)?;
                 }
                 Message::ReadyForQuery(_) => return Ok(session),
