@@ -270,10 +270,12 @@ async fn replay_a_token_creation_whose_precondition_names_a_former_tenant() {
 async fn end_the_retries_of_a_deleted_tenants_creation_and_undelete() {
     let fixture = Fixture::start().await;
     let admin = &fixture.admins[0];
-    for (path, body) in
-        [("/v1/tenants", r#"{"name": "shop"}"#), ("/v1/tenants/shop/undelete", "{}")]
-    {
-        let headers = [("Idempotency-Key", path)];
+    for (path, body) in [
+        ("/v1/tenants", r#"{"name": "shop"}"#),
+        ("/v1/tenants/shop/undelete", "{}"),
+        ("/v1/tenants", r#"{"name": "shop", "initial_branch": "draft"}"#),
+    ] {
+        let headers = [("Idempotency-Key", body)];
         let send_change =
             async || admin.send_raw(Method::POST, path, &headers, body).await.unwrap();
         send_change().await.check_status().unwrap();

@@ -91,9 +91,14 @@ async fn submit_creation(
 ) -> Result<DirectoryEntry> {
     let entry = state.cluster.submit_to_controller(&request).await?;
     if let Some(name) = initial_branch.filter(|name| name != MAIN_BRANCH) {
-        replace_main_branch(&state, entry.id, name).await.map_err(|cause| {
-            error!(OutcomeUnknown, "the tenant was created, but may still have main: {cause}")
-        })?;
+        if let Err(cause) = replace_main_branch(&state, entry.id, name).await
+            && cause.code != ErrorCode::TenantNotFound
+        {
+            return Err(error!(
+                OutcomeUnknown,
+                "the tenant was created, but may still have main: {cause}"
+            ));
+        }
     } else if request.engine != tenant::Engine::Sqlite {
         // The request may be repeated after the deletion of the tenant or of `main`.
         if let Err(cause) = state.postgres.initialize_tenant(entry.id).await
