@@ -11,7 +11,8 @@ const server = http.createServer((request, response) => {
   const options = { method: request.method, path: request.url, headers: request.headers };
   const nodeRequest = http.request(nodeUrl, options, (nodeResponse) => {
     response.writeHead(nodeResponse.statusCode, nodeResponse.headers);
-    nodeResponse.pipe(response);
+    // `pipe` does not end the response if the node fails within it.
+    nodeResponse.on("error", (error) => response.destroy(error)).pipe(response);
   });
   nodeRequest.on("error", (error) => response.destroy(error));
   request.pipe(nodeRequest);
