@@ -474,9 +474,12 @@ def read_replaced_branches() -> None:
     connections = [begin_read_of_large_branch(it) for it in ("reset", "deleted", "purged")]
     temporary_writer = connect("reset")
     temporary_writer.executescript("BEGIN; SELECT * FROM sqlite_schema")
+    large_writer = begin_read_of_large_branch("spilled")
+    large_writer.execute("INSERT INTO t VALUES (randomblob(5000000))")
     unchanged_connection = begin_read_of_large_branch("unchanged")
     query_hrana("CREATE TABLE t (value)")
     call_api("POST", f"{BRANCHES_PATH}/reset/reset", {"source": "main"})
+    call_api("POST", f"{BRANCHES_PATH}/spilled/reset", {"source": "main"})
     call_api("DELETE", f"{BRANCHES_PATH}/deleted")
     call_api("DELETE", f"{BRANCHES_PATH}/purged?purge=true")
     time.sleep(VALIDATION_INTERVAL_SECONDS)
@@ -491,6 +494,8 @@ def read_replaced_branches() -> None:
     for _ in range(2):
         insert_row = partial(temporary_writer.execute, "INSERT INTO t VALUES (1)")
         assert get_error_name(insert_row) == "SQLITE_IOERR_LOCK"
+    for sql in (COUNT_ROWS, "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (1)"):
+        assert str(get_error_name(partial(large_writer.execute, sql))).startswith("SQLITE_IOERR")
     assert query_hrana("SELECT * FROM t", "reset") == []
     assert connections[0].execute(COUNT_ROWS).fetchall() == [(0,)]
     assert unchanged_connection.execute(COUNT_ROWS).fetchall() == [(5000,)]

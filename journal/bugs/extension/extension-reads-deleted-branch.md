@@ -14,7 +14,8 @@ it had not touched.
 | `SQLITE_ABORT`, chosen | It keeps the transaction, and can keep half of a statement's writes. The lost branch refuses their commit |
 
 Another database would commit that half. A transaction that writes to one therefore gets `SQLITE_IOERR`, and the connection fails until it is reopened.
-So does a transaction that has sent pages, without that lasting failure, because the pager discards them only after `SQLITE_IOERR`.
+So does a transaction that has sent pages, because the pager discards them only after `SQLITE_IOERR`.
+That failure did not last at first, and a model tester committed the remainder of a transaction of 3 MB on the new timeline.
 
 **Cost.** One lookup a second for a transaction that reads. If the log does not answer, the read continues after 2 s, and the next lookup follows
 10 s later. An extension of an earlier release reports `SQLITE_IOERR`.

@@ -225,18 +225,17 @@ unsafe fn handle_read_error(file: *mut sqlite3_file, error: &FileError) -> c_int
         let FileContent::Branch(branch) = &mut (*file.cast::<OpenFile>()).content else {
             return error.get_write_result_code(ffi::SQLITE_IOERR_READ);
         };
-        match database {
-            _ if branch.has_changes() => error.get_write_result_code(ffi::SQLITE_IOERR_READ),
-            None => error.get_result_code(ffi::SQLITE_IOERR_READ),
-            Some(_) if !has_other_writes => ffi::SQLITE_ABORT,
-            Some(database) => {
-                if (get_host().get_autocommit)(database) == 0 {
-                    let message = format!("{}; open a new connection", error.message);
-                    branch.permanent_error = Some(FileError::new(&error.code, message));
-                }
-                ffi::SQLITE_IOERR_READ
-            }
+        let code = match branch.has_changes() {
+            true => error.get_write_result_code(ffi::SQLITE_IOERR_READ),
+            false if database.is_none() => error.get_result_code(ffi::SQLITE_IOERR_READ),
+            false if !has_other_writes => return ffi::SQLITE_ABORT,
+            false => ffi::SQLITE_IOERR_READ,
+        };
+        if database.is_some_and(|database| (get_host().get_autocommit)(database) == 0) {
+            let message = format!("{}; open a new connection", error.message);
+            branch.permanent_error = Some(FileError::new(&error.code, message));
         }
+        code
     }
 }
 
