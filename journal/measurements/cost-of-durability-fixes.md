@@ -32,4 +32,22 @@ No job failed or was refused. By the medians, `pgbench` writes lost 16% to 17%, 
 in the later commit's runs too, so a part of each difference is noise. No fix was measured by itself.
 
 The SQLite diff was not timed this way. On a loaded machine, a model tester saw a diff of one row among 12 million take 36 to 60 s in a development build, against 0.07 s in add4b200's release build.
-Backups, copies, moves, cold reads and the commits after 574a6ed9 are unmeasured.
+Backups, copies, moves and cold reads are unmeasured.
+
+## At c29614c4
+
+The same commands and method, without forwarding to homes. No job failed or was refused.
+
+| Figure | add4b200 | c29614c4 |
+|---|---|---|
+| SQLite branch jobs per core-second | 57.1, 58.7, 62.1 | 59.1, 59.5, 61.4 |
+| PostgreSQL branch jobs per core-second | 4.5, 4.8, 5.0 | 4.6, 4.6, 4.4 |
+| Their p99 commit, ms | 16.9, 16.0, 14.9 | 17.9, 18.3, 20.4 |
+| Hot branch over HTTP, one node, commits/s | 18,589, 16,183, 18,714 | 18,086, 18,783, 16,330 |
+| Two nodes | 12,742, 10,040, 13,171 | 5,784, 5,748, 5,381 |
+| Over WebSocket, one node | 15,158, 13,573, 14,903 | 12,514, 13,098, 12,512 |
+| Two nodes | 5,756, 5,136, 5,760 | 6,092, 5,676, 5,334 |
+| `tpcb-like`, transactions/s | 2,361, 2,252, 2,437 | 2,206, 2,176, 1,996 |
+| `simple-update` | 3,538, 3,270, 3,643 | 3,285, 3,311, 3,161 |
+| `select-only` | 27,525, 26,524, 29,143 | 27,415, 27,933, 27,594 |
+| PostgreSQL load, MB/s | 80, 71, 74 | 84, 76, 67 |
