@@ -501,6 +501,15 @@ def read_replaced_branches() -> None:
     assert unchanged_connection.execute(COUNT_ROWS).fetchall() == [(5000,)]
 
 
+def serialize_after_reset() -> None:
+    connection = begin_read_of_large_branch("work")
+    expected_image = connect("work").serialize()
+    call_api("POST", f"{BRANCHES_PATH}/work/reset", {"source": "main"})
+    time.sleep(VALIDATION_INTERVAL_SECONDS)
+    assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_ABORT"
+    assert connection.serialize() == expected_image, "the image differs from the snapshot"
+
+
 def read_with_revoked_token() -> None:
     token = call_api("POST", "/v1/tenants/acme/tokens", {"access": "read"})
     connection = begin_read_of_large_branch("work", f"&token={token['token']}")

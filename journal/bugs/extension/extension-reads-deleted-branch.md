@@ -5,7 +5,7 @@ it had not touched.
 
 **Cause.** Only the request for the lock checked the timeline.
 
-**Fix.** The query node repeats the lookup before a read, at most once a second. Two earlier attempts were undone because of their result code:
+**Fix.** Before a read, the extension [asks the query node](earlier-extension-commits-remainder-after-reset.md) to repeat the lookup, at most once a second. Two earlier attempts were undone because of their result code:
 
 | Result of the failed read | Effect |
 |---|---|
@@ -17,8 +17,8 @@ Another database would commit that half. A transaction that writes to one theref
 So does a transaction that has sent pages, because the pager discards them only after `SQLITE_IOERR`.
 That failure did not last at first, and a model tester committed the remainder of a transaction of 3 MB on the new timeline.
 
-**Cost.** One lookup a second for a transaction that reads. If the log does not answer, the read continues after 2 s, and the next lookup follows
-10 s later. An extension of an earlier release reports `SQLITE_IOERR`.
+**Cost.** One round trip and one lookup a second for a transaction that reads. If the log does not answer, the read continues after 2 s, and the next lookup follows
+10 s later.
 
 **Test.** `drivers::keep_a_transaction_that_reads_after_a_reset_or_deletion` in the extension tests failed without the fix. It used to accept the reads.
 

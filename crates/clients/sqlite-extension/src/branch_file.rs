@@ -4,13 +4,17 @@
 //! - The cache holds the bytes of the last snapshot, with this connection's later writes.
 //! - A transaction never continues on a new connection.
 
-use std::{collections::HashMap, ops::Range, time::Duration};
+use std::{
+    collections::HashMap,
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use pagefork_sqlite_format::{
     file_protocol::{
-        FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES, VersionDependentIndex,
-        split_index_list,
+        FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES, VALIDATION_INTERVAL,
+        VersionDependentIndex, split_index_list,
     },
     header::{CACHE_CHECK_READ, HEADER_BYTES, INVALID_HEADER_BYTE, SCHEMA_COOKIE, SqliteHeader},
 };
@@ -35,8 +39,8 @@ const MIN_COMMIT_BYTES_PER_SECOND: u64 = 1 << 20;
 pub struct BranchFile {
     endpoint: Endpoint,
     connection: Option<Connection>,
-    /// The error with which the node has closed the connection because of its token.
-    token_error: Option<FileError>,
+    /// The error that ended the connection, if its token caused it or a validation received it.
+    connection_error: Option<FileError>,
     /// Fails every later transaction.
     pub permanent_error: Option<FileError>,
     cache: BlockCache,
@@ -49,6 +53,8 @@ pub struct BranchFile {
     /// Whether SQLite's pager may have cached the pages of another position.
     is_pager_stale: bool,
     has_snapshot: bool,
+    /// When the next validation is due, or the error of one that found the branch lost.
+    validation_time: Result<Instant>,
     /// Whether SQLite has read or committed a first page since the file was opened or last empty.
     has_page_count: bool,
     /// Whether SQLite began this transaction with a page count of 0 although the file has pages, or the reverse.
@@ -136,7 +142,7 @@ impl BranchFile {
         let mut file = Self {
             endpoint,
             connection: None,
-            token_error: None,
+            connection_error: None,
             permanent_error: None,
             cache: BlockCache::new(),
             cookie: SchemaCookie::default(),
@@ -146,6 +152,7 @@ impl BranchFile {
             file_id: None,
             is_pager_stale: true,
             has_snapshot: false,
+            validation_time: Ok(Instant::now()),
             has_page_count: false,
             needs_statement_restart: false,
             needs_statement_expiry: false,
@@ -169,7 +176,7 @@ impl BranchFile {
             Ok(response) => response,
             Err(_) => {
                 self.connection = Some(self.endpoint.connect()?);
-                self.token_error = None;
+                self.connection_error = None;
                 // The URL may now name another database that has reached the same LSN.
                 self.is_pager_stale = true;
                 self.send_request(FileOperation::Begin)?
@@ -213,6 +220,7 @@ impl BranchFile {
             self.needs_statement_expiry || self.has_page_count != (snapshot.size_bytes > 0);
         (self.lsn, self.size_bytes) = (snapshot.lsn, snapshot.size_bytes);
         (self.is_writable, self.has_snapshot) = (snapshot.is_writable, true);
+        self.validation_time = Ok(Instant::now() + VALIDATION_INTERVAL);
         Ok(())
     }
 
@@ -291,6 +299,26 @@ impl BranchFile {
             };
             (self.lsn, self.writer, self.has_page_count) = (lsn, None, true);
         }
+        Ok(())
+    }
+
+    /// Fails once the transaction's branch has been reset or deleted, unless `is_exempt`. Any other error ends the
+    /// connection, and fails only the next request, because the cached pages stay readable.
+    pub fn validate_branch(&mut self, is_exempt: impl FnOnce() -> bool) -> Result<()> {
+        let is_recent = self.validation_time.as_ref().is_ok_and(|time| Instant::now() < *time);
+        if is_recent || !self.has_snapshot || is_exempt() {
+            return Ok(());
+        }
+        self.validation_time.clone()?;
+        match self.send_request(FileOperation::VALIDATE_BRANCH) {
+            Ok(_) => {}
+            Err(error) if error.is_branch_lost() => {
+                self.validation_time = Err(error.clone());
+                return Err(error);
+            }
+            Err(error) => (self.connection, self.connection_error) = (None, Some(error)),
+        }
+        self.validation_time = Ok(Instant::now() + VALIDATION_INTERVAL);
         Ok(())
     }
 
@@ -448,7 +476,7 @@ impl BranchFile {
     }
 
     fn send_request(&mut self, operation: FileOperation) -> Result<Option<FileResponse>> {
-        self.token_error.clone().map_or(Ok(()), Err)?;
+        self.connection_error.clone().map_or(Ok(()), Err)?;
         let connection = self.connection.as_mut().ok_or_else(|| {
             FileError::new("unavailable", "the transaction has lost its connection; roll it back")
         })?;
@@ -464,7 +492,7 @@ impl BranchFile {
             Ok(Some(FileResponse::Error { code, message })) => {
                 let error = FileError { code, message };
                 if error.code == "unauthenticated" {
-                    (self.connection, self.token_error) = (None, Some(error.clone()));
+                    (self.connection, self.connection_error) = (None, Some(error.clone()));
                 }
                 Err(error)
             }

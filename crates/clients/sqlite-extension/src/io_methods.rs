@@ -180,7 +180,10 @@ unsafe extern "C" fn read_file(
         let read_bytes = match content {
             FileContent::Branch(branch) => {
                 // SAFETY: the connection is open.
-                let is_copy = || database.is_some_and(|it| unsafe { is_serializing(it) });
+                let is_exempt = || database.is_some_and(|it| unsafe { is_serializing(it) });
+                branch.validate_branch(is_exempt)?;
+                // SAFETY: the connection is open.
+                let is_copy = || database.is_some_and(|it| unsafe { is_only_serializing(it) });
                 branch.check_root_page(offset as u64, buffer.len(), is_copy)?;
                 branch.read_at(buffer, offset as u64)?
             }
@@ -199,16 +202,27 @@ unsafe extern "C" fn read_file(
     unsafe { run_method(file, |error| handle_read_error(file, error), read) }
 }
 
-/// Returns whether `sqlite3_serialize` has a transaction of its own, which it keeps open with a row of `page_count`. It
-/// would return zeros for a refused page, and report success. `database` must be open.
+/// Returns whether `sqlite3_serialize` is running, which keeps its snapshot open with a row of `page_count`. In earlier
+/// versions of SQLite it returns zeros for a refused page, and reports success. `database` must be open.
 unsafe fn is_serializing(database: *mut sqlite3) -> bool {
     let host = get_host();
     // SAFETY: by this function's contract.
     unsafe {
-        let [statement] = host.list_active_statements(database)[..] else { return false };
+        host.list_active_statements(database).into_iter().any(|statement| {
+            (host.get_data_count)(statement) > 0
+                && parse_pragma_name(&read_sql(statement)).is_some_and(|name| name == "page_count")
+        })
+    }
+}
+
+/// Returns whether `sqlite3_serialize` has a transaction of its own. `database` must be open.
+unsafe fn is_only_serializing(database: *mut sqlite3) -> bool {
+    let host = get_host();
+    // SAFETY: by this function's contract.
+    unsafe {
         (host.get_autocommit)(database) != 0
-            && (host.get_data_count)(statement) > 0
-            && parse_pragma_name(&read_sql(statement)).is_some_and(|name| name == "page_count")
+            && host.list_active_statements(database).len() == 1
+            && is_serializing(database)
     }
 }
 

@@ -14,6 +14,8 @@ pub const MAX_REQUEST_BYTES: usize = 512 << 10;
 pub const MAX_READ_BYTES: u32 = 1 << 20;
 /// The server closes a socket that is idle for this long, which ends its transaction.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// An open transaction checks this often whether its branch has been reset or deleted.
+pub const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FileRequest {
@@ -24,7 +26,7 @@ pub struct FileRequest {
 }
 
 /// If a request without a response fails, every later one fails until `Rollback`, `End` or `Begin`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileOperation {
     /// Opens a snapshot.
     Begin,
@@ -46,6 +48,10 @@ pub enum FileOperation {
 }
 
 impl FileOperation {
+    /// Fails only if the transaction's branch has been reset or deleted. No other read checks that, because the
+    /// client alone knows whether SQLite can handle the failure. A server that ignores it returns empty `Data`.
+    pub const VALIDATE_BRANCH: Self = Self::Read { offset: 0, length: 0 };
+
     pub fn has_response(self) -> bool {
         matches!(self, Self::Begin | Self::Read { .. } | Self::Lock | Self::Commit)
     }

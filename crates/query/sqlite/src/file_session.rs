@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use pagefork_executor::set_task_priority;
 use pagefork_protocol::{
     lookup::SnapshotInfo,
@@ -19,7 +20,8 @@ use pagefork_protocol::{
 use pagefork_scheduler::Priority;
 use pagefork_sqlite_format::{
     file_protocol::{
-        FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES, join_index_list,
+        FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES,
+        VALIDATION_INTERVAL, join_index_list,
     },
     free_space::FreeSpace,
     header::{HEADER_BYTES, SCHEMA_COOKIE, SqliteHeader},
@@ -42,7 +44,6 @@ use crate::{
     full_text_writes::WrittenRanges,
     index_repair::rebuild_stale_indexes,
     schema_edits::SchemaPages,
-    session::VALIDATION_INTERVAL,
     version_dependent_indexes::{IndexScan, VersionDependentIndexes, create_version_error},
 };
 
@@ -79,7 +80,7 @@ pub struct FileSession {
     lock_flag: Arc<AtomicBool>,
     /// Whether a lock has shown that the transaction's snapshot is not the head, so that it can never write.
     is_snapshot_outdated: bool,
-    /// When a read must next look the branch up, or the error of a lookup that did not find it.
+    /// When a validation must next look the branch up, or the error of a lookup that did not find it.
     validation_time: Result<Instant>,
     /// The position whose bytes the client may have cached.
     client_position: Option<SnapshotInfo>,
@@ -179,6 +180,7 @@ impl FileSession {
         }
         match operation {
             FileOperation::Begin => return Some(self.begin_transaction().await),
+            FileOperation::VALIDATE_BRANCH => return Some(self.validate_branch().await),
             FileOperation::Read { offset, length } => {
                 return Some(self.read_at(offset, length).await);
             }
@@ -381,7 +383,6 @@ impl FileSession {
         if length > MAX_READ_BYTES {
             return Err(error!(TooLarge, "length={length} exceeds {MAX_READ_BYTES}").into());
         }
-        self.validate_branch().await?;
         self.run_call(move |transaction| {
             let mut bytes = vec![0; length as usize];
             let available_bytes = transaction.get_size_bytes().saturating_sub(offset);
@@ -393,10 +394,11 @@ impl FileSession {
     }
 
     /// Fails once the branch has been reset or deleted. In an outage of the log, the snapshot stays readable.
-    async fn validate_branch(&mut self) -> SqlResult<()> {
+    async fn validate_branch(&mut self) -> SqlResult<FileResponse> {
         use ErrorCode::{PositionNotRetained, TenantNotFound, TimelineReplaced};
-        let info = *self.get_transaction()?.get_info();
-        if self.validation_time.as_ref().is_ok_and(|time| Instant::now() >= *time) {
+        if let Some(info) = self.transaction.as_ref().map(|it| *it.get_info())
+            && self.validation_time.as_ref().is_ok_and(|time| Instant::now() >= *time)
+        {
             let lookup = self.engine.0.client.open_same_branch(&self.branch, &info);
             self.validation_time = match Box::pin(time::timeout(VALIDATION_TIMEOUT, lookup)).await {
                 Ok(Err(error))
@@ -411,7 +413,7 @@ impl FileSession {
                 Err(_) => Ok(Instant::now() + OUTAGE_VALIDATION_INTERVAL),
             };
         }
-        Ok(self.validation_time.clone().map(drop)?)
+        Ok(self.validation_time.clone().map(|_| FileResponse::Data(Bytes::new()))?)
     }
 
     async fn lock_branch(&mut self) -> SqlResult<FileResponse> {

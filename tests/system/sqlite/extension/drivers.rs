@@ -109,6 +109,12 @@ async fn keep_a_transaction_that_reads_after_a_reset_or_deletion() {
 
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn serialize_the_snapshot_after_a_reset() {
+    run_python_scenario("serialize_after_reset").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn list_and_terminate_a_lock_holder() {
     run_python_scenario("terminate_lock_holder").await;
 }

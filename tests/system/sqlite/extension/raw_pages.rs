@@ -129,6 +129,25 @@ async fn refuse_malformed_requests_and_commit_nothing() {
     assert_eq!(head_lsn().await, initial_lsn);
 }
 
+/// An extension of an earlier release sends no validation, and a failed read would end its transaction.
+#[tokio::test]
+async fn fail_only_validations_and_writes_after_a_reset() {
+    let fixture = start_fixture().await;
+    let admin = &fixture.cluster.client;
+    let branch = admin.create_branch("acme", &CreateBranchRequest::new("work", "main")).await;
+    let mut client = RawClient::connect(&branch.unwrap().url, &fixture.token).await.unwrap();
+    assert_contains(&client.send_request(&[], Begin).await, "Begun");
+    admin.reset_branch("acme", "work", &Default::default()).await.unwrap();
+    tokio::time::sleep(VALIDATION_INTERVAL).await;
+    let is_refused = async || {
+        client.send_request(&[], FileOperation::VALIDATE_BRANCH).await.contains("timeline_replaced")
+    };
+    wait_until(is_refused, TEST_TIMEOUT).await;
+    let response = client.send_request(&[], Read { offset: 0, length: 8192 }).await;
+    assert_contains(&response, "confidential");
+    assert_contains(&client.send_request(&[], Lock).await, "timeline_replaced");
+}
+
 /// Returns an interior page of a table whose 401 children are all `child_number`.
 fn create_interior_page(child_number: u32) -> Vec<u8> {
     const CELL_COUNT: u16 = 400;

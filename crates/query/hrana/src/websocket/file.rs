@@ -128,12 +128,15 @@ impl FileSocket {
             let operation = request.operation;
             match operation {
                 FileOperation::Begin => target.admit_request().await,
+                FileOperation::VALIDATE_BRANCH => Ok(()),
                 FileOperation::Read { length, .. } => self
                     .output_permit
                     .grow_to(REQUEST_OVERHEAD_BYTES + 2 * length.min(MAX_READ_BYTES) as usize),
                 _ => Ok(()),
             }?;
             match operation {
+                // It returns no data, and the confirmation would end the transaction in an outage.
+                FileOperation::VALIDATE_BRANCH => {}
                 FileOperation::Read { .. } => target.token.confirm_token().await?,
                 FileOperation::Begin | FileOperation::Lock | FileOperation::Commit => {
                     target.token.check_key_and_expiry().await?

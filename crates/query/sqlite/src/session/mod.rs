@@ -42,7 +42,7 @@ use crate::{
 
 const DEFAULT_BUSY_TIMEOUT_MILLIS: u32 = 5_000;
 /// An open transaction checks this often that its branch and its token are still valid.
-pub(crate) const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a session remembers between transactions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
