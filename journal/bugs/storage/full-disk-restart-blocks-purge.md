@@ -14,4 +14,17 @@
 
 **Cost.** A new kind of file in the data directory.
 
-**Not covered.** Files shared with other tenants, and replicas that have moved away, still wait for a manifest write.
+## Tenants that have only shared files
+
+**Found by** a model reviewer of the recorded bugs. A small tenant has no file of its own to rename, so its purge still freed nothing.
+
+**Fix.** It gets an empty marker, which needs an inode and a directory entry, but no data block. The node then punches holes in the shared files.
+
+**Test.** `free_shared_files_of_purged_tenants_while_the_manifest_is_unwritable` in `crates/store/storage/tests/node/dead_space.rs` failed before.
+
+**Not covered.** Without a free inode or directory entry, such a tenant still waits for a manifest write. So do replicas that have moved away: a marker removes
+every segment of its tenant, and the tenant may still have others on the node. A purged branch needs a collection, which needs space for its output.
+The `expect_failure_*` tests in that file show the last two.
+
+**A second defect**, found by reading that path. After a purge with a marker, the node remembered the tenant as purged. If a forced recovery revived the tenant, the node
+deleted its new segments once. It now forgets a tenant whose segments are gone. `keep_a_tenant_that_returns_after_its_purge_on_a_full_disk` failed before.

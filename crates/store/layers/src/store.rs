@@ -220,7 +220,7 @@ impl Store {
     }
 
     /// Like [`Self::remove_segments`], for segments of purged tenants, in key order. If the manifest is
-    /// unwritable, it fails, but still removes each tenant that has data files of its own. Blocks.
+    /// unwritable, it fails, but still removes each tenant for which it can write a marker. Blocks.
     pub fn purge_segments(&self, guards: Vec<SegmentGuard>) -> Result<()> {
         let mut keys: Vec<_> = guards.iter().map(|guard| guard.key).collect();
         let mut manifest = self.manifest.lock();

@@ -4,7 +4,8 @@
 //! disk. Its content is ignored. The next snapshot lacks the segments, and deletes the marker.
 //!
 //! Invariant: a data file is deleted by renaming it to the marker, which allocates no block or inode.
-//! The rename is atomic, so a start never finds the file missing without the marker.
+//! The rename is atomic, so a start never finds the file missing without the marker. A tenant that has only
+//! shared files gets an empty marker, which needs an inode, and is durable before a hole is punched in them.
 
 use std::{collections::BTreeMap, sync::atomic::Ordering};
 
@@ -32,7 +33,7 @@ impl Manifest {
     }
 
     /// Deletes the files that only `keys` refer to, which are locked segments of one purged tenant.
-    /// Returns whether it deleted any, and in that case removes the segments from memory.
+    /// Returns whether the tenant has a marker, and in that case removes the segments from memory.
     pub fn purge_with_marker(&mut self, keys: &[SegmentKey]) -> bool {
         // A power loss could otherwise restore a state in which other segments refer to the files.
         if self.may_revert_state {
@@ -43,7 +44,7 @@ impl Manifest {
         let files = self.files.clone();
         let file_system = &files.environment.file_system;
         let mut is_marked = false;
-        let result: Result<()> = self.list_exclusive_files(keys).try_for_each(|file_id| {
+        let mut result: Result<()> = self.list_exclusive_files(keys).try_for_each(|file_id| {
             file_system.rename_file(&files.get_path(file_id), &marker_path)?;
             is_marked = true;
             files.files.lock()[&file_id].is_published.store(false, Ordering::Relaxed);
@@ -52,8 +53,14 @@ impl Manifest {
             marker.set_length(0)?;
             Ok(marker.sync_data()?)
         });
+        if result.is_ok() && !is_marked {
+            result = (file_system.create_file(&marker_path, IoMode::Buffered))
+                .and_then(|_| file_system.sync_directory(&files.directory))
+                .map_err(Into::into);
+            is_marked = result.is_ok();
+        }
         if let Err(error) = result {
-            tracing::warn!(%error, "cannot delete a data file of a purged tenant");
+            tracing::warn!(%error, "cannot free the data files of a purged tenant");
         }
         if is_marked {
             self.apply_changes(keys.iter().copied().map(ManifestChange::Remove));

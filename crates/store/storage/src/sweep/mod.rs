@@ -245,13 +245,17 @@ impl Node {
         for segment in &purged_segments {
             guards.extend(self.lock_segment(segment.key).await);
         }
+        let mut result = Ok(());
         if !guards.is_empty() {
             let store = self.store.clone();
-            self.environment.run_blocking(move || store.purge_segments(guards)).await?;
+            result = self.environment.run_blocking(move || store.purge_segments(guards)).await;
         }
         for segment in purged_segments {
-            self.retention.remove_tenant(segment.key.tenant_id);
+            // A failed purge can still have removed the segment, and a forced recovery can revive its tenant.
+            if result.is_ok() || self.store.get_segment(segment.key).is_none() {
+                self.retention.remove_tenant(segment.key.tenant_id);
+            }
         }
-        Ok(other_segments)
+        result.map(|()| other_segments)
     }
 }
