@@ -229,9 +229,7 @@ fn assign_no_repair_to_a_full_node() {
 fn place_a_new_segment_in_a_domain_whose_nodes_are_nearly_full() {
     let mut settings = create_settings(4, 4);
     settings.storage_nodes[2].assignment.is_disk_full = true;
-    let domains: BTreeSet<_> =
-        settings.place_segment(SEGMENT, true).iter().map(|id| id.0 % 3).collect();
-    assert_eq!(domains.len(), 3, "two replicas share a failure domain");
+    assert_three_domains(&settings.place_segment(SEGMENT, true));
     // Only node 3 shares the domain of node 0.
     settings.storage_nodes[0].assignment.is_disk_full = true;
     assert!(!settings.place_segment(SEGMENT, true).contains(&NodeId(0)));
@@ -248,4 +246,36 @@ fn place_two_replicas_of_a_new_segment_on_nodes_with_free_space() {
         let node_ids = settings.place_segment(SEGMENT, true);
         assert_eq!(node_ids.iter().filter(|id| id.0 % 3 == 0).count(), 2, "node_ids={node_ids:?}");
     }
+}
+
+/// A known issue: a repair takes no nearly full node, where it might never finish.
+#[test]
+#[should_panic(expected = "two replicas share a failure domain")]
+fn expect_failure_lost_replica_is_replaced_outside_its_nearly_full_domain() {
+    let mut fixture = Fixture::new();
+    fixture.write_branch("main", 1).unwrap();
+    fixture.finish_moves(&create_settings(3, 12));
+    let mut settings = create_settings(5, 12);
+    settings.storage_nodes[0].state = NodeState::Lost;
+    settings.storage_nodes[3].assignment.is_disk_full = true;
+    let Some(PlacementChange::AddReplica(node_id)) = fixture.plan_change(&settings) else {
+        panic!("no replica is added")
+    };
+    assert_three_domains(&[node_id, NodeId(1), NodeId(2)]);
+}
+
+/// A known issue: writes need two replicas with free space.
+#[test]
+#[should_panic(expected = "two replicas share a failure domain")]
+fn expect_failure_new_segment_omits_one_of_two_nearly_full_domains() {
+    let mut settings = create_settings(9, 9);
+    for node in &mut settings.storage_nodes {
+        node.assignment.is_disk_full = node.id.0 % 3 != 0;
+    }
+    assert_three_domains(&settings.place_segment(SEGMENT, true));
+}
+
+fn assert_three_domains(node_ids: &[NodeId]) {
+    let domains = BTreeSet::from_iter(node_ids.iter().map(|id| id.0 % 3));
+    assert_eq!(domains.len(), 3, "two replicas share a failure domain: node_ids={node_ids:?}");
 }

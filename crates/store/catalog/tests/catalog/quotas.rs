@@ -300,8 +300,8 @@ fn count_growth_beyond_the_charges_that_coincided_with_a_collection() {
     }
 }
 
-#[test]
-fn release_at_most_one_quota_too_much_for_compressible_branches() {
+/// Returns the commits that `main` stores under a quota of 10 commits, while compressible branches are purged.
+fn count_commits_beside_compressible_branches() -> usize {
     let mut fixture = Fixture::new();
     let max_bytes = 10 * create_pages([0]).as_bytes().len() as u64;
     set_quota(&mut fixture, "max_storage_bytes", max_bytes);
@@ -326,7 +326,19 @@ fn release_at_most_one_quota_too_much_for_compressible_branches() {
         fixture.delete_branch(name, true).unwrap();
         commit_count += fill_quota(&mut fixture, "main");
     }
-    assert_eq!(commit_count, 20);
+    commit_count
+}
+
+#[test]
+fn release_at_most_one_quota_too_much_for_compressible_branches() {
+    assert_eq!(count_commits_beside_compressible_branches(), 20);
+}
+
+/// A known issue: a purge releases the branch's charge, although the measurement counted its compressed size.
+#[test]
+#[should_panic(expected = "the tenant exceeds its quota")]
+fn expect_failure_purges_of_compressible_branches_release_too_much() {
+    assert!(count_commits_beside_compressible_branches() <= 10, "the tenant exceeds its quota");
 }
 
 /// Runs jobs that write 40% of the quota each, two at a time. Only the first ten are compressible, and a purged

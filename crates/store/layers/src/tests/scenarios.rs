@@ -282,6 +282,17 @@ fn charge_discards_only_at_pages_where_they_change() {
     );
 }
 
+/// A known issue: a pass visits every discard again at each page where one of them begins.
+#[test]
+#[should_panic(expected = "the cost grows with the forks times their sizes")]
+fn expect_failure_truncations_to_distinct_sizes_make_a_pass_quadratic() {
+    let [small_costs, large_costs] = [64, 256].map(|count| measure_scan_costs(8 * count, count));
+    assert!(
+        small_costs.iter().zip(&large_costs).all(|(small, large)| *large < 8 * small),
+        "the cost grows with the forks times their sizes: {small_costs:?} and {large_costs:?}"
+    );
+}
+
 #[test]
 fn read_from_the_cache_when_a_layer_has_more_discards_than_a_shard_holds() {
     let (mut model, _) = create_tenant(64);

@@ -424,3 +424,56 @@ fn erase_the_pages_of_a_purged_branch_after_a_scrub() {
         });
     }
 }
+
+/// A known issue: the collections of several tenants run at once, and each frees its input only at its end.
+#[test]
+#[should_panic(expected = "the peak exceeds 1.5 times the compacted size")]
+fn expect_failure_overwrites_double_the_disk_use() {
+    const TENANT_COUNT: u64 = 4;
+    run_simulation(1, async |simulation| {
+        let cluster =
+            TestCluster::start(&simulation, |config| config.compaction_bytes_per_second = 8 << 20)
+                .await;
+        for tenant in 0..TENANT_COUNT {
+            cluster.overwrite_pages(tenant, 0..LAYOUT.pages_per_segment);
+            cluster.deliver_records(0, tenant).await;
+        }
+        let mut peak_bytes = 0;
+        for round in 0..2000 {
+            let (tenant, page_number) = (round % TENANT_COUNT, (round / TENANT_COUNT) as u32 % 256);
+            let (_, lsn) = cluster.overwrite_pages(tenant, page_number..page_number + 1);
+            cluster.get_tenant(tenant).set_retained_from(ROOT_ID, Some(lsn));
+            cluster.deliver_records(0, tenant).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            peak_bytes = peak_bytes.max(cluster.measure_disk_bytes(0));
+        }
+        cluster.call(0, &CompactEverything).await.unwrap();
+        let compacted_bytes = cluster.measure_disk_bytes(0);
+        assert!(
+            peak_bytes <= compacted_bytes * 3 / 2,
+            "the peak exceeds 1.5 times the compacted size: {peak_bytes} and {compacted_bytes} bytes"
+        );
+    });
+}
+
+/// A known issue: a node evicts no retention snapshot or lineage, and the limit on branches applies to each tenant.
+#[test]
+#[should_panic(expected = "the metadata exceeds the memory budget")]
+fn expect_failure_branches_of_many_tenants_exceed_the_memory_budget() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        for tenant in 0..100 {
+            let position = cluster.overwrite_pages(tenant, 0..1);
+            for _ in 0..1000 {
+                cluster.get_tenant(tenant).fork_timeline(position);
+            }
+            cluster.deliver_records(0, tenant).await;
+        }
+        wait_for_sweeps(&cluster, 3).await;
+        let metadata_bytes = cluster.get_statistics(0).await.store.metadata_bytes;
+        assert!(
+            metadata_bytes <= MEMORY_BUDGET_BYTES,
+            "the metadata exceeds the memory budget: metadata_bytes={metadata_bytes}"
+        );
+    });
+}

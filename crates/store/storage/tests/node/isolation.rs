@@ -326,3 +326,29 @@ fn keep_the_indexes_of_others_cached_during_a_scan() {
     assert!(isolated_count <= QUIET_TENANTS.end - QUIET_TENANTS.start, "{isolated_count} reads");
     assert!(control_count > QUIET_TENANTS.end - QUIET_TENANTS.start, "{control_count} reads");
 }
+
+/// A known issue: the flushes for memory choose the largest segments, even if compaction debt delays them.
+#[test]
+#[should_panic(expected = "a tenant without debt waits for memory")]
+fn expect_failure_delayed_flush_stalls_the_ingest_of_another_tenant() {
+    run_simulation(1, async |simulation| {
+        let mut cluster = start_slow_compaction(&simulation, Isolation::Enabled).await;
+        cluster.config.flush_age = Duration::from_secs(15);
+        cluster.restart_node(0).await;
+        for _ in 0..24 {
+            load_pages(&cluster, 1, 0..SEGMENT_PAGES).await;
+            cluster.wait_until_durable(0, 1).await;
+        }
+        load_pages(&cluster, 1, 0..200).await;
+        for index in 0..8 {
+            cluster.overwrite_pages(2, index * SEGMENT_PAGES..index * SEGMENT_PAGES + 8);
+        }
+        let start = Instant::now();
+        cluster.deliver_records(0, 2).await;
+        let duration = start.elapsed();
+        assert!(
+            duration < Duration::from_millis(500),
+            "a tenant without debt waits for memory: duration={duration:?}"
+        );
+    });
+}

@@ -7,7 +7,7 @@ use pagefork_protocol::{
     directory::DeleteTenant,
     tenant::{Position, Principal},
 };
-use pagefork_simulated_platform::{Simulation, run_simulation};
+use pagefork_simulated_platform::{SimulatedDisk, Simulation, run_simulation};
 use pagefork_store_client::{BranchAddress, CommitBuilder};
 use pagefork_types::ErrorCode;
 use tokio::time;
@@ -276,6 +276,17 @@ fn erase_a_purged_backlog_from_snapshots_and_recycled_segments() {
 
 #[test]
 fn delete_more_branches_than_the_wal_holds_on_full_disks() {
+    check_deletions_on_full_disks(SimulatedDisk::get_used_bytes);
+}
+
+/// A known issue: a snapshot needs the space that the reserve file has just freed.
+#[test]
+#[should_panic(expected = "cannot delete branch")]
+fn expect_failure_deletions_stall_while_another_program_takes_all_freed_space() {
+    check_deletions_on_full_disks(|_| 0);
+}
+
+fn check_deletions_on_full_disks(get_capacity_bytes: fn(&SimulatedDisk) -> u64) {
     // Each deletion takes one block, and the WAL has two segments of 4,096.
     const BRANCH_COUNT: usize = 9000;
     run_simulation(0, async |simulation| {
@@ -287,10 +298,11 @@ fn delete_more_branches_than_the_wal_holds_on_full_disks() {
             try_join_all(names.iter().map(|name| tenant.fork_branch(name))).await.unwrap();
         }
         for disk in cluster.log_nodes.iter().map(|node| node.host.get_disk()) {
-            disk.set_capacity(disk.get_used_bytes());
+            disk.set_capacity(get_capacity_bytes(disk));
         }
         for name in &names {
-            tenant.delete_branch(name).await.unwrap_or_else(|error| panic!("{name}: {error}"));
+            let result = tenant.delete_branch(name).await;
+            result.unwrap_or_else(|error| panic!("cannot delete branch {name}: {error}"));
         }
         tenant.verify_pages().await;
     });

@@ -835,6 +835,29 @@ fn commit_without_waiting_for_a_restarting_replica() {
     check_commits_with_faulty_replica(true);
 }
 
+/// A known issue: from three quarters of the backlog's limit, the log trims without the slowest replica.
+#[test]
+#[should_panic(expected = "commits of 200 pages leave a replica behind")]
+fn expect_failure_bulk_load_outruns_the_slowest_replica() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let node = fixture.nodes.storage_nodes[0].clone();
+        for log_node in &fixture.nodes.log_nodes {
+            simulation.delay_responses(&log_node.host, &node.host, Duration::from_millis(100));
+        }
+        for page_count in [1, 200] {
+            for version in 0..64 {
+                fixture.tenant.write_pages(0..page_count, version).await.unwrap();
+                let degraded_count = fixture.count_segments().await.degraded_count;
+                assert_eq!(
+                    degraded_count, 0,
+                    "commits of {page_count} pages leave a replica behind"
+                );
+            }
+        }
+    });
+}
+
 #[test]
 fn repair_from_a_healthy_source_before_an_unreachable_one() {
     run_simulation(1, async |simulation| {
