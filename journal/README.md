@@ -105,6 +105,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 ## Measurements and audits
 
 - [The independent audit](measurements/audit.md)
+- [A review of the tests that changed after add4b200](measurements/changed-tests-review.md)
 - [The baseline](measurements/baseline.md)
 - [Where the branch job's CPU goes](measurements/branch-job-cost.md)
 - [What the correctness fixes cost the branch job](measurements/cost-of-correctness-fixes.md)

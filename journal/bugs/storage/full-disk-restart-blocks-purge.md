@@ -21,6 +21,7 @@
 **Fix.** It gets an empty marker, which needs an inode and a directory entry, but no data block. The node then punches holes in the shared files.
 
 **Test.** `free_shared_files_of_purged_tenants_while_the_manifest_is_unwritable` in `crates/store/storage/tests/node/dead_space.rs` failed before.
+On three full ext4 file systems, a purge of 10 of 20 small tenants left 6.1 MB of layers on each with d95cb3f9, and 3.1 MB with the fix, in one run each.
 
 **Not covered.** Without a free inode or directory entry, such a tenant still waits for a manifest write. So do replicas that have moved away: a marker removes
 every segment of its tenant, and the tenant may still have others on the node. A purged branch needs a collection, which needs space for its output.
