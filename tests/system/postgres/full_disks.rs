@@ -6,6 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use pagefork_sdk::ResetBranchRequest;
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use tokio::{process::Command, time};
@@ -41,6 +42,14 @@ impl SmallDisk {
         fixture.cluster.start_node(node_id).await.unwrap();
         Ok(disk)
     }
+
+    /// Returns a file that takes all free space.
+    fn create_filler_file(&self) -> File {
+        let mut filler = File::create(self.0.join("filler")).unwrap();
+        let error = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+        filler
+    }
 }
 
 impl Drop for SmallDisk {
@@ -57,9 +66,7 @@ pub async fn log_in_while_another_program_fills_the_disk(major_version: u8) -> T
     let writer = fixture.connect(1, "writer").await;
     wait_until_stopped(&fixture).await;
 
-    let mut filler = File::create(disk.0.join("filler")).unwrap();
-    let error = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
-    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    let filler = disk.create_filler_file();
     let insert_row = async || try_query(&writer, "INSERT INTO items VALUES (2)").await;
     let use_branches = async {
         wait_until(async || insert_row().await.is_err(), TEST_TIMEOUT).await;
@@ -125,5 +132,39 @@ pub async fn recover_and_truncate_after_a_load_has_filled_the_disk(
     };
     tokio::join!(run_query(&session, "TRUNCATE carts, users RESTART IDENTITY"), take_checkpoint);
     run_query(&session, "DROP TABLE events").await;
+    Ok(())
+}
+
+/// A new fork defers its persists, so no persist has been refused before the requests.
+pub async fn keep_a_branch_usable_after_a_refused_removal(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let disk = SmallDisk::mount_disk(&fixture).await?;
+    fixture.fork_branch("main", "staging", None).await;
+    let session = fixture.connect(0, "staging").await;
+    let create_tables = "CREATE TABLE items (id integer); CREATE UNLOGGED TABLE carts AS
+        SELECT sha512(int4send(id)) AS hash FROM generate_series(1, 250000) AS id";
+    run_query(&session, create_tables).await;
+    let filler = disk.create_filler_file();
+    let insert_row = async || try_query(&session, "INSERT INTO items VALUES (1)").await;
+    wait_until(async || insert_row().await.is_err(), TEST_TIMEOUT).await;
+
+    let admin_token = fixture.cluster.get_description().admin_token;
+    let request = ResetBranchRequest::default();
+    for node_index in [0, 1] {
+        let admin = fixture.cluster.create_client(node_index, &admin_token);
+        for error in [
+            admin.reset_branch(TENANT, "staging", &request).await.unwrap_err(),
+            admin.delete_branch(TENANT, "staging", false).await.unwrap_err(),
+            admin.delete_tenant(TENANT, false).await.unwrap_err(),
+        ] {
+            assert_eq!(error.get_status(), Some(507), "{error}");
+        }
+    }
+    for session in [&session, &fixture.connect(1, "staging").await] {
+        assert_eq!(run_query(session, "SELECT count(*) FROM carts").await, "250000");
+    }
+    filler.set_len(0).unwrap();
+    let reset_branch = async || fixture.admin.reset_branch(TENANT, "staging", &request).await;
+    retry_until_success(reset_branch, TEST_TIMEOUT).await;
     Ok(())
 }

@@ -103,6 +103,7 @@ fn main() -> ExitCode {
         full_disks::log_in_while_another_program_fills_the_disk: [15, 18],
         full_disks::drop_a_table_whose_load_has_filled_the_disk: [18],
         full_disks::recover_and_truncate_after_a_load_has_filled_the_disk: [18],
+        full_disks::keep_a_branch_usable_after_a_refused_removal: [18],
         backup::restore_running_branches: [18],
         benchmarks::keep_guarantees_under_faults: [15],
         benchmarks::run_churn: [15],

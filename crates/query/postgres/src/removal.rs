@@ -1,7 +1,8 @@
 //! Stops an instance cleanly before a deletion or a reset that can be undone. The removal itself kills
 //! the instance, which would empty its unlogged tables.
 //!
-//! Invariant: a request that the catalog would refuse or replay stops no instance.
+//! Invariant: a request that the catalog would refuse or replay stops no instance. Neither does one that finds the
+//! disks full, because that stop could not end, and would block the logins that can free space.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,18 +10,20 @@ use futures_util::future::join_all;
 use pagefork_protocol::{
     cluster::NodeRole,
     define_request,
+    lookup::GetTenant,
     ownership::{CheckRemoval, NodeLeaseState},
+    quota::StorageState,
     record::{Fork, Record},
     tenant::{Engine, Principal},
 };
 use pagefork_rpc::Router;
 use pagefork_store_client::BranchAddress;
-use pagefork_types::{Error, MAIN_BRANCH, Result, TenantId, TimelineId, ensure, error};
+use pagefork_types::{Error, ErrorCode, MAIN_BRANCH, Result, TenantId, TimelineId, ensure, error};
 use pagefork_volume::Volume;
 use serde::{Deserialize, Serialize};
 use tokio::time;
 
-use crate::{Service, owner_calls::wait_for_silence, registry::Instance};
+use crate::{Service, owner_calls::wait_for_silence, registry::Instance, server::Server};
 
 /// An instance that cannot start or list its files within this time is left to the removal.
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,13 +34,14 @@ const HOLD_DURATION: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Stops one or all of a tenant's instances that have unlogged relations. Returns false after [`STOP_TIMEOUT`].
+/// Fails with `StorageFull`, and stops none, if the disks are full.
 #[derive(Serialize, Deserialize)]
 struct StopInstances(TenantId, Option<TimelineId>);
 define_request!(428, StopInstances => bool);
 
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     router.add_route(service.clone(), |service, request| async move {
-        Ok(stop_local_instances(&service, &request).await)
+        stop_local_instances(&service, &request).await
     });
 }
 
@@ -90,12 +94,15 @@ pub async fn stop_tenant(service: &Service, tenant_id: TenantId) -> Result<()> {
 
 async fn stop_on_node(service: &Service, address: String, request: &StopInstances) -> Result<()> {
     let is_stopped = if address == service.address {
-        stop_local_instances(service, request).await
+        stop_local_instances(service, request).await?
     } else {
         let cluster = &service.cluster;
         let route = cluster.find_node_route(address, cluster.locate_tenant(request.0)).await;
         tokio::select! {
-            result = cluster.get_rpc_client().call(&route, request, 2 * STOP_TIMEOUT) => result != Ok(false),
+            result = cluster.get_rpc_client().call(&route, request, 2 * STOP_TIMEOUT) => match result {
+                Err(error) if error.code == ErrorCode::StorageFull => return Err(error),
+                result => result != Ok(false),
+            },
             () = wait_for_silence(service, &route, PING_TIMEOUT) => true,
         }
     };
@@ -112,19 +119,51 @@ fn create_removal_error() -> Error {
     error!(Unavailable, "the branch is being reset or deleted")
 }
 
-async fn stop_local_instances(service: &Service, request: &StopInstances) -> bool {
+async fn stop_local_instances(service: &Service, request: &StopInstances) -> Result<bool> {
     let instances = service.registry.list_instances(request.0, request.1);
-    !join_all(instances.into_iter().map(stop_instance)).await.contains(&false)
+    let servers = join_all(instances.iter().map(find_unlogged_server)).await;
+    let targets = Vec::from_iter(
+        (instances.iter().zip(servers)).filter_map(|(instance, server)| Some((instance, server?))),
+    );
+    let running_volumes = Vec::from_iter(
+        (targets.iter().filter(|(instance, _)| instance.get_stop_reason().is_none()))
+            .map(|(_, server)| &server.volume),
+    );
+    if !running_volumes.is_empty() {
+        let is_full = running_volumes.iter().any(|volume| volume.is_persist_refused())
+            || time::timeout(INSPECTION_TIMEOUT, are_disks_full(service, request.0)).await
+                == Ok(true);
+        ensure!(
+            !is_full,
+            StorageFull,
+            "nothing was deleted or reset, because the disks have no space for the unlogged tables of a running \
+             instance; add space, drop those tables, or delete with purge to discard them"
+        );
+    }
+    for (instance, _) in &targets {
+        instance.set_stop_reason(create_removal_error());
+    }
+    let persists = join_all(targets.iter().map(|(instance, _)| instance.wait_until_persisted()));
+    Ok(time::timeout(STOP_TIMEOUT, persists).await.is_ok())
 }
 
-async fn stop_instance(instance: Instance) -> bool {
-    let has_unlogged_relation =
-        async { instance.wait_for_server().await?.volume.has_unlogged_relation().await.ok() };
-    if time::timeout(INSPECTION_TIMEOUT, has_unlogged_relation).await != Ok(Some(true)) {
-        return true;
-    }
-    instance.set_stop_reason(create_removal_error());
-    time::timeout(STOP_TIMEOUT, instance.wait_until_persisted()).await.is_ok()
+/// Returns the instance's server if it has an unlogged relation.
+async fn find_unlogged_server(instance: &Instance) -> Option<Arc<Server>> {
+    let find_server = async {
+        let server = instance.wait_for_server().await?;
+        server.volume.has_unlogged_relation().await.ok()?.then_some(server)
+    };
+    time::timeout(INSPECTION_TIMEOUT, find_server).await.ok()?
+}
+
+/// The log reports full disks as an exhausted reserve. The tenant's quota has the same state, but refuses no persist.
+async fn are_disks_full(service: &Service, tenant_id: TenantId) -> bool {
+    let quota = service.client.get_tenant_quota(tenant_id);
+    quota.refresh_grant().await;
+    let request = GetTenant { tenant_id, principal: Principal::Admin };
+    quota.get_storage_state() == StorageState::ReserveExhausted
+        && (service.cluster.query_tenant(&request).await)
+            .is_ok_and(|(info, _)| info.storage_bytes < info.settings.quota.max_storage_bytes)
 }
 
 /// Follows the persist of each clean stop.

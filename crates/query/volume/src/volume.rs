@@ -113,6 +113,11 @@ impl Volume {
         commits.wal.has_pending_commit() || commits.data.has_pending_commit()
     }
 
+    /// Returns whether full disks refuse the pending persist.
+    pub fn is_persist_refused(&self) -> bool {
+        *self.0.branch.commits.is_data_refused.borrow()
+    }
+
     /// Returns once full disks refuse a persist, or with `is_refused` false once they do not.
     pub async fn wait_for_refusal(&self, is_refused: bool) {
         let mut receiver = self.0.branch.commits.is_data_refused.subscribe();
