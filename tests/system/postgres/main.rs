@@ -298,6 +298,7 @@ fn main() -> ExitCode {
         unlogged::keep_rows_after_a_forced_recovery: [18],
         unlogged::keep_rows_after_an_undelete: [15, 18],
         unlogged::keep_sessions_after_a_refused_removal: [18],
+        unlogged::keep_sessions_after_a_replayed_tenant_deletion: [18],
         unlogged::keep_rows_while_clients_reconnect: [15, 18],
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],
         unlogged::keep_rows_of_a_paused_instance: [15],

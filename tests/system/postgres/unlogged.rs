@@ -332,6 +332,19 @@ pub async fn keep_sessions_after_a_refused_removal(major_version: u8) -> TestRes
     Ok(())
 }
 
+pub async fn keep_sessions_after_a_replayed_tenant_deletion(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let admin = fixture.admin.with_idempotency_key("deletion").unwrap();
+    admin.delete_tenant(TENANT, false).await.unwrap();
+    let request = create_tenant_request(TENANT, major_version);
+    let token = fixture.admin.create_tenant(&request).await.unwrap().token;
+    let session = connect_url(&fixture.format_url(0, "main"), &token).await.unwrap();
+    run_query(&session, CREATE_TABLE).await;
+    admin.delete_tenant(TENANT, false).await.unwrap();
+    assert_eq!(run_query(&session, "SELECT count(*) FROM cache").await, "1000");
+    Ok(())
+}
+
 pub async fn keep_rows_after_a_forced_recovery(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_log_nodes(major_version, &[], 2).await?;
     run_query(&fixture.connect(0, "main").await, CREATE_TABLE).await;
