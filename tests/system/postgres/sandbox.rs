@@ -1,4 +1,8 @@
-use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
+use std::{
+    fs,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+};
 
 use futures_util::future::join_all;
 use pagefork_sdk::{QuotaUpdate, TokenAccess, UpdateTenantRequest};
@@ -192,6 +196,53 @@ async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
         charged_millis as f64 / 1000.0 > fixture.read_metric("cpu_seconds_total").await + 0.01
     };
     wait_until(is_file_system_charged, TEST_TIMEOUT).await;
+    Ok(())
+}
+
+const MEMORY_LIMIT_OPTIONS: [[&str; 2]; 2] = [
+    ["--postgres-memory-limit=128MiB", "--postgres-extensions=default"],
+    ["--postgres-memory-limit=128MiB", "--postgres-no-cgroups"],
+];
+
+/// Each session frees about 50 MB below a block that stays allocated, which glibc does not return to the kernel.
+pub async fn keep_unlogged_rows_after_sessions_free_memory(major_version: u8) -> TestResult {
+    const FREE_MEMORY: &str = "SELECT set_config('test.value', repeat('x', 100000), false) IS NULL
+        FROM (SELECT array_agg(repeat('x', 1000) || id) AS texts FROM generate_series(1, 20000) AS id) AS input
+        WHERE cardinality(texts) > 0";
+    for options in MEMORY_LIMIT_OPTIONS {
+        let fixture = Fixture::start_with_arguments(major_version, &options).await?;
+        let session = fixture.connect(0, "main").await;
+        run_query(&session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+        let token = fixture.create_token(TokenAccess::Read, None).await.token;
+        let url = fixture.format_url(0, "main");
+        let readers =
+            join_all((0..20).map(async |_| connect_url(&url, &token).await.unwrap())).await;
+        for reader in &readers {
+            run_query(reader, FREE_MEMORY).await;
+        }
+        assert_eq!(run_query(&session, "SELECT id FROM items").await, "1", "options={options:?}");
+    }
+    Ok(())
+}
+
+/// The test lowers the instance's count of its allocations, so that none of them fails.
+pub async fn kill_an_instance_at_twice_the_memory_limit(major_version: u8) -> TestResult {
+    /// That of `CommitTable::allocated_bytes`, in the standard input of each process.
+    const ALLOCATED_BYTES_OFFSET: u64 = 8;
+    for options in MEMORY_LIMIT_OPTIONS {
+        let fixture = Fixture::start_with_arguments(major_version, &options).await?;
+        let sessions = join_all((0..12).map(|_| fixture.connect(0, "main"))).await;
+        run_query(&sessions[0], "CREATE TABLE items AS SELECT 1 AS id").await;
+        let [postmaster] = list_node_postmasters(&fixture).try_into().unwrap();
+        let table = fs::File::options().write(true).open(postmaster.join("fd/0")).unwrap();
+        table.write_all_at(&(-1_i64 << 40).to_ne_bytes(), ALLOCATED_BYTES_OFFSET).unwrap();
+
+        let fill_memory = "SELECT set_config('test.value', repeat('x', 25000000), false) IS NULL";
+        join_all(sessions.iter().map(|session| try_query(session, fill_memory))).await;
+        wait_until(async || sessions.iter().all(|session| session.is_closed()), TEST_TIMEOUT).await;
+        let session = fixture.connect(0, "main").await;
+        assert_eq!(run_query(&session, "SELECT id FROM items").await, "1", "options={options:?}");
+    }
     Ok(())
 }
 

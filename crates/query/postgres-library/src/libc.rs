@@ -103,6 +103,7 @@ unsafe extern "C" {
     pub fn getrlimit(resource: c_int, limit: &mut ResourceLimit) -> c_int;
     pub fn gnu_get_libc_version() -> *const c_char;
     pub fn madvise(address: usize, size_bytes: usize, advice: c_int) -> c_int;
+    pub fn malloc_trim(padding_bytes: usize) -> c_int;
     pub fn malloc_usable_size(block: *mut c_void) -> usize;
     pub fn pthread_atfork(prepare: ForkHandler, parent: ForkHandler, child: ForkHandler) -> c_int;
     pub fn pthread_mutex_lock(mutex: &ProcessMutex) -> c_int;

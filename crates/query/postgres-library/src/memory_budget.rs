@@ -3,6 +3,7 @@
 //!
 //! The sum consists of the heaps of the processes that run transactions, and of `/tmp`, which holds the shared
 //! memory of parallel queries. Each process adds its heap in whole units, so one below a unit never fails.
+//! `free` leaves most blocks resident, so a freed block counts until the process trims its heap.
 
 use std::{
     alloc::{GlobalAlloc, Layout},
@@ -23,6 +24,8 @@ use crate::{
 const UNITS_PER_LIMIT: i64 = 256;
 /// Smaller allocations may exceed the limit by a quarter, because not every library survives their failure.
 const MIN_LARGE_BYTES: i64 = 128 << 10;
+/// A trim visits every free block, so a large heap is trimmed only once this fraction of it has been freed.
+const TRIM_DIVISOR: i64 = 16;
 /// Keeps the sums from overflowing.
 const MAX_REQUEST_BYTES: usize = 1 << 48;
 
@@ -35,6 +38,8 @@ struct Budget {
 static BUDGET: Global<Option<Budget>> = Global::new(None);
 /// The growth of this process's heap since [`join_budget`]. A library's threads allocate too.
 static HEAP_BYTES: AtomicI64 = AtomicI64::new(0);
+/// The part of [`HEAP_BYTES`] that has been freed since the last trim.
+static FREED_BYTES: AtomicI64 = AtomicI64::new(0);
 
 /// Follows each transaction, the first of which is a part of the login.
 pub unsafe fn join_budget() {
@@ -69,8 +74,35 @@ impl Budget {
         (added_bytes > 0).then_some(sum_bytes)
     }
 
-    /// Counts `size_bytes` and returns true, unless that would exceed the limit.
+    /// Follows the release of `size_bytes` to the allocator.
+    unsafe fn record_freed_bytes(self, size_bytes: i64) {
+        let trim_bytes =
+            (self.limit_bytes / UNITS_PER_LIMIT).max(HEAP_BYTES.load(Relaxed) / TRIM_DIVISOR);
+        if FREED_BYTES.fetch_add(size_bytes, Relaxed) + size_bytes >= trim_bytes {
+            self.trim_heap();
+        }
+    }
+
+    /// Returns the pages of free blocks to the kernel. Returns false if nothing has been freed since the last trim.
+    unsafe fn trim_heap(self) -> bool {
+        let freed_bytes = FREED_BYTES.swap(0, Relaxed);
+        if freed_bytes > 0 {
+            // The callers of `free` rely on `errno`.
+            let errno = *__errno_location();
+            malloc_trim(0);
+            *__errno_location() = errno;
+            self.add_bytes(-freed_bytes);
+        }
+        freed_bytes > 0
+    }
+
+    /// Counts `size_bytes` and returns true, unless that would exceed the limit even after a trim.
     unsafe fn reserve_bytes(self, size_bytes: i64) -> bool {
+        self.try_reserve_bytes(size_bytes)
+            || (self.trim_heap() && self.try_reserve_bytes(size_bytes))
+    }
+
+    unsafe fn try_reserve_bytes(self, size_bytes: i64) -> bool {
         let excess_bytes = if size_bytes < MIN_LARGE_BYTES { self.limit_bytes / 4 } else { 0 };
         let is_refused = self.add_bytes(size_bytes).is_some_and(|sum_bytes| {
             let mut status = FileSystemStatus::default();
@@ -102,11 +134,18 @@ unsafe fn allocate_block(
         return ptr::null_mut();
     }
     let block = allocate();
-    let added_bytes = match block.is_null() && size_bytes > 0 {
-        true => 0,
-        false => malloc_usable_size(block) as i64 - previous_bytes,
+    let block_bytes = malloc_usable_size(block) as i64;
+    let (added_bytes, freed_bytes) = if block.is_null() && size_bytes > 0 {
+        (0, 0)
+    } else if block == previous_block {
+        ((block_bytes - previous_bytes).max(0), (previous_bytes - block_bytes).max(0))
+    } else {
+        (block_bytes, previous_bytes)
     };
     budget.add_bytes(added_bytes - reserved_bytes);
+    if freed_bytes > 0 {
+        budget.record_freed_bytes(freed_bytes);
+    }
     block
 }
 
@@ -146,10 +185,10 @@ unsafe extern "C" fn realloc(block: *mut c_void, size_bytes: usize) -> *mut c_vo
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn free(block: *mut c_void) {
-    if let Some(budget) = BUDGET.get() {
-        budget.add_bytes(-(malloc_usable_size(block) as i64));
-    }
+    let Some(budget) = BUDGET.get() else { return __libc_free(block) };
+    let size_bytes = malloc_usable_size(block) as i64;
     __libc_free(block);
+    budget.record_freed_bytes(size_bytes);
 }
 
 /// This library's own allocations are outside the budget, because Rust aborts if one fails.
