@@ -219,6 +219,7 @@ fn main() -> ExitCode {
         commit_visibility::acknowledge_a_fork_once_its_parent_shows_its_commits: [15, 18],
         passwords::refuse_passwords_of_a_protected_parent: [15, 18],
         passwords::keep_inherited_passwords_after_changes_of_ancestors: [18],
+        passwords::refuse_a_password_that_a_reset_gave_to_a_protected_branch: [18],
         passwords::disable_the_passwords_of_a_revoked_token: [15, 18],
         passwords::keep_the_passwords_of_an_expired_token: [18],
         passwords::disable_the_passwords_of_a_retired_key: [18],

@@ -82,6 +82,49 @@ pub async fn keep_inherited_passwords_after_changes_of_ancestors(major_version: 
     Ok(())
 }
 
+/// `main` and `older` precede the branch on which the password is set, and receive it through resets.
+pub async fn refuse_a_password_that_a_reset_gave_to_a_protected_branch(
+    major_version: u8,
+) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let reset_branch = async |name, source: &str| {
+        let request = ResetBranchRequest { source: Some(source.into()), ..Default::default() };
+        fixture.admin.reset_branch(TENANT, name, &request).await.unwrap();
+    };
+    let set_protection = async |is_protected| {
+        let arguments = ["branch", "update", TENANT, "main", "--protected", is_protected];
+        run_command(&mut fixture.create_pagefork_command(&arguments)).await
+    };
+    fixture.fork_branch("main", "older", None).await;
+    fixture.fork_branch("main", "staging", None).await;
+    let sql = "CREATE ROLE app LOGIN PASSWORD 'secret'";
+    run_query(&fixture.connect(0, "staging").await, sql).await;
+    set_protection("false").await;
+    reset_branch("main", "staging").await;
+    set_protection("true").await;
+    reset_branch("older", "main").await;
+    for (parent, name) in [
+        ("main", "child"),
+        ("child", "grandchild"),
+        ("older", "older-child"),
+        ("staging", "staging-child"),
+    ] {
+        fixture.fork_branch(parent, name, None).await;
+    }
+    let assert_logins = async || {
+        for branch in ["child", "grandchild", "older", "older-child"] {
+            assert_refused(&fixture, branch, "app", "secret").await;
+        }
+        for branch in ["main", "staging-child"] {
+            connect_role(&fixture, branch, "app", "secret").await.unwrap();
+        }
+    };
+    assert_logins().await;
+    fixture.admin.delete_branch(TENANT, "staging", false).await.unwrap();
+    assert_logins().await;
+    Ok(())
+}
+
 pub async fn disable_the_passwords_of_a_revoked_token(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let create_role = async |session: &Client, role: &str| {

@@ -1,7 +1,7 @@
 //! Decides from a password's origin whether it opens a branch.
 
 use pagefork_auth::TenantGrant;
-use pagefork_protocol::{lookup::GetBranch, ownership::OwnerInfo};
+use pagefork_protocol::{lookup::GetBranch, ownership::OwnerInfo, tenant::BranchInfo};
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{ErrorCode, Result, TenantId};
 
@@ -22,9 +22,9 @@ pub async fn is_valid_on_branch(
     info: &OwnerInfo,
 ) -> Result<bool> {
     let origin_time = origin.map_or(info.password_upgrade_time, |it| it.branch_created_at);
-    if info.branch_created_at == origin_time
-        || (origin.is_none() && info.branch_created_at < origin_time)
-    {
+    let is_origin =
+        |created_at| created_at == origin_time || (origin.is_none() && created_at < origin_time);
+    if is_origin(info.branch_created_at) {
         return Ok(true);
     }
     let find_branch = async |name: &str| {
@@ -39,13 +39,26 @@ pub async fn is_valid_on_branch(
         }
     };
     // The chain of parents can miss the origin, after a deletion or a reset of a branch between the two.
-    if let Some(origin) = origin
-        && (origin.is_branch_protected
-            || (find_branch(&origin.branch_name).await?)
-                .is_some_and(|it| it.created_at == origin_time && it.protected))
-    {
+    let origin_branch = match origin {
+        Some(origin) if origin.is_branch_protected => return Ok(false),
+        Some(origin) => {
+            find_branch(&origin.branch_name).await?.filter(|it| it.created_at == origin_time)
+        }
+        None => None,
+    };
+    if origin_branch.as_ref().is_some_and(|it| it.protected) {
         return Ok(false);
     }
+    // A branch that is older than the origin can have received the password only through a later reset. Branch
+    // and timeline IDs are LSNs, unless a restore has assigned them.
+    let may_have_password = |ancestor: &BranchInfo| {
+        origin.is_none_or(|it| it.tenant_created_at != info.tenant_created_at)
+            || ancestor.created_at >= origin_time
+            || match &origin_branch {
+                Some(origin_branch) => ancestor.timeline_id.0 > origin_branch.id.0,
+                None => ancestor.timeline_id.0 != ancestor.id.0,
+            }
+    };
     let Some(mut child) = find_branch(&branch.name).await? else { return Ok(false) };
     for depth in 0..MAX_INHERITANCE_DEPTH {
         let Some(parent_name) = &child.parent else { return Ok(origin.is_some()) };
@@ -53,12 +66,12 @@ pub async fn is_valid_on_branch(
         let Some(parent) = parent.filter(|it| child.parent_id.is_none_or(|id| id == it.id)) else {
             return Ok(origin.is_some());
         };
-        // A later reset of `child` can have given it a parent that is older than the origin.
-        let has_password = depth == 0 || origin.is_none() || parent.created_at >= origin_time;
-        if parent.protected && has_password {
+        // A later reset of `child` can have given it a parent that never had the password.
+        let has_password = may_have_password(&parent);
+        if parent.protected && (depth == 0 || has_password) {
             return Ok(false);
         }
-        if parent.created_at <= origin_time {
+        if !has_password || is_origin(parent.created_at) {
             return Ok(true);
         }
         child = parent;
