@@ -14,6 +14,8 @@ use pagefork_sqlite_format::tokenizer::{Tokens, is_any};
 use crate::full_text_indexes::{quote_identifier, unquote_name};
 
 const MAX_DEPTH: usize = 100;
+/// Of generated columns that embed each other's JSON. Each level at least doubles the expression that SQLite compiles.
+const MAX_EMBEDDING_DEPTH: usize = 4;
 /// Versions that parse with `long double` round twice. That cannot change a number with this few decimals.
 const MAX_DECIMAL_COUNT: usize = 4;
 /// With more digits, recent versions can format a number with 17 digits, and earlier ones with at most 15.
@@ -81,8 +83,14 @@ pub struct TableDefinition {
     columns: HashMap<String, Option<ValueKind>>,
     has_portable_constraints: bool,
     has_dependent_default: bool,
-    /// The name and the expression of each stored generated column that is not portable.
-    dependent_stored_columns: Vec<(String, String)>,
+    /// The generated columns that are not portable.
+    dependent_columns: Vec<GeneratedColumn>,
+}
+
+struct GeneratedColumn {
+    name: String,
+    expression: String,
+    is_stored: bool,
 }
 
 impl TableDefinition {
@@ -134,8 +142,9 @@ impl TableDefinition {
                 .classify_list(expression.clone(), 0)
                 .and_then(find_common_kind))
             .is_some_and(|it| kind == ValueKind::Untyped || it.find_common_kind(kind).is_some());
-            if is_stored && !is_portable {
-                table.dependent_stored_columns.push((name.clone(), expression.0.to_owned()));
+            if !is_portable {
+                let (name, expression) = (name.clone(), expression.0.to_owned());
+                table.dependent_columns.push(GeneratedColumn { name, expression, is_stored });
             }
             table.columns.insert(name, is_portable.then_some(kind));
         }
@@ -166,7 +175,7 @@ impl TableDefinition {
     /// Returns whether another version's `UPDATE` of any column can change a key of the index that `sql` creates.
     /// It computes the row's stored columns and defaults again, and maintains only the indexes of assigned columns.
     pub fn has_recomputed_key(&self, sql: &str) -> bool {
-        if !self.has_dependent_default && self.dependent_stored_columns.is_empty() {
+        if !self.has_dependent_default && !self.dependent_columns.iter().any(|it| it.is_stored) {
             return false;
         }
         let mut tokens = Tokens(sql);
@@ -213,20 +222,58 @@ impl TableDefinition {
         table: &str,
         index_sql: &str,
     ) -> Vec<(String, String)> {
-        let create_query = |(name, expression): &(String, String)| {
-            let column = quote_identifier(name);
-            // The unary plus makes the comparison apply the column's affinity. Unlike a `REAL`
-            // column, it still rounds no integer.
-            let query = format!(
-                "SELECT '' FROM main.{table} NOT INDEXED WHERE {column} IS NOT +({expression}) COLLATE BINARY
-                AND (typeof({column}) <> 'real' OR {column} IS NOT CAST(({expression}) AS REAL)) LIMIT 1"
-            );
-            (column, query)
+        let create_query = |column: &GeneratedColumn| {
+            let condition = self.format_stale_value_condition(column);
+            let query =
+                format!("SELECT '' FROM main.{table} NOT INDEXED WHERE {condition} LIMIT 1");
+            (quote_identifier(&column.name), query)
         };
         match self.has_recomputed_key(index_sql) {
-            true => self.dependent_stored_columns.iter().map(create_query).collect(),
+            true => {
+                self.dependent_columns.iter().filter(|it| it.is_stored).map(create_query).collect()
+            }
             false => Vec::new(),
         }
+    }
+
+    fn format_stale_value_condition(&self, column: &GeneratedColumn) -> String {
+        let (name, expression) = (quote_identifier(&column.name), &column.expression);
+        // The unary plus makes the comparison apply the column's affinity. Unlike a `REAL`
+        // column, it still rounds no integer.
+        let condition = format!(
+            "{name} IS NOT +({expression}) COLLATE BINARY
+            AND (typeof({name}) <> 'real' OR {name} IS NOT CAST(({expression}) AS REAL) COLLATE BINARY)"
+        );
+        if !Tokens(expression).any(|token| normalize_name(token).starts_with("json")) {
+            return condition;
+        }
+        // A write passes each generated value on with its subtype, which makes a JSON function embed it. A query
+        // reads it as plain text. Each subquery therefore hides the referenced columns behind aliases that compute them.
+        let (mut aliased_condition, mut columns) = (condition.clone(), vec![column]);
+        for _ in 0..MAX_EMBEDDING_DEPTH {
+            columns = self.list_referenced_columns(&columns);
+            columns.retain(|it| it.name != column.name);
+            if columns.is_empty() {
+                break;
+            }
+            let format_alias = |GeneratedColumn { name, expression, .. }: &GeneratedColumn| {
+                let name = quote_identifier(name);
+                let is_json = format!("typeof({name}) = 'text' AND subtype(({expression}))");
+                format!("iif({is_json}, ({expression}), {name}) AS {name}")
+            };
+            let aliases = Vec::from_iter(columns.iter().copied().map(format_alias)).join(", ");
+            aliased_condition = format!("EXISTS (SELECT {aliases} WHERE {aliased_condition})");
+        }
+        format!("{condition} AND {aliased_condition}")
+    }
+
+    /// Returns the dependent columns whose names occur in the expressions of `columns`.
+    fn list_referenced_columns(&self, columns: &[&GeneratedColumn]) -> Vec<&GeneratedColumn> {
+        let mut names = HashSet::new();
+        for mut tokens in columns.iter().map(|it| Tokens(&it.expression)) {
+            names.extend(std::iter::from_fn(|| take_whole_token(&mut tokens)).map(normalize_name));
+        }
+        self.dependent_columns.iter().filter(|it| names.contains(&it.name)).collect()
     }
 
     /// Returns the kind of each expression between commas, or `None` if one is not portable.

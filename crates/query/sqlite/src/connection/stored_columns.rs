@@ -54,8 +54,12 @@ impl Connection {
             (TableDefinition::parse_sql(&table_sql.unwrap_or_default()), quote_identifier(name));
         for (column, query) in definition.list_stale_value_queries(&table, sql) {
             match self.query_text(runner, &query, &[]).await {
-                // An expression that fails here, as with an application's function, also fails the `UPDATE`.
-                Ok(None) | Err(SqlError::Sql { code: "SQLITE_ERROR", .. }) => {}
+                // An expression that fails here, as with an application's function or collation, also fails the `UPDATE`.
+                Ok(None)
+                | Err(SqlError::Sql {
+                    code: "SQLITE_ERROR" | "SQLITE_ERROR_MISSING_COLLSEQ",
+                    ..
+                }) => {}
                 Err(error) => return Err(error),
                 Ok(Some(_)) => {
                     let message = format!(

@@ -180,3 +180,38 @@ async fn refuse_an_index_on_stored_values_that_differ_from_their_expression() {
     assert_eq!(query(session, "SELECT note FROM orders WHERE total = 2.25").await, "shipped");
     assert_eq!(query(session, "PRAGMA integrity_check").await, "ok");
 }
+
+#[tokio::test]
+async fn index_a_stored_column_that_embeds_json_unless_its_values_differ() {
+    let store = TestStore::start().await;
+    let script = "CREATE TABLE t(n, price REAL AS (n -> '$') STORED,
+            a TEXT AS (json_object('n', n)) STORED, v AS (a), c AS (json_array(b, '$' || price, 1)) STORED,
+            b TEXT AS (json_object('b', v)) STORED);
+        INSERT INTO t(n) VALUES (5);
+        CREATE INDEX by_c ON t(c);
+        DROP INDEX by_c;
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, ', 1)', ', 2)')";
+    run_script(&mut store.open_session("main"), script).await;
+    let session = &mut store.open_session("main");
+    assert_eq!(get_error_code(session, "CREATE INDEX by_c ON t(c)").await, "SQLITE_CONSTRAINT");
+    run_script(session, "UPDATE t SET n = n; CREATE INDEX by_c ON t(c)").await;
+    assert_eq!(query(session, "SELECT c FROM t").await, r#"[{"b":{"n":5}},"$5.0",2]"#);
+}
+
+#[tokio::test]
+async fn index_stored_columns_that_use_an_application_collation() {
+    let store = TestStore::start().await;
+    let script = "CREATE TABLE t(name TEXT COLLATE nocase, bound AS (max(name, 'a')) STORED);
+        CREATE TABLE u(name, prefix TEXT COLLATE nocase AS (substr(name, 1, 2)) STORED);
+        INSERT INTO t(name) VALUES ('Ada');
+        INSERT INTO u(name) VALUES ('Ada');
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(replace(sql, 'nocase', 'custom'), ', 2)', ', 1)')";
+    run_script(&mut store.open_session("main"), script).await;
+    let session = &mut store.open_session("main");
+    run_script(session, "CREATE INDEX by_bound ON t(bound)").await;
+    let sql = "CREATE INDEX by_prefix ON u(prefix COLLATE binary)";
+    assert_eq!(get_error_code(session, sql).await, "SQLITE_CONSTRAINT");
+    run_script(session, &format!("UPDATE u SET name = name; {sql}")).await;
+}
