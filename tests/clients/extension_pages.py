@@ -157,13 +157,17 @@ def commit_once_after_undone_spill() -> None:
     assert int(lsn) == int(base_lsn) + 1, (base_lsn, lsn)
 
 
-def commit_nothing_in_rollback_of_refused_commit(journal_mode: str = "delete") -> None:
+def commit_nothing_in_rollback_of_refused_commit(
+    journal_mode: str = "delete", is_journal_open: bool = True
+) -> None:
     """After a spill and a blob write, only the branch's first phase can refuse the commit."""
     query_hrana("CREATE TABLE files(body)")
     with tempfile.TemporaryDirectory() as directory:
         connection = sqlite3.connect(f"file:{directory}/local.db", uri=True, isolation_level=None)
-        connection.execute(f"PRAGMA journal_mode = {journal_mode}").fetchall()
         connection.execute("CREATE TABLE state AS SELECT x'00' AS value")
+        connection.execute(f"PRAGMA journal_mode = {journal_mode}").fetchall()
+        if is_journal_open:
+            connection.execute("SELECT * FROM state").fetchall()
         connection.execute("ATTACH ? AS branch", [format_branch_uri("main")])
         connection.executescript("BEGIN; INSERT INTO files VALUES (randomblob(3000000))")
         with connection.blobopen("state", "value", 1) as blob:
@@ -180,6 +184,10 @@ def commit_nothing_in_rollback_of_refused_commit(journal_mode: str = "delete") -
 
 def commit_nothing_to_wal_file_in_refused_commit() -> None:
     commit_nothing_in_rollback_of_refused_commit("wal")
+
+
+def commit_nothing_to_new_wal_file_in_refused_commit() -> None:
+    commit_nothing_in_rollback_of_refused_commit("wal", is_journal_open=False)
 
 
 def reload_schema_after_edit() -> None:

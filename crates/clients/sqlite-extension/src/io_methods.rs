@@ -19,7 +19,7 @@ use crate::{
     host::{copy_text, get_host},
     journal_guard::JournalGuard,
     settings::{enable_secure_delete, expire_statements, restore_normal_locking},
-    statement_hooks::{abort_failed_release, watch_statements},
+    statement_hooks::{abort_failed_release, install_commit_hook, watch_statements},
     statement_text::{list_tokens, parse_pragma_name, read_sql, starts_with_keyword},
 };
 
@@ -261,6 +261,15 @@ unsafe extern "C" fn write_file(
 ) -> c_int {
     // SAFETY: `bytes` has `length` bytes.
     let bytes = unsafe { slice::from_raw_parts(bytes.cast::<u8>(), length as usize) };
+    // SAFETY: SQLite passes an open file.
+    let open_file = unsafe { &mut *file.cast::<OpenFile>() };
+    // A commit writes the first page first, and a cache spill never writes it.
+    if (open_file.journal_guard.as_mut()).is_some_and(|it| std::mem::take(&mut it.has_unopened_wal))
+        && offset > 0
+    {
+        // SAFETY: a file with a guard has one connection, which is calling it.
+        unsafe { install_commit_hook(open_file.database) };
+    }
     let write = |content: &mut FileContent| {
         match content {
             FileContent::Branch(branch) => branch.write_at(bytes, offset as u64)?,

@@ -2,6 +2,7 @@
 //!
 //! A cache spill takes the branch's exclusive lock early. SQLite then calls no method of the branch before the first
 //! phase of each earlier database, which in WAL mode is that database's commit. Its WAL therefore refuses writes.
+//! A WAL that is not open yet has no methods to replace, so a commit hook refuses the transaction instead.
 
 use std::{
     cell::RefCell,
@@ -10,6 +11,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use pagefork_sqlite_format::header::{HEADER_BYTES, SqliteHeader};
 use rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_io_methods};
 
 use crate::{
@@ -19,7 +21,11 @@ use crate::{
 };
 
 /// The open journals of the earlier local databases refuse writes until this is dropped.
-pub struct JournalGuard(Arc<()>);
+pub struct JournalGuard {
+    token: Arc<()>,
+    /// Whether one of those databases is in WAL mode, and SQLite has yet to open its WAL.
+    pub has_unopened_wal: bool,
+}
 
 /// Replaces the methods of a journal until it is closed.
 #[repr(C)]
@@ -33,23 +39,39 @@ struct WriteHook {
 impl JournalGuard {
     /// `branch` must be a database of the open connection `database`, which writes to no other persistent one.
     pub unsafe fn install(database: *mut sqlite3, branch: *mut sqlite3_file) -> Self {
-        let (host, guard) = (get_host(), Self(Arc::default()));
+        let host = get_host();
+        let mut guard = Self { token: Arc::default(), has_unopened_wal: false };
         // SAFETY: by this function's contract. A journal with methods is open.
         unsafe {
             let names = host.list_database_names(database).into_iter();
             for name in names.take_while(|name| host.get_file(database, name) != branch) {
                 let file =
                     host.get_file_pointer(database, &name, ffi::SQLITE_FCNTL_JOURNAL_POINTER);
-                if host.is_persistent(database, &name)
-                    && !has_branch_methods(file)
-                    && file.as_ref().is_some_and(|file| !file.pMethods.is_null())
-                {
-                    *(*install_hook(file)).owner.borrow_mut() = (Arc::downgrade(&guard.0), name);
+                let database_file = host.get_file(database, &name);
+                if !host.is_persistent(database, &name) || has_branch_methods(database_file) {
+                    continue;
+                }
+                if file.as_ref().is_some_and(|file| !file.pMethods.is_null()) {
+                    *(*install_hook(file)).owner.borrow_mut() =
+                        (Arc::downgrade(&guard.token), name);
+                } else {
+                    guard.has_unopened_wal |= has_wal_header(database_file);
                 }
             }
         }
         guard
     }
+}
+
+/// Needs no lock, like SQLite's own first read of the header. `file` must be null or a database file.
+unsafe fn has_wal_header(file: *mut sqlite3_file) -> bool {
+    let mut bytes = [0; HEADER_BYTES];
+    // SAFETY: by this function's contract. A file with methods is open.
+    unsafe {
+        let read = file.as_ref().and_then(|file| file.pMethods.as_ref()?.xRead);
+        read.map(|read| read(file, bytes.as_mut_ptr().cast(), HEADER_BYTES as c_int, 0));
+    }
+    SqliteHeader::parse(&bytes).is_ok_and(|header| header.is_wal_mode())
 }
 
 /// `file` must be open.

@@ -63,6 +63,12 @@ async fn commit_nothing_to_a_local_wal_file_in_a_refused_commit() {
 
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn commit_nothing_to_a_wal_file_that_opens_after_a_spill() {
+    run_scenario("commit_nothing_to_new_wal_file_in_refused_commit").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn reload_the_schema_after_an_edit_that_keeps_the_cookie() {
     run_scenario("reload_schema_after_edit").await;
 }

@@ -62,11 +62,23 @@ pub unsafe fn watch_statements(database: *mut sqlite3, is_attaching: bool) {
 }
 
 /// Called after each statement. A cache spill takes a branch's exclusive lock early, and no lock then
-/// follows a write to another database. The application's commit hook is replaced only in a transaction
+/// follows a write to another database. This replaces the application's commit hook only in a transaction
 /// that cannot commit.
 ///
 /// `database` must be open.
 pub unsafe fn guard_commit(database: *mut sqlite3) {
+    // SAFETY: by this function's contract.
+    unsafe {
+        if check_attached_writers(database).is_err() {
+            install_commit_hook(database);
+        }
+    }
+}
+
+/// Replaces the application's commit hook with one that refuses a transaction that cannot commit atomically.
+///
+/// `database` must be open.
+pub unsafe fn install_commit_hook(database: *mut sqlite3) {
     unsafe extern "C" fn refuse_commit(database: *mut c_void) -> c_int {
         // SAFETY: this is the connection that commits.
         unsafe {
@@ -76,11 +88,7 @@ pub unsafe fn guard_commit(database: *mut sqlite3) {
         }
     }
     // SAFETY: by this function's contract.
-    unsafe {
-        if check_attached_writers(database).is_err() {
-            (get_host().commit_hook)(database, refuse_commit, database.cast());
-        }
-    }
+    unsafe { (get_host().commit_hook)(database, refuse_commit, database.cast()) };
 }
 
 /// `database` must be open.
