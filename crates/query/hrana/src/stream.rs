@@ -704,6 +704,12 @@ impl Stream {
             if let Err(error) = result {
                 output.truncate_to(start_length);
                 output.json.write_raw("null");
+                // No later statement of a terminated session could miss the epilogue.
+                if sql == MIGRATION_EPILOGUE && self.is_terminated() {
+                    errors.write_raw("null");
+                    outcomes.push(StepOutcome::Skipped);
+                    continue;
+                }
                 errors.write_error(&error);
                 outcomes.push(StepOutcome::Failed);
             } else {

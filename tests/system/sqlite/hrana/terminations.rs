@@ -57,3 +57,22 @@ async fn refuse_a_write_with_the_baton_of_a_terminated_statement() {
     stream.post_pipeline(client, &[create_execute(INSERT_ITEM)]).await;
     assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["0"]]));
 }
+
+/// `migrate()` of `@libsql/client` handles no error of its last step, so one would end its process.
+#[tokio::test]
+async fn skip_the_last_step_of_a_terminated_migration() {
+    let fixture = Fixture::start().await;
+    let (client, mut stream) = (&fixture.clients[0], HttpStream::new(MAIN_PATH));
+    let sql = format!("CREATE TABLE t AS SELECT count(*) FROM ({})", create_series_query(1 << 60));
+    let steps = ["BEGIN", &sql, "ROLLBACK", "PRAGMA foreign_keys=on"]
+        .map(|sql| json!({"stmt": {"sql": sql}}));
+    let requests = [json!({"type": "batch", "batch": {"steps": steps}})];
+    let terminate_statement = async {
+        wait_until(async || has_lock_holder(&fixture).await, TEST_TIMEOUT).await;
+        terminate_session(&fixture, "active").await;
+    };
+    let (results, ()) = tokio::join!(stream.run_pipeline(client, &requests), terminate_statement);
+    let result = &results[0]["response"]["result"];
+    assert_eq!(result["step_errors"][1]["code"], "SQLITE_INTERRUPT", "{result}");
+    assert!(result["step_errors"][3].is_null() && result["step_results"][3].is_null(), "{result}");
+}
