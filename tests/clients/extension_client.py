@@ -501,6 +501,27 @@ def read_replaced_branches() -> None:
     assert unchanged_connection.execute(COUNT_ROWS).fetchall() == [(5000,)]
 
 
+def read_cached_pages_after_reset() -> None:
+    fork_branch("work")
+    query_hrana("CREATE TABLE t AS VALUES (1)", "work")
+    writer, attaching_reader = connect("work"), open_databases(":memory:", format_branch_uri("work"))
+    connections = [connect("work"), attaching_reader, writer]
+    for connection in connections:
+        connection.executescript(f"PRAGMA mmap_size = 0; BEGIN; {COUNT_ROWS}")
+    writer.execute("DELETE FROM t")
+    call_api("POST", f"{BRANCHES_PATH}/work/reset", {"source": "main"})
+    time.sleep(VALIDATION_INTERVAL_SECONDS)
+    for connection in connections:
+        for _ in range(2):
+            assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_ABORT"
+        assert connection.in_transaction
+    assert get_error_name(writer.commit) == "SQLITE_IOERR"
+    query_hrana("CREATE TABLE t AS VALUES (1), (2)", "work")
+    for connection in connections:
+        connection.rollback()
+        assert connection.execute(COUNT_ROWS).fetchall() == [(2,)]
+
+
 def serialize_after_reset() -> None:
     connection = begin_read_of_large_branch("work")
     expected_image = connect("work").serialize()

@@ -1,6 +1,6 @@
 """Within 1 s of a reset, every query of an open transaction fails.
 
-A transaction of the extension repeats a query whose pages it has cached. The control uses Hrana.
+A transaction of the extension repeats a query that reads only the file's first page. The control uses Hrana.
 """
 
 import sqlite3
@@ -19,11 +19,11 @@ def main() -> None:
         connection = open_connection(format_branch_uri(cluster, "acme", "work"))
         execute_sql = HranaStream(cluster, "acme", "work").execute_sql if IS_CONTROL else connection.execute
         execute_sql("BEGIN")
-        list(execute_sql("SELECT v FROM t"))
+        list(execute_sql("SELECT name FROM sqlite_schema"))
         cluster.call_api("POST", "/v1/tenants/acme/branches/work/reset", {"source": "main"})
         time.sleep(2)
         try:
-            rows = list(execute_sql("SELECT v FROM t"))
+            rows = list(execute_sql("SELECT name FROM sqlite_schema"))
         except (SqlError, sqlite3.Error):
             rows = []
         connection.close()

@@ -22,14 +22,20 @@ That failure did not last at first, and a model tester committed the remainder o
 
 **Test.** `drivers::keep_a_transaction_that_reads_after_a_reset_or_deletion` in the extension tests failed without the fix. It used to accept the reads.
 
-## Cached pages remain
+## Cached pages
 
-`extension_reads_cached_pages_after_reset.py` in `tests/known_issues` shows that a query of cached pages still succeeds, on a consistent snapshot.
-Inside a transaction, SQLite calls no method of the VFS for a page in its own cache.
+A query of cached pages still succeeded, because SQLite calls no `xRead` for a page in its own cache.
 
-| Option | Why it is no fix |
+| Option | Result |
 |---|---|
-| A trace or progress callback | A connection has one of each, and no function returns the former one. The application's would be lost, as would the extension's once the application sets one |
-| `cache_size = 1`, with a check in each read | SQLite keeps a transaction's written pages and an open cursor's pages at any size. An attached branch cannot get that pragma from a lock method, because it loads the schema |
+| A trace or progress callback | Not built. A connection has one of each, and no function returns the former one, so the application's would be lost |
+| `cache_size = 1`, with a check in each read | Not built. SQLite keeps a transaction's written pages and an open cursor's pages at any size |
+| A validation in `xFetch`, chosen | With a positive `mmap_size`, SQLite calls that method before it looks in its cache. The extension sets that size, and maps nothing |
 
-These follow from SQLite's source, and were not built.
+**Cost.** A join of 100,000 lookups by key in cached pages took 49 to 56 ms of CPU instead of 39 to 48 ms, in three alternating runs on a busy machine. A query of cached
+pages can wait for a paused node, for at most 120 s. It continues if the connection has failed.
+
+**Test.** `drivers::refuse_cached_pages_after_a_reset` in the extension tests failed without the fix.
+
+**Still open.** SQLite calls no method for the first page, which has the header and a short schema, nor for a cached page that a statement opens for writing. That write cannot commit.
+`extension_reads_cached_pages_after_reset.py` in `tests/known_issues` shows the former.

@@ -18,7 +18,9 @@ use crate::{
     error::{FileError, Result, report_error},
     host::{copy_text, get_host},
     journal_guard::JournalGuard,
-    settings::{enable_secure_delete, expire_statements, restore_normal_locking},
+    settings::{
+        enable_fetch_method, enable_secure_delete, expire_statements, restore_normal_locking,
+    },
     statement_hooks::{abort_failed_release, install_commit_hook, watch_statements},
     statement_text::{list_tokens, parse_pragma_name, read_sql, starts_with_keyword},
 };
@@ -91,7 +93,7 @@ impl OpenFile {
 }
 
 pub static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
-    iVersion: 1,
+    iVersion: 3,
     xClose: Some(close_file),
     xRead: Some(read_file),
     xWrite: Some(write_file),
@@ -108,8 +110,8 @@ pub static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     xShmLock: None,
     xShmBarrier: None,
     xShmUnmap: None,
-    xFetch: None,
-    xUnfetch: None,
+    xFetch: Some(fetch_page),
+    xUnfetch: Some(release_page),
 };
 
 /// `file` must be open.
@@ -180,8 +182,7 @@ unsafe extern "C" fn read_file(
         let read_bytes = match content {
             FileContent::Branch(branch) => {
                 // SAFETY: the connection is open.
-                let is_exempt = || database.is_some_and(|it| unsafe { is_serializing(it) });
-                branch.validate_branch(is_exempt)?;
+                unsafe { validate_branch(branch, database) }?;
                 // SAFETY: the connection is open.
                 let is_copy = || database.is_some_and(|it| unsafe { is_only_serializing(it) });
                 branch.check_root_page(offset as u64, buffer.len(), is_copy)?;
@@ -200,6 +201,38 @@ unsafe extern "C" fn read_file(
     };
     // SAFETY: SQLite passes an open file, which `run_method` does not borrow during the callback.
     unsafe { run_method(file, |error| handle_read_error(file, error), read) }
+}
+
+/// Maps nothing. With an `mmap_size`, SQLite calls this before it looks for a page of a query in its own cache, and it
+/// calls no other method for such a page.
+unsafe extern "C" fn fetch_page(
+    file: *mut sqlite3_file,
+    _offset: i64,
+    _length: c_int,
+    page: *mut *mut c_void,
+) -> c_int {
+    // SAFETY: SQLite passes a valid pointer and an open file, which `run_method` does not borrow during the callback.
+    unsafe {
+        *page = ptr::null_mut();
+        let database = (*file.cast::<OpenFile>()).get_caller();
+        let validate = |content: &mut FileContent| {
+            if let FileContent::Branch(branch) = content {
+                validate_branch(branch, database)?;
+            }
+            Ok(ffi::SQLITE_OK)
+        };
+        run_method(file, |error| handle_read_error(file, error), validate)
+    }
+}
+
+extern "C" fn release_page(_file: *mut sqlite3_file, _offset: i64, _page: *mut c_void) -> c_int {
+    ffi::SQLITE_OK
+}
+
+/// `database` must be open.
+unsafe fn validate_branch(branch: &mut BranchFile, database: Option<*mut sqlite3>) -> Result<()> {
+    // SAFETY: by this function's contract.
+    branch.validate_branch(|| database.is_some_and(|it| unsafe { is_serializing(it) }))
 }
 
 /// Returns whether `sqlite3_serialize` is running, which keeps its snapshot open with a row of `page_count`. In earlier
@@ -342,6 +375,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
             }
             Ok(database) if level == ffi::SQLITE_LOCK_SHARED => {
                 enable_secure_delete(database);
+                enable_fetch_method(database);
                 watch_statements(database, false);
                 restore_normal_locking(database)
             }
@@ -530,6 +564,10 @@ fn run_pragma(file: &OpenFile, name: &str, value: &str) -> Option<String> {
         ("secure_delete", "" | "on") | ("synchronous", "" | "off") => None,
         ("secure_delete", _) => Some("1".to_owned()),
         ("synchronous", _) if !file.is_attached => Some("0".to_owned()),
+        ("mmap_size", "") => None,
+        ("mmap_size", _) if !value.parse::<i64>().is_ok_and(|size| size > 0) => {
+            Some("0".to_owned())
+        }
         ("pagefork_lsn", _) => Some(branch.lsn.to_string()),
         ("pagefork_error", _) => {
             Some(file.error.as_ref().map(ToString::to_string).unwrap_or_default())

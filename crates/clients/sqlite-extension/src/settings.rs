@@ -26,6 +26,7 @@ pub unsafe extern "C" fn configure_connection(
             // This fails if the schema is corrupt, which must not prevent a repair.
             host.query_text(database, "PRAGMA main.synchronous = off");
             host.query_text(database, "PRAGMA main.secure_delete = on");
+            enable_fetch_method(database);
         }
     }
     ffi::SQLITE_OK
@@ -34,12 +35,24 @@ pub unsafe extern "C" fn configure_connection(
 /// An attached database has the `secure_delete` of the main one. Without it, a new long row can end in
 /// the bytes of a deleted one, which the query node cannot tell from data.
 pub unsafe fn enable_secure_delete(database: *mut sqlite3) {
+    // SAFETY: the caller passes an open connection.
+    unsafe { set_branch_pragma(database, "secure_delete", "on") }
+}
+
+/// Makes SQLite call `xFetch` of each branch for every page that a query reads, whatever its offset.
+pub unsafe fn enable_fetch_method(database: *mut sqlite3) {
+    // SAFETY: the caller passes an open connection.
+    unsafe { set_branch_pragma(database, "mmap_size", "1") }
+}
+
+/// `database` must be open, and the pragma must access no file.
+unsafe fn set_branch_pragma(database: *mut sqlite3, pragma_name: &str, value: &str) {
     let host = get_host();
-    // SAFETY: the caller passes an open connection. This pragma accesses no file.
+    // SAFETY: by this function's contract.
     unsafe {
         let names = host.list_database_names(database).into_iter();
         for name in names.filter(|name| has_branch_methods(host.get_file(database, name))) {
-            host.query_text(database, &format!("{} = on", format_pragma(&name, "secure_delete")));
+            host.query_text(database, &format!("{} = {value}", format_pragma(&name, pragma_name)));
         }
     }
 }

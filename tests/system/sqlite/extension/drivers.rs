@@ -109,6 +109,12 @@ async fn keep_a_transaction_that_reads_after_a_reset_or_deletion() {
 
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn refuse_cached_pages_after_a_reset() {
+    run_python_scenario("read_cached_pages_after_reset").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn serialize_the_snapshot_after_a_reset() {
     run_python_scenario("serialize_after_reset").await;
 }
