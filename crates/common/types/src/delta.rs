@@ -10,6 +10,8 @@
 use crate::{Result, error};
 
 const MOVE_FLAG: usize = 0x8000;
+const WRITE_HEADER_BYTES: usize = 4;
+/// A move has the same length.
 const SAVE_OPERATION: [u8; 6] = [0, (MOVE_FLAG >> 8) as u8, 0, 0, 0, 0];
 const WORD_BYTES: usize = 8;
 /// A shorter move saves little, and a shorter change needs no index of the base.
@@ -132,11 +134,49 @@ pub(crate) fn apply_delta(delta: &[u8], page: &mut [u8]) -> Result<()> {
     })
 }
 
+/// Returns `delta` with zeros for the written bytes that cannot reach its result, whatever its base is.
+/// Concatenated deltas would otherwise keep the content of their intermediate versions.
+pub fn erase_overwritten_bytes(delta: &[u8], page_size: usize) -> Result<Vec<u8>> {
+    let mut operations = Vec::new();
+    visit_operations(delta, page_size, |operation| operations.push(operation))?;
+    // Whether each byte of the page and of the saved page, after the current operation, reaches the result.
+    let (mut live_mask, mut saved_live_mask) = (vec![true; page_size], vec![false; page_size]);
+    let (mut output, mut end) = (delta.to_vec(), delta.len());
+    for operation in operations.into_iter().rev() {
+        match operation {
+            Operation::Write { offset, bytes } => {
+                let written_bytes = &mut output[end - bytes.len()..end];
+                for (byte, is_live) in written_bytes.iter_mut().zip(&mut live_mask[offset..]) {
+                    *byte *= u8::from(std::mem::take(is_live));
+                }
+                end -= WRITE_HEADER_BYTES + bytes.len();
+            }
+            Operation::Move { offset, length, source_offset } => {
+                let target_mask = &mut live_mask[offset..][..length];
+                move_live_bits(target_mask, &mut saved_live_mask[source_offset..]);
+                end -= SAVE_OPERATION.len();
+            }
+            Operation::Save => {
+                move_live_bits(&mut saved_live_mask, &mut live_mask);
+                end -= SAVE_OPERATION.len();
+            }
+        }
+    }
+    Ok(output)
+}
+
+/// Steps back over a copy: its source is live where its target was, and the target's former content is dead.
+fn move_live_bits(target_mask: &mut [bool], source_mask: &mut [bool]) {
+    for (is_target_live, is_source_live) in target_mask.iter_mut().zip(source_mask) {
+        *is_source_live |= std::mem::take(is_target_live);
+    }
+}
+
 /// Fails at the first operation that is truncated, exceeds `page_size`, or moves before a save.
-fn visit_operations(
-    mut delta: &[u8],
+fn visit_operations<'a>(
+    mut delta: &'a [u8],
     page_size: usize,
-    mut visit: impl FnMut(Operation<'_>),
+    mut visit: impl FnMut(Operation<'a>),
 ) -> Result<()> {
     let mut saved_bytes = 0;
     while !delta.is_empty() {
@@ -216,9 +256,44 @@ mod tests {
                     expected_page = next_page;
                 }
             }
-            let mut page = base;
-            apply_delta(&delta, &mut page).unwrap();
-            prop_assert_eq!(page, expected_page);
+            for delta in [erase_overwritten_bytes(&delta, 512).unwrap(), delta] {
+                let mut page = base.clone();
+                apply_delta(&delta, &mut page).unwrap();
+                prop_assert_eq!(&page, &expected_page);
+            }
+        }
+
+        /// The base and the writes have distinct bytes, so the result shows which writes reach it.
+        #[test]
+        fn erase_exactly_the_written_bytes_that_the_result_lacks(
+            operations in vec((0..3, 0..16usize, 1..9usize, 0..16usize), 0..14),
+        ) {
+            const PAGE_SIZE: usize = 24;
+            let (mut delta, mut written_indexes) = (SAVE_OPERATION.to_vec(), Vec::new());
+            for (kind, offset, length, source_offset) in operations {
+                match kind {
+                    0 => delta.extend(SAVE_OPERATION),
+                    1 => append_fields(&mut delta, &[offset + MOVE_FLAG, length, source_offset]),
+                    _ => {
+                        append_fields(&mut delta, &[offset, length]);
+                        written_indexes.extend(delta.len()..delta.len() + length);
+                        delta.extend((delta.len()..).take(length).map(|it| (PAGE_SIZE + it) as u8));
+                    }
+                }
+            }
+            let erased_delta = erase_overwritten_bytes(&delta, PAGE_SIZE).unwrap();
+            let [page, expected_page] = [&erased_delta, &delta].map(|delta| {
+                let mut page = Vec::from_iter(0..PAGE_SIZE as u8);
+                apply_delta(delta, &mut page).unwrap();
+                page
+            });
+            prop_assert_eq!(&page, &expected_page);
+            for index in written_indexes.into_iter() {
+                if !page.contains(&delta[index]) {
+                    delta[index] = 0;
+                }
+            }
+            prop_assert_eq!(erased_delta, delta);
         }
 
         #[test]

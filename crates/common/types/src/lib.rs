@@ -13,6 +13,7 @@ mod request_scope;
 mod timestamp;
 
 pub use bootstrap_id::BootstrapId;
+pub use delta::erase_overwritten_bytes;
 pub use disk_reserve::check_free_space;
 pub use error::{Error, ErrorCode, Result};
 pub use ids::{

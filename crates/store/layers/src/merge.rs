@@ -3,7 +3,7 @@
 //! Invariants:
 //! - The output reads like the input at every retained position. Layers above the input are not
 //!   consulted, so the bases of their deltas still look current, and are kept.
-//! - A dropped version that is the base of a needed delta is folded into that delta.
+//! - A dropped version that is the base of a needed delta is folded into that delta, without the bytes that it overwrites.
 //! - A read needs at most `max_chain_runs` runs from file layers, across ancestors too, unless the
 //!   ancestry was unknown when a run was written, or the [`ImageBudget`] was used up.
 
@@ -14,7 +14,9 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use pagefork_types::{Lsn, PageEncoding, PageWrite, Result, TimelineId, ensure};
+use pagefork_types::{
+    Lsn, PageEncoding, PageWrite, Result, TimelineId, ensure, erase_overwritten_bytes,
+};
 use rustc_hash::FxHashSet;
 
 use crate::{
@@ -272,7 +274,8 @@ impl Merge {
         let page = &mut self.page_buffer;
         match fold.base {
             FoldBase::Previous if fold.deltas.len() <= page.len() / 2 => {
-                return Ok(Version { payload: fold.deltas.into(), ..version });
+                let payload = erase_overwritten_bytes(&fold.deltas, page.len())?.into();
+                return Ok(Version { payload, ..version });
             }
             FoldBase::Previous | FoldBase::Unknown => {
                 let ancestry = self.find_ancestry(key.timeline_id);

@@ -378,6 +378,61 @@ fn remove_the_dead_objects_of_a_purged_tenant_from_a_shared_file() {
     });
 }
 
+fn is_stored(cluster: &TestCluster, bytes: &[u8]) -> bool {
+    let file_system = cluster.hosts[0].get_disk().get_file_system();
+    cluster.list_data_files(0).iter().any(|(path, _)| {
+        let content = file_system.read_file(path).unwrap().unwrap();
+        content.windows(bytes.len()).any(|window| window == bytes)
+    })
+}
+
+/// A branch writes a value as a delta. It overwrites the value itself, or each of its `child_count` children does.
+/// Each of the latter writers is forked, and all writers are purged.
+fn check_erasure_of_an_overwritten_value(child_count: usize) {
+    run_simulation(1, async |simulation| {
+        let scrub_interval = Duration::from_secs(30);
+        let cluster =
+            TestCluster::start(&simulation, |it| it.scrub_interval = scrub_interval).await;
+        let write_value = |timeline_id, value: &[u8]| {
+            let mut model = cluster.get_tenant(1);
+            let mut page = model.get_page(model.get_head(timeline_id), 0);
+            page[100..][..value.len()].copy_from_slice(value);
+            let commit = ModelCommit { pages: [(0, page.into())].into(), ..Default::default() };
+            model.apply_commit(timeline_id, commit)
+        };
+        let fork_timeline = |position| cluster.get_tenant(1).fork_timeline(position);
+        let branch_id = fork_timeline(cluster.overwrite_pages(1, 0..250));
+        let value = generate_pages(1000, 0..1)[&0].slice(..16);
+        let position = write_value(branch_id, &value);
+        let child_ids = Vec::from_iter((0..child_count).map(|_| fork_timeline(position)));
+        for &id in child_ids.iter().chain((child_count == 0).then_some(&branch_id)) {
+            fork_timeline(write_value(id, &[0; 16]));
+        }
+        cluster.deliver_records(0, 1).await;
+        cluster.wait_until_durable(0, 1).await;
+        assert!(is_stored(&cluster, &value));
+        for id in child_ids.into_iter().chain([branch_id]) {
+            cluster.get_tenant(1).set_retained_from(id, None);
+        }
+        wait_for_sweeps(&cluster, 65).await;
+        cluster.restart_node(0).await;
+        cluster.check_retained_positions(0, 1).await;
+        assert!(!is_stored(&cluster, &value), "the overwritten value is still stored");
+    });
+}
+
+#[test]
+fn erase_a_value_that_a_purged_branch_or_its_only_child_overwrote() {
+    (0..2).for_each(check_erasure_of_an_overwritten_value);
+}
+
+/// A known issue: a version stays as the base of several deltas, which would otherwise each become an image.
+#[test]
+#[should_panic(expected = "the overwritten value is still stored")]
+fn expect_failure_value_that_two_purged_children_overwrote_is_not_erased() {
+    check_erasure_of_an_overwritten_value(2);
+}
+
 /// A branch's page is too small a part of its segment for a collection. The smallest fits in a file's padding.
 #[test]
 fn erase_the_pages_of_a_purged_branch_after_a_scrub() {
@@ -403,13 +458,7 @@ fn erase_the_pages_of_a_purged_branch_after_a_scrub() {
                 cluster.deliver_records(0, tenant).await;
             }
             cluster.wait_until_durable(0, 1).await;
-            let has_marker = || {
-                let file_system = cluster.hosts[0].get_disk().get_file_system();
-                cluster.list_data_files(0).iter().any(|(path, _)| {
-                    let content = file_system.read_file(path).unwrap().unwrap();
-                    content.windows(marker.len()).any(|window| window == marker)
-                })
-            };
+            let has_marker = || is_stored(&cluster, &marker);
             assert!(has_marker());
             cluster.get_tenant(1).set_retained_from(branch_id, None);
             wait_for_sweeps(&cluster, 65).await;
