@@ -1,6 +1,6 @@
 # A review of the tests that changed after add4b200
 
-A model reviewer that wrote none of the changes read every test from which `git diff add4b200 d95cb3f9` removes a line, except the scripts of `tests/known_issues`.
+A model reviewer that wrote none of the changes read every test from which `git diff add4b200 d95cb3f9` removes a line, except those of `tests/known_issues` and the Django example.
 It judged from the diffs and the journal, and planted no faults. It found no test that was weakened without a reason.
 `answer_like_a_catalog_that_packs_no_timeline`, `may_have_lost_name`, `sandbox::check_limits`, `keep_the_lock_after_an_unconfirmed_root` and
 `back_up_after_a_recovery_of_the_controller` were left to other reviewers.
@@ -21,6 +21,7 @@ It judged from the diffs and the journal, and planted no faults. It found no tes
 | `read_no_shared_pack_until_its_verification_is_due` | That `delete --keep` reads no pack, and that `create` accepts empty ones | Both checks protect the last correct backup |
 | `keep_the_source_of_an_unrecorded_restore_for_a_day` | That a successful restore removes a killed one's marker | The marker may belong to another cluster's restore |
 | `inspect_at_most_64_ancestors_of_the_source` | That limit under the current rules | New tests cover 70 and 200 ancestors |
+| The volume's persist policy | A persist as soon as a recovery has ended | It follows once the server is in production, so that full disks do not hang a login |
 | `logs.rs`, `shutdown.rs`, `zygotes.rs` | A log line at once, and that no process exits during a listing | Those were races of the tests |
 | `capture_output` | An end within the test timeout | A command now fails after that much silence, or after 600 s. No test asserts speed |
 | The runner of `tests/known_issues` | The symptom in the first run | One of three runs proves that a bug is open. It can hide a rare setup failure, but no fix |
