@@ -10,7 +10,7 @@ use pagefork_protocol::{
     directory::{CheckTenantsAreLive, RelistTenants},
 };
 use pagefork_types::PartitionId;
-use tokio::time;
+use tokio::{sync::Notify, time};
 
 use crate::{
     LogConfig,
@@ -47,11 +47,13 @@ pub(crate) async fn run_leader_terms(
         }
         let delivery = Arc::new(Delivery::new(context.isolation));
         let confirmations = Arc::<Confirmations>::default();
+        let restored_copies = Arc::<Notify>::default();
         partition.machine.0.write().leader = Some(LeaderState {
             change_feed: ChangeFeed::default(),
             ended_ownerships: Default::default(),
             delivery: delivery.clone(),
             confirmations: confirmations.clone(),
+            restored_copies: restored_copies.clone(),
             term_nonce: context.environment.random.generate_u64(),
         });
         let serve_tenants = async {
@@ -60,7 +62,7 @@ pub(crate) async fn run_leader_terms(
                 biased;
                 () = install_settings(&partition, partition_id, &context, &delivery) => {}
                 () = resolve_deletions(&partition, &context) => {}
-                () = request_relisting(&partition, &context) => {}
+                () = request_relisting(&partition, &context, &restored_copies) => {}
                 () = run_timers(&partition) => {}
                 () = run_confirmations(&partition, &confirmations, config.confirmation_interval) => {}
                 () = run_usage_updates(&partition, &context.cluster) => {}
@@ -121,15 +123,17 @@ async fn resolve_deletions(partition: &Partition, context: &NodeContext) {
 }
 
 /// Reports the tenants whose deletion a forced recovery may have lost. Never returns.
-async fn request_relisting(partition: &Partition, context: &NodeContext) {
+async fn request_relisting(partition: &Partition, context: &NodeContext, restored_copies: &Notify) {
     let request = RelistTenants { partition_id: partition.id };
-    while partition.machine.0.read().catalog.has_recovered_tenant()
-        && let Err(error) = context.cluster.submit_to_controller(&request).await
-    {
-        tracing::warn!(%error, "cannot compare the partition's tenants with the directory");
-        time::sleep(DELETION_RETRY_DELAY).await;
+    loop {
+        while partition.machine.0.read().catalog.has_recovered_tenant()
+            && let Err(error) = context.cluster.submit_to_controller(&request).await
+        {
+            tracing::warn!(%error, "cannot compare the partition's tenants with the directory");
+            time::sleep(DELETION_RETRY_DELAY).await;
+        }
+        restored_copies.notified().await;
     }
-    std::future::pending().await
 }
 
 /// Keeps the catalog's list of storage nodes equal to the part of the cluster map that it needs.

@@ -19,7 +19,7 @@ use pagefork_protocol::{
 use pagefork_replication::{Group, StateMachine};
 use pagefork_types::{Error, ErrorCode, Lsn, PartitionId, Result, TenantId, Timestamp};
 use parking_lot::{Mutex, RwLock};
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     admission::Admission,
@@ -108,6 +108,8 @@ pub(crate) struct LeaderState {
     pub ended_ownerships: EndedOwnerships,
     pub delivery: Arc<Delivery>,
     pub confirmations: Arc<Confirmations>,
+    /// Notified when a tenant continues from its departed copy, which may precede its deletion.
+    pub restored_copies: Arc<Notify>,
     /// See `PinHistory`.
     pub term_nonce: u64,
 }
@@ -213,6 +215,11 @@ impl StateMachine for PartitionMachine {
                 let writer_id = get_writing_tenant(&command);
                 if let Command::MoveTenant(MoveStep::Activate { tenant_move, .. }) = &command {
                     arrived_ids.push(tenant_move.tenant_id);
+                }
+                if let (Command::MoveTenant(MoveStep::RestoreDepartedCopy(_)), Some(leader)) =
+                    (&command, &leader)
+                {
+                    leader.restored_copies.notify_one();
                 }
                 let output = catalog.apply_command(command, &mut effects);
                 // A rejected or repeated record is in the WAL too.

@@ -64,3 +64,20 @@ fn relist_a_tenant_whose_deletion_the_log_has_lost() {
         });
     }
 }
+
+#[test]
+fn relist_a_deleted_tenant_that_continues_from_its_departed_copy() {
+    run_simulation(0, async |simulation| {
+        let (fixture, _) = Fixture::start(&simulation).await;
+        let target = fixture.list_replicas(fixture.get_partition_ids()[1]);
+        let disk_copy = copy_first_disk(&target).await;
+        fixture.move_tenant().await.unwrap();
+        delete_tenant(&fixture, 2, "tenant-1", false).await;
+        force_recovery(&target, &disk_copy);
+        time::sleep(SETTLING_DURATION).await;
+        assert!(fixture.nodes.is_live_in_partition(fixture.tenant_id).await);
+        assert_eq!(list_tenants(&fixture, false).await, [("tenant-1".into(), fixture.tenant_id)]);
+        delete_tenant(&fixture, 3, "tenant-1", true).await;
+        assert!(!fixture.nodes.is_live_in_partition(fixture.tenant_id).await);
+    });
+}
