@@ -425,6 +425,16 @@ impl Catalog {
             || self.get_tenant(tenant_id).is_some_and(|tenant| tenant.lifecycle != Lifecycle::Live)
     }
 
+    /// Fails while the tenant awaits `Command::ResolveDeletion`, which may make it live.
+    pub fn check_deletion_is_confirmed(&self, tenant_id: TenantId) -> Result<()> {
+        ensure!(
+            self.get_tenant(tenant_id).is_none_or(|it| it.get_unconfirmed_deletion().is_none()),
+            Unavailable,
+            "after a forced recovery, the controller has not confirmed the deletion of tenant_id={tenant_id}"
+        );
+        Ok(())
+    }
+
     /// Returns a live or restorable tenant.
     pub fn get_tenant(&self, tenant_id: TenantId) -> Option<&Arc<Tenant>> {
         self.tenants.get(&tenant_id)

@@ -156,10 +156,13 @@ impl Controller {
         self.wait_for_relisting().await?;
         let refusal = match change {
             DirectoryChange::Move { .. } => self.check_move_source(request_key, &name).await?,
+            DirectoryChange::Purge { tenant_id: None } => {
+                self.check_names_are_certain(request_key)?;
+                None
+            }
             _ => None,
         };
-        let min_tenant_number = *(self.min_tenant_number.lock())
-            .get_or_insert_with(|| choose_first_tenant_number(self.random.generate_u64()));
+        let min_tenant_number = self.get_min_tenant_number();
         let command = match refusal {
             Some(error) => Command::RefuseChange { request_key, error },
             None => Command::BeginChangeInTerm { request_key, name, change, min_tenant_number },
@@ -174,6 +177,11 @@ impl Controller {
                  {OUTCOME_TIMEOUT:?}; the controller keeps trying"
             )
         })
+    }
+
+    pub(crate) fn get_min_tenant_number(&self) -> u32 {
+        *(self.min_tenant_number.lock())
+            .get_or_insert_with(|| choose_first_tenant_number(self.random.generate_u64()))
     }
 
     /// Returns the refusal of a new move whose source does not serve. Only the source can cancel one that has begun.

@@ -113,6 +113,8 @@ struct Controller {
     min_tenant_number: Mutex<Option<u32>>,
     /// The last term in which this replica has asked every partition for unlisted tenants.
     relisted_term: watch::Sender<Option<u64>>,
+    /// The last term in which every partition has also answered.
+    compared_term: Mutex<Option<u64>>,
 }
 
 /// Opens this replica of the controller and registers its routes. Does not wait for its peers.
@@ -169,6 +171,7 @@ pub async fn start_controller(
         reported_members,
         min_tenant_number: Mutex::default(),
         relisted_term: watch::Sender::default(),
+        compared_term: Mutex::default(),
     });
     membership_service::add_routes(&controller, router);
     directory_service::add_routes(&controller, router);

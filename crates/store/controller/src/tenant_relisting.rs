@@ -1,15 +1,23 @@
 //! Compares the directory with the log partitions after a forced recovery.
 //!
-//! Invariant: a recovered controller resolves, lists and changes no name in a term until it has asked every partition once.
+//! Invariants:
+//! - A recovered controller resolves, lists and changes no name in a term until it has asked every partition once.
+//! - It purges a tenant by its name alone only after every partition has answered.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::{join_all, try_join_all};
-use pagefork_protocol::directory::{ListLiveTenants, LiveTenant};
-use pagefork_types::{PartitionId, Result, error};
+use pagefork_protocol::{
+    backup::IsTenantDeleted,
+    directory::{DirectoryEntry, DirectoryRequestKey, ListLiveTenants, LiveTenant},
+};
+use pagefork_types::{PartitionId, Result, ensure, error};
 use tokio::time;
 
-use crate::{Controller, state::Command};
+use crate::{
+    Controller,
+    state::{Command, DirectoryChange},
+};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -36,6 +44,11 @@ impl Controller {
                     }
                 }
             }
+            if map.list_founded_partitions().all(|partition| compared_ids.contains(&partition.id))
+                && !compared_ids.is_empty()
+            {
+                *self.compared_term.lock() = term;
+            }
             if is_round_complete {
                 self.relisted_term.send_replace(term);
             }
@@ -60,13 +73,35 @@ impl Controller {
         })
     }
 
+    /// Fails for a new `request_key` while a silent partition may know that a name belongs to another tenant.
+    pub(crate) fn check_names_are_certain(&self, request_key: DirectoryRequestKey) -> Result<()> {
+        let term = *self.group.subscribe_to_leadership().borrow();
+        let is_compared = *self.compared_term.lock() == term;
+        let state = self.state_machine.read_state();
+        ensure!(
+            is_compared
+                || !state.membership.has_forced_recovery()
+                || state.directory.is_request_key_used(request_key),
+            Unavailable,
+            "the controllers have had a forced recovery, and not every log partition has confirmed the \
+             tenants' names; retry later, or delete the tenant and then purge it by its ID"
+        );
+        Ok(())
+    }
+
     /// An inner error can last as long as a partition is down. After an outer one, the caller should try again at once.
     pub(crate) async fn relist_tenants(&self, partition_id: PartitionId) -> Result<Result<()>> {
         let tenants = match self.fetch_live_tenants(partition_id).await {
             Ok(tenants) => tenants,
             Err(error) => return Ok(Err(error)),
         };
-        let mut unlisted_tenants = self.read_directory().await?.list_unlisted_tenants(tenants);
+        let deletion_result = self.repeat_lost_deletions(partition_id, &tenants).await?;
+        let directory = self.read_directory().await?;
+        let mut unlisted_tenants = directory.list_unlisted_tenants(tenants);
+        if deletion_result.is_err() {
+            // The name's present holder may be deleted.
+            unlisted_tenants.retain(|tenant| directory.resolve_tenant(&tenant.entry.name).is_err());
+        }
         if !unlisted_tenants.is_empty() {
             // A deletion may have finished between those two reads.
             let tenants = self.fetch_live_tenants(partition_id).await?;
@@ -77,7 +112,59 @@ impl Controller {
             tracing::warn!(entry = ?tenant.entry, "listing a tenant again after a forced recovery");
             self.group.propose(Command::RelistTenant(tenant.into()))
         });
-        Ok(try_join_all(proposals).await?.into_iter().collect())
+        Ok(try_join_all(proposals).await?.into_iter().chain([deletion_result]).collect())
+    }
+
+    /// `tenants` are the live tenants of `partition_id`. The errors are as in [`Self::relist_tenants`].
+    async fn repeat_lost_deletions(
+        &self,
+        partition_id: PartitionId,
+        tenants: &[LiveTenant],
+    ) -> Result<Result<()>> {
+        if !self.state_machine.read_state().membership.has_forced_recovery() {
+            return Ok(Ok(()));
+        }
+        let directory = self.read_directory().await?;
+        let entries =
+            directory.list_contradicted_entries(partition_id, tenants, &self.cluster.get_map());
+        let deletions = entries.iter().map(async |entry| {
+            let result = time::timeout(LIST_TIMEOUT, self.repeat_lost_deletion(entry)).await;
+            result.unwrap_or_else(|_| {
+                Ok(Err(error!(
+                    Unavailable,
+                    "cannot confirm whether tenant {:?} is deleted", entry.name
+                )))
+            })
+        });
+        Ok(try_join_all(Vec::from_iter(deletions)).await?.into_iter().collect())
+    }
+
+    /// Deletes `entry` if its partition has. That changes neither the tenant's data nor its `restorable_until`.
+    async fn repeat_lost_deletion(&self, entry: &DirectoryEntry) -> Result<Result<()>> {
+        let tenant_id = entry.id;
+        loop {
+            let version = self.state_machine.wait_for_state(|state| {
+                state.directory.check_name_is_unlocked(&entry.name).ok()?;
+                Some(state.directory.get_live_version(entry))
+            });
+            let Some(version) = version.await else { return Ok(Ok(())) };
+            let is_deleted = self.cluster.query_tenant(&IsTenantDeleted { tenant_id }).await;
+            if is_deleted != Ok(true) {
+                return Ok(is_deleted.map(drop));
+            }
+            // A deletion and an undelete may have finished during that query.
+            if self.read_directory().await?.get_live_version(entry) == Some(version) {
+                tracing::warn!(?entry, "repeating a deletion after a forced recovery");
+                let command = Command::BeginChangeInTerm {
+                    request_key: self.random.generate_u64().into(),
+                    name: entry.name.clone(),
+                    change: DirectoryChange::DeleteById { tenant_id, purge: false },
+                    min_tenant_number: self.get_min_tenant_number(),
+                };
+                // It is refused if another change of the name has begun, which the next iteration awaits.
+                let _ = self.group.propose(command).await?;
+            }
+        }
     }
 
     async fn fetch_live_tenants(&self, partition_id: PartitionId) -> Result<Vec<LiveTenant>> {

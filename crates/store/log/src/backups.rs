@@ -33,6 +33,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_tenant_statuses);
     add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
         let IsTenantDeleted { tenant_id } = request;
+        state.catalog.check_deletion_is_confirmed(tenant_id)?;
         Ok(state.catalog.is_deleted(tenant_id))
     });
 }

@@ -483,7 +483,7 @@ impl Directory {
             .ok_or_else(|| error!(TenantNotFound, "no deleted tenant {name:?} exists"))
     }
 
-    pub(super) fn check_name_is_unlocked(&self, name: &str) -> Result<()> {
+    pub fn check_name_is_unlocked(&self, name: &str) -> Result<()> {
         ensure!(
             !self.locked_names.contains(name),
             Unavailable,

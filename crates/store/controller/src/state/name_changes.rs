@@ -31,6 +31,10 @@ impl NameChanges {
         self.versions.contains_key(name)
     }
 
+    pub(super) fn get_version(&self, name: &str) -> Option<u64> {
+        self.versions.get(name).copied()
+    }
+
     pub(super) fn skip_versions(&mut self, min_version: u64) {
         self.last_version = self.last_version.max(min_version);
     }

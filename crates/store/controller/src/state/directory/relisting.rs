@@ -7,7 +7,7 @@ use pagefork_protocol::{
     cluster::ClusterMap,
     directory::{DirectoryEntry, LiveTenant},
 };
-use pagefork_types::{Result, TenantId};
+use pagefork_types::{PartitionId, Result, TenantId};
 use serde::{Deserialize, Serialize};
 
 use super::{Directory, get_expiry_deadline};
@@ -25,6 +25,30 @@ fn format_fallback_name(tenant_id: TenantId) -> String {
 }
 
 impl Directory {
+    /// Returns the live entries that `tenants`, the live tenants of `partition_id`, contradict: the partition lacks
+    /// them, or has another tenant with their name. Visits every tenant.
+    pub fn list_contradicted_entries(
+        &self,
+        partition_id: PartitionId,
+        tenants: &[LiveTenant],
+        map: &ClusterMap,
+    ) -> Vec<DirectoryEntry> {
+        let ids = BTreeSet::from_iter(tenants.iter().map(|tenant| tenant.id));
+        let names = BTreeSet::from_iter(tenants.iter().filter_map(|tenant| tenant.name.as_ref()));
+        let is_contradicted = |entry: &&DirectoryEntry| {
+            !ids.contains(&entry.id)
+                && (map.locate_tenant(entry.id).partition_id == partition_id
+                    || names.contains(&entry.name))
+        };
+        self.live_tenants.values().filter(is_contradicted).cloned().collect()
+    }
+
+    /// Returns `None` unless `entry` is live. Each undelete of it changes the version.
+    pub fn get_live_version(&self, entry: &DirectoryEntry) -> Option<u64> {
+        self.live_tenants.get(&entry.name).filter(|it| it.id == entry.id)?;
+        Some(self.name_changes.get_version(&entry.name).unwrap_or(0))
+    }
+
     /// Returns those of `tenants` that are not live here, and have no operation in progress. Visits every tenant.
     pub fn list_unlisted_tenants(&self, tenants: Vec<LiveTenant>) -> Vec<UnlistedTenant> {
         let entries =

@@ -1,6 +1,8 @@
-//! Forced recoveries after which a partition serves a tenant that the directory lacks.
+//! Forced recoveries after which the directory and a partition disagree about a tenant.
 
-use pagefork_protocol::directory::{DeleteTenant, ListTenants};
+use std::time::Duration;
+
+use pagefork_protocol::directory::{DeleteTenant, ListTenants, PurgeTenant, RestoreTenant};
 use pagefork_simulated_platform::run_simulation;
 use pagefork_types::{ErrorCode, TenantId};
 use tokio::time;
@@ -80,4 +82,88 @@ fn relist_a_deleted_tenant_that_continues_from_its_departed_copy() {
         delete_tenant(&fixture, 3, "tenant-1", true).await;
         assert!(!fixture.nodes.is_live_in_partition(fixture.tenant_id).await);
     });
+}
+
+fn create_purge_request(request_key: u128) -> PurgeTenant {
+    PurgeTenant { request_key, name: "tenant-1".to_owned(), tenant_id: None }
+}
+
+async fn undelete_tenant(fixture: &Fixture, request_key: u128) {
+    let (name, tenant_id) = ("tenant-1".to_owned(), Some(fixture.tenant_id));
+    fixture.nodes.submit_request(&RestoreTenant { request_key, name, tenant_id }).await.unwrap();
+}
+
+#[test]
+fn repeat_a_deletion_that_the_controllers_have_lost() {
+    for (purge, is_name_reused) in [(false, true), (false, false), (true, false), (true, true)] {
+        run_simulation(0, async |simulation| {
+            let (fixture, tenant) = Fixture::start(&simulation).await;
+            let disk_copy = copy_first_disk(&fixture.nodes.controllers).await;
+            delete_tenant(&fixture, 2, "tenant-1", purge).await;
+            let mut live_tenants = Vec::new();
+            if is_name_reused {
+                let entry = fixture.nodes.submit_request(&create_request(3, "tenant-1")).await;
+                live_tenants.push(("tenant-1".to_owned(), entry.unwrap().id));
+            }
+            force_recovery(&fixture.nodes.controllers, &disk_copy);
+            assert_eq!(list_tenants(&fixture, false).await, live_tenants);
+            let deleted_tenant = (!purge).then(|| ("tenant-1".to_owned(), fixture.tenant_id));
+            assert_eq!(list_tenants(&fixture, true).await, Vec::from_iter(deleted_tenant));
+            for (_, tenant_id) in live_tenants {
+                fixture.nodes.submit_request(&create_purge_request(4)).await.unwrap();
+                assert!(!fixture.nodes.is_live_in_partition(tenant_id).await);
+            }
+            if !purge {
+                undelete_tenant(&fixture, 5).await;
+                tenant.verify_pages().await;
+            }
+        });
+    }
+}
+
+#[test]
+fn refuse_a_purge_by_name_until_every_partition_has_been_compared() {
+    for silent_index in 0..2 {
+        run_simulation(0, async |simulation| {
+            let (fixture, tenant) = Fixture::start(&simulation).await;
+            let partition_ids = fixture.get_partition_ids();
+            let disk_copy = copy_first_disk(&fixture.nodes.controllers).await;
+            delete_tenant(&fixture, 2, "tenant-1", false).await;
+            let entry = fixture.nodes.submit_request(&create_request(3, "tenant-1")).await.unwrap();
+            assert_eq!(fixture.nodes.cluster.locate_tenant(entry.id), partition_ids[1]);
+            let silent_nodes = fixture.list_replicas(partition_ids[silent_index]);
+            silent_nodes.iter().for_each(|node| node.host.crash_process());
+            force_recovery(&fixture.nodes.controllers, &disk_copy);
+            time::sleep(SETTLING_DURATION).await;
+            let result = fixture.nodes.cluster.submit_to_controller(&create_purge_request(4)).await;
+            assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Unavailable));
+
+            silent_nodes.iter().for_each(|node| drop(node.start_process()));
+            fixture.nodes.submit_request(&create_purge_request(4)).await.unwrap();
+            assert!(!fixture.nodes.is_live_in_partition(entry.id).await);
+            undelete_tenant(&fixture, 5).await;
+            tenant.verify_pages().await;
+        });
+    }
+}
+
+#[test]
+fn keep_a_tenant_whose_undelete_the_log_has_lost_while_the_controllers_recover() {
+    for delay_ms in (0..3000).step_by(250) {
+        run_simulation(0, async |simulation| {
+            let (fixture, tenant) = Fixture::start(&simulation).await;
+            let nodes = fixture.list_replicas(fixture.get_partition_ids()[0]);
+            delete_tenant(&fixture, 2, "tenant-1", false).await;
+            let log_disk_copy = copy_first_disk(&nodes).await;
+            undelete_tenant(&fixture, 3).await;
+            let controller_disk_copy = copy_first_disk(&fixture.nodes.controllers).await;
+            fixture.nodes.controllers.iter().for_each(|node| node.host.crash_process());
+            force_recovery(&nodes, &log_disk_copy);
+            time::sleep(Duration::from_millis(delay_ms)).await;
+            force_recovery(&fixture.nodes.controllers, &controller_disk_copy);
+            time::sleep(2 * SETTLING_DURATION).await;
+            assert_eq!(list_tenants(&fixture, true).await, [], "delay_ms={delay_ms}");
+            tenant.verify_pages().await;
+        });
+    }
 }
