@@ -34,7 +34,7 @@ the longest request that overlapped a move or its next 200 ms. The median write 
 | The same, each created with an `Idempotency-Key` | 9.8 MB | 136, 161, 688 ms | 43, 131 ms |
 
 The pause is about 18 ms for each MB. The cause of the one move of 688 ms was not identified; the next longest took 263 ms. The controller moves
-only tenants with an estimate below 32 MiB, which is 250,000 live branches, or about 500 ms by extrapolation.
+only tenants with an estimate below 32 MiB, which is about 250,000 live branches with short names, or about 500 ms by extrapolation.
 
 ## Balancing
 

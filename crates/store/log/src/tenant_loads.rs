@@ -26,7 +26,7 @@ impl TenantLoads {
         tenant_ids.for_each(|tenant_id| *counts.entry(tenant_id).or_default() += 1);
     }
 
-    /// Starts a new window. Omits the tenants that have left `catalog`.
+    /// Starts a new window. Omits the tenants that have left `catalog`. Visits the timelines of the others.
     pub fn take_load(&self, catalog: &Catalog) -> PartitionLoad {
         let (start_time, counts) =
             std::mem::replace(&mut *self.0.lock(), (Instant::now(), FxHashMap::default()));

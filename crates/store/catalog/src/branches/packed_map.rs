@@ -147,6 +147,11 @@ impl<const VALUE_COUNT: usize> PackedMap<VALUE_COUNT> {
         self.row_count
     }
 
+    /// Visits every block.
+    pub fn count_bytes(&self) -> u64 {
+        self.blocks.iter().map(|(key, block)| (key.text.len() + block.bytes.len()) as u64).sum()
+    }
+
     pub fn find_row(&self, key: &Key) -> Option<Row<VALUE_COUNT>> {
         let (_, block) = self.blocks.get_prev(key)?;
         Self::decode_rows(block, key.clone()).next().filter(|row| row.key == *key)

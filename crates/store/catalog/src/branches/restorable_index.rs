@@ -27,6 +27,10 @@ impl RestorableIndex {
         self.names.get_row_count()
     }
 
+    pub fn count_bytes(&self) -> u64 {
+        self.names.count_bytes() + self.deletion_order.count_bytes() + self.expiries.count_bytes()
+    }
+
     pub fn insert_entry(
         &mut self,
         name: &str,

@@ -23,9 +23,8 @@ use crate::{
 };
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// The approximate encoded sizes of a timeline with its index entries.
-const TIMELINE_BYTES: u64 = 128;
-const PACKED_TIMELINE_BYTES: u64 = 48;
+/// The approximate encoded size of a timeline with its index entries, without names.
+const TIMELINE_BYTES: u64 = 96;
 
 impl Catalog {
     pub fn is_frozen(&self, tenant_id: TenantId) -> bool {
@@ -67,12 +66,22 @@ impl Catalog {
     }
 
     /// Returns `None` if the catalog does not hold the tenant. The estimate omits the backlog, which a move flushes first.
+    /// Visits every unpacked timeline.
     pub fn estimate_copy_bytes(&self, tenant_id: TenantId) -> Option<u64> {
         let tenant = self.get_tenant(tenant_id)?;
         let trees = tenant.retention.list_pinned_trees().chain([tenant.timelines.get_unpacked()]);
+        let timeline_sizes = trees.flat_map(|tree| tree.values()).map(|timeline| {
+            // The index of names has a second copy of the branch's own.
+            let name_bytes = timeline.branch.as_ref().map_or(0, |branch| {
+                2 * branch.name.len() + branch.parent_name.as_ref().map_or(0, |name| name.len())
+            });
+            TIMELINE_BYTES + name_bytes as u64
+        });
         Some(
-            trees.map(|tree| tree.len() as u64 * TIMELINE_BYTES).sum::<u64>()
-                + tenant.timelines.get_packed_count() * PACKED_TIMELINE_BYTES
+            timeline_sizes.sum::<u64>()
+                + tenant.timelines.get_packed().count_bytes()
+                + tenant.names.get_restorable().count_bytes()
+                + tenant.name_history.estimate_bytes()
                 + tenant.retention.get_head_index_bytes()
                 + self.outcomes.get_tenant_bytes(tenant_id),
         )

@@ -7,7 +7,7 @@ use pagefork_protocol::{
     tenant::Position,
     tenant_moves::{MoveDecision, TenantMove},
 };
-use pagefork_types::{ErrorCode, PartitionId, Result, TenantId, TenantLocation, codec};
+use pagefork_types::{ErrorCode, PartitionId, Result, TenantId, TenantLocation, codec, mix_bits};
 
 use crate::fixture::{Fixture, TENANT_ID, create_fork, get_error_code};
 
@@ -213,5 +213,29 @@ fn keep_only_the_undelete_marks_that_precede_an_upgrade() {
         source.set_rules(RulesVersion::CURRENT);
         move_tenant(&mut source, &mut target, 3);
         assert_eq!(is_undeleted(&target), has_undelete);
+    }
+}
+
+#[test]
+fn estimate_the_copy_of_a_tenant_with_long_names() {
+    for (name_bytes, is_deleted) in [(16, false), (16, true), (255, false), (255, true)] {
+        let mut fixture = Fixture::new();
+        let parent_name = "p".repeat(name_bytes);
+        fixture.fork_branch(&parent_name, "main").unwrap();
+        for index in 0..500 {
+            let name = format!("{:016x}", mix_bits(index)).repeat(16)[..name_bytes].to_owned();
+            fixture.fork_branch(&name, &parent_name).unwrap();
+            if is_deleted {
+                fixture.append_record(Record::DeleteBranch { name, purge: false }).unwrap();
+            }
+        }
+        apply_step(&mut fixture, MoveStep::Freeze(create_move(1))).unwrap();
+        let chunks = fixture.catalog.encode_frozen_tenant(create_move(1)).unwrap();
+        let size_bytes: u64 = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
+        let estimated_bytes = fixture.catalog.estimate_copy_bytes(TENANT_ID).unwrap();
+        assert!(
+            (size_bytes * 9 / 10..2 * size_bytes).contains(&estimated_bytes),
+            "name_bytes={name_bytes}, size_bytes={size_bytes}, estimated_bytes={estimated_bytes}"
+        );
     }
 }

@@ -46,7 +46,8 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: TakePartitionLoad| {
         let partition = node.find_led_partition(request.partition_id)?;
         let catalog = partition.machine.0.read().catalog.clone();
-        Ok(partition.tenant_loads.take_load(&catalog))
+        let take_load = move || partition.tenant_loads.take_load(&catalog);
+        Ok(node.context.environment.run_blocking(take_load).await)
     });
 }
 

@@ -46,6 +46,10 @@ pub(crate) struct ReleaseArchive {
 }
 
 impl ReleaseArchive {
+    pub fn count_bytes(&self) -> u64 {
+        self.generations.iter().map(|generation| generation.releases.count_bytes()).sum()
+    }
+
     /// `release` must not precede an earlier call's.
     pub fn add_release(
         &mut self,

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::branches::name_history::archive::{NameRelease, ReleaseArchive};
 
 pub(super) const MAX_EVICTED_NAME_COUNT: usize = 4096;
+/// The approximate encoded size of an entry of `releases`, with that of `release_order`.
+const RELEASE_BYTES: u64 = 48;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct NameHistory {
@@ -34,6 +36,10 @@ pub(crate) struct NameHistory {
 }
 
 impl NameHistory {
+    pub fn estimate_bytes(&self) -> u64 {
+        self.releases.len() as u64 * RELEASE_BYTES + self.archive.count_bytes()
+    }
+
     pub(super) fn add_evicted_hash(&mut self, hash: u64, release: NameRelease) {
         self.last_evicted_release = self.last_evicted_release.max(release);
         self.evicted_hashes.insert(hash);

@@ -195,6 +195,10 @@ impl PackedTimelines {
         self.rows.get_row_count()
     }
 
+    pub fn count_bytes(&self) -> u64 {
+        self.rows.count_bytes()
+    }
+
     pub fn find_timeline(&self, timeline_id: TimelineId, cutoff_lsn: Lsn) -> Option<Timeline> {
         Some(decode_row(&self.rows.find_row(&create_key(timeline_id))?, cutoff_lsn).0)
     }
