@@ -10,4 +10,11 @@
 
 **Test.** `date_no_entry_by_a_wrong_clock_before_the_listed_successors_are_members` in `crates/store/replication/tests/groups/forced_recovery.rs`.
 
-**Not covered.** An only voter that restarts without the list, and reaches no member, uses its own clock.
+**That fix was incomplete,** as a model's audit of the records found. The manual says to remove the option afterwards. An only voter that then restarted, and reached no member, used its own clock.
+
+**Second fix.** A start without the option reads the stored list before it removes the file, and uses those nodes' clocks. A leader with too few voters writes the file again.
+A group without a leader does not, so the same list can recover it again. `date_no_entry_by_a_wrong_clock_after_restarts_without_the_list` failed before.
+
+**Cost.** Such a leader refuses entries while fewer than half of the listed nodes respond, as it does with the option. A shorter list ends that.
+
+**Not covered.** A process that ends in the second or two between its start and that write loses the list.

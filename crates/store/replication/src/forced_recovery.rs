@@ -6,8 +6,13 @@
 //!
 //! The file `override-<group ID>` holds the survivors that were last named for the group, in a metadata
 //! file, version 1. A list applies once, because later members are not among the lost ones that it omits.
+//! A start without the override removes the file. A leader with too few voters writes it again, because it needs those nodes' clocks.
 
-use std::{collections::BTreeSet, path::Path, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
+    time::Duration,
+};
 
 use pagefork_platform::{FileSystem, MetadataFormat};
 use pagefork_types::{Result, Timestamp};
@@ -15,6 +20,7 @@ use pagefork_types::{Result, Timestamp};
 use crate::{
     admission::{self, Poller},
     background_io::DISK_RETRY_DELAY,
+    config::ReplicationConfig,
     fence,
     group_state::GroupState,
     identity::Identity,
@@ -41,17 +47,30 @@ pub(crate) enum Decision {
     },
 }
 
-/// Returns the groups to which `survivor_addresses` has been applied, and removes the markers of any
-/// other list. Blocks.
-pub(crate) fn list_recovered_groups(
+/// What the markers held when the node started.
+#[derive(Default)]
+pub(crate) struct Markers {
+    /// The groups to which the node's list of survivors has been applied.
+    pub recovered_group_ids: BTreeSet<u32>,
+    /// Each group's last list, if the node has no override.
+    pub former_survivors: BTreeMap<u32, Vec<String>>,
+}
+
+/// Removes the markers of any other list than that of `config`. Blocks.
+pub(crate) fn load_markers(
     file_system: &dyn FileSystem,
-    directory: &Path,
-    survivor_addresses: &[String],
-) -> Result<BTreeSet<u32>> {
-    let mut group_ids = BTreeSet::new();
+    config: &ReplicationConfig,
+) -> Result<Markers> {
+    let (directory, survivor_addresses) = (&config.directory, config.get_named_survivors());
+    let mut markers = Markers::default();
     for name in file_system.list_directory(directory)? {
         let Some(Ok(group_id)) = name.strip_prefix(MARKER_PREFIX).map(str::parse) else { continue };
         let path = directory.join(name);
+        if config.force_recovery.is_none()
+            && let Ok(Some(addresses)) = MARKER_FORMAT.read_file(file_system, &path)
+        {
+            markers.former_survivors.insert(group_id, addresses);
+        }
         let is_other_list = |list: Option<Vec<String>>| list.as_deref() != Some(survivor_addresses);
         if survivor_addresses.is_empty()
             || MARKER_FORMAT.read_file(file_system, &path).is_ok_and(is_other_list)
@@ -62,25 +81,27 @@ pub(crate) fn list_recovered_groups(
                 group_id,
                 "force-recovery has already been applied, and is ignored until a start without it"
             );
-            group_ids.insert(group_id);
+            markers.recovered_group_ids.insert(group_id);
         }
     }
-    Ok(group_ids)
+    Ok(markers)
+}
+
+pub(crate) async fn write_marker(group: &GroupState, addresses: &[String]) -> Result<()> {
+    if addresses.is_empty() {
+        return Ok(());
+    }
+    let (node, addresses) = (group.node.clone(), addresses.to_vec());
+    let path = node.config.directory.join(format!("{MARKER_PREFIX}{}", group.id));
+    let write_file =
+        move || MARKER_FORMAT.write_file(&*node.environment.file_system, &path, &addresses);
+    group.node.environment.run_blocking(write_file).await
 }
 
 /// Keeps the override from applying to the group again.
 pub(crate) async fn end_override(group: &GroupState) {
-    let node = &group.node;
     while group.is_override_pending.load(Ordering::Relaxed) {
-        let (job_node, name) = (node.clone(), format!("{MARKER_PREFIX}{}", group.id));
-        let write_marker = move || match job_node.config.get_named_survivors() {
-            [] => Ok(()),
-            addresses => {
-                let path = job_node.config.directory.join(name);
-                MARKER_FORMAT.write_file(&*job_node.environment.file_system, &path, &addresses)
-            }
-        };
-        match node.environment.run_blocking(write_marker).await {
+        match write_marker(group, group.node.config.get_named_survivors()).await {
             Ok(()) => group.is_override_pending.store(false, Ordering::Relaxed),
             Err(error) => {
                 tracing::warn!(%error, group_id = group.id, "cannot record the override; retrying");

@@ -47,6 +47,8 @@ pub(crate) struct GroupState {
     pub identity_writer: IdentityWriter,
     /// The operator override is set and undecided, so this process has not run Raft for the group.
     pub is_override_pending: AtomicBool,
+    /// The survivors that the previous process listed, if this one has no override.
+    pub former_survivors: Vec<String>,
 }
 
 impl GroupState {

@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     Group, ReplicationConfig, StateMachine, compaction, erasure,
-    forced_recovery::list_recovered_groups,
+    forced_recovery::{Markers, load_markers},
     group_state::GroupState,
     handlers,
     identity::{Identity, Origin, read_identities},
@@ -40,8 +40,7 @@ pub struct ReplicationHost<S> {
     node: Arc<Node>,
     open_groups: Arc<OpenGroups>,
     unopened_groups: Arc<Mutex<StoredGroups>>,
-    /// The groups to which the operator override has been applied before.
-    recovered_group_ids: Arc<BTreeSet<u32>>,
+    override_markers: Arc<Markers>,
     state_machine_type: PhantomData<fn() -> S>,
 }
 
@@ -51,7 +50,7 @@ impl<S> Clone for ReplicationHost<S> {
             node: self.node.clone(),
             open_groups: self.open_groups.clone(),
             unopened_groups: self.unopened_groups.clone(),
-            recovered_group_ids: self.recovered_group_ids.clone(),
+            override_markers: self.override_markers.clone(),
             state_machine_type: PhantomData,
         }
     }
@@ -82,11 +81,9 @@ impl<S: StateMachine> ReplicationHost<S> {
         let (job_environment, job_config) = (environment.clone(), config.clone());
         let recover = move || -> Result<_> {
             let content = recover_directory(&job_environment, &job_config, S::FORMAT_VERSION)?;
-            let (file_system, directory) = (&*job_environment.file_system, &job_config.directory);
-            let survivor_addresses = job_config.get_named_survivors();
-            Ok((content, list_recovered_groups(file_system, directory, survivor_addresses)?.into()))
+            Ok((content, load_markers(&*job_environment.file_system, &job_config)?.into()))
         };
-        let ((wal, stored_groups, quarantined_names), recovered_group_ids) =
+        let ((wal, stored_groups, quarantined_names), override_markers) =
             environment.run_blocking(recover).await?;
         wal.spawn_background_tasks();
 
@@ -124,7 +121,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             node,
             open_groups,
             unopened_groups,
-            recovered_group_ids,
+            override_markers,
             state_machine_type: PhantomData,
         })
     }
@@ -192,7 +189,8 @@ impl<S: StateMachine> ReplicationHost<S> {
     ) -> Result<Group<S>> {
         let (reset_requests, reset_receiver) = mpsc::channel(1);
         let has_override = self.node.config.force_recovery.is_some()
-            && !self.recovered_group_ids.contains(&group_id);
+            && !self.override_markers.recovered_group_ids.contains(&group_id);
+        let former_survivors = self.override_markers.former_survivors.get(&group_id);
         let group = Arc::new(GroupState {
             node: self.node.clone(),
             id: group_id,
@@ -206,6 +204,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             reset_requests,
             identity_writer: Default::default(),
             is_override_pending: has_override.into(),
+            former_survivors: former_survivors.cloned().unwrap_or_default(),
         });
         match self.open_groups.groups.write().entry(group_id) {
             btree_map::Entry::Vacant(entry) => entry.insert(group.clone()),

@@ -14,6 +14,7 @@ use tokio::time::{self, Instant};
 
 use crate::{
     admission::create_membership,
+    forced_recovery::write_marker,
     group_state::GroupState,
     messages::{GetTime, ReplicaKey},
     peer_clocks::{ClockSource, MAX_CLOCK_OFFSET, MAX_UNCERTAINTY, TimeBounds},
@@ -55,7 +56,7 @@ impl Replica {
     /// Asks the voters that have not reported their clocks in responses to entries. After this replica
     /// succeeds a failed leader, that leader's clock thus still outvotes a wrong one. Never returns.
     pub async fn poll_peer_clocks(&self, group: &GroupState) {
-        let mut member_ids = BTreeMap::new();
+        let (mut member_ids, mut has_marker) = (BTreeMap::new(), false);
         loop {
             // Raft publishes its membership shortly after it starts.
             let mut interval = self.node.config.heartbeat_interval;
@@ -64,6 +65,13 @@ impl Replica {
                 self.detect_clock_step();
                 self.peer_clocks.forget_wrong_reports(group.get_time_bounds());
                 self.select_clock_source(group, &membership, &mut member_ids).await;
+                // A group without a leader may need the same list again, which the marker would prevent.
+                if !has_marker
+                    && group.get_leader_term().is_ok()
+                    && has_too_few_voters(&membership, group.list_members().len())
+                {
+                    has_marker = write_marker(group, &group.former_survivors).await.is_ok();
+                }
                 let poll_clock = async |replica_id| {
                     let address = get_address(&membership, replica_id)?;
                     let request = GetTime(ReplicaKey { group_id: self.group_id, replica_id });
@@ -89,7 +97,10 @@ impl Replica {
     ) {
         let mut members = BTreeSet::from_iter(group.list_members());
         // Successors of lost nodes become members only when those are drained.
-        let survivors = self.node.config.get_named_survivors();
+        let survivors = match self.node.config.get_named_survivors() {
+            [] => &group.former_survivors[..],
+            addresses => addresses,
+        };
         let needs_members = has_too_few_voters(membership, members.len());
         if needs_members {
             members.extend(survivors.iter().cloned());

@@ -148,3 +148,30 @@ fn date_no_entry_by_a_wrong_clock_before_the_listed_successors_are_members() {
         assert!(latest_time <= cluster.simulation.get_time(), "latest_time={latest_time:?}");
     });
 }
+
+#[test]
+fn date_no_entry_by_a_wrong_clock_after_restarts_without_the_list() {
+    run_seeds(2, (5, 3), async |cluster, _| {
+        cluster.nodes[0].host.set_clock_offset(10 * 24 * 3600 * 1_000_000);
+        cluster.start_with_commits(3).await;
+        cluster.nodes[..3].iter().for_each(|node| node.host.crash_process());
+        restart_with_override(cluster, &[0, 3, 4], true).await;
+        cluster.commit_numbers(3).await;
+        for _ in 0..3 {
+            for index in [0, 3, 4] {
+                cluster.nodes[index].config.force_recovery = None;
+                cluster.start_node(index).await;
+            }
+            cluster.commit_numbers(3).await;
+            let latest_time = *cluster.nodes[0].get_list().latest_time.lock();
+            assert!(latest_time <= cluster.simulation.get_time(), "latest_time={latest_time:?}");
+            time::sleep(Duration::from_secs(2)).await;
+        }
+
+        // A shorter list replaces one whose other nodes are gone.
+        cluster.nodes[3..].iter().for_each(|node| node.host.crash_process());
+        cluster.nodes[0].host.set_clock_offset(0);
+        restart_with_override(cluster, &[0], true).await;
+        cluster.commit_numbers(3).await;
+    });
+}
