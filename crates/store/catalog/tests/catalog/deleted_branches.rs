@@ -6,7 +6,7 @@ use pagefork_catalog::{Command, RecordCommand, RulesVersion, TrimPoint};
 use pagefork_protocol::{
     history::ListHistory,
     record::{BulkPurge, Record, RecordOutcome},
-    tenant::{Position, Principal, TokenScope},
+    tenant::{BranchInfo, Position, Principal, TokenScope},
 };
 use pagefork_types::{ErrorCode, Lsn, TimelineId, Timestamp, TokenId, codec, mix_bits};
 
@@ -31,8 +31,22 @@ fn count_restorable_branches(fixture: &Fixture) -> u64 {
 /// The rules of version 4 pack nothing, and are otherwise the same for branches without a TTL.
 #[test]
 fn answer_like_a_catalog_that_packs_no_timeline() {
-    let mut fixtures =
-        [RulesVersion::OutageDetection, RulesVersion::DurableMoves].map(Fixture::with_rules);
+    compare_with_unpacked_timelines(RulesVersion::DurableMoves, |_| {});
+}
+
+/// A reset chooses another parent since the rules of version 7.
+#[test]
+fn answer_like_a_catalog_that_packs_no_timeline_under_the_current_rules() {
+    compare_with_unpacked_timelines(RulesVersion::CURRENT, |branch| {
+        (branch.parent, branch.parent_id) = (None, None)
+    });
+}
+
+fn compare_with_unpacked_timelines(
+    rules_version: RulesVersion,
+    normalize_branch: fn(&mut BranchInfo),
+) {
+    let mut fixtures = [RulesVersion::OutageDetection, rules_version].map(Fixture::with_rules);
     let mut undelete_count = 0;
     for step in 0..2500 {
         let generate_number = |salt: u64, bound: u64| mix_bits(step * 8 + salt) % bound;
@@ -63,8 +77,11 @@ fn answer_like_a_catalog_that_packs_no_timeline() {
         let [expected, actual] = fixtures.each_mut().map(|fixture| {
             fixture.advance_time(Duration::from_millis(generate_number(5, 3000)));
             let command = RecordCommand { undelete_lsn, ..fixture.create_command(record.clone()) };
-            let outcome =
+            let mut outcome =
                 fixture.catalog.apply_command(Command::Record(command), &mut fixture.effects);
+            if let Ok(RecordOutcome::Branch { branch, .. }) = &mut outcome {
+                normalize_branch(branch);
+            }
             fixture.catalog.check_invariants();
             let (tenant, principal) = (fixture.get_tenant(), Principal::Admin);
             let request = ListHistory {
@@ -77,7 +94,8 @@ fn answer_like_a_catalog_that_packs_no_timeline() {
             let lsn = Lsn(tenant.get_last_lsn().0.saturating_sub(generate_number(6, 40)));
             let timelines = Vec::from_iter(tenant.create_retention_snapshot().timelines.iter());
             let ancestry = tenant.list_ancestry(timelines[step as usize % timelines.len()].link.id);
-            let deleted_branches = tenant.list_deleted_branches(principal, None, 1000);
+            let mut deleted_branches = tenant.list_deleted_branches(principal, None, 1000);
+            deleted_branches.iter_mut().flatten().for_each(|it| normalize_branch(&mut it.branch));
             (
                 outcome,
                 tenant.list_history(&request),

@@ -345,9 +345,13 @@ impl<'a> History<'a> {
     /// certainly has its name.
     fn may_have_lost_name(&self, attempt: &CommitAttempt) -> bool {
         let &CommitAttempt { timeline_id, lookup, interval, is_speculative, .. } = attempt;
-        // A speculative attempt can use a cached lookup of any age.
+        // A speculative attempt's cached lookup was still valid when its last acknowledged predecessor was sent.
         let start = if is_speculative {
-            self.model.timelines[&timeline_id].creation.start
+            let attempts = &self.model.attempts;
+            let creation_start = self.model.timelines[&timeline_id].creation.start;
+            std::iter::successors(Some(attempt), |other| attempts.get(&other.base_tag))
+                .find(|other| matches!(other.result, Some(Ok(_))))
+                .map_or(creation_start, |other| other.interval.start.max(creation_start))
         } else {
             lookup.start
         };
