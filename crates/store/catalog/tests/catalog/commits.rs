@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
-use pagefork_catalog::{Command, TrimPoint};
+use pagefork_catalog::{Command, RulesVersion, TrimPoint};
 use pagefork_protocol::{
     record::{Commit, Record, RecordOutcome},
     storage::SegmentChange,
@@ -168,6 +168,24 @@ fn drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery() {
         fixture.advance_time(Duration::from_secs(3600));
         assert!(fixture.catalog.find_outcome(&request).unwrap().outcome.is_none());
     }
+}
+
+#[test]
+#[should_panic(expected = "the recovery trusted the commit")]
+fn expect_failure_recovery_trusts_an_unconfirmed_staged_commit_of_earlier_rules() {
+    let mut fixture = Fixture::with_rules(RulesVersion::PartitionOutcomes);
+    fixture.write_branch("main", 5).unwrap();
+    let stage_id = Some(stage_pages(&mut fixture, &[11]));
+    let segment = SegmentKey { tenant_id: TENANT_ID, index: SegmentIndex(1) };
+    let trim = Command::TrimBacklog(vec![TrimPoint { segment, epoch: 0, durable_lsn: Lsn::MAX }]);
+    fixture.catalog.apply_command(trim, &mut fixture.effects).unwrap();
+    let commit = Commit { stage_id, ..fixture.create_commit("main", 40) };
+    fixture.append_record(Record::Commit(commit)).unwrap();
+
+    fixture.set_rules(RulesVersion::CURRENT);
+    fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+    let head = fixture.open_snapshot("main", pagefork_protocol::tenant::Position::Head).unwrap();
+    assert_eq!(head.attributes.page_count, 5, "the recovery trusted the commit");
 }
 
 #[test]

@@ -268,6 +268,24 @@ fn trim_the_wal_beside_a_waiting_group_with_members() {
     check_trimming_beside_a_waiting_group(&[0]);
 }
 
+#[test]
+#[should_panic(expected = "segment_count=")]
+fn expect_failure_waiting_group_retains_the_wal_of_a_node_that_is_low_on_space() {
+    run_seeds(1, (3, 3), async |cluster, _| {
+        cluster.group_count = 1;
+        cluster.start_with_commits(3).await;
+        cluster.nodes.iter_mut().for_each(|node| node.lose_power());
+        cluster.nodes[0].config.min_free_disk_bytes = u64::MAX;
+        cluster.group_count = 2;
+        cluster.set_members(&[0]);
+        cluster.start_node(0).await;
+        let has_leader =
+            |cluster: &Cluster| cluster.nodes[0].groups[1].0.check_leadership().is_ok();
+        cluster.wait_until("a leader of group 1", has_leader).await;
+        check_wal_size_under_load(cluster).await;
+    });
+}
+
 fn check_trimming_beside_a_waiting_group(member_indexes: &[usize]) {
     run_seeds(4, (3, 3), async |cluster, seed| {
         cluster.group_count = 1;

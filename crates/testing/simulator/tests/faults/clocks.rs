@@ -73,3 +73,19 @@ fn confirm_no_wrong_clock_by_the_old_report_of_a_stopped_replica() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "no majority of the clocks")]
+fn expect_failure_long_outage_and_a_wrong_clock_stop_writes() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        cluster.log_nodes[2].host.crash_process();
+        cluster.log_nodes[1].host.set_clock_offset(3600 * 1_000_000);
+        // Only the log takes part, and the other nodes would slow the simulation.
+        (cluster.controllers.iter().chain(&cluster.storage_nodes))
+            .for_each(|node| node.host.pause_process());
+        time::sleep(Duration::from_secs(45 * 60)).await;
+        tenant.fork_branch("job").await.unwrap();
+    });
+}

@@ -135,6 +135,25 @@ fn receive_the_bootstrap_id_from_peers_while_the_controllers_are_down() {
 }
 
 #[test]
+#[should_panic(expected = "the two halves refuse each other")]
+fn expect_failure_controllers_fail_after_half_of_the_nodes_have_received_the_bootstrap_id() {
+    run_simulation(0, async |simulation| {
+        let cluster = start_upgraded_cluster(&simulation).await;
+        cluster.controllers.iter().for_each(|node| node.host.crash_process());
+        for node in &cluster.log_nodes {
+            write_legacy_files(node, &cluster.cluster.get_map());
+        }
+        cluster.log_nodes.iter().for_each(|node| drop(node.start_process()));
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let was_reachable = is_reachable(&cluster, &cluster.log_nodes[0]).await;
+        cluster.controllers.iter().for_each(|node| drop(node.start_process()));
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert!(is_reachable(&cluster, &cluster.log_nodes[0]).await);
+        assert!(was_reachable, "the two halves refuse each other");
+    });
+}
+
+#[test]
 fn close_a_connection_between_legacy_nodes_when_one_receives_the_bootstrap_id() {
     for upgraded_index in 0..2 {
         run_simulation(0, async |simulation| {

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use pagefork_protocol::directory::DeleteTenant;
+use pagefork_protocol::{
+    directory::DeleteTenant,
+    record::Record,
+    tenant::{Principal, TenantSettingsUpdate},
+};
 use pagefork_simulated_platform::run_simulation;
 use pagefork_storage::StorageConfig;
 use pagefork_types::ErrorCode;
@@ -90,5 +94,27 @@ fn drop_the_copy_of_a_purged_tenant() {
         force_recovery(&target, &disk_copy);
         time::sleep(SETTLING_DURATION).await;
         assert_eq!(tenant.write_pages(0..1, 1).await.unwrap_err().code, ErrorCode::TenantNotFound);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the tenant is lost")]
+fn expect_failure_target_loses_a_move_that_precedes_the_retention_period() {
+    run_simulation(0, async |simulation| {
+        let (fixture, tenant) = Fixture::start(&simulation).await;
+        let target = fixture.list_replicas(fixture.get_partition_ids()[1]);
+        let disk_copy = copy_first_disk(&target).await;
+        let update = TenantSettingsUpdate { retention_seconds: Some(10), ..Default::default() };
+        let record = Record::UpdateTenant(update);
+        tenant
+            .client
+            .append_record(fixture.tenant_id, Principal::Admin, record, None)
+            .await
+            .unwrap();
+        fixture.move_tenant().await.unwrap();
+        time::sleep(Duration::from_secs(20)).await;
+        force_recovery(&target, &disk_copy);
+        time::sleep(SETTLING_DURATION).await;
+        assert!(fixture.nodes.is_live_in_partition(fixture.tenant_id).await, "the tenant is lost");
     });
 }

@@ -167,3 +167,22 @@ fn keep_a_tenant_whose_undelete_the_log_has_lost_while_the_controllers_recover()
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the name of a live tenant was reused")]
+fn expect_failure_name_of_a_lost_tenant_is_free_while_its_partition_is_down() {
+    run_simulation(0, async |simulation| {
+        let (fixture, _) = Fixture::start(&simulation).await;
+        TestTenant::create(&fixture.nodes, 2).await;
+        let disk_copy = copy_first_disk(&fixture.nodes.controllers).await;
+        TestTenant::create(&fixture.nodes, 3).await;
+        let tenant_id = TestTenant::create(&fixture.nodes, 4).await.get_main_address().tenant_id;
+        let silent_nodes = fixture.list_replicas(fixture.nodes.cluster.locate_tenant(tenant_id));
+        silent_nodes.iter().for_each(|node| node.host.crash_process());
+        force_recovery(&fixture.nodes.controllers, &disk_copy);
+        time::sleep(SETTLING_DURATION).await;
+        let result =
+            fixture.nodes.cluster.submit_to_controller(&create_request(5, "tenant-4")).await;
+        assert!(result.is_err(), "the name of a live tenant was reused");
+    });
+}

@@ -1,0 +1,45 @@
+//! The removal of a long backlog, during which a partition applies no other record.
+
+use std::time::Duration;
+
+use pagefork_protocol::metrics::GetRoleMetrics;
+use pagefork_simulated_platform::run_simulation;
+use tokio::time;
+
+use crate::{
+    cluster::{TestCluster, TestNode},
+    tenant::TestTenant,
+};
+
+#[test]
+#[should_panic(expected = "one command trimmed")]
+fn expect_failure_one_command_trims_a_long_backlog() {
+    const MAX_RECORD_COUNT: u32 = 1024;
+    const MAX_RECORD_BYTES: u64 = 4500;
+    run_simulation(1, async |simulation| {
+        let raise_budget = |node: &mut TestNode| node.config.memory_budget_bytes = 1 << 30;
+        let cluster = TestCluster::start_with_configuration(&simulation, raise_budget).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        let (rpc, node) = (cluster.cluster.get_rpc_client(), &cluster.log_nodes[0]);
+        let measure_backlog = async || {
+            let samples = rpc.send_request(&node.config.descriptor.address, &GetRoleMetrics).await;
+            let mut samples = samples.unwrap().into_iter();
+            samples.find(|sample| sample.metric.name == "log_backlog_bytes").unwrap().value
+        };
+        cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        for version in 0..2 * MAX_RECORD_COUNT {
+            tenant.write_pages(0..1, version).await.unwrap();
+        }
+        cluster.storage_nodes.iter().for_each(|node| drop(node.start_process()));
+        let mut backlog_bytes = measure_backlog().await;
+        while backlog_bytes > 0 {
+            time::sleep(Duration::from_millis(1)).await;
+            let previous_bytes = std::mem::replace(&mut backlog_bytes, measure_backlog().await);
+            let record_count = previous_bytes.saturating_sub(backlog_bytes) / MAX_RECORD_BYTES;
+            assert!(
+                record_count <= MAX_RECORD_COUNT.into(),
+                "one command trimmed {record_count} records"
+            );
+        }
+    });
+}
