@@ -412,6 +412,14 @@ pub async fn export_the_changed_rows_of_an_extension(major_version: u8) -> TestR
     check_every_copy(major_version, setup, query, "2000é\n\\. 990001").await
 }
 
+pub async fn copy_the_sequences_of_an_extension(major_version: u8) -> TestResult {
+    let setup = "CREATE EXTENSION address_standardizer_data_us;
+        INSERT INTO us_lex (word) SELECT 'custom' FROM generate_series(1, 500);
+        SELECT setval('us_gaz_id_seq', 7, false)";
+    let query = "SELECT concat_ws(' ', nextval('us_lex_id_seq') > max(id), nextval('us_gaz_id_seq')) FROM us_lex";
+    check_every_copy(major_version, setup, query, "t 7").await
+}
+
 pub async fn build_indexes_with_the_text_search_configuration(major_version: u8) -> TestResult {
     let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); SET default_text_search_config = words;
         ALTER DATABASE postgres SET default_text_search_config = 'public.words';

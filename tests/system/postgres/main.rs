@@ -174,6 +174,7 @@ fn main() -> ExitCode {
         copies::copy_settings_that_an_empty_database_refuses: [15, 18],
         copies::copy_and_compare_the_rows_of_an_extension: [15],
         copies::export_the_changed_rows_of_an_extension: [15],
+        copies::copy_the_sequences_of_an_extension: [15],
         copies::build_indexes_with_the_text_search_configuration: [15, 18],
         copies::list_the_obstacles_of_one_transaction: [18],
         copies::copy_a_scalar_comparison_with_a_subquery: [15, 18],

@@ -1,13 +1,13 @@
 //! `pg_dump` omits the rows that an extension's script inserts, even if they were updated or deleted since. An
 //! export has them in comments, and an import applies them directly after `CREATE EXTENSION`, before any
-//! expression has read them.
+//! expression has read them. An extension's sequence counts as a table with one row.
 
 use std::pin::pin;
 
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tokio_postgres::Client;
+use tokio_postgres::{Client, Row};
 
 use crate::{properties::escape_identifier, session::convert_error, splitter::list_tokens};
 
@@ -52,10 +52,6 @@ async fn query_hash(client: &Client, sql: &str) -> Result<String> {
 /// `client` must come from [`crate::properties::connect_for_catalog_queries`], and be in a transaction.
 pub async fn dump_extension_rows(client: &Client) -> Result<String> {
     let mut output = String::new();
-    let mut add_directive = |directive: Directive| {
-        output += &format!("{DIRECTIVE_PREFIX}{}\n", serde_json::to_string(&directive)?);
-        anyhow::Ok(())
-    };
     let rows = client.query(include_str!("list_extension_tables.sql"), &[]).await;
     for row in rows.map_err(convert_error)? {
         let [schema, table] = [row.try_get(1)?, row.try_get(2)?].map(escape_identifier);
@@ -82,15 +78,43 @@ pub async fn dump_extension_rows(client: &Client) -> Result<String> {
         client.batch_execute(END_READ).await.map_err(convert_error)?;
 
         let extension = row.try_get(0)?;
-        let table = ExtensionTable { extension, name, hash_query, hash, script: String::new() };
-        add_directive(Directive::Table(table))?;
-        for line in script.split_inclusive('\n') {
-            for part in Vec::from_iter(line.chars()).chunks(MAX_PART_CHARACTERS) {
-                add_directive(Directive::Script(String::from_iter(part)))?;
-            }
-        }
+        let table = ExtensionTable { extension, name, hash_query, hash, script };
+        append_directives(&mut output, table)?;
+    }
+    let rows = client.query(include_str!("list_extension_sequences.sql"), &[]).await;
+    for row in rows.map_err(convert_error)? {
+        append_directives(&mut output, read_sequence(client, &row).await?)?;
     }
     Ok(output)
+}
+
+/// `row` is one of `list_extension_sequences.sql`.
+async fn read_sequence(client: &Client, row: &Row) -> Result<ExtensionTable> {
+    let [schema, sequence] = [row.try_get(1)?, row.try_get(2)?].map(escape_identifier);
+    let name = format!("{schema}.{sequence}");
+    // The result is also the last two arguments of `setval`.
+    let hash_query = format!("SELECT concat(last_value, ', ', is_called::text) FROM {name}");
+    client.batch_execute(BEGIN_READ).await.map_err(convert_error)?;
+    let hash = query_hash(client, &hash_query).await?;
+    client.batch_execute(END_READ).await.map_err(convert_error)?;
+
+    let script = format!("SELECT pg_catalog.setval(tableoid, {hash}) FROM {name};\n");
+    Ok(ExtensionTable { extension: row.try_get(0)?, name, hash_query, hash, script })
+}
+
+fn append_directives(output: &mut String, mut table: ExtensionTable) -> Result<()> {
+    let mut add_directive = |directive: Directive| {
+        *output += &format!("{DIRECTIVE_PREFIX}{}\n", serde_json::to_string(&directive)?);
+        anyhow::Ok(())
+    };
+    let script = std::mem::take(&mut table.script);
+    add_directive(Directive::Table(table))?;
+    for line in script.split_inclusive('\n') {
+        for part in Vec::from_iter(line.chars()).chunks(MAX_PART_CHARACTERS) {
+            add_directive(Directive::Script(String::from_iter(part)))?;
+        }
+    }
+    Ok(())
 }
 
 /// The directives of the dump that an import is reading.
