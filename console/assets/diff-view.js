@@ -74,14 +74,17 @@ export function createDiffView(target, viewSignal) {
     const description = describeComparison(target, base.value);
     const parameters = Object.entries({ base: base.value, database }).filter(([, value]) => value);
     const path = `${formatBranchPath(tenant, branch.name, "diff")}?${new URLSearchParams(parameters)}`;
-    const { schema, tables, rowError } = await requestDiff(path, signal).catch(async (error) => {
+    const diff = await requestDiff(path, signal).catch(async (error) => {
       if (error.code !== "diff_failed") throw error;
       return { ...(await requestDiff(`${path}&schema_only=true`, signal)), rowError: error };
     });
+    const { schema, tables, rowError, not_compared: names } = diff;
+    const emptyText = names ? "No other differences" : "No differences";
     return [
       createElement("p", "", description),
+      names && createElement("p", "", `This token cannot compare: ${names.join(", ")}.`),
       rowError && createErrorMessage(`The rows were not compared: ${rowError.message}`),
-      !rowError && schema.length + tables.length === 0 && createEmptyState("No differences"),
+      !rowError && schema.length + tables.length === 0 && createEmptyState(emptyText),
       schema.length > 0 && createTable("Schema", SCHEMA_COLUMNS, schema.map(createSchemaRow)),
       tables.length > 0 && createTable("Changed rows", ROW_COLUMNS, tables.map(createCountRow)),
     ];

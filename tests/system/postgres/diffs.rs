@@ -178,7 +178,10 @@ pub async fn report_changed_passwords(major_version: u8) -> TestResult {
         fixture.create_pagefork_command(&["branch", "diff", TENANT, "feature", "--base", "main"]);
     assert_eq!(run_command(&mut command).await, "Changed password app\n  PASSWORD '********'\n");
     let read_token = fixture.create_token(TokenAccess::Read, None).await.token;
-    run_command(command.env("PAGEFORK_TOKEN", read_token)).await;
+    assert_eq!(
+        run_command(command.env("PAGEFORK_TOKEN", read_token)).await,
+        "Not compared, because the token cannot read them: passwords.\nNo other differences.\n"
+    );
 
     // None of these may prevent a diff.
     let feature = fixture.connect(0, "feature").await;

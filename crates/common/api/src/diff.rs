@@ -15,11 +15,14 @@ pub struct DiffOptions {
     pub database: Option<String>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BranchDiff {
     pub schema: Vec<SchemaChange>,
     /// Only the tables with changed rows.
     pub tables: Vec<TableChange>,
+    /// What may differ although it is not listed. `passwords`: only the tenant and admin tokens can read those of roles.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub not_compared: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

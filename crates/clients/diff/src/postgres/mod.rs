@@ -53,9 +53,12 @@ pub async fn diff_postgres_databases(
         read_schema(client, url, is_schema_only, limit)
     )?;
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
-    let mut diff = BranchDiff { schema, tables: Vec::new() };
+    let mut diff = BranchDiff { schema, ..Default::default() };
     if head_schema.iter().any(|it| it.object_type == "role" && it.name != "postgres") {
-        diff.schema.extend(compare_passwords(client, base_url, url).await?);
+        match compare_passwords(client, base_url, url).await? {
+            Some(changes) => diff.schema.extend(changes),
+            None => diff.not_compared.push("passwords".to_owned()),
+        }
     }
     for (name, pair) in tables.into_iter().filter(|_| !is_schema_only) {
         let (key, columns) = list_compared_columns(pair);

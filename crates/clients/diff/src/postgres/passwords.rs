@@ -15,13 +15,14 @@ const LIST_VERIFIERS: &str = r"SELECT decode(replace(rolname, '\', '\\'), 'escap
     FROM pg_authid WHERE rolpassword IS NOT NULL";
 const HIDDEN_DEFINITION: &str = "PASSWORD '********'";
 
-/// Returns no change if the token may not read verifiers.
+/// Returns `None` if the token may not read verifiers.
 pub(super) async fn compare_passwords(
     client: &ApiClient,
     base_url: &str,
     url: &str,
-) -> Result<Vec<SchemaChange>> {
-    let (base, head) = try_join!(hash_verifiers(client, base_url), hash_verifiers(client, url))?;
+) -> Result<Option<Vec<SchemaChange>>> {
+    let hashes = try_join!(hash_verifiers(client, base_url), hash_verifiers(client, url))?;
+    let (Some(base), Some(head)) = hashes else { return Ok(None) };
     let names = base.keys().chain(head.keys().filter(|&name| !base.contains_key(name)));
     let changes = names.filter(|&name| base.get(name) != head.get(name)).map(|name| {
         let [base_definition, definition] =
@@ -34,11 +35,14 @@ pub(super) async fn compare_passwords(
         let (object_type, name) = ("password".to_owned(), name.clone());
         SchemaChange { object_type, name, change, base_definition, definition }
     });
-    Ok(changes.collect())
+    Ok(Some(changes.collect()))
 }
 
 /// Uses its own session, because the planning of a table's scan can run the tenant's functions.
-async fn hash_verifiers(client: &ApiClient, url: &str) -> Result<BTreeMap<String, Vec<u8>>> {
+async fn hash_verifiers(
+    client: &ApiClient,
+    url: &str,
+) -> Result<Option<BTreeMap<String, Vec<u8>>>> {
     // Roles belong to all databases, and the compared one may admit only one session.
     let url = select_database(url, Some("template1"));
     let separator = if url.contains('?') { '&' } else { '?' };
@@ -49,10 +53,9 @@ async fn hash_verifiers(client: &ApiClient, url: &str) -> Result<BTreeMap<String
         Ok(rows) => rows
             .iter()
             .map(|row| Ok((decode_text(row.try_get(0)?, r"\x"), row.try_get(1)?)))
-            .collect(),
-        Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
-            Ok(BTreeMap::new())
-        }
+            .collect::<Result<_>>()
+            .map(Some),
+        Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Ok(None),
         Err(error) => Err(convert_error(error)),
     }
 }

@@ -59,7 +59,7 @@ async fn compare_positions(
         limit.check_size(schema.iter().map(|object| object.definition.len()).sum())?;
     }
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
-    let mut diff = BranchDiff { schema, tables: Vec::new() };
+    let mut diff = BranchDiff { schema, ..Default::default() };
     if is_schema_only {
         return Ok(diff);
     }

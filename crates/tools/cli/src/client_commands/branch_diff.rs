@@ -47,9 +47,15 @@ impl DiffCommand {
         lines.extend(diff.tables.iter().map(|TableChange { name, inserted_rows, updated_rows, deleted_rows }| {
             format!("Rows of {name}: {inserted_rows} inserted, {updated_rows} updated, {deleted_rows} deleted")
         }));
+        let has_difference = !lines.is_empty();
+        if !diff.not_compared.is_empty() {
+            let names = diff.not_compared.join(", ");
+            lines.push(format!("Not compared, because the token cannot read them: {names}."));
+            lines.extend((!has_difference).then(|| "No other differences.".to_owned()));
+        }
         let text = Vec::from_iter(lines.iter().map(|line| escape_text(line))).join("\n");
         output.print_message(&diff, if lines.is_empty() { "No differences." } else { &text })?;
-        Ok(self.exit_code && !lines.is_empty())
+        Ok(self.exit_code && has_difference)
     }
 }
 
