@@ -12,5 +12,5 @@
 
 **Cost.** One lookup for each fork with one of those fields, which was not timed.
 
-**Still open.** A node that started after the revocation never knew the key. Keeping its salt in the cluster map was not attempted. `restarted_node_skips_audit_of_revoked_admin.py` shows it.
+**Still open.** A [new node](restart-forgets-revoked-admin-key.md) never knew the key.
 A branch that gets its TTL between the lookup and the fork has only the event of that change.

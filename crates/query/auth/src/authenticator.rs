@@ -96,7 +96,7 @@ struct AuthenticatorState {
 }
 
 impl Authenticator {
-    /// Keeps a copy of the tenant directory in `data_directory`.
+    /// Keeps a copy of the tenant directory and the history of keys in `data_directory`.
     pub async fn start(
         secret: &JoinSecret,
         environment: &Environment,
@@ -105,7 +105,13 @@ impl Authenticator {
     ) -> Self {
         let keys = KeyMirror::start(secret.clone(), cluster.clone());
         Self(Arc::new(AuthenticatorState {
-            key_history: KeyHistory::start(secret.clone(), keys.subscribe_to_signer()),
+            key_history: KeyHistory::start(
+                secret.clone(),
+                keys.subscribe_to_signer(),
+                environment,
+                data_directory,
+            )
+            .await,
             keys,
             clock: environment.clock.clone(),
             directory: DirectoryMirror::start(environment, cluster.clone(), data_directory).await,

@@ -190,3 +190,28 @@ async fn record_reads_of_logs_and_the_requests_of_a_revoked_operator() {
     };
     assert_eq!(["READ LOGS", "DELETE /v1/tenants/acme"].map(count_events), [1, 100]);
 }
+
+#[tokio::test]
+async fn record_the_requests_of_a_revoked_operator_after_a_restart() {
+    let cluster = start_cluster().await;
+    let ada = create_operator(&cluster, "ada-lovelace", AdminRole::Metrics).await;
+    let node_id = cluster.list_node_ids(NodeRole::Query)[1];
+    let path = cluster.get_node(node_id).data_dir.join("key-history");
+    let is_stored = async || {
+        String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default()).contains("ada-lovelace")
+    };
+    wait_until(is_stored, TEST_TIMEOUT).await;
+    let id = cluster.client.list_admin_tokens().await.unwrap()[0].id;
+    cluster.client.revoke_admin_token(id).await.unwrap();
+    wait_until_refused(&ada).await;
+    cluster.kill_node(node_id).await;
+    cluster.restart_node(node_id).await.unwrap();
+    wait_until_refused(&ada).await;
+
+    assert_eq!(ada.delete_tenant("acme", true).await.unwrap_err().get_status(), Some(401));
+    let is_recorded = async || {
+        let events = cluster.client.list_audit_events(&Default::default()).await.unwrap().events;
+        events.iter().any(|it| it.actor == "admin:ada-lovelace" && it.action.starts_with("DELETE"))
+    };
+    wait_until(is_recorded, TEST_TIMEOUT).await;
+}

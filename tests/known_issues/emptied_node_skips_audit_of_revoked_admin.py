@@ -1,4 +1,6 @@
-"""A query node that has started since an admin token's revocation records none of its requests. --control omits the restart."""
+"""A query node with an empty data directory records no request of an admin token that was revoked before. --control omits the restart."""
+
+import shutil
 
 from harness import IS_CONTROL, check_promise, run_script, start_cluster
 from reports_support import SINGLE_NODES
@@ -11,6 +13,7 @@ def main() -> None:
         if not IS_CONTROL:
             [node] = cluster.list_nodes("query")
             cluster.kill_node(node)
+            shutil.rmtree(node["data_dir"])
             cluster.start_node(node)
             cluster.run_command("cluster", "status", "--wait", "--timeout", "90s")
         assert cluster.send_request("DELETE", "/v1/tenants/acme", token=operator["token"])[0] == 401
