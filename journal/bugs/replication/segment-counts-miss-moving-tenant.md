@@ -10,4 +10,4 @@ Otherwise the status has the problem `tenant_moving`, and every storage node cou
 
 **Test.** `segment_counts::count_the_segment_of_a_moving_tenant_once` and `keep_quarantined_files_while_their_tenant_moves` in `crates/testing/simulator/tests/faults/tenant_moves` failed before the fix.
 
-**Cost.** A status takes one more round trip to each partition. `GET /v1/top`, which ranks recent rates, can still omit a tenant during its move.
+**Cost.** A status takes one more round trip to each partition. `GET /v1/top` had [its own fix](top-omits-moved-tenant.md).

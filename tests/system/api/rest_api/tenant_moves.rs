@@ -139,3 +139,20 @@ async fn keep_tokens_idempotency_keys_and_deleted_data() {
     assert_eq!(fork_main().await, name);
     assert_eq!(admin.list_all_branches(TENANT, false).await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn list_the_usage_that_precedes_a_move() {
+    let fixture = Fixture::start().await;
+    let (admin, owner) = (&fixture.admins[0], &fixture.owners[0]);
+    // A load lasts 5 to 10 s, so a slow move can outlast it.
+    let is_listed_after_move = async || {
+        owner.create_branch(TENANT, &CreateBranchRequest::default()).await.unwrap();
+        // This reports the query node's usage.
+        owner.get_usage(TENANT).await.unwrap();
+        move_tenant(&fixture, None).await;
+        let loads = admin.list_top_tenants(20).await.unwrap().tenants;
+        assert!(loads.len() <= 1, "{loads:?}");
+        loads.iter().any(|load| load.name == TENANT && load.usage.branch_ops_per_second > 0.0)
+    };
+    wait_until(is_listed_after_move, TEST_TIMEOUT).await;
+}

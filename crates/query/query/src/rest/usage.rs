@@ -1,3 +1,5 @@
+use std::collections::HashSet;
+
 use axum::Json;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefork_api::{
@@ -124,8 +126,10 @@ pub(super) async fn list_top_tenants(
         cluster.query_partition(partition.id, &request).await
     });
     let mut loads = try_join_all(responses).await?.concat();
-    quota::TenantLoad::retain_busiest(&mut loads, limit as usize);
-    let tenant_ids = loads.iter().map(|load| load.tenant_id).collect();
+    quota::TenantLoad::retain_busiest(&mut loads, usize::MAX);
+    // Both partitions of a recent move list the tenant. The higher utilization counts.
+    let mut tenant_ids = HashSet::new();
+    loads.retain(|load| tenant_ids.len() < limit as usize && tenant_ids.insert(load.tenant_id));
     let mut names = context.state.authenticator.find_tenant_names(&tenant_ids);
     // A tenant without a name has been deleted.
     let tenants =

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagefork_catalog::Tenant;
 use pagefork_protocol::quota::{PerRate, Quota, QuotaGrant, Rate, UsageCounters, UsageReport};
 use pagefork_scheduler::TokenBucket;
 use tokio::time::Instant;
@@ -40,10 +41,30 @@ pub(super) struct Account {
     pub counters: UsageCounters,
     /// The times and counters at the starts of the previous and the current window.
     window_starts: [(Instant, UsageCounters); 2],
+    /// As of the last report. It describes a tenant that has moved, whose recent usage stays here.
+    pub last_sizes: TenantSizes,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct TenantSizes {
+    pub quota: Quota,
+    pub branch_count: u64,
+    pub storage_bytes: u64,
+}
+
+impl TenantSizes {
+    pub fn new(tenant: &Tenant) -> Self {
+        Self {
+            quota: *tenant.get_quota(),
+            branch_count: tenant.get_usage().branch_count,
+            storage_bytes: tenant.get_storage_bytes(),
+        }
+    }
 }
 
 impl Account {
-    pub fn new(quota: &Quota, counters: UsageCounters, now: Instant) -> Self {
+    pub fn new(quota: &Quota, tenant: &Tenant, now: Instant) -> Self {
+        let counters = tenant.get_usage().counters;
         let create_bucket =
             |rate| TokenBucket::new(quota.get_rate_limit(rate), BURST_DURATION, now);
         Self {
@@ -51,6 +72,7 @@ impl Account {
             clients: Vec::with_capacity(1),
             counters,
             window_starts: [(now, counters); 2],
+            last_sizes: TenantSizes::new(tenant),
         }
     }
 
@@ -148,11 +170,15 @@ impl Account {
         self.window_starts = [self.window_starts[1], (now, self.counters)];
     }
 
+    pub fn has_recent_usage(&self) -> bool {
+        self.window_starts[0].1 != self.counters
+    }
+
     /// Returns whether a new account with the same counters would behave like this one.
     pub fn is_idle(&mut self, now: Instant) -> bool {
         self.remove_lapsed_clients(now);
         self.clients.is_empty()
-            && self.window_starts[0].1 == self.counters
+            && !self.has_recent_usage()
             && self.buckets.0.iter_mut().all(|bucket| bucket.is_full(now))
     }
 }

@@ -28,7 +28,7 @@ use tokio::{
     time::{self, Instant},
 };
 
-use self::account::Account;
+use self::account::{Account, TenantSizes};
 pub(crate) use self::account_table::Accounts;
 use crate::{node::LogNode, partition::Partition};
 
@@ -66,7 +66,8 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Re
         let storage_state =
             if is_rationed { StorageState::ReserveExhausted } else { tenant.get_storage_state() };
         let account = (accounts.entry(report.tenant_id))
-            .or_insert_with(|| Account::new(&quota, tenant.get_usage().counters, now).into());
+            .or_insert_with(|| Account::new(&quota, tenant, now).into());
+        account.last_sizes = TenantSizes::new(tenant);
         let inherited_count =
             partition.accounts.claim_reservation(report.tenant_id, request.client_id);
         let grant = account.apply_report(
@@ -109,16 +110,25 @@ async fn list_busiest_tenants(
         task::yield_now().await;
         let (mut accounts, now) = (partition.accounts.0.lock(), Instant::now());
         loads.extend(tenant_ids.iter().filter_map(|&tenant_id| {
-            let (account, tenant) = (accounts.get_mut(&tenant_id)?, catalog.get_tenant(tenant_id)?);
+            let account = accounts.get_mut(&tenant_id)?;
+            let TenantSizes { quota, branch_count, storage_bytes } = match catalog
+                .get_tenant(tenant_id)
+            {
+                Some(tenant) => TenantSizes::new(tenant),
+                None if catalog.get_location(tenant_id).partition_id != request.partition_id => {
+                    account.last_sizes
+                }
+                None => return None,
+            };
             let (recent_usage, window_seconds) = account.get_recent_usage(now);
             Some(TenantLoad {
                 tenant_id,
-                quota: *tenant.get_quota(),
+                quota,
                 recent_usage,
                 window_seconds,
                 connection_count: account.count_connections(now),
-                branch_count: tenant.get_usage().branch_count,
-                storage_bytes: tenant.get_storage_bytes(),
+                branch_count,
+                storage_bytes,
             })
         }));
         if loads.len() / 2 > request.limit as usize {
@@ -149,11 +159,13 @@ fn close_windows(partition: &Partition, tenant_ids: &[TenantId]) -> Vec<(TenantI
     let mut updates = Vec::new();
     for &tenant_id in tenant_ids {
         let Some(account) = accounts.get_mut(&tenant_id) else { continue };
+        account.start_window(now);
         let Some(tenant) = state.catalog.get_tenant(tenant_id) else {
-            accounts.remove(&tenant_id);
+            if !account.has_recent_usage() {
+                accounts.remove(&tenant_id);
+            }
             continue;
         };
-        account.start_window(now);
         let durable_counters = &tenant.get_usage().counters;
         account.counters = account.counters.combine_with(durable_counters, u64::max);
         if account.counters != *durable_counters {
