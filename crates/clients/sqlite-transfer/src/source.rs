@@ -137,7 +137,10 @@ impl SourceReader<'_> {
             if !has_file("-shm")? {
                 return self.recover_copy(path);
             }
-            self.back_up_database(&begin_read(path, "readonly_shm=1").map_err(convert_error)?)?;
+            match begin_read(path, "readonly_shm=1") {
+                Err(error) if is_hot_journal_error(&error) => return self.recover_copy(path),
+                result => self.back_up_database(&result.map_err(convert_error)?)?,
+            }
             return self.open_copy();
         }
         // A backup writes its source's mode before it commits, and `immutable=1` would skip its journal.
@@ -153,11 +156,7 @@ impl SourceReader<'_> {
                 ensure!(is_unchanged || !header.is_wal_mode(), CHANGE_MESSAGE);
                 Ok((database, DatabaseLock(connection)))
             }
-            Err(error)
-                if error.sqlite_extended_error_code() == Some(ffi::SQLITE_READONLY_ROLLBACK) =>
-            {
-                self.recover_copy(path)
-            }
+            Err(error) if is_hot_journal_error(&error) => self.recover_copy(path),
             // Truncation is the more precise cause.
             Err(error) => Err(DatabaseFile::new(file).err().unwrap_or(convert_error(error))),
         }
@@ -374,6 +373,10 @@ fn begin_read(path: &Path, parameter: &str) -> rusqlite::Result<Connection> {
     connection.execute_batch("BEGIN")?;
     connection.query_row("PRAGMA schema_version", [], |_| Ok(()))?;
     Ok(connection)
+}
+
+fn is_hot_journal_error(error: &rusqlite::Error) -> bool {
+    error.sqlite_extended_error_code() == Some(ffi::SQLITE_READONLY_ROLLBACK)
 }
 
 fn convert_error(error: rusqlite::Error) -> anyhow::Error {

@@ -72,13 +72,24 @@ async fn roll_back_a_hot_journal_beside_a_wal_mode_header() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn roll_back_a_hot_journal_beside_an_empty_wal() {
+    check_hot_journal_beside_empty_files(&["app.db-wal"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn roll_back_a_hot_journal_beside_an_empty_wal_and_shm() {
+    check_hot_journal_beside_empty_files(&["app.db-wal", "app.db-shm"]).await;
+}
+
+async fn check_hot_journal_beside_empty_files(file_names: &[&str]) {
     let fixture = Fixture::start().await;
     let local = fixture.create_database("live.db", "PRAGMA cache_size = 5", 1000);
     let expected_summary = summarize_database(&local);
     local.execute_batch("BEGIN; UPDATE t SET data = 'x'").unwrap();
     fs::copy(fixture.get_path("live.db"), fixture.get_path("app.db")).unwrap();
     fs::copy(fixture.get_path("live.db-journal"), fixture.get_path("app.db-journal")).unwrap();
-    fs::write(fixture.get_path("app.db-wal"), "").unwrap();
+    for name in file_names {
+        fs::write(fixture.get_path(name), "").unwrap();
+    }
     fixture.import_file("acme", "app.db").await.unwrap();
     assert_eq!(fixture.summarize_branch("acme", "main").await, expected_summary);
 }
