@@ -376,6 +376,14 @@ pub async fn copy_literals_that_run_a_domain_check(major_version: u8) -> TestRes
     check_every_copy(major_version, setup, query, "{new}(old)").await
 }
 
+pub async fn copy_the_leading_newlines_of_xml(major_version: u8) -> TestResult {
+    let setup = r#"CREATE DOMAIN page AS xml; CREATE TABLE "Web ""pages""" (title text, "a, b" xml, body page);
+        INSERT INTO "Web ""pages""" VALUES (E'\n', E'<?xml version="1.0"?>\n\n\n<a/>', E'\n\nb'),
+            (E'\t', E'\n<c/>', '\n'), ('n', NULL, E'd\n')"#;
+    let query = r#"SELECT string_agg(concat_ws('|', title, "a, b", body), ';' ORDER BY ctid) FROM "Web ""pages""""#;
+    check_every_copy(major_version, setup, query, "\n|\n\n<a/>|\nb;\t|<c/>|\\n;n|d\n").await
+}
+
 pub async fn copy_settings_that_an_empty_database_refuses(major_version: u8) -> TestResult {
     let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); SET default_text_search_config = words;
         CREATE MATERIALIZED VIEW terms AS SELECT to_tsvector('shoes');

@@ -28,6 +28,7 @@ use crate::{
         connect_for_catalog_queries, dump_properties, dump_script_header, list_inherited_settings,
         mark_archive,
     },
+    xml_columns::dump_xml_columns,
 };
 
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -249,6 +250,7 @@ async fn start_dump(
         let mut directives = dump_directives(&connection).await?;
         if !source.is_schema_only {
             directives += &dump_extension_rows(&connection).await?;
+            directives += &dump_xml_columns(&connection).await?;
         }
         let settings = match source.omits_role_settings {
             true => String::new(),

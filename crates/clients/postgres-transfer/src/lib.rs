@@ -9,6 +9,7 @@ mod name_resolution;
 mod properties;
 mod session;
 mod splitter;
+mod xml_columns;
 
 pub use branch_copy::copy_postgres_branch;
 pub use export::{ExportSource, export_dump, select_database};

@@ -247,6 +247,7 @@ async fn run_archive(
     for line in properties.split(|&byte| byte == b'\n') {
         transaction.name_resolution.parse_line(line)?;
         transaction.extension_tables.parse_line(line)?;
+        transaction.xml_columns.parse_line(line)?;
     }
 
     let mut command = create_tool_command("pg_restore", None);

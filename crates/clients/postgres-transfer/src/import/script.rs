@@ -23,6 +23,7 @@ use crate::{
     properties::{EXPORT_HEADER, EXPORT_TRAILER, list_session_statements, quote_identifier},
     session::{convert_error, read_setting, take_statement},
     splitter::{EncodedStatement, PostgresSplitter, list_tokens},
+    xml_columns::NewlinePadder,
 };
 
 pub const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";
@@ -88,6 +89,7 @@ pub async fn run_adapted_script(
                     line = b"\n".into();
                 }
                 text if transaction.extension_tables.parse_line(text)? => line = b"\n".into(),
+                text if transaction.xml_columns.parse_line(text)? => {}
                 text => transaction.name_resolution.parse_line(text)?,
             }
         }
@@ -212,7 +214,8 @@ async fn run_statement(
 ) -> Result<usize> {
     if is_copy(sql) {
         transaction.begin_data_statement(sql).await?;
-        let line_count = copy_rows(transaction.client, sql, input).await?;
+        let padder = transaction.xml_columns.create_padder(sql);
+        let line_count = copy_rows(transaction.client, sql, padder, input).await?;
         return transaction.finish_statement(sql).await.map(|()| line_count);
     }
     transaction.run_statement(sql).await.map(|()| 0)
@@ -303,11 +306,15 @@ fn add_encoding_option(sql: &str, encoding: &str) -> String {
 async fn copy_rows(
     client: &Client,
     sql: &str,
+    mut padder: Option<NewlinePadder>,
     input: &mut (impl AsyncBufRead + Unpin),
 ) -> Result<usize> {
     let statement = prepare_statement(client, sql).await?;
     let mut sink = pin!(client.copy_in::<_, Bytes>(&statement).await.map_err(convert_error)?);
-    let send_chunk = async |chunk| sink.send(chunk).await.map_err(convert_error);
+    let send_chunk = async |chunk: Bytes| {
+        let padded_chunk = padder.as_mut().map(|padder| padder.pad_chunk(&chunk));
+        sink.send(padded_chunk.unwrap_or(chunk)).await.map_err(convert_error)
+    };
     let line_count = read_rows(input, send_chunk).await?;
     sink.finish().await.map(|_| line_count).map_err(convert_error)
 }

@@ -21,6 +21,7 @@ use crate::{
     name_resolution::{NameResolution, set_local_setting},
     session::convert_error,
     splitter::{list_tokens, split_keywords},
+    xml_columns::XmlColumns,
 };
 
 const BEGIN_IMPORT: &str = "RESET pagefork_import";
@@ -65,6 +66,7 @@ pub struct ImportTransaction<'a> {
     pub obstacles: Option<Vec<String>>,
     pub name_resolution: NameResolution,
     pub extension_tables: ExtensionTables,
+    pub xml_columns: XmlColumns,
     /// See `PostgresImportOptions::extension_versions`.
     pub extension_versions: BTreeMap<String, String>,
 }
@@ -98,6 +100,7 @@ impl<'a> ImportTransaction<'a> {
             skips_rows: false,
             obstacles: None,
             extension_tables: ExtensionTables::default(),
+            xml_columns: XmlColumns::default(),
             name_resolution: NameResolution::default(),
             extension_versions: BTreeMap::new(),
         })
@@ -159,6 +162,7 @@ impl<'a> ImportTransaction<'a> {
 
     /// Follows the last statement of `pg_dump`.
     pub async fn finish_dump(&mut self) -> Result<()> {
+        self.xml_columns = XmlColumns::default();
         let name_resolution = std::mem::take(&mut self.name_resolution);
         if name_resolution.has_objects() {
             name_resolution.check_references(self.client).await?;
