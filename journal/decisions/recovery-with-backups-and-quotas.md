@@ -11,6 +11,9 @@ The restores were right, and `--keep` retained the last copy of the tenants that
 again while the log lacks them, and such a tenant failed the backup of the whole cluster. Now only those tenants fail, until the operator deletes them again.
 Omitting them silently was rejected: a log that has lost a tenant or its undelete looks the same.
 
+**Later.** A recovered controller lists a tenant again that is live in the log, so that recovery no longer loses one, and the name is taken. The test now asserts this refusal and the rows of both relisted tenants.
+A tenant is lost only if the log loses it too. `keep_the_last_backup_of_a_lost_tenant_whose_name_is_reused` has the test's former case with both recoveries, and restores the lost tenant's rows.
+
 ## A log's recovery, then the storage quota
 
 The replay moved a timeline's whole storage charge to its copy. Purging the branch removed the copy and released the charge, although a child still read the

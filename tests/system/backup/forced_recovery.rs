@@ -9,7 +9,7 @@ use std::{
 
 use pagefork_launcher::{list_mark_directories, read_join_secret};
 use pagefork_protocol::backup::GetMapVersion;
-use pagefork_sdk::Method;
+use pagefork_sdk::{CreateTenantRequest, Method};
 use pagefork_test_support::{
     NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, retry_until_success, use_single_nodes,
     wait_until,
@@ -383,23 +383,32 @@ pub async fn back_up_after_a_recovery_of_the_controller() {
     }
     location.run_command(&cluster, "create").await;
     client.delete_tenant("undeleted", false).await.unwrap();
+    let mut expected_rows = Vec::new();
     let change_data = async || {
         client.delete_tenant("deleted", false).await.unwrap();
         client.delete_tenant("purged", true).await.unwrap();
         client.undelete_tenant("undeleted", &Default::default()).await.unwrap();
         update_rows(client, "undeleted", "main", "true").await;
         load_tenant(client, "recreated", 2).await;
+        for name in ["undeleted", "recreated"] {
+            expected_rows.push((name, read_rows(client, name, "main").await));
+        }
     };
     lose_backed_up_changes(&cluster, &location, &[NodeRole::Controller], change_data).await;
     cluster.wait_until_serving().await.unwrap();
     // The directory lists the tenants again whose creation or undelete it has lost.
+    let error = client.create_tenant(&CreateTenantRequest::new("recreated")).await.unwrap_err();
+    assert_eq!(error.get_code(), Some("already_exists"));
+    for (name, rows) in expected_rows {
+        assert_eq!(read_rows(client, name, "main").await, rows, "name={name}");
+    }
     client.delete_tenant("recreated", true).await.unwrap();
     load_tenant(client, "recreated", 3).await;
     update_rows(client, "older", "main", "true").await;
 
     // The controller lists two tenants again that the log has deleted.
     assert_contains(&location.capture_error(&cluster, "create").await, "lacks 2 tenants");
-    for name in ["older", "recreated"] {
+    for name in ["older", "undeleted", "recreated"] {
         let copy_name = format!("{name}-copy");
         location.run_command(&cluster, &format!("restore --tenant {name} --as {copy_name}")).await;
         assert_eq!(
@@ -414,4 +423,28 @@ pub async fn back_up_after_a_recovery_of_the_controller() {
     location.backdate_roots(25);
     run_backup_job(&cluster, &location).await;
     location.run_command(&cluster, "verify --tenant undeleted --tenant recreated").await;
+}
+
+pub async fn keep_the_last_backup_of_a_lost_tenant_whose_name_is_reused() {
+    let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
+    let (client, mut lost_rows) = (&cluster.client, None);
+    let change_data = async || {
+        load_tenant(client, "recreated", 2).await;
+        lost_rows = Some(read_rows(client, "recreated", "main").await);
+    };
+    let roles = [NodeRole::Controller, NodeRole::Log];
+    let source_id = lose_backed_up_changes(&cluster, &location, &roles, change_data).await;
+    cluster.wait_until_serving().await.unwrap();
+    load_tenant(client, "recreated", 3).await;
+    location.run_command(&cluster, "create").await;
+    location.backdate_roots(25);
+    run_backup_job(&cluster, &location).await;
+
+    location.run_command(&cluster, "restore --tenant recreated --as current").await;
+    let expected_rows = read_rows(client, "recreated", "main").await;
+    assert_eq!(read_rows(client, "current", "main").await, expected_rows);
+    location
+        .run_command(&cluster, &format!("restore {source_id} --tenant recreated --as lost"))
+        .await;
+    assert_eq!(Some(read_rows(client, "lost", "main").await), lost_rows);
 }
