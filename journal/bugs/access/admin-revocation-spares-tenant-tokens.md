@@ -22,6 +22,8 @@ as a `creator_id`, whose revocation also ended the tokens that it created later.
 
 Ending these tokens with the key itself would let a routine rotation of the admin token stop applications.
 A `provisioning` token is no creator: it obtains only new tenants' own tokens, and its replacement would otherwise lock out every customer that it has signed up.
+A revocation and a replacement are the same request. The controller also applies that token's revocation by removing its key, as it does for a rotation of the admin token, so a query node cannot tell the two apart.
+Ending those tokens needs a new entry in the controller's log, and a way for the operator to ask for it. `provisioned_token_outlasts_revocation.py` shows the case.
 
 ## Tests
 

@@ -26,3 +26,13 @@ A model tester found that this stopped applications during their outage, so `con
 A rotation locks applications out until their passwords are set again. Errors name the role, but the revocation's response does not.
 
 A backup has no revocations, so a restore revives a disabled password (`tests/known_issues/restore_revives_revoked_password.py`). Passwords of earlier releases have no token.
+
+## Why a restore still revives one
+
+A revocation changes no page, and `TenantDescription` has no token state. Two backups that differ only in a revocation therefore give a restore the same input, so it must accept both passwords or neither.
+
+| Option | Why it was not built |
+|---|---|
+| Refuse every password that a token of the source set | Each restore locks all applications out, and the upgrade does so for tenants that are already restored. `keep_own_passwords_after_a_restore` tests the opposite promise |
+| Ask the source tenant at each login | It is gone after a purge or the loss of its cluster, which are the reasons for a restore |
+| Back up the revoked IDs, the generation and the valid keys' IDs, and store them in the restored tenant | This is the exact fix for new backups. It changes the backup's format and the catalog's, and remains to be done |

@@ -10,3 +10,6 @@
 
 **Cost.** One field in each tenant, and a catalog rule. A tenant that moved under add4b200 keeps its mark, because its catalog does not show whether it was also undeleted.
 Its last backup must be deleted by its ID.
+
+No rule of `--keep` can fix that with the stored data. The backups of such a tenant, and its purge in the log, equal those of a [reverted undelete](keep-deletes-backup-of-reverted-undelete.md), in which
+that backup is the only copy of confirmed writes. `keep_retains_purged_tenant.py` shows it with the mark of an undelete.

@@ -8,4 +8,4 @@
 
 **Test.** `forced_recovery::refuse_a_diff_against_a_discarded_fork_point` in the cluster tests.
 
-**Cost.** One more request in a PostgreSQL diff. A recovery under an earlier release left no mark, so its branches need `--base` without being told.
+**Cost.** One more request in a PostgreSQL diff. A recovery under an earlier release left no mark, so its branches need `--base` without being told. `diff_misses_changes_before_earlier_recovery.py` shows it.

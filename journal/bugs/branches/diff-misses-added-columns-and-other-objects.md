@@ -18,6 +18,8 @@
 
 **Limits.** Only the tenant and admin tokens may read verifiers, so a diff with another compares no passwords. A fork's sequence has the same state wherever its parent
 stands among the 32 reserved values, so `--base` cannot show the parent's use of those without calling every new fork different.
+A `nextval` among them writes no WAL, so both branches and their histories are the same whether it preceded or followed the fork. A checkpoint ends the reservation, and in a trial the diff did report the use after a fork
+of the head. `diff_misses_reserved_sequence_values.py` therefore forks at an LSN.
 
 **Regressions.** Model testers found that the diff failed with a stored `role` or `quote_all_identifiers`, and with another encoding in a shared catalog. It also reported temporary tables' comments,
 and missed a grant to a built-in role. Its sessions now reset those settings, and invalid bytes are escaped. `diffs::report_changed_passwords` has these cases.
