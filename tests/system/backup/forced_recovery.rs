@@ -448,3 +448,27 @@ pub async fn keep_the_last_backup_of_a_lost_tenant_whose_name_is_reused() {
         .await;
     assert_eq!(Some(read_rows(client, "lost", "main").await), lost_rows);
 }
+
+pub async fn store_a_relisted_tenant_under_its_new_name() {
+    let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "shop", 2).await;
+    let relisted_name = format!("recovered-{}", client.get_tenant("shop").await.unwrap().id);
+    client.delete_tenant("shop", false).await.unwrap();
+    load_tenant(client, "shop", 3).await;
+    let change_data = async || {
+        client.delete_tenant("shop", true).await.unwrap();
+        client.undelete_tenant("shop", &Default::default()).await.unwrap();
+    };
+    lose_backed_up_changes(&cluster, &location, &[NodeRole::Controller], change_data).await;
+    cluster.wait_until_serving().await.unwrap();
+    client.delete_tenant("shop", true).await.unwrap();
+    load_tenant(client, "shop", 4).await;
+
+    location.run_command(&cluster, "create").await;
+    for (name, row_count) in [(&*relisted_name, 2), ("shop", 4)] {
+        location.run_command(&cluster, &format!("restore --tenant {name} --as {name}-copy")).await;
+        let rows = read_rows(client, &format!("{name}-copy"), "main").await;
+        assert_eq!((rows.len(), rows), (row_count, read_rows(client, name, "main").await));
+    }
+}

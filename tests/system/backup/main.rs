@@ -75,6 +75,7 @@ fn main() -> ExitCode {
         create_trial!(forced_recovery::restore_a_replayed_commit_from_format_4),
         create_trial!(forced_recovery::back_up_after_a_recovery_of_the_controller),
         create_trial!(forced_recovery::keep_the_last_backup_of_a_lost_tenant_whose_name_is_reused),
+        create_trial!(forced_recovery::store_a_relisted_tenant_under_its_new_name),
         create_trial!(overlaps::back_up_during_a_restore_under_a_reused_name),
         create_trial!(overlaps::keep_the_last_backup_of_a_purged_tenant_for_a_day),
         create_trial!(overlaps::detect_a_restore_that_begins_during_the_copy),

@@ -254,6 +254,9 @@ impl BackupJob {
             while copies.len() < MAX_CONCURRENT_TENANTS
                 && let Some(summary) = pending_summaries.next()
             {
+                // A forced recovery of the controller can list a tenant again under another name.
+                (progress.entries.entry(summary.into()))
+                    .and_modify(|entry| entry.name.clone_from(&summary.name));
                 let previous = progress.entries.get(&summary.into());
                 if let TenantStatus::Live(version) = summary.status
                     && previous.is_some_and(|entry| entry.fingerprint == version.fingerprint)
