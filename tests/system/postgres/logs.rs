@@ -108,3 +108,27 @@ pub async fn hide_parameters_and_passwords_of_failed_statements(major_version: u
     }
     Ok(())
 }
+
+/// The error is logged while the process still has the statement's memory.
+pub async fn report_a_long_statement_at_the_memory_limit(major_version: u8) -> TestResult {
+    let fixture =
+        Fixture::start_with_arguments(major_version, &["--postgres-memory-limit=256MiB"]).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+    let sql = format!(
+        "SELECT array_agg(repeat(id::text, $1)) FROM generate_series(1, 3000000) AS id -- {}",
+        "é".repeat(4 << 20)
+    );
+    assert_contains(&describe_error(session.execute(&sql, &[&100]).await), "53200");
+    assert_eq!(run_query(&session, "SELECT id FROM items").await, "1");
+    try_query(&session, "TABLE last_entry").await.unwrap_err();
+    let list_entries = async || fixture.admin.list_logs(TENANT, "main").await.unwrap().entries;
+    let has_last_entry =
+        async || list_entries().await.iter().any(|entry| entry.message.contains("last_entry"));
+    wait_until(has_last_entry, TEST_TIMEOUT).await;
+    let entries = list_entries().await;
+    let entry = entries.iter().find(|entry| entry.message.starts_with("ERROR:  53200")).unwrap();
+    assert_contains(&entry.message, "STATEMENT:  SELECT array_agg");
+    assert!(entries.iter().any(|entry| entry.message.starts_with("ERROR:  42P01")), "{entries:?}");
+    Ok(())
+}

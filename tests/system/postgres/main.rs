@@ -211,6 +211,7 @@ fn main() -> ExitCode {
         logs::show_errors_slow_statements_and_stops: [18],
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
+        logs::report_a_long_statement_at_the_memory_limit: [15, 18],
         page_index::read_no_outdated_page_or_size: [15, 18],
         neighbors::evict_another_instance_during_a_throttled_stop: [18],
         neighbors::commit_while_other_branches_spill_to_a_stalled_disk: [15],

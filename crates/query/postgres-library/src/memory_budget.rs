@@ -191,7 +191,7 @@ unsafe extern "C" fn free(block: *mut c_void) {
     budget.record_freed_bytes(size_bytes);
 }
 
-/// This library's own allocations are outside the budget, because Rust aborts if one fails.
+/// This library's own allocations are outside the budget and the process's soft limit, because Rust aborts if one fails.
 struct UncountedAllocator;
 
 #[global_allocator]
@@ -200,7 +200,15 @@ static ALLOCATOR: UncountedAllocator = UncountedAllocator;
 // SAFETY: both functions of libc fulfill the trait's contract.
 unsafe impl GlobalAlloc for UncountedAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        __libc_memalign(layout.align(), layout.size()).cast()
+        let allocate = || __libc_memalign(layout.align(), layout.size());
+        let (mut block, mut limit) = (allocate(), ResourceLimit::default());
+        // The server may have used all of the soft limit.
+        if block.is_null() && getrlimit(RLIMIT_DATA, &mut limit) == 0 {
+            setrlimit(RLIMIT_DATA, &ResourceLimit { soft_limit: limit.hard_limit, ..limit });
+            block = allocate();
+            setrlimit(RLIMIT_DATA, &limit);
+        }
+        block.cast()
     }
 
     unsafe fn dealloc(&self, block: *mut u8, _: Layout) {

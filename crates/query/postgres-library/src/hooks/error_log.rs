@@ -9,6 +9,9 @@ use std::{
 
 use crate::{bindings::*, global::Global, server::DisplayName};
 
+/// The copy is outside the memory budget, and the query node keeps no more of an entry.
+const MAX_STATEMENT_BYTES: usize = 2000;
+
 static HAS_USED_PARAMETERS: Global<bool> = Global::new(false);
 
 /// Follows the analysis of each statement. A request with many statements is searched once.
@@ -39,7 +42,9 @@ pub unsafe extern "C" fn hide_parameters(error: *mut ErrorData) {
     let sqlstate = DisplayName(CStr::from_ptr(unpack_sql_state(error.sqlerrcode)));
     // The error of a parallel worker arrives without its format string.
     let format = DisplayName(error.message_id.as_ref().map_or(c"", |it| CStr::from_ptr(it)));
-    let statement = get_statement().to_string_lossy().replace('\n', "\n\t");
+    let statement = get_statement().to_bytes();
+    let statement = String::from_utf8_lossy(&statement[..statement.len().min(MAX_STATEMENT_BYTES)])
+        .replace('\n', "\n\t");
     let entry = format!("ERROR:  {sqlstate}: {format}\nSTATEMENT:  {statement}\n");
     // The server also ignores a failed write to its log.
     let _ = io::stderr().write_all(entry.as_bytes());
