@@ -14,7 +14,7 @@ neither the format nor the delta's length.
 **Rejected.** Encoding the delta again needs its base, which costs a lookup for each fold. Storing an image [multiplies the stored bytes](purge-multiplies-stored-bytes.md).
 
 **Tests.** `collection::erase_a_value_that_a_purged_branch_or_its_only_child_overwrote` in the storage node's tests failed before.
-`erase_exactly_the_written_bytes_that_the_result_lacks` checks random operations.
+`erase_exactly_the_written_bytes_that_the_result_lacks` checks random operations. The tester's script failed with d95cb3f9 and passed with the fix, in one run each.
 
 **Cost.** Two masks of the page's size for each fold. It was not timed.
 
@@ -30,3 +30,7 @@ neither the format nor the delta's length.
 whole pages, and a purge can fill the disks. Zeros in the base instead would break its checksum, and need every delta that any layer holds for it.
 
 **Test.** `collection::expect_failure_value_that_two_purged_children_overwrote_is_not_erased`.
+
+**A lead.** Of the seeds 1000 to 1399 of `match_model_while_the_bases_of_deltas_stay`, two fail, with and without the fix above. With seed 1046, a full collection leaves garbage
+for the next one. With seed 1312, the sweep would not notice new garbage. Neither reads a wrong page. The likely cause is that a shared base becomes garbage when the number of its deltas
+falls, which no scan records as a dependency. That was not confirmed.
