@@ -619,6 +619,12 @@ pub type MultiXactId = TransactionId;
 pub type MultiXactOffset = uint32;
 pub type CommandId = uint32;
 #[repr(C)]
+pub struct varlena {
+    pub vl_len_: [::core::ffi::c_char; 4usize],
+    pub vl_dat: __IncompleteArrayField<::core::ffi::c_char>,
+}
+pub type text = varlena;
+#[repr(C)]
 pub struct oidvector {
     pub vl_len_: int32,
     pub ndim: ::core::ffi::c_int,
@@ -2895,6 +2901,33 @@ pub struct PGShmemHeader {
     pub device: dev_t,
     pub inode: ino_t,
 }
+pub const PASSWORD_TYPE_PLAINTEXT: PasswordType = 0;
+pub const PASSWORD_TYPE_MD5: PasswordType = 1;
+pub const PASSWORD_TYPE_SCRAM_SHA_256: PasswordType = 2;
+pub type PasswordType = ::core::ffi::c_uint;
+pub type check_password_hook_type = ::core::option::Option<
+    unsafe extern "C" fn(
+        username: *const ::core::ffi::c_char,
+        shadow_pass: *const ::core::ffi::c_char,
+        password_type: PasswordType,
+        validuntil_time: Datum,
+        validuntil_null: bool,
+    ),
+>;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_authid {
+    pub oid: Oid,
+    pub rolname: NameData,
+    pub rolsuper: bool,
+    pub rolinherit: bool,
+    pub rolcreaterole: bool,
+    pub rolcreatedb: bool,
+    pub rolcanlogin: bool,
+    pub rolreplication: bool,
+    pub rolbypassrls: bool,
+    pub rolconnlimit: int32,
+}
 pub const ACLCHECK_OK: AclResult = 0;
 pub const ACLCHECK_NO_PRIV: AclResult = 1;
 pub const ACLCHECK_NOT_OWNER: AclResult = 2;
@@ -3046,39 +3079,6 @@ pub struct ResourceOwnerData {
 pub struct GlobalVisState {
     pub _address: u8,
 }
-#[repr(C)]
-pub struct varlena {
-    pub vl_len_: [::core::ffi::c_char; 4usize],
-    pub vl_dat: __IncompleteArrayField<::core::ffi::c_char>,
-}
-pub type text = varlena;
-pub const PASSWORD_TYPE_PLAINTEXT: PasswordType = 0;
-pub const PASSWORD_TYPE_MD5: PasswordType = 1;
-pub const PASSWORD_TYPE_SCRAM_SHA_256: PasswordType = 2;
-pub type PasswordType = ::core::ffi::c_uint;
-pub type check_password_hook_type = ::core::option::Option<
-    unsafe extern "C" fn(
-        username: *const ::core::ffi::c_char,
-        shadow_pass: *const ::core::ffi::c_char,
-        password_type: PasswordType,
-        validuntil_time: Datum,
-        validuntil_null: bool,
-    ),
->;
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct FormData_pg_authid {
-    pub oid: Oid,
-    pub rolname: NameData,
-    pub rolsuper: bool,
-    pub rolinherit: bool,
-    pub rolcreaterole: bool,
-    pub rolcreatedb: bool,
-    pub rolcanlogin: bool,
-    pub rolreplication: bool,
-    pub rolbypassrls: bool,
-    pub rolconnlimit: int32,
-}
 unsafe extern "C" {
     pub fn rmtree(path: *const ::core::ffi::c_char, rmtopdir: bool) -> bool;
     pub fn errstart(elevel: ::core::ffi::c_int, domain: *const ::core::ffi::c_char) -> bool;
@@ -3223,6 +3223,7 @@ unsafe extern "C" {
     pub fn SetClientEncoding(encoding: ::core::ffi::c_int) -> ::core::ffi::c_int;
     pub static mut PqCommMethods: *const PQcommMethods;
     pub static mut InterruptHoldoffCount: uint32;
+    pub static mut CritSectionCount: uint32;
     pub static mut PostmasterPid: pid_t;
     pub static mut MyProcPid: ::core::ffi::c_int;
     pub static mut pkglib_path: [::core::ffi::c_char; 0usize];
@@ -3315,11 +3316,6 @@ unsafe extern "C" {
     pub fn func_volatile(funcid: Oid) -> ::core::ffi::c_char;
     pub fn get_rel_name(relid: Oid) -> *mut ::core::ffi::c_char;
     pub fn get_rel_namespace(relid: Oid) -> Oid;
-    pub fn get_relation_policy_oid(
-        relid: Oid,
-        policy_name: *const ::core::ffi::c_char,
-        missing_ok: bool,
-    ) -> Oid;
     pub fn get_rel_relkind(relid: Oid) -> ::core::ffi::c_char;
     pub fn get_rel_persistence(relid: Oid) -> ::core::ffi::c_char;
     pub fn get_typtype(typid: Oid) -> ::core::ffi::c_char;
@@ -3332,6 +3328,16 @@ unsafe extern "C" {
     pub static mut creating_extension: bool;
     pub static mut CurrentExtensionObject: Oid;
     pub fn get_extension_oid(extname: *const ::core::ffi::c_char, missing_ok: bool) -> Oid;
+    pub fn get_relation_policy_oid(
+        relid: Oid,
+        policy_name: *const ::core::ffi::c_char,
+        missing_ok: bool,
+    ) -> Oid;
+    pub fn get_role_password(
+        role: *const ::core::ffi::c_char,
+        logdetail: *mut *const ::core::ffi::c_char,
+    ) -> *mut ::core::ffi::c_char;
+    pub static mut check_password_hook: check_password_hook_type;
     pub fn SPI_connect() -> ::core::ffi::c_int;
     pub fn SPI_finish() -> ::core::ffi::c_int;
     pub fn SPI_execute(
@@ -3339,11 +3345,8 @@ unsafe extern "C" {
         read_only: bool,
         tcount: ::core::ffi::c_long,
     ) -> ::core::ffi::c_int;
-    pub fn get_role_password(
-        role: *const ::core::ffi::c_char,
-        logdetail: *mut *const ::core::ffi::c_char,
-    ) -> *mut ::core::ffi::c_char;
     pub fn LockSharedObject(classid: Oid, objid: Oid, objsubid: uint16, lockmode: LOCKMODE);
+    pub fn UnlockSharedObject(classid: Oid, objid: Oid, objsubid: uint16, lockmode: LOCKMODE);
     pub fn has_privs_of_role(member: Oid, role: Oid) -> bool;
     pub fn get_role_oid(rolname: *const ::core::ffi::c_char, missing_ok: bool) -> Oid;
     pub fn pg_parameter_aclcheck(
@@ -3352,6 +3355,7 @@ unsafe extern "C" {
         mode: AclMode,
     ) -> AclResult;
     pub fn quote_identifier(ident: *const ::core::ffi::c_char) -> *const ::core::ffi::c_char;
+    pub fn text_to_cstring(t: *const text) -> *mut ::core::ffi::c_char;
     pub static mut get_relation_stats_hook: get_relation_stats_hook_type;
     pub fn SearchSysCache1(cacheId: ::core::ffi::c_int, key1: Datum) -> HeapTuple;
     pub fn SearchSysCache3(
@@ -3361,6 +3365,12 @@ unsafe extern "C" {
         key3: Datum,
     ) -> HeapTuple;
     pub fn ReleaseSysCache(tuple: HeapTuple);
+    pub fn SysCacheGetAttr(
+        cacheId: ::core::ffi::c_int,
+        tup: HeapTuple,
+        attributeNumber: AttrNumber,
+        isNull: *mut bool,
+    ) -> Datum;
     pub fn XLogReadBufferExtended(
         rlocator: RelFileLocator,
         forknum: ForkNumber,
@@ -3378,14 +3388,4 @@ unsafe extern "C" {
         nprepared: *mut ::core::ffi::c_int,
     ) -> bool;
     pub fn TerminateOtherDBBackends(databaseId: Oid);
-    pub static mut check_password_hook: check_password_hook_type;
-    pub fn text_to_cstring(t: *const text) -> *mut ::core::ffi::c_char;
-    pub fn SysCacheGetAttr(
-        cacheId: ::core::ffi::c_int,
-        tup: HeapTuple,
-        attributeNumber: AttrNumber,
-        isNull: *mut bool,
-    ) -> Datum;
-    pub static mut CritSectionCount: uint32;
-    pub fn UnlockSharedObject(classid: Oid, objid: Oid, objsubid: uint16, lockmode: LOCKMODE);
 }
