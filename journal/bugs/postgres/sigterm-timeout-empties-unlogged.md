@@ -25,3 +25,9 @@ Waiting ten minutes for every instance: a log outage would delay stops that can 
 A tenant can exceed its write quota by its dirty pages when a node stops. The service manager's stop timeout must allow 11 minutes.
 
 Two promises conflict here: a query node exits within 30 s of stopping its instances, and a clean stop keeps unlogged rows. The second protects data, so it stays.
+
+## The ten minutes were removed
+
+A model's review of the recorded bugs found that a longer outage, or full disks, still emptied the tables when the node exited. The node now waits without a limit, and the manual's unit
+has `TimeoutStopSec=infinity`. So a query node with an unlogged table that is stopped after the log or storage needs their return, or SIGKILL.
+`outlast_an_outage_only_for_unlogged_data` in `crates/query/query/src/shutdown.rs` tests the wait in virtual time.

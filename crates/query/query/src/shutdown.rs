@@ -15,8 +15,6 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const INSTANCE_STOP_TIMEOUT: Duration = Duration::from_secs(30);
-/// The further time for the instances that have unlogged data.
-const UNLOGGED_DATA_TIMEOUT: Duration = Duration::from_secs(600);
 /// Lets the last responses reach WebSockets, and the query nodes that forwarded their requests.
 const FLUSH_DELAY: Duration = Duration::from_millis(100);
 
@@ -39,7 +37,7 @@ pub struct QueryNode {
 }
 
 impl QueryNode {
-    /// Returns when the process can exit, after at most about 55 s plus `UNLOGGED_DATA_TIMEOUT`.
+    /// Returns when the process can exit, after at most about 55 s unless unlogged data remains to be stored.
     pub async fn finish_requests(self) {
         let ShutdownState { stopping, closing, connections, sql_work } = self.shutdown;
         stopping.cancel();
@@ -60,13 +58,40 @@ impl QueryNode {
             let (connection_count, transaction_count) = (connections.len(), sql_work.len());
             tracing::warn!(connection_count, transaction_count, "stopping with work in progress");
         }
-        if time::timeout(INSTANCE_STOP_TIMEOUT, self.postgres.stop_instances()).await.is_err() {
-            tracing::warn!("waiting only for the PostgreSQL instances that have unlogged data");
-            let wait = self.postgres.wait_for_unlogged_data();
-            if time::timeout(UNLOGGED_DATA_TIMEOUT, wait).await.is_err() {
-                tracing::warn!("stopping before every unlogged table has been persisted");
-            }
-        }
+        wait_for_instances(self.postgres.stop_instances(), self.postgres.wait_for_unlogged_data())
+            .await;
         time::sleep(FLUSH_DELAY).await;
+    }
+}
+
+/// An exit would lose the unlogged data, so `unlogged_stops` has no timeout.
+async fn wait_for_instances(
+    all_stops: impl Future<Output = ()>,
+    unlogged_stops: impl Future<Output = ()>,
+) {
+    if time::timeout(INSTANCE_STOP_TIMEOUT, all_stops).await.is_err() {
+        tracing::warn!(
+            "waiting only for the PostgreSQL instances that have unlogged data; SIGKILL discards it"
+        );
+        unlogged_stops.await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn outlast_an_outage_only_for_unlogged_data() {
+        const OUTAGE_DURATION: Duration = Duration::from_secs(5000);
+        for (stop_duration, expected_duration) in
+            [(Duration::ZERO, INSTANCE_STOP_TIMEOUT), (OUTAGE_DURATION, OUTAGE_DURATION)]
+        {
+            let start_time = time::Instant::now();
+            wait_for_instances(future::pending(), time::sleep(stop_duration)).await;
+            assert_eq!(start_time.elapsed(), expected_duration);
+        }
     }
 }
