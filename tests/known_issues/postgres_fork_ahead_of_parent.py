@@ -1,90 +1,58 @@
-"""A fork shows exactly its parent's data at the fork point, and no later write.
+"""A fork shows a commit that a later read of its parent misses, if the fork's query node cannot reach the parent's owner.
 
-A writer increments a counter on main. Each round forks main, and reads the counter on the fork and then on main, before the fork's creation has returned.
-A fork must not hold a higher value than that later read. The writer's backend is paused with SIGSTOP during each
-round, as a busy scheduler would; the argument `unpaused` leaves that out. --control writes only between rounds.
+strace pauses the writer's backend after its flush, as a busy scheduler could. With --control, no link is cut.
 """
 
 import os
-import random
 import re
 import signal
 import subprocess
 import threading
-import time
-from contextlib import nullcontext
 from pathlib import Path
-from urllib.parse import urlsplit
 
-import psycopg
-from harness import ARGUMENTS, IS_CONTROL, Cluster, check_promise, run_script, start_cluster, wait_until
+from harness import IS_CONTROL, check_promise, run_script, wait_until
+from node_cluster import start_nodes
+from postgres_support import create_tenant, open_session, run_sql
+from query_node_support import list_descendants
 
-MAX_ROUND_COUNT = 15 if IS_CONTROL else 60
-TIMEOUT_SECONDS = 100
-MAX_PAUSE_SECONDS = 7
-BRANCHES_PATH = "/v1/tenants/shop/branches"
-
-
-def open_connection(cluster: Cluster, branch: str) -> psycopg.Connection:
-    return psycopg.connect(
-        f"postgresql://shop~{branch}@{urlsplit(cluster.url).netloc}/postgres", password=cluster.admin_token, autocommit=True
-    )
+PAUSE_SECONDS = 5 if IS_CONTROL else 30
 
 
 def find_backend_pid(query_node_pid: int, sandbox_pid: int) -> int:
     """Returns the PID of the query node's descendant that has sandbox_pid in its own PID namespace."""
-    processes = [line.split() for line in subprocess.check_output(["ps", "-e", "-o", "pid=,ppid="], text=True).splitlines()]
-    descendants = {str(query_node_pid)}
-    for _ in range(8):
-        descendants |= {pid for pid, parent_pid in processes if parent_pid in descendants}
-    (backend_pid,) = [int(pid) for pid in descendants if re.search(rf"NSpid:.*\s{sandbox_pid}\n", Path(f"/proc/{pid}/status").read_text())]
+    pattern = rf"NSpid:.*\s{sandbox_pid}\n"
+    [backend_pid] = [pid for pid in list_descendants(query_node_pid) if re.search(pattern, Path(f"/proc/{pid}/status").read_text())]
     return backend_pid
 
 
 def main() -> None:
-    with start_cluster("--postgres-no-cgroups") as cluster:
-        cluster.call_api("POST", "/v1/tenants", {"name": "shop", "engine": "postgres"}, timeout=120)
-        writer, reader = open_connection(cluster, "main"), open_connection(cluster, "main")
-        writer.execute("CREATE TABLE counter AS SELECT 0 AS v")
-        backend_pid = find_backend_pid(cluster.list_nodes("query")[0]["pid"], writer.execute("SELECT pg_backend_pid()").fetchone()[0])
-        is_finished, write_lock = threading.Event(), threading.Lock()
-
-        def increment_counter() -> None:
-            while not is_finished.wait(0.0002):
-                with write_lock:
-                    writer.execute("UPDATE counter SET v = v + 1")
-
-        thread = threading.Thread(target=increment_counter, daemon=True)
-        thread.start()
-        deadline = time.monotonic() + TIMEOUT_SECONDS
+    flags = ("--log-replicas", "1", "--storage-replicas", "1")
+    with start_nodes(
+        *flags, controller_count=1, log_count=1, storage_count=1, query_count=2, query_flags=("--postgres-no-cgroups",)
+    ) as cluster:
+        owner, other_node = cluster.list_nodes("query")
+        create_tenant(cluster, "shop", 18)
+        writer, reader = open_session(cluster, "shop"), open_session(cluster, "shop")
+        writer.execute("CREATE TABLE counter AS SELECT 0 AS value")
+        backend_pid = find_backend_pid(owner["pid"], writer.execute("SELECT pg_backend_pid()").fetchall()[0][0])
+        trace_path = cluster.directory / "trace"
+        arguments = ["-o", str(trace_path), "--trace=fdatasync", "--inject=fdatasync:signal=STOP:when=1", "-p", str(backend_pid)]
+        tracer = subprocess.Popen(["strace", *arguments], stderr=subprocess.PIPE)
+        assert tracer.stderr and b"attached" in tracer.stderr.readline()
+        if not IS_CONTROL:
+            cluster.cut_link(owner, other_node)
+        writer.pgconn.send_query(b"UPDATE counter SET value = 1")
+        wait_until(lambda: "stopped by SIGSTOP" in trace_path.read_text(), 30, "the backend's pause")
+        resume_timer = threading.Timer(PAUSE_SECONDS, os.kill, [backend_pid, signal.SIGCONT])
+        resume_timer.start()
         try:
-            for index in range(MAX_ROUND_COUNT):
-                time.sleep(random.uniform(0.1, 0.2))
-                with write_lock if IS_CONTROL else nullcontext():
-                    resume_timer = threading.Timer(MAX_PAUSE_SECONDS, os.kill, [backend_pid, signal.SIGCONT])
-                    resume_timer.start()
-                    if "unpaused" not in ARGUMENTS:
-                        os.kill(backend_pid, signal.SIGSTOP)
-                    creation = threading.Thread(target=cluster.call_api, args=["POST", BRANCHES_PATH, {"name": f"fork-{index}"}])
-                    creation.start()
-                    path = f"{BRANCHES_PATH}/fork-{index}"
-                    wait_until(lambda path=path: cluster.send_request("GET", path)[0] == 200, 30, "the fork's creation")
-                    with open_connection(cluster, f"fork-{index}") as fork:
-                        (fork_value,) = fork.execute("SELECT v FROM counter").fetchone()
-                    (parent_value,) = reader.execute("SELECT v FROM counter").fetchone()
-                    resume_timer.cancel()
-                    os.kill(backend_pid, signal.SIGCONT)
-                creation.join()
-                cluster.call_api("DELETE", f"{path}?purge=true")
-                check_promise(
-                    fork_value <= parent_value, f"round {index}: the fork has v={fork_value}, but main had v={parent_value} after the fork"
-                )
-                if time.monotonic() > deadline:
-                    break
-            print(f"{index + 1} rounds")
+            cluster.call_api("POST", "/v1/tenants/shop/branches", {"name": "fork"}, url=cluster.query_urls[1])
+            [(fork_value,)] = run_sql(cluster, "shop", "fork", "TABLE counter", node_index=1)
+            [(parent_value,)] = reader.execute("TABLE counter").fetchall()
         finally:
-            is_finished.set()
-            thread.join(20)
+            resume_timer.cancel()
+            tracer.kill()
+        check_promise(fork_value <= parent_value, f"the fork has value={fork_value}, but main had value={parent_value} afterwards")
 
 
 run_script(main, depends_on_timing=True)

@@ -17,7 +17,10 @@ The backends already announce their commits in shared memory, so a commit costs 
 
 It costs each fork of a PostgreSQL branch one more lookup in the catalog, and one request if another node owns the parent. A fork waits 1.2 s for an owner that does not answer. None of this was timed.
 
-Two cases remain: a client that opens the fork before its creation has returned, and an owner that the forking node cannot reach. Only the parent's reads could wait for those, which failed as follows.
+A client could still open the fork before its creation had returned. So a timeline's first start now waits for its parent in the same way, which costs it two lookups and at most one request.
+
+An owner that the fork's node cannot reach remains, because forks must work while a query node has failed. So does an early login to a branch whose source is not its parent, such as a detached one.
+Making the parent's reads wait instead failed as follows.
 
 ## The first fix was undone
 
@@ -47,7 +50,7 @@ of the primary 150. The remaining cases are therefore an [inherent limit](../../
 
 ## Test
 
-`commit_visibility::acknowledge_a_fork_once_its_parent_shows_its_commits` in `tests/system/postgres`. `tests/known_issues/postgres_fork_ahead_of_parent.py` shows a read before the response.
+`commit_visibility::acknowledge_a_fork_once_its_parent_shows_its_commits` in `tests/system/postgres`. `tests/known_issues/postgres_fork_ahead_of_parent.py` shows a fork through a node that cannot reach the owner.
 The fault test's readers wait for the writers' table lock to avoid it.
 
 ## Cost of the first fix

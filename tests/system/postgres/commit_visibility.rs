@@ -1,12 +1,18 @@
 //! Forks of a parent whose backend has flushed a commit, and has not completed it.
 
+use std::time::Duration;
+
+use futures_util::future::join;
 use pagefork_sdk::CreateBranchRequest;
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success};
 use rustix::process::{Signal, kill_process};
+use tokio::time;
 
 use crate::{fixture::*, sessions::find_processes, tracer::Tracer};
 
 const PAUSE_AFTER_FLUSH: [&str; 2] = ["--trace=fdatasync", "--inject=fdatasync:signal=STOP:when=1"];
+/// A creation or a login that does not wait for the parent ends within this time.
+const PAUSE_DURATION: Duration = Duration::from_secs(2);
 
 pub async fn acknowledge_a_fork_once_its_parent_shows_its_commits(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
@@ -21,21 +27,34 @@ pub async fn acknowledge_a_fork_once_its_parent_shows_its_commits(major_version:
         client.create_branch(TENANT, &request).await.unwrap();
         run_query(&reader, "TABLE counter").await
     };
+    let wait_for_fork = async |name| {
+        retry_until_success(async || fixture.admin.get_branch(TENANT, name).await, TEST_TIMEOUT)
+            .await;
+    };
+    let read_fork = async |node_index, name| {
+        wait_for_fork(name).await;
+        assert_eq!(run_query(&fixture.connect(node_index, name).await, "TABLE counter").await, "1");
+        run_query(&reader, "TABLE counter").await
+    };
     let resume_backend = async {
         fixture.fork_branch("main", "earlier", Some(earlier_lsn)).await;
+        let session = fixture.connect(0, "earlier").await;
+        assert_eq!(run_query(&session, "TABLE counter").await, "0");
         for name in ["local", "remote"] {
-            let connect = async || connect_url(&fixture.format_url(0, name), &fixture.token).await;
-            let session = retry_until_success(connect, TEST_TIMEOUT).await;
-            assert_eq!(run_query(&session, "TABLE counter").await, "1");
+            wait_for_fork(name).await;
         }
+        time::sleep(PAUSE_DURATION).await;
         kill_process(backend, Signal::CONT).unwrap();
     };
     let fork_during_commit = async {
         tracer.wait_until_paused().await;
-        tokio::join!(fork_branch(0, "local"), fork_branch(1, "remote"), resume_backend)
+        let forks = join(fork_branch(0, "local"), fork_branch(1, "remote"));
+        let reads = join(read_fork(0, "local"), read_fork(1, "remote"));
+        tokio::join!(forks, reads, resume_backend)
     };
-    let (_, (local_value, remote_value, ())) =
+    let (_, (after_creations, after_reads, ())) =
         tokio::join!(run_query(&writer, "UPDATE counter SET value = 1"), fork_during_commit);
-    assert_eq!([local_value, remote_value], ["1", "1"]);
+    assert_eq!(<[_; 2]>::from(after_creations), ["1", "1"]);
+    assert_eq!(<[_; 2]>::from(after_reads), ["1", "1"]);
     Ok(())
 }

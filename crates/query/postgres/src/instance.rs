@@ -27,6 +27,7 @@ use crate::{
     Service,
     branch_logs::LogKey,
     collations::{VERSIONS_LINE_PREFIX, add_char_signedness, update_indexes},
+    commit_visibility::wait_before_start,
     extensions::add_preloaded_extensions,
     fork_preparation::run_checkpoints,
     get_major_version,
@@ -85,8 +86,12 @@ async fn try_run_instance(
     let major_version = get_major_version(info.snapshot.engine)?;
     let installation = runtime.get_installation(Some(major_version)).await?;
     let priority = Priority::from_protection(info.snapshot.is_protected);
+    let acquire_permit = async {
+        Box::pin(wait_before_start(service, tenant.id, info)).await?;
+        service.start_queue.acquire_permit(tenant.id, priority).await
+    };
     let start_permit = tokio::select! {
-        permit = service.start_queue.acquire_permit(tenant.id, priority) => permit?,
+        permit = acquire_permit => permit?,
         () = instance.wait_until_stopping(Duration::ZERO) => return Ok(()),
     };
     let cgroup = tenant.get_cgroup(service, runtime).await?;
