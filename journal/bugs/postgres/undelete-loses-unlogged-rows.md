@@ -22,5 +22,4 @@ Letting the owner commit after the deletion lost, because a deleted timeline's h
 Such a removal waits for the stop. After 20 s it is refused with `unavailable`, while the stop continues. Each deletion and reset of a PostgreSQL branch takes one more lookup,
 and a tenant's deletion one request to each query node. None of this was timed.
 
-A TTL that was added to a permanent branch expires without a request, so it still kills a running instance: `tests/known_issues/expiry_loses_unlogged_rows.py`.
-So does a removal whose node cannot reach the owner, or that overtakes an instance's start.
+A removal still kills an instance if its node cannot reach the owner, or if it overtakes the instance's start. [An expiry](expiry-loses-unlogged-rows.md) has its own report.

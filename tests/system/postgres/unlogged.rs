@@ -9,13 +9,13 @@ use pagefork_sdk::{
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::{
     mount::{MountFlags, UnmountFlags, mount, unmount},
-    process::{Resource, Rlimit, prlimit},
+    process::{Resource, Rlimit, Signal, kill_process, prlimit},
 };
 use tokio::time;
 
 use crate::{
     fixture::*,
-    sessions::read_status_field,
+    sessions::{find_processes, read_status_field},
     storage::{STOP_AT_ONCE, find_versions_file, get_mount_point, wait_until_stopped},
 };
 
@@ -306,6 +306,104 @@ pub async fn keep_rows_after_an_undelete(major_version: u8) -> TestResult {
     remove_branch("main", &["tenant", "delete", TENANT, "--yes"]).await;
     admin.undelete_tenant(TENANT, &Default::default()).await.unwrap();
     for name in ["main", "undone-delete"] {
+        assert_eq!(count_rows(&fixture, 0, name).await, "1000", "branch={name}");
+    }
+    Ok(())
+}
+
+/// A client reconnects as soon as its session ends, as a pool does.
+pub async fn keep_rows_after_an_expiry(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let url = fixture.fork_branch("main", "staging", None).await;
+    let mut session = fixture.connect(0, "staging").await;
+    run_query(&session, CREATE_TABLE).await;
+    let arguments = ["branch", "update", TENANT, "staging", "--ttl", "15s"];
+    run_command(&mut fixture.create_pagefork_command(&arguments)).await;
+    loop {
+        try_query(&session, "SELECT pg_sleep(1000)").await.unwrap_err();
+        let Ok(next_session) = connect_url(&url, &fixture.token).await else { break };
+        session = next_session;
+    }
+    let is_expired = async || fixture.admin.get_branch(TENANT, "staging").await.is_err();
+    wait_until(is_expired, TEST_TIMEOUT).await;
+    fixture.admin.undelete_branch(TENANT, "staging", &Default::default()).await.unwrap();
+    assert_eq!(count_rows(&fixture, 1, "staging").await, "1000");
+    Ok(())
+}
+
+/// The log is idle, so its last entry precedes the timestamp.
+pub async fn keep_rows_after_a_reset_to_a_recent_timestamp(major_version: u8) -> TestResult {
+    const IDLE_SECONDS: u64 = 3;
+    let fixture = Fixture::start(major_version).await?;
+    fixture.fork_branch("main", "staging", None).await;
+    let session = fixture.connect(0, "staging").await;
+    run_query(&session, CREATE_TABLE).await;
+    let select_time =
+        format!(r#"SELECT to_char(now() + '{IDLE_SECONDS} s', 'YYYY-MM-DD"T"HH24:MI:SS.US"Z"')"#);
+    let timestamp = Some(run_query(&session, &select_time).await.parse().unwrap());
+    time::sleep(Duration::from_secs(IDLE_SECONDS)).await;
+    let request =
+        ResetBranchRequest { source: Some("main".into()), timestamp, ..Default::default() };
+    fixture.admin.reset_branch(TENANT, "staging", &request).await.unwrap();
+    let request = UndeleteBranchRequest { new_name: Some("former".into()), ..Default::default() };
+    fixture.admin.undelete_branch(TENANT, "staging", &request).await.unwrap();
+    assert_eq!(count_rows(&fixture, 0, "former").await, "1000");
+    Ok(())
+}
+
+/// The second node's start has not listed the branch's files. Each outage outlasts a timeout of the removal's first steps.
+pub async fn keep_rows_after_a_deletion_during_an_outage(major_version: u8) -> TestResult {
+    for (role, outage_seconds) in [(NodeRole::Storage, 8), (NodeRole::Log, 16)] {
+        let fixture = Fixture::start(major_version).await?;
+        let cluster = &fixture.cluster;
+        fixture.fork_branch("main", "staging", None).await;
+        run_query(&fixture.connect(0, "staging").await, CREATE_TABLE).await;
+        cluster.stop_node(fixture.get_node_id(0)).await.unwrap();
+        assert_eq!(count_rows(&fixture, 1, "staging").await, "1000");
+        let admin = cluster.create_client(1, &cluster.get_description().admin_token);
+        let node_id = cluster.list_node_ids(role)[0];
+        cluster.pause_node(node_id).unwrap();
+        let end_outage = async {
+            time::sleep(Duration::from_secs(outage_seconds)).await;
+            cluster.resume_node(node_id).unwrap();
+        };
+        let delete_branch = async || admin.delete_branch(TENANT, "staging", false).await;
+        tokio::join!(retry_until_success(delete_branch, TEST_TIMEOUT), end_outage);
+        admin.undelete_branch(TENANT, "staging", &Default::default()).await.unwrap();
+        assert_eq!(count_rows(&fixture, 1, "staging").await, "1000", "role={role:?}");
+    }
+    Ok(())
+}
+
+/// A paused backend delays the stop of `slow`. Meanwhile a client of `main` reconnects, and one of `idle` connects.
+pub async fn keep_rows_after_a_slow_deletion_of_a_tenant(major_version: u8) -> TestResult {
+    const STOP_DURATION: Duration = Duration::from_secs(8);
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    for name in ["idle", "slow"] {
+        fixture.fork_branch("main", name, None).await;
+    }
+    run_query(&fixture.connect(0, "idle").await, CREATE_TABLE).await;
+    wait_until_stopped(&fixture).await;
+    let slow_session = fixture.connect(0, "slow").await;
+    run_query(&slow_session, CREATE_TABLE).await;
+    let [_, backend] = find_processes(&fixture, &slow_session).await;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, CREATE_TABLE).await;
+    kill_process(backend, Signal::STOP).unwrap();
+    let use_branches = async {
+        try_query(&session, "SELECT pg_sleep(1000)").await.unwrap_err();
+        let connect =
+            async |branch| connect_url(&fixture.format_url(0, branch), &fixture.token).await;
+        let resume_backend = async {
+            time::sleep(STOP_DURATION).await;
+            kill_process(backend, Signal::CONT).unwrap();
+        };
+        tokio::join!(connect("main"), connect("idle"), resume_backend)
+    };
+    let delete_tenant = async || fixture.admin.delete_tenant(TENANT, false).await;
+    drop(tokio::join!(retry_until_success(delete_tenant, TEST_TIMEOUT), use_branches));
+    fixture.admin.undelete_tenant(TENANT, &Default::default()).await.unwrap();
+    for name in ["main", "idle", "slow"] {
         assert_eq!(count_rows(&fixture, 0, name).await, "1000", "branch={name}");
     }
     Ok(())

@@ -34,7 +34,7 @@ use crate::{
     installation::Installation,
     pacing::pace_processes,
     registry::Instance,
-    removal::hold_until_removal,
+    removal::{hold_until_removal, stop_before_expiry},
     server::Server,
     tenant::Tenant,
     zygotes::CloneRequest,
@@ -174,6 +174,7 @@ async fn try_run_instance(
             tokio::select! {
                 () = instance.wait_until_stopping_after_work(service.get_idle_timeout(info), count_operations) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
+                never = Box::pin(stop_before_expiry(service, tenant.id, info)) => match never {},
                 never = keep_running_during_refusals(instance, &volume) => match never {},
             }
         };

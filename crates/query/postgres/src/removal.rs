@@ -1,35 +1,46 @@
-//! Stops an instance cleanly before a deletion or a reset that can be undone. The removal itself kills
-//! the instance, which would empty its unlogged tables.
+//! Stops an instance cleanly before a deletion, a reset or an expiry that can be undone. The removal itself
+//! kills the instance, which would empty its unlogged tables.
 //!
 //! Invariant: a request that the catalog would refuse or replay stops no instance. Neither does one that finds the
 //! disks full, because that stop could not end, and would block the logins that can free space.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use futures_util::future::join_all;
 use pagefork_protocol::{
     cluster::NodeRole,
     define_request,
-    lookup::GetTenant,
-    ownership::{CheckRemoval, NodeLeaseState},
+    lookup::{GetBranch, GetTenant},
+    ownership::{CheckRemoval, NodeLeaseState, OwnerInfo},
     quota::StorageState,
     record::{Fork, Record},
-    tenant::{Engine, Principal},
+    tenant::{Engine, Principal, TtlOrigin},
 };
 use pagefork_rpc::Router;
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{Error, ErrorCode, MAIN_BRANCH, Result, TenantId, TimelineId, ensure, error};
 use pagefork_volume::Volume;
 use serde::{Deserialize, Serialize};
-use tokio::time;
+use tokio::time::{self, Instant};
 
 use crate::{Service, owner_calls::wait_for_silence, registry::Instance, server::Server};
 
-/// An instance that cannot start or list its files within this time is left to the removal.
+/// An instance that cannot start within this time is left to the removal, which may be the only way to end that start.
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 /// A stopped instance keeps its branch this long, so that no login starts it again before the removal.
 const HOLD_DURATION: Duration = Duration::from_secs(5);
+/// A tenant's deletion also waits for its other instances.
+const TENANT_HOLD_DURATION: Duration = Duration::from_secs(30);
+/// If stopping a tenant's instances has taken longer, logins may have started others.
+const MAX_SINGLE_PASS_DURATION: Duration = Duration::from_secs(1);
+/// An instance stops this long before its branch expires. The expiry must be within [`HOLD_DURATION`] of the stop.
+const EXPIRY_STOP_MARGIN: Duration = Duration::from_secs(4);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// An owner that misses a ping for this long counts as failed.
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -56,11 +67,18 @@ pub fn find_removed_name(record: &Record) -> Option<&String> {
     }
 }
 
+/// The record reports a lookup's final error itself. After an outage it could succeed without the stop.
+fn ignore_final_error<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.code == ErrorCode::Unavailable => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
 pub async fn stop_branch(service: &Service, name: String, request: CheckRemoval) -> Result<()> {
     let (tenant_id, principal) = (request.tenant_id, request.principal);
-    // The record itself reports an error of either lookup.
-    let Ok(info) = service.client.find_owner(&BranchAddress { tenant_id, principal, name }).await
-    else {
+    let branch = BranchAddress { tenant_id, principal, name };
+    let Some(info) = ignore_final_error(service.client.find_owner(&branch).await)? else {
         return Ok(());
     };
     if info.snapshot.engine == Engine::Sqlite {
@@ -71,7 +89,7 @@ pub async fn stop_branch(service: &Service, name: String, request: CheckRemoval)
     if let Some(owner) = info.owner
         && info.owner_lease != NodeLeaseState::Expired
         && !is_purge
-        && service.cluster.query_tenant(&request).await == Ok(true)
+        && ignore_final_error(service.cluster.query_tenant(&request).await)? == Some(true)
     {
         let request = StopInstances(tenant_id, Some(info.snapshot.timeline.id));
         return stop_on_node(service, owner.address, &request).await;
@@ -84,12 +102,63 @@ pub async fn stop_tenant(service: &Service, tenant_id: TenantId) -> Result<()> {
     if service.client.find_owner(&main).await.is_ok_and(|it| it.snapshot.engine == Engine::Sqlite) {
         return Ok(());
     }
+    let start_time = Instant::now();
+    stop_on_every_node(service, tenant_id).await?;
+    if start_time.elapsed() > MAX_SINGLE_PASS_DURATION {
+        stop_on_every_node(service, tenant_id).await?;
+    }
+    Ok(())
+}
+
+async fn stop_on_every_node(service: &Service, tenant_id: TenantId) -> Result<()> {
     let request = StopInstances(tenant_id, None);
     let stops = Vec::from_iter(
         (service.cluster.get_map().list_nodes(NodeRole::Query))
             .map(|node| stop_on_node(service, node.descriptor.address.clone(), &request)),
     );
     join_all(stops).await.into_iter().collect()
+}
+
+/// The catalog expires a branch without a request, so the owner looks its TTL up. A wrong clock only moves the
+/// period in which the instance stops.
+pub async fn stop_before_expiry(
+    service: &Service,
+    tenant_id: TenantId,
+    info: &OwnerInfo,
+) -> Infallible {
+    // Its expiry is final, unless its TTL is removed and added again.
+    if info.is_throwaway {
+        time::sleep(EXPIRY_POLL_INTERVAL).await;
+    }
+    loop {
+        let delay = match find_remaining_ttl(service, tenant_id, info).await {
+            Some(ttl) if ttl <= EXPIRY_STOP_MARGIN => {
+                let request = StopInstances(tenant_id, Some(info.snapshot.timeline.id));
+                if let Err(error) = stop_local_instances(service, &request).await {
+                    tracing::warn!(%error, "cannot store the unlogged tables of an expiring branch");
+                }
+                EXPIRY_POLL_INTERVAL
+            }
+            Some(ttl) => EXPIRY_POLL_INTERVAL.min(ttl - EXPIRY_STOP_MARGIN),
+            None => EXPIRY_POLL_INTERVAL,
+        };
+        time::sleep(delay).await;
+    }
+}
+
+/// Returns `None` unless the timeline has a future expiry that can be undone.
+async fn find_remaining_ttl(
+    service: &Service,
+    tenant_id: TenantId,
+    info: &OwnerInfo,
+) -> Option<Duration> {
+    let request =
+        GetBranch { tenant_id, principal: Principal::Admin, name: info.branch_name.clone() };
+    let branch = service.cluster.query_tenant(&request).await.ok()?;
+    let is_restorable = branch.timeline_id == info.snapshot.timeline.id
+        && branch.ttl_origin != Some(TtlOrigin::Creation);
+    let expires_at = branch.expires_at.filter(|_| is_restorable)?;
+    Duration::from_micros(expires_at.0).checked_sub(SystemTime::UNIX_EPOCH.elapsed().ok()?)
 }
 
 async fn stop_on_node(service: &Service, address: String, request: &StopInstances) -> Result<()> {
@@ -99,7 +168,7 @@ async fn stop_on_node(service: &Service, address: String, request: &StopInstance
         let cluster = &service.cluster;
         let route = cluster.find_node_route(address, cluster.locate_tenant(request.0)).await;
         tokio::select! {
-            result = cluster.get_rpc_client().call(&route, request, 2 * STOP_TIMEOUT) => match result {
+            result = cluster.get_rpc_client().call(&route, request, 3 * STOP_TIMEOUT) => match result {
                 Err(error) if error.code == ErrorCode::StorageFull => return Err(error),
                 result => result != Ok(false),
             },
@@ -119,9 +188,14 @@ fn create_removal_error() -> Error {
     error!(Unavailable, "the branch is being reset or deleted")
 }
 
+fn create_tenant_removal_error() -> Error {
+    error!(Unavailable, "the tenant is being deleted")
+}
+
 async fn stop_local_instances(service: &Service, request: &StopInstances) -> Result<bool> {
     let instances = service.registry.list_instances(request.0, request.1);
-    let servers = join_all(instances.iter().map(find_unlogged_server)).await;
+    let searches = join_all(instances.iter().map(find_unlogged_server));
+    let Ok(servers) = time::timeout(STOP_TIMEOUT, searches).await else { return Ok(false) };
     let targets = Vec::from_iter(
         (instances.iter().zip(servers)).filter_map(|(instance, server)| Some((instance, server?))),
     );
@@ -141,7 +215,10 @@ async fn stop_local_instances(service: &Service, request: &StopInstances) -> Res
         );
     }
     for (instance, _) in &targets {
-        instance.set_stop_reason(create_removal_error());
+        instance.set_stop_reason(match request.1 {
+            Some(_) => create_removal_error(),
+            None => create_tenant_removal_error(),
+        });
     }
     let persists = join_all(targets.iter().map(|(instance, _)| instance.wait_until_persisted()));
     Ok(time::timeout(STOP_TIMEOUT, persists).await.is_ok())
@@ -149,11 +226,8 @@ async fn stop_local_instances(service: &Service, request: &StopInstances) -> Res
 
 /// Returns the instance's server if it has an unlogged relation.
 async fn find_unlogged_server(instance: &Instance) -> Option<Arc<Server>> {
-    let find_server = async {
-        let server = instance.wait_for_server().await?;
-        server.volume.has_unlogged_relation().await.ok()?.then_some(server)
-    };
-    time::timeout(INSPECTION_TIMEOUT, find_server).await.ok()?
+    let server = time::timeout(INSPECTION_TIMEOUT, instance.wait_for_server()).await.ok()??;
+    server.volume.has_unlogged_relation().await.ok()?.then_some(server)
 }
 
 /// The log reports full disks as an exhausted reserve. The tenant's quota has the same state, but refuses no persist.
@@ -169,7 +243,10 @@ async fn are_disks_full(service: &Service, tenant_id: TenantId) -> bool {
 /// Follows the persist of each clean stop.
 pub async fn hold_until_removal(instance: &Instance, volume: &Volume) {
     instance.set_persisted();
-    if instance.get_stop_reason() == Some(create_removal_error()) {
-        let _ = time::timeout(HOLD_DURATION, volume.wait_until_fenced()).await;
-    }
+    let duration = match instance.get_stop_reason() {
+        Some(reason) if reason == create_removal_error() => HOLD_DURATION,
+        Some(reason) if reason == create_tenant_removal_error() => TENANT_HOLD_DURATION,
+        _ => return,
+    };
+    let _ = time::timeout(duration, volume.wait_until_fenced()).await;
 }

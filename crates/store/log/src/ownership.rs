@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     ownership::{
-        FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo, OwnershipClaim,
-        OwnershipCursor, RenewNodeLease, TakeOwnership,
+        CheckRemoval, FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
+        OwnershipClaim, OwnershipCursor, RenewNodeLease, TakeOwnership,
     },
     record::{AppendResponse, Record},
     routing::Routed,
@@ -23,9 +23,7 @@ use crate::{
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     add_tenant_route(node, router, Consistency::Linearizable, find_owner);
-    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
-        state.catalog.check_removal(request)
-    });
+    router.add_route(node.clone(), check_removal);
     router.add_route(node.clone(), renew_node_lease);
     router.add_route(node.clone(), take_ownership);
 }
@@ -40,6 +38,18 @@ fn find_owner(
         info.owner_lease = partition.locks.node_leases.get_lease_state(&owner.address);
     }
     Ok(info)
+}
+
+async fn check_removal(
+    node: Arc<LogNode>,
+    Routed { partition_id, request }: Routed<CheckRemoval>,
+) -> Result<bool> {
+    let partition = node.confirm_partition(partition_id).await?;
+    // A reset's timestamp can follow the last entry.
+    let now = partition.group.wait_for_current_time().await?;
+    let state = partition.machine.0.read();
+    state.catalog.check_residence(request.tenant_id)?;
+    state.catalog.check_removal(request, now)
 }
 
 async fn renew_node_lease(

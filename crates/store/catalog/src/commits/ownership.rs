@@ -13,7 +13,7 @@ use pagefork_protocol::{
     record::{Commit, RecordOutcome},
     tenant::{Position, Principal},
 };
-use pagefork_types::{Lsn, PageBatch, Result, TimelineId, ensure};
+use pagefork_types::{Lsn, PageBatch, Result, TimelineId, Timestamp, ensure};
 
 use crate::{
     Catalog, Effects, Tenant, access::require_admin, branches::timeline::Timeline,
@@ -139,8 +139,8 @@ impl Catalog {
         })
     }
 
-    /// Applies the record to a copy of its tenant.
-    pub fn check_removal(&self, request: CheckRemoval) -> Result<bool> {
+    /// Applies the record to a copy of its tenant. `now` is the time that a new entry would have.
+    pub fn check_removal(&self, request: CheckRemoval, now: Timestamp) -> Result<bool> {
         let CheckRemoval { tenant_id, principal, key_hash, record } = request;
         let mut tenant = Tenant::clone(self.find_tenant(tenant_id, principal)?);
         if let Some(key_hash) = key_hash
@@ -148,7 +148,8 @@ impl Catalog {
         {
             return Ok(false);
         }
-        let (now, rules_version, settings) = (self.get_time(), self.rules_version, &self.settings);
+        let (now, rules_version, settings) =
+            (now.max(self.get_time()), self.rules_version, &self.settings);
         let effects = &mut Effects::default();
         let context = &mut ApplyContext { now, rules_version, settings, effects };
         let is_accepted = tenant.dispatch_record(principal, *record, context).is_ok();
