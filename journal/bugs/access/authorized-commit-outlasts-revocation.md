@@ -29,3 +29,19 @@ branch's sessions end and its unlogged tables are emptied. A request that is alr
 | `commit_completes_after_token_expiry.py` | The commit began with a valid token, and its backend cannot abort. Discarding it means killing the instance, but unlogged rows are promised to survive an expiry and an outage. If the log failed after it had stored the commit, nothing can discard it |
 | `revocation_during_commit_empties_unlogged_table.py` | The reverse choice: a revoked token must stop writing within 5 s. A revocation cannot wait for an owner that is cut off, because it must work during faults |
 | `delayed_commit_applies_after_revocation.py` | No fix was built. The leader could refuse a commit after a deadline on its own clock, which each resend would have to renew. A leader whose queue exceeds that deadline would then refuse every client's commit |
+
+## Why the first two cannot both be fixed
+
+Take a backend that has inserted its commit record, on an owner that cannot reach the log, and let its token end. The owner has three choices.
+
+| Choice | Result |
+|---|---|
+| It sends that WAL when the log returns | The commit applies after the token's end |
+| It never sends that WAL | No later WAL can be sent either, because each record names its predecessor. `RecordTransactionCommit` flushes inside a critical section, so the backend cannot abort, and a shutdown checkpoint needs that flush too. Only a kill ends the server, and its buffers have the unlogged rows |
+| It sends the WAL with an abort record in place of the commit | The running server marks the transaction committed and shows it, while every fork and recovery shows it aborted |
+
+So an unmodified server loses the unlogged rows or applies the commit. An expiry chooses the second, and a revocation the first. Both choices were built for an expiry:
+[the kill came first](../../decisions/postgres-outages-keep-unlogged-tables.md), and emptied the tables.
+
+This holds only for a branch with an unlogged relation. On any other, a kill after an expiry would lose no rows, but would end every session of the branch whenever a token expires in an outage.
+That part is a trade-off. Even the kill is not exact: the owner cannot tell whether the log stored the commit before the link failed.

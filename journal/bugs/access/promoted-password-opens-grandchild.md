@@ -20,3 +20,5 @@ In a restored tenant every ancestor counts, because its IDs no longer give that 
 ## Cost
 
 The check does not know a reset's source, and refuses in doubt. If a branch between the password's and the fork was reset from a protected branch that counts, the fork needs a new password.
+
+A deleted branch still hides the protected ones above it: `passwords::expect_failure_deleted_parent_hides_a_protected_ancestor`.

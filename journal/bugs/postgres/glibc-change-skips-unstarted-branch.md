@@ -30,3 +30,8 @@ before it begins, so that even a crash of the server does not repeat it.
 
 The verification first skipped every function of the tenant. It now follows the calls through parsed bodies, which resolve no name when they run, and includes extensions' C functions.
 The test's `by_key` has such a body, and is now rebuilt. `by_call` and `by_body` depend on a setting, and stay. The known issue's script has moved to PL/pgSQL.
+
+## The signedness of `char`
+
+An earlier release recorded the same versions on ARM64 as on x86-64, so a start on x86-64 cannot tell that such a branch has moved. A fix needs a new value in the versions file of every x86-64 branch, and with it a rebuild
+of their indexes at the upgrade, as in the attempt above. It was not built. `collations::expect_failure_unrecorded_char_signedness_hides_rows` shows the bug with an index that has ARM64's hash values.

@@ -595,17 +595,18 @@ pub async fn accept_no_duplicate_into_an_index_that_was_not_rebuilt(
     Ok(())
 }
 
+const UNVERIFIED_PARTITION_SCHEMA: &str = "CREATE SCHEMA app; SET search_path = app;
+    CREATE FUNCTION has_letter(text) RETURNS bool IMMUTABLE RETURN false;
+    CREATE FUNCTION is_name(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN has_letter($1); END';
+    CREATE TABLE users (name text) PARTITION BY LIST (is_name(name));
+    CREATE TABLE other_users PARTITION OF users FOR VALUES IN (false); INSERT INTO users VALUES ('a');
+    CREATE OR REPLACE FUNCTION has_letter(text) RETURNS bool IMMUTABLE RETURN true";
+
 /// The key's function fails without the session's `search_path`. Its redefinition stands in for another library.
 pub async fn find_rows_of_an_unverified_partition(major_version: u8) -> TestResult {
-    const SCHEMA: &str = "CREATE SCHEMA app; SET search_path = app;
-        CREATE FUNCTION has_letter(text) RETURNS bool IMMUTABLE RETURN false;
-        CREATE FUNCTION is_name(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN has_letter($1); END';
-        CREATE TABLE users (name text) PARTITION BY LIST (is_name(name));
-        CREATE TABLE other_users PARTITION OF users FOR VALUES IN (false); INSERT INTO users VALUES ('a');
-        CREATE OR REPLACE FUNCTION has_letter(text) RETURNS bool IMMUTABLE RETURN true";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
-    run_query(&session, SCHEMA).await;
+    run_query(&session, UNVERIFIED_PARTITION_SCHEMA).await;
     let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
     run_query(&session, "CREATE DATABASE copy TEMPLATE postgres").await;
     let url = fixture.format_url(0, "main").replace("/postgres", "/copy");
@@ -635,5 +636,44 @@ pub async fn invalidate_a_constraint_that_uses_another_domain(major_version: u8)
     run_query(&session, SCHEMA).await;
     let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
     assert_eq!(run_query(&session, LIST_INVALID_CONSTRAINTS).await, "{code_check}");
+    Ok(())
+}
+
+/// The replaced function stands in for another order, as in [`find_rows_of_an_unverified_partition`].
+pub async fn expect_failure_constraint_exclusion_trusts_an_unverified_partition(
+    major_version: u8,
+) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, UNVERIFIED_PARTITION_SCHEMA).await;
+    let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    run_query(&session, "SET search_path = app").await;
+    let query = "SELECT count(*) FROM other_users WHERE is_name(name)";
+    assert_eq!(run_query(&session, query).await, "1");
+    run_query(&session, "SET constraint_exclusion = on").await;
+    assert_eq!(run_query(&session, query).await, "0", "the known issue is fixed");
+    Ok(())
+}
+
+/// An earlier release recorded the same versions on ARM64 as on x86-64. ARM64 hashes the `"char"` 200 like that integer.
+pub async fn expect_failure_unrecorded_char_signedness_hides_rows(major_version: u8) -> TestResult {
+    const SCHEMA: &str = r#"CREATE TABLE items AS SELECT '\310'::"char" AS kind, 200 AS code;
+        CREATE INDEX by_kind ON items USING hash (kind); CREATE INDEX by_code ON items USING hash (code)"#;
+    const COUNT_ROWS: &str = r"SELECT count(*) FROM items WHERE kind = '\310'";
+    if !cfg!(target_arch = "x86_64") {
+        return Err(MissingRequirement("the test needs x86-64".into()));
+    }
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    for sql in [SCHEMA, "CHECKPOINT"] {
+        run_query(&session, sql).await;
+    }
+    exchange_relation_files(&fixture, &session, ["by_kind", "by_code"]).await;
+    drop(session);
+    wait_until_stopped(&fixture).await;
+    let session = fixture.connect(0, "main").await;
+    assert_eq!(run_query(&session, COUNT_ROWS).await, "1");
+    run_query(&session, "SET enable_seqscan = off").await;
+    assert_eq!(run_query(&session, COUNT_ROWS).await, "0", "the known issue is fixed");
     Ok(())
 }

@@ -171,3 +171,15 @@ pub async fn keep_sessions_while_the_tenant_moves(major_version: u8) -> TestResu
     assert_eq!(row_count, commit_count.into_inner().to_string());
     Ok(())
 }
+
+/// The other node waits for the lease's expiry, although the owner's port refuses connections. Load only adds to that.
+pub async fn expect_failure_killed_owner_delays_the_next_login(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let _session = fixture.connect(0, "main").await;
+    fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+    let start_time = tokio::time::Instant::now();
+    fixture.connect(1, "main").await;
+    let delay = start_time.elapsed();
+    assert!(delay.as_secs() >= 2, "the known issue is fixed: delay={delay:?}");
+    Ok(())
+}

@@ -4,12 +4,14 @@ use std::{
     fs::File,
     io,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use pagefork_sdk::ResetBranchRequest;
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use tokio::{process::Command, time};
+use tokio_postgres::Client;
 
 use crate::{
     fixture::*,
@@ -20,6 +22,9 @@ use crate::{
 const INSERT_ROWS: &str = "INSERT INTO events SELECT
     (SELECT string_agg(sha512((random() + id + part)::text::bytea), '') FROM generate_series(1, 30) part)
     FROM generate_series(1, 10000) id";
+
+/// Exceeds the delay between two attempts of a refused commit.
+const OBSERVATION_DURATION: Duration = Duration::from_secs(15);
 
 /// A file system that holds the storage node's data directory, and is unmounted on drop.
 struct SmallDisk(PathBuf);
@@ -135,18 +140,29 @@ pub async fn recover_and_truncate_after_a_load_has_filled_the_disk(
     Ok(())
 }
 
-/// A new fork defers its persists, so no persist has been refused before the requests.
-pub async fn keep_a_branch_usable_after_a_refused_removal(major_version: u8) -> TestResult {
-    let fixture = Fixture::start(major_version).await?;
-    let disk = SmallDisk::mount_disk(&fixture).await?;
+/// Returns once the disk's state has reached the instance of `session`, which has the table `items`.
+async fn wait_until_refused(session: &Client) {
+    let insert_row = async || try_query(session, "INSERT INTO items VALUES (1)").await;
+    wait_until(async || insert_row().await.is_err(), TEST_TIMEOUT).await;
+}
+
+/// Returns a session of `staging`, and the filler file. A new fork defers its persists, so its unlogged table
+/// `carts` of 25 MB is not stored, and no persist has been refused.
+async fn fill_the_disk_under_a_new_fork(fixture: &Fixture, disk: &SmallDisk) -> (Client, File) {
     fixture.fork_branch("main", "staging", None).await;
     let session = fixture.connect(0, "staging").await;
     let create_tables = "CREATE TABLE items (id integer); CREATE UNLOGGED TABLE carts AS
         SELECT sha512(int4send(id)) AS hash FROM generate_series(1, 250000) AS id";
     run_query(&session, create_tables).await;
     let filler = disk.create_filler_file();
-    let insert_row = async || try_query(&session, "INSERT INTO items VALUES (1)").await;
-    wait_until(async || insert_row().await.is_err(), TEST_TIMEOUT).await;
+    wait_until_refused(&session).await;
+    (session, filler)
+}
+
+pub async fn keep_a_branch_usable_after_a_refused_removal(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let disk = SmallDisk::mount_disk(&fixture).await?;
+    let (session, filler) = fill_the_disk_under_a_new_fork(&fixture, &disk).await;
 
     let admin_token = fixture.cluster.get_description().admin_token;
     let request = ResetBranchRequest::default();
@@ -166,5 +182,52 @@ pub async fn keep_a_branch_usable_after_a_refused_removal(major_version: u8) -> 
     filler.set_len(0).unwrap();
     let reset_branch = async || fixture.admin.reset_branch(TENANT, "staging", &request).await;
     retry_until_success(reset_branch, TEST_TIMEOUT).await;
+    Ok(())
+}
+
+/// The fork's checkpoint begins a persist that has the pages of `carts`, and no later one can overtake it.
+pub async fn expect_failure_drop_frees_nothing_after_a_refused_persist(
+    major_version: u8,
+) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let disk = SmallDisk::mount_disk(&fixture).await?;
+    let create_table = "CREATE TABLE archive AS SELECT generate_series(1, 100000) AS id";
+    run_query(&fixture.connect(0, "main").await, create_table).await;
+    let (session, filler) = fill_the_disk_under_a_new_fork(&fixture, &disk).await;
+    let get_size =
+        async || fixture.admin.get_branch(TENANT, "staging").await.unwrap().logical_bytes;
+    let previous_bytes = get_size().await;
+    fixture.fork_branch("staging", "fork", None).await;
+    time::sleep(OBSERVATION_DURATION).await;
+    for sql in ["DROP TABLE archive, carts", "CHECKPOINT"] {
+        run_query(&session, sql).await;
+    }
+    time::sleep(OBSERVATION_DURATION).await;
+    assert_eq!(get_size().await, previous_bytes, "the known issue is fixed");
+    filler.set_len(0).unwrap();
+    wait_until(async || get_size().await < previous_bytes, TEST_TIMEOUT).await;
+    Ok(())
+}
+
+/// A statement that began before the disk was full writes more WAL than the tenant's share for deletions.
+pub async fn expect_failure_truncate_waits_for_refused_wal(major_version: u8) -> TestResult {
+    const WRITE_WAL: &str = "SELECT pg_advisory_lock(1), pg_logical_emit_message(true, 'load',
+        (SELECT string_agg(sha512(int4send(id * 10000 + part)), '') FROM generate_series(1, 10000) AS part))
+        FROM generate_series(1, 90) AS id";
+    let fixture = Fixture::start(major_version).await?;
+    let disk = SmallDisk::mount_disk(&fixture).await?;
+    let (session, writer) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    run_query(&session, "CREATE TABLE items (id integer); SELECT pg_advisory_lock(1)").await;
+    tokio::spawn(async move { writer.simple_query(WRITE_WAL).await });
+    crate::sessions::wait_for_row_count(&session, "pg_locks WHERE NOT granted", 1).await;
+    let filler = disk.create_filler_file();
+    wait_until_refused(&session).await;
+    run_query(&session, "SELECT pg_advisory_unlock(1)").await;
+    let is_truncate_blocked = async || {
+        time::timeout(OBSERVATION_DURATION, run_query(&session, "TRUNCATE items")).await.is_err()
+    };
+    wait_until(is_truncate_blocked, TEST_TIMEOUT).await;
+    filler.set_len(0).unwrap();
+    run_query(&session, "DROP TABLE items").await;
     Ok(())
 }

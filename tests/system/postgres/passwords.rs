@@ -264,3 +264,22 @@ pub async fn keep_own_passwords_after_a_restore(major_version: u8) -> TestResult
     );
     Ok(())
 }
+
+/// The chain of parents ends at the deleted branch, below the protected one.
+pub async fn expect_failure_deleted_parent_hides_a_protected_ancestor(
+    major_version: u8,
+) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    fixture.fork_branch("main", "staging", None).await;
+    run_query(&fixture.connect(0, "staging").await, "CREATE ROLE app LOGIN PASSWORD 'secret'")
+        .await;
+    fixture.fork_branch("staging", "release", None).await;
+    let arguments = ["branch", "update", TENANT, "release", "--protected", "true"];
+    run_command(&mut fixture.create_pagefork_command(&arguments)).await;
+    fixture.fork_branch("release", "child", None).await;
+    fixture.fork_branch("child", "grandchild", None).await;
+    assert_refused(&fixture, "grandchild", "app", "secret").await;
+    fixture.admin.delete_branch(TENANT, "child", false).await.unwrap();
+    connect_role(&fixture, "grandchild", "app", "secret").await.expect("the known issue is fixed");
+    Ok(())
+}

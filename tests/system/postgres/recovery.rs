@@ -221,3 +221,45 @@ pub async fn write_no_wal_for_a_scan_in_a_new_fork(major_version: u8) -> TestRes
     }
     Ok(())
 }
+
+pub async fn expect_failure_temporary_view_blocks_a_change_on_a_fork(
+    major_version: u8,
+) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(
+        &session,
+        "CREATE TABLE items (id integer); CREATE TEMPORARY VIEW preview AS TABLE items",
+    )
+    .await;
+    fixture.fork_branch("main", "fork", None).await;
+    let result = try_query(&fixture.connect(0, "fork").await, "ALTER TABLE items DROP id").await;
+    assert_contains(&describe_error(result), "2BP01");
+    Ok(())
+}
+
+/// The parent is a new fork, so it has persisted nothing at the position. The fork's second start commits what it replays.
+pub async fn expect_failure_fork_copies_the_pages_that_it_recovers(
+    major_version: u8,
+) -> TestResult {
+    let fixture =
+        Fixture::start_with_arguments(major_version, &crate::storage::STOP_AT_ONCE).await?;
+    fixture.fork_branch("main", "parent", None).await;
+    let session = fixture.connect(0, "parent").await;
+    let load_rows =
+        "CREATE TABLE items AS SELECT sha512(int4send(id)) FROM generate_series(1, 50000) AS id";
+    run_query(&session, load_rows).await;
+    let lsn = run_query(&session, "SELECT pagefork_lsn()").await.parse().unwrap();
+    drop(session);
+    crate::storage::wait_until_stopped(&fixture).await;
+    let get_written_bytes = async || fixture.admin.get_usage(TENANT).await.unwrap().written_bytes;
+    let previous_bytes = get_written_bytes().await;
+    fixture.fork_branch("parent", "fork", Some(lsn)).await;
+    for _ in 0..2 {
+        run_query(&fixture.connect(0, "fork").await, "SELECT 1").await;
+        crate::storage::wait_until_stopped(&fixture).await;
+    }
+    let written_bytes = get_written_bytes().await - previous_bytes;
+    assert!(written_bytes > 1 << 20, "the known issue is fixed: written_bytes={written_bytes}");
+    Ok(())
+}

@@ -229,6 +229,35 @@ pub async fn leave_the_disk_reserve_free(major_version: u8) -> TestResult {
     Ok(())
 }
 
+/// Each instance can take half of the remaining space.
+pub async fn expect_failure_one_tenant_takes_all_temporary_space(major_version: u8) -> TestResult {
+    const CREATE_PAGES: &str = "CREATE TEMPORARY TABLE pages (content text) WITH (fillfactor = 10)";
+    let insert_pages = |count| {
+        format!("INSERT INTO pages SELECT repeat('x', 1000) FROM generate_series(1, {count})")
+    };
+    let fixture = Fixture::start_with_arguments(major_version, &["--memory-budget=256MiB"]).await?;
+    let request = create_tenant_request("other", major_version);
+    let other = fixture.admin.create_tenant(&request).await.unwrap();
+    let other_session = connect_url(&other.tenant.url, &other.token).await.unwrap();
+    let directory = get_mount_point(&fixture).with_file_name("spill");
+    mount("tmpfs", &directory, "tmpfs", MountFlags::empty(), c"size=96m")
+        .map_err(|cause| MissingRequirement(format!("cannot mount a tmpfs: {cause}")))?;
+    let use_table = format!("{CREATE_PAGES}; {}; DROP TABLE pages", insert_pages(4000));
+    let first_result = try_query(&other_session, &use_table).await;
+    let mut sessions = Vec::new();
+    for name in (0..7).map(|index| format!("fork{index}")) {
+        fixture.fork_branch("main", &name, None).await;
+        let session = sessions.push_mut(fixture.connect(0, &name).await);
+        run_query(session, CREATE_PAGES).await;
+        try_query(session, &insert_pages(50_000)).await.unwrap_err();
+    }
+    let second_result = try_query(&other_session, &use_table).await;
+    unmount(&directory, UnmountFlags::DETACH).unwrap();
+    first_result.unwrap();
+    assert_contains(&describe_error(second_result), "53100");
+    Ok(())
+}
+
 /// The outage outlasts the checkpoint's stage, and every timeout of the commit that is in flight.
 pub async fn keep_rows_during_a_long_log_outage(major_version: u8) -> TestResult {
     const OUTAGE_DURATION: Duration = Duration::from_secs(140);
