@@ -21,6 +21,14 @@ which no test had reached since the budget's introduction.
 
 ## Cost and limits
 
-A session faults its freed pages in again after each trim, which by default follows 4 MiB of frees.
+A session faults its freed pages in again after each trim, which by default follows 4 MiB of frees. These are a backend's CPU seconds in three runs,
+with PostgreSQL 18 on a busy machine of 32 cores. The release build of d95cb3f9 ran at the same time as a test build with the fix.
+
+| Work | Before | After |
+|---|---|---|
+| 30,000 small queries | 1.21, 1.19, 1.16 | 1.24, 1.25, 1.17 |
+| A hash aggregate of 300,000 groups | 0.24, 0.25, 0.28 | 0.26, 0.26, 0.29 |
+| 30 sorts of 100,000 rows | 0.88, 0.93, 0.86 | 1.21, 1.14, 1.38 |
+| `md5` of 100 values of 5 MB | 0.92, 0.91, 0.89 | 1.38, 1.43, 1.40 |
 
 A trim returns only whole pages. Memory that is fragmented below that size, and the stacks, are still limited only by the kill.
