@@ -61,6 +61,6 @@ Before that change, five of eight runs failed 6 to 111 of their 192 transactions
 - PostgreSQL sessions, the extension and writes give no delay samples, so an overload of those alone refuses no fork.
 - The node that receives a fork judges only its own load. With over three query nodes, the branch's `url` can name another.
 - A statement that needs over 8 MiB can still reach the memory limit. The limits on request memory and open streams still refuse requests of open transactions.
-- If most of the tenants that read have queues of their own, and there are at least two, the node's limit applies to all tenants.
-- An interrupt does not end a running statement's wait for memory. A grant or the queue's timeout does.
+- If most of the tenants that read have queues of their own, and there are at least two, the node's limit applies to all tenants:
+  `expect_failure_two_slow_tenants_limit_the_forks_of_a_third` in `fork_admission.rs`.
 - A reservation [still expires after 8 s](../bugs/sqlite/reservation-expires-without-cpu.md) if its statement has had no CPU, so a node that is starved for longer grants more than its free memory.

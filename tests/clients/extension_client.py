@@ -504,8 +504,8 @@ def read_replaced_branches() -> None:
 def read_cached_pages_after_reset() -> None:
     fork_branch("work")
     query_hrana("CREATE TABLE t AS VALUES (1)", "work")
-    writer, attaching_reader = connect("work"), open_databases(":memory:", format_branch_uri("work"))
-    connections = [connect("work"), attaching_reader, writer]
+    writer = connect("work")
+    connections = [connect("work"), open_databases(":memory:", format_branch_uri("work")), writer]
     for connection in connections:
         connection.executescript(f"PRAGMA mmap_size = 0; BEGIN; {COUNT_ROWS}")
     writer.execute("DELETE FROM t")

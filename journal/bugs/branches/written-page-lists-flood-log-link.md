@@ -16,4 +16,5 @@ and would wait behind other tenants' loads there.
 
 **Test.** `keep_a_list_that_arrives_after_its_read_has_continued` in `crates/testing/simulator/tests/faults/written_pages.rs`.
 
-**Not covered.** A node whose page cache is under about four times a tenant's lists evicts them and asks again, with one request at a time.
+**Not covered.** A node whose page cache is under about four times a tenant's lists evicts them and asks again, with one request at a time:
+`expect_failure_small_cache_requests_a_list_at_every_miss`.

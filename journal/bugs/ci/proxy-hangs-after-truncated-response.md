@@ -12,3 +12,8 @@ It fits the failed run, whose logs do not prove it. Repetitions did not reproduc
 ## Fix
 
 The proxy closes the client's connection. The test's faults and limits are unchanged.
+
+## Review
+
+A model developer who had not written the change found that it removes no check, and read the streams, the forwarding and the write queue without finding a wait that does not end.
+`python_failover.py` with `libsql` then ran through a proxy that lost or truncated 1,853 of 8,324 requests or responses, with 23 kills of its one query node. It committed again after each of the 284 bursts.

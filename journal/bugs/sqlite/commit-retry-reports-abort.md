@@ -18,6 +18,8 @@ Recording each transaction's outcome in the log would answer the third case exac
 It was not built. So after a lost response and a node failure together, a `ROLLBACK` still succeeds and says nothing about that commit.
 Failing that `ROLLBACK` without such a record is no fix. Its bytes equal those after any other statement whose response the failed node did not send, so the error would
 escape from the handler of every retry loop in an ordinary failover.
+Comparing the branch's head with an LSN in the baton would still fail it whenever another writer has committed, and would miss a commit that is in flight. That was not built.
+`aborts::expect_failure_rollback_succeeds_after_a_lost_commit` shows what remains.
 
 **Tests.** `aborts::report_an_unknown_outcome_for_a_commit_whose_node_is_lost` and `batons::continue_transaction_through_either_node` in
 `tests/system/sqlite/hrana`. Both failed without the fix; the second had expected the wrong code.

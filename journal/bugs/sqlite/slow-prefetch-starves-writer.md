@@ -14,4 +14,5 @@ At 20 Mbit/s, 6 of 6 transactions that scanned 64 MB got `SQLITE_BUSY` beside on
 
 **Fixed later.** A part of a bulk response from one of the read's replicas now counts as progress. The script then passed at 3 Mbit/s, and
 `keep_the_lock_while_a_bulk_read_crosses_a_slow_link` in `crates/testing/simulator/tests/faults` replaces it. Counting answered pings lost, because a replica with a stalled disk answers them too.
-Other reads on the same connection also count, so a stalled bulk read beside a scan can keep its lock until its timeout of 10 s.
+Other reads on the same connection also count, so a stalled bulk read beside a scan can keep its lock until its timeout of 10 s:
+`expect_failure_another_scan_keeps_the_lock_of_a_stalled_reader`.

@@ -9,6 +9,6 @@ the returned baton committed an `INSERT`.
 drops the stream within a second. Until then, `ROLLBACK` succeeds.
 
 **Still open.** A baton that was sent before the termination stays valid: that of a cursor outside a transaction, and that of a transaction which sends no
-request until its stream expires. The latter continues after a rollback.
+request until its stream expires. The latter continues after a rollback. `expect_failure_baton_of_a_cursor_continues_its_terminated_session` shows the former.
 
-**Test.** Both tests of `terminations.rs` in the Hrana tests failed without the fix.
+**Test.** The first two tests of `terminations.rs` in the Hrana tests failed without the fix.

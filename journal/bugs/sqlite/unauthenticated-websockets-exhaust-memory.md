@@ -11,7 +11,7 @@ until the write buffer is empty. A lower frame limit before `hello` lost, becaus
 
 HTTP had a similar fault: 4,500 unfinished headers of 65 KB took a node with a 256 MiB budget from 54 to 1,149 MiB, because hyper keeps
 doubling its buffer. Reads are now at most 16 KiB, and connections with long headers have a smaller table of their own. The same load
-reaches 99 MiB, and with headers of 8,000 bytes 183 MiB. That memory is still outside the budget's shares. A lower header limit would
+reaches 99 MiB, and with headers of 8,000 bytes 183 MiB. That memory is still outside the budget's shares: `unfinished_headers_exceed_memory_budget.py` in `tests/known_issues`. A lower header limit would
 have broken a documented one.
 
 **Tests.** `isolation::charge_a_websocket_frame_from_its_header` and `displace_the_oldest_of_many_long_headers` in the Hrana tests.

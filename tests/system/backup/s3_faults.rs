@@ -25,6 +25,8 @@ static REFUSAL_COUNT: AtomicUsize = AtomicUsize::new(0);
 enum Fault {
     IgnoreRanges,
     FailRoots,
+    /// A root is stored, but gets the status 504. Its retry is refused.
+    TimeOutRoots,
     /// More requests in succession fail than the client library retries by default.
     RefuseFirstRequests,
 }
@@ -37,6 +39,10 @@ fn handle_request(objects: &mut Objects, fault: Fault, head: &str, body: Vec<u8>
         ("PUT", _) if fault == Fault::FailRoots && key.starts_with("backups/") => {
             // A status from 500 would be retried for minutes.
             ("400 ".into(), Vec::new())
+        }
+        ("PUT", _) if fault == Fault::TimeOutRoots && key.starts_with("backups/") => {
+            let is_retry = objects.insert(key.into(), body).is_some();
+            (if is_retry { "400 " } else { "504 " }.into(), Vec::new())
         }
         _ if fault == Fault::RefuseFirstRequests
             && REFUSAL_COUNT.fetch_add(1, Ordering::Relaxed)
@@ -105,12 +111,18 @@ pub async fn refuse_a_server_that_ignores_ranges() {
 }
 
 pub async fn keep_the_lock_after_an_unconfirmed_root() {
-    let (cluster, (location, _)) =
-        tokio::join!(start_cluster("1MiB"), start_server(Fault::FailRoots));
+    let cluster = start_cluster("1MiB").await;
     load_tenant(&cluster.client, "acme", 1).await;
-    assert_contains(&location.capture_error(&cluster, "create").await, "backup object backups/");
-    let error = location.capture_error(&cluster, "delete --keep 1 --yes").await;
-    assert_contains(&error, "`backup create` is running");
+    for (fault, has_root) in [(Fault::FailRoots, false), (Fault::TimeOutRoots, true)] {
+        let (location, objects) = start_server(fault).await;
+        assert_contains(
+            &location.capture_error(&cluster, "create").await,
+            "backup object backups/",
+        );
+        assert_eq!(objects.lock().unwrap().keys().any(|key| key.starts_with("backups/")), has_root);
+        let error = location.capture_error(&cluster, "delete --keep 1 --yes").await;
+        assert_contains(&error, "`backup create` is running");
+    }
 }
 
 pub async fn retry_until_the_timeout() {

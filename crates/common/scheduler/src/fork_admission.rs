@@ -434,4 +434,24 @@ mod tests {
         }
         assert!(noisy_refusal_count > 15_000, "noisy_refusal_count={noisy_refusal_count}");
     }
+
+    #[test]
+    #[should_panic(expected = "the quiet tenant was refused")]
+    fn expect_failure_two_slow_tenants_limit_the_forks_of_a_third() {
+        let mut now = Instant::now();
+        let mut admission = ForkAdmission::new(now);
+        let [quiet_id, first_id, second_id] = [1, 2, 3].map(TenantId);
+        for step in 0..20_000 {
+            now += STEP;
+            for (tenant_id, delay) in
+                [(quiet_id, STEP), (first_id, STEP * 500), (second_id, STEP * 500)]
+            {
+                let partition_id = tenant_id.get_initial_partition_id();
+                admission.record_start_delay(now, tenant_id, partition_id, delay);
+            }
+            if step % 50 == 0 {
+                assert!(admission.try_admit_fork(now, quiet_id), "the quiet tenant was refused");
+            }
+        }
+    }
 }

@@ -388,3 +388,37 @@ pub(crate) fn get_active_user_data() -> Option<(*const c_void, bool)> {
     let depth_bytes = frame.stack_base.saturating_sub(ptr::from_ref(&frame).addr());
     Some((frame.owner.user_data, depth_bytes > MAX_ALLOCATING_DEPTH_BYTES))
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::poll_immediate;
+    use pagefork_types::TenantId;
+
+    use super::*;
+    use crate::memory::MemoryBudget;
+
+    /// The paused clock keeps the queue's timeout from ending the wait.
+    #[tokio::test(start_paused = true)]
+    async fn end_a_wait_for_memory_at_an_interrupt() {
+        const MIB: usize = 1 << 20;
+        let (budget, tenant_id) = (MemoryBudget::new(96 * MIB, 96 * MIB), TenantId(1));
+        let (account, mut permit) =
+            (budget.create_account(tenant_id), budget.create_permit(tenant_id));
+        permit.grow_to(48 * MIB).unwrap();
+        let pool = StackPool::default();
+        let mut runner = pool.create_runner().await.unwrap();
+        runner.memory = Some(budget.create_statement_memory(tenant_id, false));
+        let interrupt = runner.interrupt.create_handle();
+        let owner = CallOwner { account: &account, user_data: ptr::null() };
+        let allocate = || yield_before_allocation(MIB).and_then(|()| check_interrupt());
+        // SAFETY: the function runs only what the allocator runs, and the account outlives the call.
+        let mut call = pin!(unsafe { runner.run_call(owner, allocate) });
+        assert!(poll_immediate(&mut call).await.is_none(), "the call did not wait for memory");
+        interrupt.request_stop();
+        let result = poll_immediate(&mut call).await.expect("the call still waits for memory");
+        assert!(
+            matches!(result, Err(SqlError::Sql { code: "SQLITE_INTERRUPT", .. })),
+            "{result:?}"
+        );
+    }
+}

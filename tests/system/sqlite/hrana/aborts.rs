@@ -70,6 +70,21 @@ async fn report_an_unknown_outcome_for_a_commit_whose_node_is_lost() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the rollback of a committed transaction succeeded")]
+async fn expect_failure_rollback_succeeds_after_a_lost_commit() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.run_pipeline(first, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+    stream.clone().query_rows(first, "COMMIT").await;
+    fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
+    let rows = HttpStream::new(MAIN_PATH).query_rows(second, "SELECT count(*) FROM items").await;
+    assert_eq!(rows, json!([["1"]]));
+    let result = stream.execute_sql(second, "ROLLBACK").await;
+    assert_eq!(result["type"], "error", "the rollback of a committed transaction succeeded");
+}
+
+#[tokio::test]
 async fn keep_the_pragmas_that_a_script_set_before_its_transaction() {
     let fixture = Fixture::start().await;
     let [first, second] = &fixture.clients;

@@ -3,7 +3,7 @@
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use serde_json::json;
 
-use crate::hrana::{fixture::*, socket::Socket};
+use crate::hrana::{cursors::CursorReader, fixture::*, socket::Socket};
 
 const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
 
@@ -75,4 +75,18 @@ async fn skip_the_last_step_of_a_terminated_migration() {
     let result = &results[0]["response"]["result"];
     assert_eq!(result["step_errors"][1]["code"], "SQLITE_INTERRUPT", "{result}");
     assert!(result["step_errors"][3].is_null() && result["step_results"][3].is_null(), "{result}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the terminated session wrote")]
+async fn expect_failure_baton_of_a_cursor_continues_its_terminated_session() {
+    let fixture = Fixture::start().await;
+    let (client, mut stream) = (&fixture.clients[0], HttpStream::new(MAIN_PATH));
+    let sql = create_series_query(1 << 60);
+    let reader = CursorReader::open(&fixture, client, &mut stream, &[&sql]).await;
+    terminate_session(&fixture, "active").await;
+    drop(reader);
+    stream.post_pipeline(client, &[create_execute(INSERT_ITEM)]).await;
+    let rows = fixture.query_rows("SELECT count(*) FROM items").await;
+    assert_eq!(rows, json!([["0"]]), "the terminated session wrote");
 }

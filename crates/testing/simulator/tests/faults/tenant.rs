@@ -36,9 +36,13 @@ pub fn generate_page(page_number: PageNumber, version: u32) -> Bytes {
 }
 
 pub fn create_client(host: &Host, cluster: Cluster) -> Client {
+    create_client_with_cache(host, cluster, 1 << 20)
+}
+
+pub fn create_client_with_cache(host: &Host, cluster: Cluster, cache_bytes: u64) -> Client {
     let host = Arc::new(host.clone());
     let environment = Environment { clock: host.clone(), random: host, ..Environment::from_os() };
-    Client::new(environment, cluster, 1 << 20, &mut Default::default())
+    Client::new(environment, cluster, cache_bytes, &mut Default::default())
 }
 
 impl TestTenant {

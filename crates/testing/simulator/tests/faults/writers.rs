@@ -205,6 +205,42 @@ fn keep_the_lock_while_a_bulk_read_crosses_a_slow_link() {
 }
 
 #[test]
+#[should_panic(expected = "the stalled reader kept its lock")]
+fn expect_failure_another_scan_keeps_the_lock_of_a_stalled_reader() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..768, 1).await.unwrap();
+        let former_head = tenant.open_head().await.unwrap();
+        former_head.read_range_uncached(0..768).await.unwrap();
+        for node in &cluster.storage_nodes {
+            simulation.limit_response_rate(&cluster.query_host, &node.host, 1 << 20);
+            cluster.log_nodes.iter().for_each(|it| simulation.block_link(&it.host, &node.host));
+        }
+        // No storage node receives this commit, so only the reads of the former head progress.
+        tenant.write_pages(0..1, 2).await.unwrap();
+        let address = tenant.get_main_address();
+        let (head, lock) = tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+        let checked_head = head.clone();
+        lock.set_stall_check(move || checked_head.has_stalled_read());
+        let repeat_scan = async {
+            loop {
+                former_head.read_range_uncached(0..768).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = tenant.client.lock_branch(&address, LOCK_TIMEOUT) => {}
+            result = head.read_range_uncached(0..256) => {
+                result.unwrap_err();
+                panic!("the stalled reader kept its lock until its read failed");
+            }
+            () = repeat_scan => {}
+        }
+    });
+}
+
+#[test]
 fn keep_a_lock_from_its_waiters_through_an_election() {
     for delay_ms in (0..800).step_by(100) {
         run_simulation(1, async |simulation| {

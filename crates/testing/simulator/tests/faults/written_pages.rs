@@ -9,7 +9,7 @@ use tokio::time;
 
 use crate::{
     cluster::TestCluster,
-    tenant::{TestTenant, create_client, generate_page},
+    tenant::{TestTenant, create_client, create_client_with_cache, generate_page},
 };
 
 #[test]
@@ -22,10 +22,7 @@ fn keep_a_list_that_arrives_after_its_read_has_continued() {
         let address = BranchAddress { name: "fork".to_owned(), ..tenant.get_main_address() };
         let base = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
         tenant.commit_pages(base, 2..3, 1).await.unwrap();
-        // The log sends a new client only the tenant's last 4,096 events.
-        for index in 0..4096 {
-            tenant.fork_branch(&format!("other-{index}")).await.unwrap();
-        }
+        flush_tenant_events(&tenant).await;
 
         tenant.client = create_client(&cluster.query_host, cluster.cluster.clone());
         let fork = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
@@ -41,4 +38,41 @@ fn keep_a_list_that_arrives_after_its_read_has_continued() {
         assert!(fork.get_cached_page(1) == Some(generate_page(1, 0)), "the list was discarded");
         assert!(fork.read_page(2).await.unwrap() == generate_page(2, 1));
     });
+}
+
+#[test]
+#[should_panic(expected = "the read waited for the list again")]
+fn expect_failure_small_cache_requests_a_list_at_every_miss() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..3, 0).await.unwrap();
+        tenant.fork_branch("fork").await.unwrap();
+        let address = BranchAddress { name: "fork".to_owned(), ..tenant.get_main_address() };
+        let base = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
+        tenant.commit_pages(base, 3..2003, 1).await.unwrap();
+        flush_tenant_events(&tenant).await;
+
+        let client =
+            create_client_with_cache(&cluster.query_host, cluster.cluster.clone(), 24 << 10);
+        let fork = client.open_snapshot(&address, Position::Head).await.unwrap();
+        simulation.set_network_delay(Duration::ZERO..=Duration::ZERO);
+        for node in &cluster.log_nodes {
+            simulation.delay_responses(&cluster.query_host, &node.host, Duration::from_millis(50));
+        }
+        for page_number in 0..2 {
+            fork.read_page(page_number).await.unwrap();
+            time::sleep(Duration::from_secs(1)).await;
+        }
+        // A read waits this long for a list that it has requested.
+        let read = time::timeout(Duration::from_millis(9), fork.read_page(2));
+        read.await.expect("the read waited for the list again").unwrap();
+    });
+}
+
+/// The log sends a new client only the tenant's last 4,096 events.
+async fn flush_tenant_events(tenant: &TestTenant) {
+    for index in 0..4096 {
+        tenant.fork_branch(&format!("other-{index}")).await.unwrap();
+    }
 }
