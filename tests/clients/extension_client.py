@@ -486,9 +486,10 @@ def read_replaced_branches() -> None:
     for connection in connections:
         for _ in range(2):
             assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_ABORT"
+            insert_row = partial(connection.execute, "INSERT INTO t VALUES (1)")
+            assert get_error_name(insert_row) == "SQLITE_ABORT"
         assert connection.in_transaction
-        insert_row = partial(connection.execute, "INSERT INTO t VALUES (1)")
-        assert get_error_name(insert_row) == "SQLITE_IOERR_LOCK"
+        connection.rollback()
     copy_count = partial(temporary_writer.execute, f"CREATE TEMP TABLE counts AS {COUNT_ROWS}")
     assert get_error_name(copy_count) == "SQLITE_IOERR_READ"
     for _ in range(2):
@@ -520,6 +521,24 @@ def read_cached_pages_after_reset() -> None:
     for connection in connections:
         connection.rollback()
         assert connection.execute(COUNT_ROWS).fetchall() == [(2,)]
+
+
+def write_after_reset() -> None:
+    """The program continues after each error, as the sqlite3 shell does."""
+    query_hrana("CREATE TABLE t(a)")
+    fork_branch("work")
+    for connection, begin in product(
+        [connect("work"), open_databases(":memory:", format_branch_uri("work"))],
+        ["BEGIN", "SAVEPOINT s"],
+    ):
+        connection.executescript(f"{begin}; {COUNT_ROWS}")
+        call_api("POST", f"{BRANCHES_PATH}/work/reset", {"source": "main"})
+        for sql in ["INSERT OR ROLLBACK INTO t VALUES (1)", "INSERT INTO t VALUES (2)"]:
+            assert get_error_name(partial(connection.execute, sql)) == "SQLITE_ABORT"
+        connection.execute("COMMIT")
+        assert query_hrana("SELECT * FROM t", "work") == []
+        connection.execute("INSERT INTO t VALUES (3)")
+        assert query_hrana("SELECT * FROM t", "work") == [["3"]]
 
 
 def serialize_after_reset() -> None:

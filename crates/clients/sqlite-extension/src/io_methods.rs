@@ -409,11 +409,15 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         }
         FileContent::Journal(_) => Ok(ffi::SQLITE_OK),
     };
+    // As in `handle_read_error`. A statement takes this lock before its first write to any database.
+    let get_result_code = |error: &FileError| match level {
+        ffi::SQLITE_LOCK_RESERVED if error.is_branch_lost() => ffi::SQLITE_ABORT,
+        _ => error.get_result_code(ffi::SQLITE_IOERR_LOCK),
+    };
     // SAFETY: SQLite passes an open file.
     unsafe {
         (*file.cast::<OpenFile>()).has_new_error = false;
-        let result_code =
-            run_method(file, |error| error.get_result_code(ffi::SQLITE_IOERR_LOCK), lock);
+        let result_code = run_method(file, get_result_code, lock);
         let open_file = &mut *file.cast::<OpenFile>();
         open_file.has_write_transaction |=
             level > ffi::SQLITE_LOCK_SHARED && result_code == ffi::SQLITE_OK;

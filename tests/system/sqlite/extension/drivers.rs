@@ -115,6 +115,12 @@ async fn refuse_cached_pages_after_a_reset() {
 
 #[tokio::test]
 #[ignore = "needs Node.js, Python, g++, make, downloads"]
+async fn keep_a_transaction_that_first_writes_after_a_reset() {
+    run_python_scenario("write_after_reset").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Python, g++, make, downloads"]
 async fn serialize_the_snapshot_after_a_reset() {
     run_python_scenario("serialize_after_reset").await;
 }
