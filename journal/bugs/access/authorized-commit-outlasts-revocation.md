@@ -45,3 +45,13 @@ So an unmodified server loses the unlogged rows or applies the commit. An expiry
 
 This holds only for a branch with an unlogged relation. On any other, a kill after an expiry would lose no rows, but would end every session of the branch whenever a token expires in an outage.
 That part is a trade-off. Even the kill is not exact: the owner cannot tell whether the log stored the commit before the link failed.
+
+## The delayed commit
+
+Three designs were compared later, by reading. None was built.
+
+| Design | Assessment |
+|---|---|
+| The leader refuses a commit whose owner's node lease has expired | It covers the script's pause. A commit is late after 0.5 s in the network and a lease expires after 3 s, and a renewal can overtake a large commit on another connection, so the hole would stay |
+| The leader releases the ownership of a silent owner after a revocation | Any revocation would empty the unlogged tables of a paused owner's other sessions |
+| Each copy of a commit names a fence value, which the leader changes shortly before a revocation is 5 s old, and in each term. A refusal returns the new value, and the owner resends only with a valid token | It is exact for a tenant's tokens, and changes no stored format. It changes the request, the errors and the retry loop of every commit |

@@ -16,3 +16,9 @@ If they differ, it resolves the name at the controller. Storing the ID directly 
 
 **Open.** If the tenant's partition is silent during that search, or an earlier release created the tenant, the name is free. Another query node then
 sends the admin token's requests to the old tenant until its mirror receives the new creation.
+`expect_failure_name_of_a_lost_tenant_is_free_while_its_partition_is_down` in `crates/testing/simulator/tests/faults/tenant_moves` shows the reuse.
+
+| Option (reasoned, not built) | Why it lost |
+|---|---|
+| Refuse creations until every partition has answered, [like purges by name](recovered-name-purges-other-tenant.md) | A recovery can continue without a destroyed partition. No tenant could then be created or restored from a backup. Without a new stored field, every later leader would repeat the wait |
+| Put the directory's version in the admin token's lease | The lease precedes the creation, so the creation would have to wait for every query node's lease |

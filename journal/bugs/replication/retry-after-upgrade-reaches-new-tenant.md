@@ -29,3 +29,5 @@ A cluster that was stopped for ten minutes refuses nothing.
 **Review.** Each refusal took 10 s, because the query node retried it. It now has a code that ends the retries. Also, after an upgrade to the rules V4 and another within ten minutes,
 an idle partition refused the admin token's keys until its next entry: a lookup does not advance the time. The end of those refusals is now a deadline, which
 `schedule_the_end_of_the_refusals_after_two_consecutive_upgrades` checks.
+
+**Open.** The commands that generate their own keys are refused too. They could repeat the request without its key, but a proxy's copy of that request could then apply twice.

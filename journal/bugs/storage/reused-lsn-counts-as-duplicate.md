@@ -22,3 +22,13 @@ leadership, it fences the replica, which then fails reads and is neither collect
 in `crates/store/storage/tests/node/reports.rs`.
 
 **Cost.** One CRC-32C over each record on each replica, and over one record for each report of a segment with a backlog; their time was not measured. A diverged tenant is unavailable.
+
+## An attempt to close the first limit
+
+`expect_failure_read_before_the_first_report_returns_a_lost_commit` in `crates/testing/simulator/tests/faults/old_log_disks.rs` shows it.
+
+In a trial build, a leader refused a tenant's pages until most replicas of each of its segments had reported in that term. No LSN was then reused, so that test read no wrong page.
+But a log cannot tell old disks from an ordinary reboot, so every new leader would refuse commits while two storage nodes are down. Nine tests in `segment_replicas.rs` commit in that state, and failed.
+The trial was reverted. Two nodes' reports also say nothing of a third replica that alone holds the lost record.
+
+An exact check needs the reader to name the record that it expects. The catalog keeps no checksum of a trimmed record, and a replica only that of its last one, so both formats would change.
