@@ -405,7 +405,11 @@ impl<'a> History<'a> {
             }),
             Some(Err(error)) => match error.code {
                 ErrorCode::HeadMoved if attempt.is_speculative => {
-                    self.may_have_lost_name(attempt) || self.may_have_competitor(tag, attempt)
+                    // A speculative commit does not wait for the write quota, and runs again with the lock.
+                    (self.model.limited_rates.contains(&Rate::WriteBytes)
+                        && error.message.contains("write quota"))
+                        || self.may_have_lost_name(attempt)
+                        || self.may_have_competitor(tag, attempt)
                 }
                 ErrorCode::HeadMoved => {
                     self.get_superseded_time(timeline_id, base_lsn) < interval.end
