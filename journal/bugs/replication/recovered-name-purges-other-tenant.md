@@ -17,6 +17,9 @@ partition. B then gets its own name, and A can be undeleted until its original d
 **Tests.** `repeat_a_deletion_that_the_controllers_have_lost` and `refuse_a_purge_by_name_until_every_partition_has_been_compared` in
 `crates/testing/simulator/tests/faults/tenant_moves` failed before the fix. `keep_a_tenant_whose_undelete_the_log_has_lost_while_the_controllers_recover` guards the first rule.
 
+Two tests in `tests/system/backup/forced_recovery.rs` had relied on the bug, and were changed. `back_up_after_a_recovery_of_the_controller` now expects `tenant_not_found` for a keyed request, which got 503 before.
+`store_a_relisted_tenant_under_its_new_name` gets its rename from a recovery of the log and then of the controller, and still fails without the backup's fix.
+
 **Cost.** No state records that a comparison was complete. In a cluster whose controllers have ever been recovered, each new leader therefore refuses purges by name until every partition has answered it.
 
 **Not covered.** A tenant whose creation and deletion were both lost is not listed as deleted. Its partition purges it after its retention period, and a purge of its name selects the previous holder.

@@ -406,8 +406,13 @@ pub async fn back_up_after_a_recovery_of_the_controller() {
     load_tenant(client, "recreated", 3).await;
     update_rows(client, "older", "main", "true").await;
 
-    // The controller lists two tenants again that the log has deleted.
-    assert_contains(&location.capture_error(&cluster, "create").await, "lacks 2 tenants");
+    // The controller repeats the two deletions that it has lost.
+    for name in ["deleted", "purged"] {
+        let keyed_client = client.with_idempotency_key(name).unwrap();
+        let error = keyed_client.delete_branch(name, "job", false).await.unwrap_err();
+        assert_eq!(error.get_code(), Some("tenant_not_found"), "{error}");
+    }
+    assert_eq!(location.run_command(&cluster, "create").await["tenant_count"], 3);
     for name in ["older", "undeleted", "recreated"] {
         let copy_name = format!("{name}-copy");
         location.run_command(&cluster, &format!("restore --tenant {name} --as {copy_name}")).await;
@@ -415,9 +420,6 @@ pub async fn back_up_after_a_recovery_of_the_controller() {
             read_rows(client, &copy_name, "main").await,
             read_rows(client, name, "main").await
         );
-    }
-    for name in ["deleted", "purged"] {
-        client.delete_tenant(name, false).await.unwrap();
     }
     location.run_command(&cluster, "create").await;
     location.backdate_roots(25);
@@ -454,21 +456,28 @@ pub async fn store_a_relisted_tenant_under_its_new_name() {
     let client = &cluster.client;
     load_tenant(client, "shop", 2).await;
     let relisted_name = format!("recovered-{}", client.get_tenant("shop").await.unwrap().id);
-    client.delete_tenant("shop", false).await.unwrap();
-    load_tenant(client, "shop", 3).await;
-    let change_data = async || {
-        client.delete_tenant("shop", true).await.unwrap();
-        client.undelete_tenant("shop", &Default::default()).await.unwrap();
+    let reuse_name = async || {
+        client.delete_tenant("shop", false).await.unwrap();
+        load_tenant(client, "shop", 3).await;
     };
-    lose_backed_up_changes(&cluster, &location, &[NodeRole::Controller], change_data).await;
+    // The log's recovery renames the first tenant, and the controller's gives it its own name again.
+    let rename_tenant = async || {
+        lose_backed_up_changes(&cluster, &location, &[NodeRole::Log], reuse_name).await;
+        retry_until_success(async || client.get_tenant(&relisted_name).await, TEST_TIMEOUT).await;
+        client.delete_tenant("shop", true).await.unwrap();
+    };
+    let backup_id =
+        lose_backed_up_changes(&cluster, &location, &[NodeRole::Controller], rename_tenant).await;
     cluster.wait_until_serving().await.unwrap();
-    client.delete_tenant("shop", true).await.unwrap();
-    load_tenant(client, "shop", 4).await;
 
-    location.run_command(&cluster, "create").await;
-    for (name, row_count) in [(&*relisted_name, 2), ("shop", 4)] {
-        location.run_command(&cluster, &format!("restore --tenant {name} --as {name}-copy")).await;
-        let rows = read_rows(client, &format!("{name}-copy"), "main").await;
-        assert_eq!((rows.len(), rows), (row_count, read_rows(client, name, "main").await));
+    assert_eq!(location.run_command(&cluster, "create").await["changed_tenant_count"], 0);
+    retry_until_success(async || client.get_tenant("shop").await, TEST_TIMEOUT).await;
+    let expected_rows = read_rows(client, "shop", "main").await;
+    assert_eq!(expected_rows.len(), 2);
+    for (id, name) in [(&*backup_id, &*relisted_name), ("", "shop")] {
+        location
+            .run_command(&cluster, &format!("restore {id} --tenant {name} --as {name}-copy"))
+            .await;
+        assert_eq!(read_rows(client, &format!("{name}-copy"), "main").await, expected_rows);
     }
 }
