@@ -384,6 +384,12 @@ pub async fn copy_the_leading_newlines_of_xml(major_version: u8) -> TestResult {
     check_every_copy(major_version, setup, query, "\n|\n\n<a/>|\nb;\t|<c/>|\\n;n|d\n").await
 }
 
+pub async fn copy_text_that_the_client_encoding_changes(major_version: u8) -> TestResult {
+    // SJIS has the yen sign at the backslash's byte.
+    let setup = r"CREATE TABLE prices AS SELECT U&'\00A5100' AS label; ALTER DATABASE postgres SET client_encoding = 'SJIS'";
+    check_every_copy(major_version, setup, "SELECT ascii(label) FROM prices", "165").await
+}
+
 pub async fn copy_settings_that_an_empty_database_refuses(major_version: u8) -> TestResult {
     let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); SET default_text_search_config = words;
         CREATE MATERIALIZED VIEW terms AS SELECT to_tsvector('shoes');

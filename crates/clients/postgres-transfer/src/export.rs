@@ -225,12 +225,15 @@ async fn start_dump(
     source: &ExportSource<'_>,
     archive: Option<&fs::File>,
 ) -> Result<RunningDump> {
-    let query = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000";
-    let major_version: i32 = connection.query_one(query, &[]).await?.try_get(0)?;
+    let query = "SELECT current_setting('server_version_num')::integer / 10000, getdatabaseencoding()::text";
+    let row = connection.query_one(query, &[]).await?;
+    let (major_version, encoding): (i32, String) = (row.try_get(0)?, row.try_get(1)?);
     let mut attempt_count = 0;
     loop {
         let mut command = create_tool_command("pg_dump", major_version.try_into().ok());
         command.arg("--no-password").args(source.is_schema_only.then_some("--schema-only"));
+        // The conversion to a stored `client_encoding` can map two characters to one.
+        command.arg(format!("--encoding={encoding}"));
         match archive {
             // pg_dump appends to its standard output, and so could not write an archive's offsets.
             Some(file) => {
