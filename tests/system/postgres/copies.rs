@@ -390,6 +390,20 @@ pub async fn copy_text_that_the_client_encoding_changes(major_version: u8) -> Te
     check_every_copy(major_version, setup, "SELECT ascii(label) FROM prices", "165").await
 }
 
+pub async fn copy_the_grants_on_parameters(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let setup = "CREATE ROLE app; ALTER ROLE postgres SET app.team = 'web'; ALTER ROLE app SET log_lock_waits = on;
+        GRANT SET ON PARAMETER session_replication_role, app.team TO app WITH GRANT OPTION;
+        GRANT SET ON PARAMETER log_lock_waits TO PUBLIC";
+    run_query(&fixture.connect(0, "main").await, setup).await;
+    run_pagefork(&fixture, &directory, "branch create acme copy --detach").await.unwrap();
+    let query = "SELECT concat(current_setting('app.team'), ' ', has_parameter_privilege('public', 'log_lock_waits', 'SET'),
+        has_parameter_privilege('app', 'session_replication_role', 'SET WITH GRANT OPTION'),
+        has_parameter_privilege('app', 'app.team', 'SET WITH GRANT OPTION'))";
+    assert_eq!(run_query(&fixture.connect(0, "copy").await, query).await, "web ttt");
+    Ok(())
+}
+
 pub async fn copy_settings_that_an_empty_database_refuses(major_version: u8) -> TestResult {
     let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); SET default_text_search_config = words;
         CREATE MATERIALIZED VIEW terms AS SELECT to_tsvector('shoes');

@@ -13,7 +13,7 @@ const SCHEMA: &str = "CREATE ROLE app; CREATE ROLE analyst; GRANT app TO postgre
     CREATE TRIGGER audit AFTER UPDATE ON users FOR EACH ROW EXECUTE FUNCTION audit()";
 
 /// Each statement, with the type of the only object that it changes.
-const CHANGES: [(&str, &str); 44] = [
+const CHANGES: [(&str, &str); 45] = [
     ("GRANT SELECT (name) ON users TO PUBLIC", "table"),
     ("ALTER TABLE users REPLICA IDENTITY FULL", "table"),
     ("ALTER TABLE users ALTER name SET STORAGE PLAIN", "table"),
@@ -55,6 +55,7 @@ const CHANGES: [(&str, &str); 44] = [
     ("ALTER COLLATION bytes OWNER TO app", "collation"),
     ("CREATE CONVERSION latin FOR 'UTF8' TO 'LATIN1' FROM utf8_to_iso8859_1", "conversion"),
     ("GRANT SET ON PARAMETER session_replication_role TO app", "privileges"),
+    ("ALTER ROLE app RESET app.team; GRANT SET ON PARAMETER app.team TO app", "privileges"),
     ("GRANT analyst TO pg_stat_scan_tables", "role"),
     ("CREATE DATABASE other", "database"),
     ("ALTER DATABASE other SET work_mem = '8MB'", "setting"),

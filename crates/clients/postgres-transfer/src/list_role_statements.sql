@@ -1,4 +1,4 @@
--- Returns the statements that create the tenant's own roles, their memberships and comments. It omits passwords.
+-- Returns the statements that create the tenant's own roles, their memberships, comments and grants on parameters. It omits passwords.
 WITH tenant_roles AS (SELECT * FROM pg_roles WHERE oid >= 16384)
 SELECT statement FROM (
     SELECT 1 AS phase, format('CREATE ROLE %I %s CONNECTION LIMIT %s', rolname, concat_ws(' ',
@@ -22,5 +22,10 @@ SELECT statement FROM (
     UNION ALL
     SELECT 2, format('COMMENT ON ROLE %I IS %L', rolname, description)
     FROM tenant_roles, shobj_description(oid, 'pg_authid') AS description WHERE description IS NOT NULL
+    UNION ALL
+    -- A statement that names a custom setting gives "postgres" its grant option. No role has settings yet.
+    SELECT 2, format('ALTER ROLE postgres RESET %1$I; GRANT SET ON PARAMETER %1$I TO %2$s%3$s', parname,
+        CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+    FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee NOT IN (10, 'postgres'::regrole)
 ) AS statements
 ORDER BY phase

@@ -171,9 +171,10 @@ WITH schemas AS (
     FROM owners LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class_id, object_id, 0)
     WHERE NOT (acl @> coalesce(initprivs, default_acl) AND acl <@ coalesce(initprivs, default_acl))
         AND (class_id, object_id) IN (TABLE extension_members)
-    -- The tenant can grant no other parameter.
+    -- "postgres" gets the other parameters without a GRANT, when it stores one.
     UNION ALL SELECT NULL, NULL, 'privileges', 'parameter ' || parname, ARRAY(SELECT item::text FROM unnest(paracl) AS item ORDER BY 1)::text, NULL
     FROM pg_parameter_acl WHERE parname = 'session_replication_role'
+        OR EXISTS (SELECT FROM aclexplode(paracl) WHERE grantee NOT IN (SELECT oid FROM pg_roles WHERE oid = 10 OR rolname = 'postgres'))
     UNION ALL SELECT NULL, NULL, 'role', rolname, concat_ws(E'\n',
         to_jsonb(roles) - '{oid,rolname,rolpassword,rolconfig}'::text[], 'COMMENT ' || shobj_description(oid, 'pg_authid'),
         (SELECT string_agg(DISTINCT item, E'\n' ORDER BY item) FROM pg_auth_members AS membership,
