@@ -404,6 +404,13 @@ pub async fn copy_the_grants_on_parameters(major_version: u8) -> TestResult {
     Ok(())
 }
 
+pub async fn copy_a_privilege_that_the_owner_has_revoked(major_version: u8) -> TestResult {
+    let setup = "CREATE SCHEMA app; REVOKE CREATE ON DATABASE postgres FROM postgres";
+    let query =
+        "SELECT concat(to_regnamespace('app'), ' ', has_database_privilege('postgres', 'CREATE'))";
+    check_every_copy(major_version, setup, query, "app f").await
+}
+
 pub async fn copy_settings_that_an_empty_database_refuses(major_version: u8) -> TestResult {
     let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); SET default_text_search_config = words;
         CREATE MATERIALIZED VIEW terms AS SELECT to_tsvector('shoes');

@@ -22,6 +22,10 @@ WITH database AS (
     SELECT grantee, format('REVOKE %s ON', privilege_type), 'FROM PUBLIC'
     FROM (TABLE default_privileges EXCEPT TABLE privileges) AS revoked
     UNION ALL
+    SELECT datdba, format('REVOKE %s ON', privilege_type), format('FROM %s', datdba::regrole)
+    FROM database, aclexplode(default_acl)
+    WHERE grantee = datdba AND privilege_type NOT IN (SELECT privilege_type FROM aclexplode(acl) WHERE grantee = datdba)
+    UNION ALL
     SELECT grantee, format('GRANT %s ON', privilege_type), concat(
         'TO ', CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
         CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END
