@@ -198,6 +198,35 @@ async fn count_the_rows_of_changes_that_leave_pages_or_json_equal() {
     assert_eq!(failures, []);
 }
 
+#[tokio::test]
+async fn compare_the_counters_of_autoincrement() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admin;
+    let table = "CREATE TABLE orders (id INTEGER PRIMARY KEY AUTOINCREMENT);";
+    let inserted_counter =
+        r#"{"name":"sqlite_sequence","inserted_rows":1,"updated_rows":0,"deleted_rows":0}"#;
+    let updated_counter =
+        r#"{"name":"sqlite_sequence","inserted_rows":0,"updated_rows":1,"deleted_rows":0}"#;
+    let insert = format!("{table} INSERT INTO orders VALUES (1); DELETE FROM orders");
+    for (name, parent, script, schema_count, expected_tables) in [
+        ("dropped", "main", &*format!("{table} DROP TABLE orders"), 0, ""),
+        ("used", "main", &insert, 1, inserted_counter),
+        ("advanced", "used", "UPDATE sqlite_sequence SET seq = 1000", 0, updated_counter),
+        ("moved", "used", "UPDATE sqlite_sequence SET rowid = 9", 0, ""),
+    ] {
+        admin.create_branch("acme", &CreateBranchRequest::new(name, parent)).await.unwrap();
+        admin.execute_script("acme", name, script).await.unwrap();
+        let output = fixture.run_script(&format!("pagefork branch diff acme {name} --json")).await;
+        let diff: BranchDiff = serde_json::from_str(&output.unwrap()).unwrap();
+        let tables = serde_json::to_string(&diff.tables).unwrap();
+        assert_eq!(
+            (diff.schema.len(), tables),
+            (schema_count, format!("[{expected_tables}]")),
+            "{script}"
+        );
+    }
+}
+
 /// Each table takes a round trip, so a diff of 300 tables has then opened its positions and is unfinished.
 async fn start_diff(mut diff: Pin<&mut impl Future>) {
     let mut poll_count = 0;

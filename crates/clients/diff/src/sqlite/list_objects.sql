@@ -8,10 +8,10 @@ SELECT json_object('object_type', object.type, 'name', object.name, 'definition'
             SELECT json_group_array(json_object(
                 'quoted_name', format('"%w"', field.name),
                 'initial_value', dflt_value,
-                'is_key', json(iif(pk, 'true', 'false'))))
+                'is_key', json(iif(pk OR (object.name, field.name) = ('sqlite_sequence', 'name'), 'true', 'false'))))
             FROM pragma_table_info(object.name) AS field))) END)
 FROM sqlite_schema AS object
-WHERE sql NOTNULL AND substr(object.name, 1, 7) <> 'sqlite_'
+WHERE sql NOTNULL AND (substr(object.name, 1, 7) <> 'sqlite_' OR object.name = 'sqlite_sequence')
 UNION ALL
 SELECT json_object('object_type', 'pragma', 'name', name, 'definition', format('PRAGMA %s = %d', name, value))
 FROM (SELECT 'user_version' AS name, user_version AS value FROM pragma_user_version

@@ -58,7 +58,9 @@ async fn compare_positions(
     for schema in [&base_schema, &head_schema] {
         limit.check_size(schema.iter().map(|object| object.definition.len()).sum())?;
     }
-    let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
+    let (mut schema, tables) = compare_schemas([&base_schema, &head_schema]);
+    // Only its rows count, because it outlasts the last table with `AUTOINCREMENT`.
+    schema.retain(|change| change.name != "sqlite_sequence");
     let mut diff = BranchDiff { schema, ..Default::default() };
     if is_schema_only {
         return Ok(diff);
