@@ -9,3 +9,6 @@
 **Test.** `forced_recovery::refuse_a_diff_against_a_discarded_fork_point` in the cluster tests.
 
 **Cost.** One more request in a PostgreSQL diff. A recovery under an earlier release left no mark, so its branches need `--base` without being told. `diff_misses_changes_before_earlier_recovery.py` shows it.
+
+**Still open.** A model tester of the operator's tools found that a restore loses the mark (`restore_forgets_lost_fork_point.py`). `BranchDescription` has no field for it, and in a backup such a timeline equals that of a reset to the branch's own head.
+The fix changes the backup's format, and how the catalog applies `CompleteTimelines`.
