@@ -109,11 +109,17 @@ pub async fn keep_locale_and_settings(major_version: u8) -> TestResult {
     ] {
         fixture.fork_branch("main", branch, None).await;
         run_query(&fixture.connect(0, branch).await, sql).await;
-        let error = import_file(&fixture, branch, &[&get_path("custom")]).await.expect_err(branch);
-        assert_contains(&error, "would become");
-        let target = fixture.connect(0, branch).await;
-        assert_eq!(run_query(&target, DESCRIBE_DATABASES).await, expected_databases);
     }
+    let error = import_file(&fixture, "template", &[&get_path("custom")]).await.unwrap_err();
+    assert_contains(&error, "would become");
+    let target = fixture.connect(0, "template").await;
+    assert_eq!(run_query(&target, DESCRIBE_DATABASES).await, expected_databases);
+    import_file(&fixture, "owner-revocation", &[&get_path("custom")]).await.unwrap();
+    let target = fixture.connect(0, "owner-revocation").await;
+    assert_eq!(run_query(&target, SUMMARIZE).await, expected_summary);
+    let sql = "SELECT string_agg(privilege_type, ' ' ORDER BY privilege_type)
+        FROM pg_database, aclexplode(datacl) WHERE datname = 'postgres' AND grantee = datdba";
+    assert_eq!(run_query(&target, sql).await, "CONNECT TEMPORARY");
 
     // The rename waits for the session of `main`, which commits a table and then ends.
     let create_table = async move {
