@@ -31,8 +31,8 @@ bench sql --engine postgres --scale 20 --run-seconds 2 --rounds 1 --clients 16
 No job failed or was refused. By the medians, `pgbench` writes lost 16% to 17%, PostgreSQL jobs per core-second 10%, and a hot branch over HTTP 10% to 17%. The local server was 5% to 8% slower
 in the later commit's runs too, so a part of each difference is noise. No fix was measured by itself.
 
-The SQLite diff was not timed this way. On a loaded machine, a model tester saw a diff of one row among 12 million take 36 to 60 s in a development build, against 0.07 s in add4b200's release build.
-Backups, copies, moves and cold reads are unmeasured.
+On a loaded machine, a model tester saw a diff of one row among 12 million take 36 to 60 s in a development build, against 0.07 s in add4b200's release build.
+Moves and cold reads are unmeasured.
 
 ## At c29614c4
 
@@ -51,3 +51,27 @@ The same commands and method, without forwarding to homes. No job failed or was 
 | `simple-update` | 3,538, 3,270, 3,643 | 3,285, 3,311, 3,161 |
 | `select-only` | 27,525, 26,524, 29,143 | 27,415, 27,933, 27,594 |
 | PostgreSQL load, MB/s | 80, 71, 74 | 84, 76, 67 |
+
+## Diffs, backups and overload
+
+The same method, with these commands.
+
+```text
+scripts/time-workflow.sh sqlite 300
+bench backup --data-megabytes 500
+bench noisy-neighbor --seed 6 --phases many-tenants,overload --phase-seconds 15 --calibration-seconds 4
+```
+
+| Figure | add4b200 | d95cb3f9 |
+|---|---|---|
+| Diff of 100 rows among 1.2 million, s | 0.22, 0.24, 0.22 | 4.0, 3.7, 4.0 |
+| Detached branch, s | 3.6, 3.8, 3.5 | 3.7, 3.5, 3.7 |
+| First backup, s | 0.88, 0.95, 1.02 | 1.06, 0.96, 1.09 |
+| Second backup, s | 0.13, 0.15, 0.13 | 0.38, 0.41, 0.45 |
+| Restore, s | 2.3, 2.5, 2.9 | 2.8, 2.7, 2.8 |
+| Quiet p99 page read in `many-tenants`, ms | 9.8, 15.3, 8.1 | 8.0, 8.8, 29.2 |
+| In `overload` | 7.6, 6.4, 9.2 | 6.4, 6.2, 9.2 |
+| Throughput of `overload` over `many-tenants` | 0.45, 1.74, 0.83 | 1.63, 0.44, 0.15 |
+
+The diff takes 18 times as long, and a second backup three times. The overload's figures vary too much to show a difference. [Full runs](../../docs/reference/performance.md#noisy-neighbor) of d95cb3f9 had
+far higher latencies in those phases than one of 234c770 (6.5 and 7.9 ms). add4b200 was not run at full length, so a regression is not excluded.
