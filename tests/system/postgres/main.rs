@@ -88,6 +88,7 @@ fn main() -> ExitCode {
         shutdown::finish_a_forwarded_session_before_stopping: [15],
         shutdown::remove_the_directory_after_a_late_unmount: [15],
         shutdown::omit_a_draining_node_with_a_public_url: [15],
+        shutdown::keep_an_unlogged_sequence_during_a_log_outage: [18],
         access::refuse_tokens_without_access: [15],
         access::keep_read_token_from_writing: [15, 18],
         access::keep_read_token_from_writing_through_extensions: [15],

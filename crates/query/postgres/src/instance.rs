@@ -283,7 +283,7 @@ async fn stop_server(sandbox: &Sandbox, volume: &Volume, log: &mut ServerLog) ->
     sandbox.send_signal(Signal::INT);
     let wait_for_timeout = async {
         time::sleep(STOP_TIMEOUT).await;
-        if volume.has_unlogged_data().await == Ok(true) {
+        if volume.has_unlogged_relation().await == Ok(true) {
             wait_until_stalled(|| volume.get_operation_count(), || volume.is_committing()).await;
         }
     };

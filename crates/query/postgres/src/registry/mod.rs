@@ -188,13 +188,13 @@ impl Registry {
         }
     }
 
-    /// Waits until each instance that has unlogged data has been removed.
+    /// Waits until each instance that has an unlogged relation has been removed.
     pub async fn wait_for_unlogged_data(&self) {
         let instances: Vec<_> = self.0.lock().instances.values().cloned().collect();
         for instance in instances {
             let server = instance.0.borrow().server.clone();
             if let Some(server) = server
-                && server.volume.has_unlogged_data().await == Ok(true)
+                && server.volume.has_unlogged_relation().await == Ok(true)
             {
                 instance.wait_until(|state| state.is_removed).await;
             }
