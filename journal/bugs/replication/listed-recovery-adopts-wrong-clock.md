@@ -15,6 +15,9 @@
 **Second fix.** A start without the option reads the stored list before it removes the file, and uses those nodes' clocks. A leader with too few voters writes the file again.
 A group without a leader does not, so the same list can recover it again. `date_no_entry_by_a_wrong_clock_after_restarts_without_the_list` failed before.
 
+At first the file also stayed once the group had enough voters, so a model tester's next recovery with the same list was ignored. It is now removed then, which
+`apply_the_same_list_again_after_a_start_without_it` tests.
+
 **Cost.** Such a leader refuses entries while fewer than half of the listed nodes respond, as it does with the option. A shorter list ends that.
 
 **Not covered.** A process that ends in the second or two between its start and that write loses the list.

@@ -6,10 +6,11 @@
 //!
 //! The file `override-<group ID>` holds the survivors that were last named for the group, in a metadata
 //! file, version 1. A list applies once, because later members are not among the lost ones that it omits.
-//! A start without the override removes the file. A leader with too few voters writes it again, because it needs those nodes' clocks.
+//! A start without the override removes the file. A leader writes it again while it has too few voters, because it needs those nodes' clocks.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
     sync::atomic::Ordering,
     time::Duration,
 };
@@ -87,12 +88,21 @@ pub(crate) fn load_markers(
     Ok(markers)
 }
 
+fn get_marker_path(group: &GroupState) -> PathBuf {
+    group.node.config.directory.join(format!("{MARKER_PREFIX}{}", group.id))
+}
+
+pub(crate) async fn remove_marker(group: &GroupState) -> Result<()> {
+    let (file_system, path) = (group.node.environment.file_system.clone(), get_marker_path(group));
+    Ok(group.node.environment.run_blocking(move || file_system.remove_file(&path)).await?)
+}
+
 pub(crate) async fn write_marker(group: &GroupState, addresses: &[String]) -> Result<()> {
     if addresses.is_empty() {
         return Ok(());
     }
     let (node, addresses) = (group.node.clone(), addresses.to_vec());
-    let path = node.config.directory.join(format!("{MARKER_PREFIX}{}", group.id));
+    let path = get_marker_path(group);
     let write_file =
         move || MARKER_FORMAT.write_file(&*node.environment.file_system, &path, &addresses);
     group.node.environment.run_blocking(write_file).await

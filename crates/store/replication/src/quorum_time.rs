@@ -14,7 +14,7 @@ use tokio::time::{self, Instant};
 
 use crate::{
     admission::create_membership,
-    forced_recovery::write_marker,
+    forced_recovery::{remove_marker, write_marker},
     group_state::GroupState,
     messages::{GetTime, ReplicaKey},
     peer_clocks::{ClockSource, MAX_CLOCK_OFFSET, MAX_UNCERTAINTY, TimeBounds},
@@ -66,11 +66,12 @@ impl Replica {
                 self.peer_clocks.forget_wrong_reports(group.get_time_bounds());
                 self.select_clock_source(group, &membership, &mut member_ids).await;
                 // A group without a leader may need the same list again, which the marker would prevent.
-                if !has_marker
-                    && group.get_leader_term().is_ok()
-                    && has_too_few_voters(&membership, group.list_members().len())
-                {
+                let needs_marker = !group.former_survivors.is_empty()
+                    && has_too_few_voters(&membership, group.list_members().len());
+                if needs_marker && !has_marker && group.get_leader_term().is_ok() {
                     has_marker = write_marker(group, &group.former_survivors).await.is_ok();
+                } else if has_marker && !needs_marker {
+                    has_marker = remove_marker(group).await.is_err();
                 }
                 let poll_clock = async |replica_id| {
                     let address = get_address(&membership, replica_id)?;

@@ -175,3 +175,23 @@ fn date_no_entry_by_a_wrong_clock_after_restarts_without_the_list() {
         cluster.commit_numbers(3).await;
     });
 }
+
+#[test]
+fn apply_the_same_list_again_after_a_start_without_it() {
+    run_seeds(2, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        for _ in 0..2 {
+            cluster.nodes[1..].iter().for_each(|node| node.host.crash_process());
+            cluster.nodes[1..].iter().for_each(|node| node.wipe_directory());
+            restart_with_override(cluster, &[0], true).await;
+            cluster.commit_numbers(3).await;
+
+            cluster.nodes[0].config.force_recovery = None;
+            cluster.start_node(0).await;
+            cluster.commit_numbers(3).await;
+            time::sleep(Duration::from_secs(3)).await;
+            cluster.start_with_commits(3).await;
+            time::sleep(Duration::from_secs(10)).await;
+        }
+    });
+}
