@@ -549,6 +549,15 @@ def serialize_after_reset() -> None:
     assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_ABORT"
     assert connection.serialize() == expected_image, "the image differs from the snapshot"
 
+    connections = [
+        begin_read_of_large_branch("shared", "&cache=shared"),
+        connect("shared", "&cache=shared"),
+    ]
+    expected_image = connect("shared").serialize()
+    call_api("POST", f"{BRANCHES_PATH}/shared/reset", {"source": "main"})
+    time.sleep(VALIDATION_INTERVAL_SECONDS)
+    assert connections[0].serialize() == expected_image, "the shared cache's image differs"
+
 
 def read_with_revoked_token() -> None:
     token = call_api("POST", "/v1/tenants/acme/tokens", {"access": "read"})

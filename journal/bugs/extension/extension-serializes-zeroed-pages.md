@@ -9,7 +9,7 @@ query node was killed.
 page_count`, and discards the pager's cache afterwards.
 
 A model tester of [the validation of reads](extension-reads-deleted-branch.md) then got zeros after a reset. The extension now skips that validation while
-the function runs, so the copy is the transaction's snapshot.
+the function runs, so the copy is the transaction's snapshot. A shared cache does not tell which connection calls, so the next tester got zeros there. It is now never validated.
 
 **Still open.** SQLite 3.55.0, which the release archive has, fails the call. With 3.40.1, a failed read still gives zeros, and so does a refused root inside a transaction, whose later queries could use the cached page. After its
 allocation, the function has no path to an error, so no result of the VFS can fail it. `extension_serializes_zeroed_pages.py` in `tests/known_issues` shows

@@ -229,10 +229,10 @@ extern "C" fn release_page(_file: *mut sqlite3_file, _offset: i64, _page: *mut c
     ffi::SQLITE_OK
 }
 
-/// `database` must be open.
+/// `database` must be open. A shared cache has none, and keeps its snapshot, because any of its connections may serialize.
 unsafe fn validate_branch(branch: &mut BranchFile, database: Option<*mut sqlite3>) -> Result<()> {
     // SAFETY: by this function's contract.
-    branch.validate_branch(|| database.is_some_and(|it| unsafe { is_serializing(it) }))
+    branch.validate_branch(|| database.is_none_or(|it| unsafe { is_serializing(it) }))
 }
 
 /// Returns whether `sqlite3_serialize` is running, which keeps its snapshot open with a row of `page_count`. In earlier
