@@ -3,7 +3,7 @@
 //!
 //! The sum consists of the heaps of the processes that run transactions, and of `/tmp`, which holds the shared
 //! memory of parallel queries. Each process adds its heap in whole units, so one below a unit never fails.
-//! `free` leaves most blocks resident, so a freed block counts until the process trims its heap.
+//! `free` leaves most blocks resident, so a freed block counts until an allocation replaces it or the process trims its heap.
 
 use std::{
     alloc::{GlobalAlloc, Layout},
@@ -26,6 +26,8 @@ const UNITS_PER_LIMIT: i64 = 256;
 const MIN_LARGE_BYTES: i64 = 128 << 10;
 /// A trim visits every free block, so a large heap is trimmed only once this fraction of it has been freed.
 const TRIM_DIVISOR: i64 = 16;
+/// A statement reuses its freed blocks for each row, so this many units may stay free until its transaction ends.
+const MAX_FREED_UNITS: i64 = 4;
 /// Keeps the sums from overflowing.
 const MAX_REQUEST_BYTES: usize = 1 << 48;
 
@@ -38,7 +40,7 @@ struct Budget {
 static BUDGET: Global<Option<Budget>> = Global::new(None);
 /// The growth of this process's heap since [`join_budget`]. A library's threads allocate too.
 static HEAP_BYTES: AtomicI64 = AtomicI64::new(0);
-/// The part of [`HEAP_BYTES`] that has been freed since the last trim.
+/// The part of [`HEAP_BYTES`] that has been freed since the last trim, and not allocated again.
 static FREED_BYTES: AtomicI64 = AtomicI64::new(0);
 
 /// Follows each transaction, the first of which is a part of the login.
@@ -50,6 +52,9 @@ pub unsafe fn join_budget() {
     {
         let limit_bytes = limit.soft_limit.min(MAX_REQUEST_BYTES as u64) as i64;
         BUDGET.set(Some(Budget { table, limit_bytes }));
+    }
+    if let Some(budget) = BUDGET.get() {
+        budget.limit_freed_bytes(1);
     }
 }
 
@@ -76,9 +81,13 @@ impl Budget {
 
     /// Follows the release of `size_bytes` to the allocator.
     unsafe fn record_freed_bytes(self, size_bytes: i64) {
-        let trim_bytes =
-            (self.limit_bytes / UNITS_PER_LIMIT).max(HEAP_BYTES.load(Relaxed) / TRIM_DIVISOR);
-        if FREED_BYTES.fetch_add(size_bytes, Relaxed) + size_bytes >= trim_bytes {
+        FREED_BYTES.fetch_add(size_bytes, Relaxed);
+        self.limit_freed_bytes(MAX_FREED_UNITS);
+    }
+
+    unsafe fn limit_freed_bytes(self, unit_count: i64) {
+        let max_bytes = self.limit_bytes / UNITS_PER_LIMIT * unit_count;
+        if FREED_BYTES.load(Relaxed) >= max_bytes.max(HEAP_BYTES.load(Relaxed) / TRIM_DIVISOR) {
             self.trim_heap();
         }
     }
@@ -142,7 +151,9 @@ unsafe fn allocate_block(
     } else {
         (block_bytes, previous_bytes)
     };
-    budget.add_bytes(added_bytes - reserved_bytes);
+    // The allocator prefers freed blocks, which are already counted.
+    let free_bytes = FREED_BYTES.update(Relaxed, Relaxed, |bytes| (bytes - added_bytes).max(0));
+    budget.add_bytes(added_bytes - added_bytes.min(free_bytes) - reserved_bytes);
     if freed_bytes > 0 {
         budget.record_freed_bytes(freed_bytes);
     }
