@@ -31,3 +31,6 @@ Two promises conflict here: a query node exits within 30 s of stopping its insta
 A model's review of the recorded bugs found that a longer outage, or full disks, still emptied the tables when the node exited. The node now waits without a limit, and the manual's unit
 has `TimeoutStopSec=infinity`. So a query node with an unlogged table that is stopped after the log or storage needs their return, or SIGKILL.
 `outlast_an_outage_only_for_unlogged_data` in `crates/query/query/src/shutdown.rs` tests the wait in virtual time.
+
+A model tester then found that a node without any unlogged table never exited while storage was down, because the search for such tables reads directories from storage.
+That search keeps the limit of ten minutes, which `limit_only_the_search_for_unlogged_relations` tests. `sigterm_waits_without_unlogged_table.py` in `tests/known_issues` shows the remaining wait.

@@ -11,6 +11,7 @@ mod handle;
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use pagefork_protocol::ownership::OwnerInfo;
 use pagefork_types::{Error, Result, TenantId, TimelineId, ensure, error};
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ use crate::{Service, instance::run_instance, server::Server, tenant::Tenant};
 
 /// A quota or an outage can delay a stop without a limit, so a login then evicts another instance.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The search for unlogged relations can need storage nodes, which may have stopped before this node.
+const UNLOGGED_SEARCH_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub type InstanceKey = (TenantId, TimelineId);
 
@@ -191,14 +194,12 @@ impl Registry {
     /// Waits until each instance that has an unlogged relation has been removed.
     pub async fn wait_for_unlogged_data(&self) {
         let instances: Vec<_> = self.0.lock().instances.values().cloned().collect();
-        for instance in instances {
-            let server = instance.0.borrow().server.clone();
-            if let Some(server) = server
-                && server.volume.has_unlogged_relation().await == Ok(true)
-            {
-                instance.wait_until(|state| state.is_removed).await;
-            }
-        }
+        let wait_for_instance = async |instance: Instance| {
+            let Some(server) = instance.0.borrow().server.clone() else { return };
+            let removal = instance.wait_until(|state| state.is_removed);
+            wait_for_unlogged_stop(server.volume.has_unlogged_relation(), removal).await;
+        };
+        join_all(instances.into_iter().map(wait_for_instance)).await;
     }
 
     pub async fn wait_until_stopping(&self) {
@@ -215,4 +216,27 @@ impl Registry {
             registry.tenants.remove(&key.0);
         }
     }
+}
+
+async fn wait_for_unlogged_stop(
+    has_unlogged_relation: impl Future<Output = Result<bool>>,
+    removal: impl Future<Output = ()>,
+) {
+    if time::timeout(UNLOGGED_SEARCH_TIMEOUT, has_unlogged_relation).await == Ok(Ok(true)) {
+        removal.await;
+    }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn limit_only_the_search_for_unlogged_relations() {
+    let (start_time, outage_duration) = (time::Instant::now(), 10 * UNLOGGED_SEARCH_TIMEOUT);
+    let search = async {
+        time::sleep(outage_duration).await;
+        Ok(false)
+    };
+    wait_for_unlogged_stop(search, async {}).await;
+    assert_eq!(start_time.elapsed(), UNLOGGED_SEARCH_TIMEOUT);
+    wait_for_unlogged_stop(async { Ok(true) }, time::sleep(outage_duration)).await;
+    assert_eq!(start_time.elapsed(), UNLOGGED_SEARCH_TIMEOUT + outage_duration);
 }
