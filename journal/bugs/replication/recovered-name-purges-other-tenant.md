@@ -22,4 +22,7 @@ Two tests in `tests/system/backup/forced_recovery.rs` had relied on the bug, and
 
 **Cost.** No state records that a comparison was complete. In a cluster whose controllers have ever been recovered, each new leader therefore refuses purges by name until every partition has answered it.
 
-**Not covered.** A tenant whose creation and deletion were both lost is not listed as deleted. Its partition purges it after its retention period, and a purge of its name selects the previous holder.
+**That fix was incomplete.** Its model tester still destroyed A in two ways: the controllers lost B's purge, and the client repeated it; or they lost B's creation and deletion.
+A recovered cluster therefore purges a deleted tenant only by its ID. `require_the_id_to_purge_a_deleted_tenant_after_a_recovery` failed before.
+
+**Not covered.** A tenant whose creation and deletion were both lost is not listed as deleted. Its partition purges it after its retention period.

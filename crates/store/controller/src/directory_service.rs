@@ -157,7 +157,7 @@ impl Controller {
         let refusal = match change {
             DirectoryChange::Move { .. } => self.check_move_source(request_key, &name).await?,
             DirectoryChange::Purge { tenant_id: None } => {
-                self.check_names_are_certain(request_key)?;
+                self.check_name_is_certain(request_key, &name)?;
                 None
             }
             _ => None,

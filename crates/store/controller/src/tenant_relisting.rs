@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A recovered controller resolves, lists and changes no name in a term until it has asked every partition once.
-//! - It purges a tenant by its name alone only after every partition has answered.
+//! - It purges a tenant by its name alone only if it is live, and after every partition has answered.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -73,18 +73,31 @@ impl Controller {
         })
     }
 
-    /// Fails for a new `request_key` while a silent partition may know that a name belongs to another tenant.
-    pub(crate) fn check_names_are_certain(&self, request_key: DirectoryRequestKey) -> Result<()> {
+    /// Fails for a new `request_key` if a purge of `name` may select another tenant than the caller means.
+    pub(crate) fn check_name_is_certain(
+        &self,
+        request_key: DirectoryRequestKey,
+        name: &str,
+    ) -> Result<()> {
         let term = *self.group.subscribe_to_leadership().borrow();
         let is_compared = *self.compared_term.lock() == term;
         let state = self.state_machine.read_state();
+        let directory = &state.directory;
+        if !state.membership.has_forced_recovery() || directory.is_request_key_used(request_key) {
+            return Ok(());
+        }
         ensure!(
-            is_compared
-                || !state.membership.has_forced_recovery()
-                || state.directory.is_request_key_used(request_key),
+            is_compared,
             Unavailable,
             "the controllers have had a forced recovery, and not every log partition has confirmed the \
              tenants' names; retry later, or delete the tenant and then purge it by its ID"
+        );
+        // The partitions report only live tenants, so the directory may lack the name's last holder.
+        ensure!(
+            directory.resolve_tenant(name).is_ok()
+                || directory.find_deleted_tenant(name, None).is_err(),
+            InvalidArgument,
+            "the controllers have had a forced recovery, so a deleted tenant {name:?} must be purged by its ID"
         );
         Ok(())
     }

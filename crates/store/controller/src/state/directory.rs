@@ -469,7 +469,7 @@ impl Directory {
         Some(next_number)
     }
 
-    fn find_deleted_tenant(
+    pub fn find_deleted_tenant(
         &self,
         name: &str,
         tenant_id: Option<TenantId>,

@@ -186,3 +186,31 @@ fn expect_failure_name_of_a_lost_tenant_is_free_while_its_partition_is_down() {
         assert!(result.is_err(), "the name of a live tenant was reused");
     });
 }
+
+#[test]
+fn require_the_id_to_purge_a_deleted_tenant_after_a_recovery() {
+    for is_purge_lost in [false, true] {
+        run_simulation(0, async |simulation| {
+            let (fixture, tenant) = Fixture::start(&simulation).await;
+            delete_tenant(&fixture, 2, "tenant-1", false).await;
+            let mut disk_copy = copy_first_disk(&fixture.nodes.controllers).await;
+            fixture.nodes.submit_request(&create_request(3, "tenant-1")).await.unwrap();
+            if is_purge_lost {
+                disk_copy = copy_first_disk(&fixture.nodes.controllers).await;
+            }
+            delete_tenant(&fixture, 4, "tenant-1", is_purge_lost).await;
+            force_recovery(&fixture.nodes.controllers, &disk_copy);
+            time::sleep(2 * SETTLING_DURATION).await;
+            let result = fixture.nodes.submit_request(&create_purge_request(5)).await;
+            assert_eq!(result, Err(ErrorCode::InvalidArgument));
+            undelete_tenant(&fixture, 6).await;
+            tenant.verify_pages().await;
+
+            delete_tenant(&fixture, 7, "tenant-1", false).await;
+            let request =
+                PurgeTenant { tenant_id: Some(fixture.tenant_id), ..create_purge_request(8) };
+            fixture.nodes.submit_request(&request).await.unwrap();
+            assert_eq!(list_tenants(&fixture, true).await, []);
+        });
+    }
+}
