@@ -11,6 +11,8 @@ use crate::{
 /// The last step of `migrate()` of `@libsql/client`, which only restores a default. That client handles no error of
 /// it, so one would terminate its Node.js process.
 pub const MIGRATION_EPILOGUE: &str = "PRAGMA foreign_keys=on";
+/// Its first step, whose error the client does not handle either.
+pub const MIGRATION_PROLOGUE: &str = "PRAGMA foreign_keys=off";
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientKind {

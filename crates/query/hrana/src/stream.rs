@@ -22,7 +22,7 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 use crate::{
     Service, Target,
     activity::SessionMonitor,
-    client_kind::MIGRATION_EPILOGUE,
+    client_kind::{MIGRATION_EPILOGUE, MIGRATION_PROLOGUE},
     control_statements::{
         classify_single_statement, is_constraint_error, is_expected_end, is_prerequisite,
         is_system_error,
@@ -704,8 +704,8 @@ impl Stream {
             if let Err(error) = result {
                 output.truncate_to(start_length);
                 output.json.write_raw("null");
-                // No later statement of a terminated session could miss the epilogue.
-                if sql == MIGRATION_EPILOGUE && self.is_terminated() {
+                // A terminated session runs no later statement, which could miss these settings.
+                if [MIGRATION_PROLOGUE, MIGRATION_EPILOGUE].contains(&sql) && self.is_terminated() {
                     errors.write_raw("null");
                     outcomes.push(StepOutcome::Skipped);
                     continue;

@@ -90,3 +90,21 @@ async fn expect_failure_baton_of_a_cursor_continues_its_terminated_session() {
     let rows = fixture.query_rows("SELECT count(*) FROM items").await;
     assert_eq!(rows, json!([["0"]]), "the terminated session wrote");
 }
+
+/// It handles no error of its first step either, and opens its stream in an earlier message.
+#[tokio::test]
+async fn skip_the_first_step_of_a_terminated_migration() {
+    let fixture = Fixture::start().await;
+    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    socket.query_rows(1, "SELECT 1").await;
+    terminate_session(&fixture, "idle").await;
+    let batch = create_batch(&["PRAGMA foreign_keys=off", "BEGIN", INSERT_ITEM, "COMMIT"]);
+    let response = socket.call_stream(1, json!({"type": "batch", "batch": batch})).await;
+    let result = &response["response"]["result"];
+    assert!(
+        result["step_errors"][0].is_null() && result["step_results"][0].is_null(),
+        "{response}"
+    );
+    assert_eq!(result["step_errors"][1]["code"], "SQLITE_INTERRUPT", "{response}");
+    assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["0"]]));
+}
