@@ -411,6 +411,15 @@ pub async fn copy_a_privilege_that_the_owner_has_revoked(major_version: u8) -> T
     check_every_copy(major_version, setup, query, "app f").await
 }
 
+pub async fn copy_a_revocation_beside_a_grant_option(major_version: u8) -> TestResult {
+    let setup = "CREATE ROLE app; GRANT app TO postgres; ALTER DATABASE postgres OWNER TO app;
+        REVOKE ALL ON DATABASE postgres FROM PUBLIC; REVOKE CREATE ON DATABASE postgres FROM app;
+        GRANT ALL ON DATABASE postgres TO postgres WITH GRANT OPTION";
+    let query = "SELECT concat(has_database_privilege('public', 'postgres', 'CONNECT'),
+        has_database_privilege('app', 'postgres', 'CREATE'))";
+    check_every_copy(major_version, setup, query, "ff").await
+}
+
 pub async fn copy_settings_that_an_empty_database_refuses(major_version: u8) -> TestResult {
     let setup = "CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); SET default_text_search_config = words;
         CREATE MATERIALIZED VIEW terms AS SELECT to_tsvector('shoes');

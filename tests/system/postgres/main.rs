@@ -178,6 +178,7 @@ fn main() -> ExitCode {
         copies::copy_literals_that_run_a_domain_check: [15, 18],
         copies::copy_the_leading_newlines_of_xml: [15, 18],
         copies::copy_a_privilege_that_the_owner_has_revoked: [15, 18],
+        copies::copy_a_revocation_beside_a_grant_option: [15, 18],
         copies::copy_the_grants_on_parameters: [15, 18],
         copies::copy_text_that_the_client_encoding_changes: [18],
         copies::copy_settings_that_an_empty_database_refuses: [15, 18],

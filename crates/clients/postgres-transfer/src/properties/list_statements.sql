@@ -43,5 +43,5 @@ SELECT format(E'DO %L;\n', concat(
     format('EXECUTE pg_catalog.format(''%%s DATABASE %%I %%s'', %L, pg_catalog.current_database(), %L); END', prefix, suffix)
 ))
 FROM commands, starts_with(suffix, 'OWNER TO') AS is_owner_change
--- A change of the owner would take over the grants to the former one.
-ORDER BY is_owner_change DESC, prefix, suffix
+-- A change of the owner would take over the grants to the former one. After a grant option, a REVOKE would not act as the owner.
+ORDER BY is_owner_change DESC, starts_with(prefix, 'GRANT'), prefix, suffix
