@@ -20,6 +20,8 @@ use crate::{
 };
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Less than `LIST_TIMEOUT`, so that a request outlasts both this wait and a silent partition.
+const PENDING_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 impl Controller {
@@ -28,8 +30,13 @@ impl Controller {
         self.state_machine
             .wait_for_state(|it| it.membership.has_forced_recovery().then_some(()))
             .await;
+        let mut pending_names = self.wait_for_pending_changes().await;
         let mut compared_ids = BTreeSet::new();
         loop {
+            // A partition ignores a replayed record, so the end of its operation can contradict the partition.
+            if self.remove_unlocked_names(&mut pending_names) {
+                compared_ids.clear();
+            }
             let map = self.cluster.get_map();
             let partition_ids = map.list_founded_partitions().map(|partition| partition.id);
             let partition_ids =
@@ -46,6 +53,7 @@ impl Controller {
             }
             if map.list_founded_partitions().all(|partition| compared_ids.contains(&partition.id))
                 && !compared_ids.is_empty()
+                && pending_names.is_empty()
             {
                 *self.compared_term.lock() = term;
             }
@@ -54,6 +62,28 @@ impl Controller {
             }
             time::sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Returns the names whose operations from earlier terms have not ended within [`PENDING_CHANGE_TIMEOUT`].
+    async fn wait_for_pending_changes(&self) -> Vec<String> {
+        while self.group.confirm_leadership().await.is_err() {
+            time::sleep(RETRY_DELAY).await;
+        }
+        let operations = self.state_machine.read_state().directory.list_operations(0);
+        let mut names = Vec::from_iter(operations.into_iter().map(|(_, it)| it.entry.name));
+        let completion = self.state_machine.wait_for_state(|state| {
+            names.iter().try_for_each(|name| state.directory.check_name_is_unlocked(name)).ok()
+        });
+        let _ = time::timeout(PENDING_CHANGE_TIMEOUT, completion).await;
+        self.remove_unlocked_names(&mut names);
+        names
+    }
+
+    /// Returns whether it has removed any of `names`.
+    fn remove_unlocked_names(&self, names: &mut Vec<String>) -> bool {
+        let (state, name_count) = (self.state_machine.read_state(), names.len());
+        names.retain(|name| state.directory.check_name_is_unlocked(name).is_err());
+        names.len() < name_count
     }
 
     /// Fails unless this replica leads.

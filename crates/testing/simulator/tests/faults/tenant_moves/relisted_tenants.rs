@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagefork_protocol::directory::{DeleteTenant, ListTenants, PurgeTenant, RestoreTenant};
-use pagefork_simulated_platform::run_simulation;
+use pagefork_simulated_platform::{Simulation, run_simulation};
 use pagefork_types::{ErrorCode, TenantId};
 use tokio::time;
 
@@ -119,6 +119,76 @@ fn repeat_a_deletion_that_the_controllers_have_lost() {
             }
         });
     }
+}
+
+#[test]
+fn repeat_a_lost_change_that_follows_a_pending_one() {
+    for is_deletion_pending in [true, false] {
+        for stopped_index in [None, Some(0), Some(1)] {
+            run_simulation(0, async |simulation| {
+                check_recovery_with_pending_change(&simulation, is_deletion_pending, stopped_index)
+                    .await;
+            });
+        }
+    }
+}
+
+/// The surviving controller has a pending deletion or undelete of `tenant-1` in partition 0, and loses the opposite
+/// change. It also has a pending deletion in partition 1. The partition `stopped_index` is down during the recovery.
+async fn check_recovery_with_pending_change(
+    simulation: &Simulation,
+    is_deletion_pending: bool,
+    stopped_index: Option<usize>,
+) {
+    let (fixture, tenant) = Fixture::start(simulation).await;
+    let partition_ids = fixture.get_partition_ids();
+    let entry = fixture.nodes.submit_request(&create_request(2, "tenant-2")).await.unwrap();
+    assert_eq!(fixture.nodes.cluster.locate_tenant(entry.id), partition_ids[1]);
+    let stop_partition = |index: usize| {
+        fixture.list_replicas(partition_ids[index]).iter().for_each(|it| it.host.crash_process());
+    };
+    let start_partition = |index: usize| {
+        fixture.list_replicas(partition_ids[index]).iter().for_each(|it| drop(it.start_process()));
+    };
+    let change_tenant = async |request_key, is_deletion| match is_deletion {
+        true => delete_tenant(&fixture, request_key, "tenant-1", false).await,
+        false => undelete_tenant(&fixture, request_key).await,
+    };
+    if !is_deletion_pending {
+        change_tenant(3, true).await;
+    }
+    (0..2).for_each(stop_partition);
+    let (_, _, disk_copy) = tokio::join!(
+        change_tenant(4, is_deletion_pending),
+        delete_tenant(&fixture, 5, "tenant-2", false),
+        async {
+            let disk_copy = copy_first_disk(&fixture.nodes.controllers).await;
+            (0..2).for_each(start_partition);
+            disk_copy
+        },
+    );
+    change_tenant(6, !is_deletion_pending).await;
+
+    stopped_index.into_iter().for_each(stop_partition);
+    force_recovery(&fixture.nodes.controllers, &disk_copy);
+    if let Some(index) = stopped_index {
+        time::sleep(SETTLING_DURATION).await;
+        if index == 0 {
+            start_partition(index);
+        }
+        time::sleep(SETTLING_DURATION).await;
+    }
+    let context =
+        format!("is_deletion_pending={is_deletion_pending}, stopped_index={stopped_index:?}");
+    for deleted in [false, true] {
+        let tenants = list_tenants(&fixture, deleted).await;
+        let is_listed = tenants.contains(&("tenant-1".to_owned(), fixture.tenant_id));
+        assert_eq!(is_listed, deleted != is_deletion_pending, "{context}, deleted={deleted}");
+    }
+    if !is_deletion_pending {
+        undelete_tenant(&fixture, 7).await;
+    }
+    tenant.verify_pages().await;
 }
 
 #[test]
