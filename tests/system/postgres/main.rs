@@ -318,6 +318,8 @@ fn main() -> ExitCode {
         unlogged::keep_rows_after_an_undelete: [15, 18],
         unlogged::keep_rows_after_an_expiry: [18],
         unlogged::keep_rows_after_a_slow_deletion_of_a_tenant: [18],
+        unlogged::keep_rows_after_a_fast_deletion_of_a_tenant: [18],
+        unlogged::keep_rows_after_a_deletion_during_an_idle_stop: [18],
         unlogged::keep_rows_after_a_deletion_during_an_outage: [18],
         unlogged::keep_rows_after_a_reset_to_a_recent_timestamp: [18],
         unlogged::keep_sessions_after_a_refused_removal: [18],

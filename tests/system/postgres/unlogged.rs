@@ -15,7 +15,7 @@ use tokio::time;
 
 use crate::{
     fixture::*,
-    sessions::{find_processes, read_status_field},
+    sessions::{find_checkpointer, find_processes, read_status_field},
     storage::{STOP_AT_ONCE, find_versions_file, get_mount_point, wait_until_stopped},
 };
 
@@ -406,7 +406,15 @@ pub async fn keep_rows_after_a_deletion_during_an_outage(major_version: u8) -> T
 
 /// A paused backend delays the stop of `slow`. Meanwhile a client of `main` reconnects, and one of `idle` connects.
 pub async fn keep_rows_after_a_slow_deletion_of_a_tenant(major_version: u8) -> TestResult {
-    const STOP_DURATION: Duration = Duration::from_secs(8);
+    delete_tenant_during_logins(major_version, Duration::from_secs(8)).await
+}
+
+/// The stop of `slow` ends as soon as the client of `idle` has connected.
+pub async fn keep_rows_after_a_fast_deletion_of_a_tenant(major_version: u8) -> TestResult {
+    delete_tenant_during_logins(major_version, Duration::ZERO).await
+}
+
+async fn delete_tenant_during_logins(major_version: u8, min_stop_duration: Duration) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     for name in ["idle", "slow"] {
         fixture.fork_branch("main", name, None).await;
@@ -424,10 +432,11 @@ pub async fn keep_rows_after_a_slow_deletion_of_a_tenant(major_version: u8) -> T
         let connect =
             async |branch| connect_url(&fixture.format_url(0, branch), &fixture.token).await;
         let resume_backend = async {
-            time::sleep(STOP_DURATION).await;
+            let (idle_session, ()) = tokio::join!(connect("idle"), time::sleep(min_stop_duration));
             kill_process(backend, Signal::CONT).unwrap();
+            idle_session
         };
-        tokio::join!(connect("main"), connect("idle"), resume_backend)
+        tokio::join!(connect("main"), resume_backend)
     };
     let delete_tenant = async || fixture.admin.delete_tenant(TENANT, false).await;
     drop(tokio::join!(retry_until_success(delete_tenant, TEST_TIMEOUT), use_branches));
@@ -435,6 +444,40 @@ pub async fn keep_rows_after_a_slow_deletion_of_a_tenant(major_version: u8) -> T
     for name in ["main", "idle", "slow"] {
         assert_eq!(count_rows(&fixture, 0, name).await, "1000", "branch={name}");
     }
+    Ok(())
+}
+
+/// A paused checkpointer delays the idle stop of `main` until the deletion has ended the session of `fork`.
+/// A paused controller then delays the deletion, while a client connects to `main`.
+pub async fn keep_rows_after_a_deletion_during_an_idle_stop(major_version: u8) -> TestResult {
+    const OUTAGE_DURATION: Duration = Duration::from_secs(6);
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    fixture.fork_branch("main", "fork", None).await;
+    wait_until_stopped(&fixture).await;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, CREATE_TABLE).await;
+    let checkpointer = find_checkpointer(&fixture, &session).await;
+    let fork_session = fixture.connect(0, "fork").await;
+    run_query(&fork_session, CREATE_TABLE).await;
+    kill_process(checkpointer, Signal::STOP).unwrap();
+    drop(session);
+    wait_until(async || fixture.has_postmaster_status("stopping"), TEST_TIMEOUT).await;
+    let controller_id = fixture.cluster.list_node_ids(NodeRole::Controller)[0];
+    let connect_during_outage = async {
+        try_query(&fork_session, "SELECT pg_sleep(1000)").await.unwrap_err();
+        fixture.cluster.pause_node(controller_id).unwrap();
+        kill_process(checkpointer, Signal::CONT).unwrap();
+        let end_outage = async {
+            time::sleep(OUTAGE_DURATION).await;
+            fixture.cluster.resume_node(controller_id).unwrap();
+        };
+        let url = fixture.format_url(0, "main");
+        tokio::join!(connect_url(&url, &fixture.token), end_outage)
+    };
+    let delete_tenant = async || fixture.admin.delete_tenant(TENANT, false).await;
+    drop(tokio::join!(retry_until_success(delete_tenant, TEST_TIMEOUT), connect_during_outage));
+    fixture.admin.undelete_tenant(TENANT, &Default::default()).await.unwrap();
+    assert_eq!(count_rows(&fixture, 0, "main").await, "1000");
     Ok(())
 }
 

@@ -22,10 +22,10 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 use pagefork_store_client::BranchAddress;
-use pagefork_types::{Error, ErrorCode, MAIN_BRANCH, Result, TenantId, TimelineId, ensure, error};
+use pagefork_types::{ErrorCode, MAIN_BRANCH, Result, TenantId, TimelineId, ensure, error};
 use pagefork_volume::Volume;
 use serde::{Deserialize, Serialize};
-use tokio::time::{self, Instant};
+use tokio::time;
 
 use crate::{Service, owner_calls::wait_for_silence, registry::Instance, server::Server};
 
@@ -36,8 +36,6 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const HOLD_DURATION: Duration = Duration::from_secs(5);
 /// A tenant's deletion also waits for its other instances.
 const TENANT_HOLD_DURATION: Duration = Duration::from_secs(30);
-/// If stopping a tenant's instances has taken longer, logins may have started others.
-const MAX_SINGLE_PASS_DURATION: Duration = Duration::from_secs(1);
 /// An instance stops this long before its branch expires. The expiry must be within [`HOLD_DURATION`] of the stop.
 const EXPIRY_STOP_MARGIN: Duration = Duration::from_secs(4);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -102,12 +100,9 @@ pub async fn stop_tenant(service: &Service, tenant_id: TenantId) -> Result<()> {
     if service.client.find_owner(&main).await.is_ok_and(|it| it.snapshot.engine == Engine::Sqlite) {
         return Ok(());
     }
-    let start_time = Instant::now();
     stop_on_every_node(service, tenant_id).await?;
-    if start_time.elapsed() > MAX_SINGLE_PASS_DURATION {
-        stop_on_every_node(service, tenant_id).await?;
-    }
-    Ok(())
+    // Logins may have started other instances during the first pass.
+    stop_on_every_node(service, tenant_id).await
 }
 
 async fn stop_on_every_node(service: &Service, tenant_id: TenantId) -> Result<()> {
@@ -184,14 +179,6 @@ async fn stop_on_node(service: &Service, address: String, request: &StopInstance
     Ok(())
 }
 
-fn create_removal_error() -> Error {
-    error!(Unavailable, "the branch is being reset or deleted")
-}
-
-fn create_tenant_removal_error() -> Error {
-    error!(Unavailable, "the tenant is being deleted")
-}
-
 async fn stop_local_instances(service: &Service, request: &StopInstances) -> Result<bool> {
     let instances = service.registry.list_instances(request.0, request.1);
     let searches = join_all(instances.iter().map(find_unlogged_server));
@@ -214,11 +201,13 @@ async fn stop_local_instances(service: &Service, request: &StopInstances) -> Res
              instance; add space, drop those tables, or delete with purge to discard them"
         );
     }
+    let (reason, hold_duration) = match request.1 {
+        Some(_) => (error!(Unavailable, "the branch is being reset or deleted"), HOLD_DURATION),
+        None => (error!(Unavailable, "the tenant is being deleted"), TENANT_HOLD_DURATION),
+    };
     for (instance, _) in &targets {
-        instance.set_stop_reason(match request.1 {
-            Some(_) => create_removal_error(),
-            None => create_tenant_removal_error(),
-        });
+        instance.extend_hold(hold_duration);
+        instance.set_stop_reason(reason.clone());
     }
     let persists = join_all(targets.iter().map(|(instance, _)| instance.wait_until_persisted()));
     Ok(time::timeout(STOP_TIMEOUT, persists).await.is_ok())
@@ -243,10 +232,7 @@ async fn are_disks_full(service: &Service, tenant_id: TenantId) -> bool {
 /// Follows the persist of each clean stop.
 pub async fn hold_until_removal(instance: &Instance, volume: &Volume) {
     instance.set_persisted();
-    let duration = match instance.get_stop_reason() {
-        Some(reason) if reason == create_removal_error() => HOLD_DURATION,
-        Some(reason) if reason == create_tenant_removal_error() => TENANT_HOLD_DURATION,
-        _ => return,
-    };
-    let _ = time::timeout(duration, volume.wait_until_fenced()).await;
+    if let Some(duration) = instance.get_hold_duration() {
+        let _ = time::timeout(duration, volume.wait_until_fenced()).await;
+    }
 }

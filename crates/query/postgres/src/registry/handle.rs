@@ -25,6 +25,8 @@ pub(super) struct InstanceState {
     pub(super) stop_reason: Option<Error>,
     /// It has stopped cleanly, and a later start would keep its unlogged rows.
     pub(super) is_persisted: bool,
+    /// How long it keeps its branch after a clean stop. Present if a removal is pending, whatever `stop_reason` is.
+    hold_duration: Option<Duration>,
     pub(super) is_removed: bool,
 }
 
@@ -64,6 +66,7 @@ impl Instance {
             idle_since: Instant::now(),
             stop_reason: None,
             is_persisted: false,
+            hold_duration: None,
             is_removed: false,
         }))
     }
@@ -95,6 +98,15 @@ impl Instance {
 
     pub fn set_persisted(&self) {
         self.0.send_modify(|state| state.is_persisted = true);
+    }
+
+    pub fn get_hold_duration(&self) -> Option<Duration> {
+        self.0.borrow().hold_duration
+    }
+
+    /// Keeps a longer duration.
+    pub fn extend_hold(&self, duration: Duration) {
+        self.0.send_modify(|state| state.hold_duration = state.hold_duration.max(Some(duration)));
     }
 
     /// Fails if full disks keep its stop from storing its unlogged rows.
