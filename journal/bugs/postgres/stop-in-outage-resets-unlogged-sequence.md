@@ -8,6 +8,7 @@ The wait after SIGTERM had the same check.
 
 **Fix.** Both ask whether the running server has an unlogged relation.
 
-**Cost.** A stop that hangs now also takes ten minutes instead of 30 s if every unlogged table is empty.
+**Cost.** A stop that hangs now also takes ten minutes instead of 30 s if every unlogged table is empty. A model tester's logins then waited over 180 s instead of 15 s
+behind an abandoned statement that ignores interrupts.
 
 **Test.** `shutdown::keep_an_unlogged_sequence_during_a_log_outage` in `tests/system/postgres` failed on d95cb3f9.
