@@ -33,4 +33,4 @@ whole pages, and a purge can fill the disks. Zeros in the base instead would bre
 
 **A lead.** Of the seeds 1000 to 1399 of `match_model_while_the_bases_of_deltas_stay`, two fail, with and without the fix above. With seed 1046, a full collection leaves garbage
 for the next one. With seed 1312, the sweep would not notice new garbage. Neither reads a wrong page. The likely cause is that a shared base becomes garbage when the number of its deltas
-falls, which no scan records as a dependency. That was not confirmed.
+falls, which no scan records as a dependency. That was not confirmed. `expect_failure_collection_leaves_garbage_beside_kept_bases` runs both.

@@ -574,6 +574,14 @@ fn run_seed_with_lost_deletions(seed: u64) -> Result<()> {
     Ok(())
 }
 
+fn run_seed_with_kept_bases(seed: u64) -> Result<()> {
+    let mut test = ModelTest::new(seed, seed % 10 == 9);
+    test.replica.options.max_folded_images = seed as usize % 3;
+    test.replica.restart_store(false)?;
+    (0..2000).try_for_each(|_| test.run_operation())?;
+    test.check_all_positions()
+}
+
 /// `PAGEFORK_MODEL_SEEDS` sets the number of seeds, and `PAGEFORK_MODEL_FIRST_SEED` the first one.
 fn run_seeds(default_count: u64, run: fn(u64) -> Result<()>) {
     let parse_variable = |name| std::env::var(name).ok().map(|value| value.parse().unwrap());
@@ -596,13 +604,17 @@ fn match_model_with_many_discards_and_evictions_during_reads() {
 
 #[test]
 fn match_model_while_the_bases_of_deltas_stay() {
-    run_seeds(50, |seed| {
-        let mut test = ModelTest::new(seed, seed % 10 == 9);
-        test.replica.options.max_folded_images = seed as usize % 3;
-        test.replica.restart_store(false)?;
-        (0..2000).try_for_each(|_| test.run_operation())?;
-        test.check_all_positions()
-    });
+    run_seeds(50, run_seed_with_kept_bases);
+}
+
+#[test]
+fn expect_failure_collection_leaves_garbage_beside_kept_bases() {
+    for (seed, expected_text) in
+        [(1046, "the sweep would collect"), (1312, "the sweep would miss garbage")]
+    {
+        let error = run_seed_with_kept_bases(seed).unwrap_err();
+        assert!(error.message.contains(expected_text), "seed={seed}: {error}");
+    }
 }
 
 #[test]

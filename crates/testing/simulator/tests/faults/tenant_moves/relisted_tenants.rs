@@ -284,3 +284,22 @@ fn require_the_id_to_purge_a_deleted_tenant_after_a_recovery() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the restorable tenant is not listed")]
+fn expect_failure_tenant_whose_creation_and_deletion_were_lost_is_unlisted() {
+    run_simulation(0, async |simulation| {
+        let (fixture, _) = Fixture::start(&simulation).await;
+        let disk_copy = copy_first_disk(&fixture.nodes.controllers).await;
+        fixture.nodes.submit_request(&create_request(2, "tenant-2")).await.unwrap();
+        delete_tenant(&fixture, 3, "tenant-2", false).await;
+        assert_eq!(list_tenants(&fixture, true).await.len(), 1);
+        force_recovery(&fixture.nodes.controllers, &disk_copy);
+        time::sleep(2 * SETTLING_DURATION).await;
+        assert_eq!(
+            list_tenants(&fixture, true).await.len(),
+            1,
+            "the restorable tenant is not listed"
+        );
+    });
+}
