@@ -11,7 +11,7 @@ and up to 64 MiB at the end of the heap.
 ## Fix
 
 A freed block counts until an allocation replaces it, or its process calls `malloc_trim`. It does that once 1/16 of its heap and 1/64 of the limit are free, or 1/256 at the end of
-a transaction, and before it refuses an allocation.
+a request or transaction, and before it refuses an allocation.
 
 Counting the heap's extent would need no trim, but one small block could then keep a session's largest query charged until the session ends.
 
@@ -35,5 +35,8 @@ with PostgreSQL 18 on a busy machine of 32 cores. The release build of d95cb3f9 
 
 The next tester measured 8 to 30 times the CPU time for values of 1 to 2 MB, because each few rows caused a trim. With the present rule, 400 concatenations of 2 MB took 0.10 s
 instead of 1.37 s in one run, and 0.15 s before any fix in the tester's. Rows that each free over 16 MiB still cause a trim each.
+
+When only a transaction's end trimmed, a third tester's pool of 90 idle sessions kept the whole limit charged, and got 53200.
+`sandbox::charge_idle_sessions_for_no_freed_memory` failed with that rule.
 
 A trim returns only whole pages. Memory that is fragmented below that size, freed blocks that later allocations do not fit, and the stacks, are still limited only by the kill.

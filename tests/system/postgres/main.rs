@@ -271,6 +271,7 @@ fn main() -> ExitCode {
         sandbox::limit_memory_and_cpu: [15],
         sandbox::kill_an_instance_at_twice_the_memory_limit: [15],
         sandbox::keep_unlogged_rows_after_sessions_free_memory: [15, 18],
+        sandbox::charge_idle_sessions_for_no_freed_memory: [18],
         sequences::keep_committed_values_in_forks: [15, 18],
         sequences::keep_committed_values_of_copied_sequences: [15, 18],
         sequences::commit_at_wal_boundaries: [15, 18],

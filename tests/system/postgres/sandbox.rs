@@ -225,6 +225,21 @@ pub async fn keep_unlogged_rows_after_sessions_free_memory(major_version: u8) ->
     Ok(())
 }
 
+/// Each request frees less than causes a trim within a statement, and no commit follows that.
+pub async fn charge_idle_sessions_for_no_freed_memory(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let sessions = join_all((0..90).map(|_| fixture.connect(0, "main"))).await;
+    run_query(&sessions[0], "CREATE TABLE documents AS SELECT repeat(md5('a'), 140000) AS body")
+        .await;
+    for session in &sessions {
+        let body = run_query(session, "BEGIN; SELECT body FROM documents").await;
+        assert_eq!(body.len(), 32 * 140_000);
+    }
+    let sql = "SELECT length(repeat(body, 20)) FROM documents";
+    assert_eq!(run_query(&sessions[0], sql).await, "89600000");
+    Ok(())
+}
+
 /// The test lowers the instance's count of its allocations, so that none of them fails.
 pub async fn kill_an_instance_at_twice_the_memory_limit(major_version: u8) -> TestResult {
     /// That of `CommitTable::allocated_bytes`, in the standard input of each process.

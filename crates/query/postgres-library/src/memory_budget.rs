@@ -26,7 +26,7 @@ const UNITS_PER_LIMIT: i64 = 256;
 const MIN_LARGE_BYTES: i64 = 128 << 10;
 /// A trim visits every free block, so a large heap is trimmed only once this fraction of it has been freed.
 const TRIM_DIVISOR: i64 = 16;
-/// A statement reuses its freed blocks for each row, so this many units may stay free until its transaction ends.
+/// A statement reuses its freed blocks for each row, so this many units may stay free until its request or transaction ends.
 const MAX_FREED_UNITS: i64 = 4;
 /// Keeps the sums from overflowing.
 const MAX_REQUEST_BYTES: usize = 1 << 48;
@@ -53,6 +53,11 @@ pub unsafe fn join_budget() {
         let limit_bytes = limit.soft_limit.min(MAX_REQUEST_BYTES as u64) as i64;
         BUDGET.set(Some(Budget { table, limit_bytes }));
     }
+    release_freed_memory();
+}
+
+/// Also follows each request, because an idle session cannot trim its heap for another one.
+pub unsafe fn release_freed_memory() {
     if let Some(budget) = BUDGET.get() {
         budget.limit_freed_bytes(1);
     }

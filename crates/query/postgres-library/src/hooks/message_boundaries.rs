@@ -7,7 +7,7 @@ use std::{
 };
 
 use super::{early_cancellation, vacuum_warnings::is_notice_suppressed};
-use crate::{bindings::*, global::Global, libc::EOF};
+use crate::{bindings::*, global::Global, libc::EOF, memory_budget};
 
 const MESSAGE_HEADER_BYTES: usize = 5;
 /// `PQ_SEND_BUFFER_SIZE` of libpq/pqcomm.c
@@ -43,6 +43,7 @@ unsafe extern "C" fn put_whole_message(
     }
     if message_type as u8 == b'Z' {
         early_cancellation::end_request();
+        memory_budget::release_freed_memory();
     }
     let message_bytes = MESSAGE_HEADER_BYTES + body_bytes;
     if BUFFERED_BYTES.get() + message_bytes > SEND_BUFFER_BYTES && flush() != 0 {
