@@ -6,7 +6,10 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{self, AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -40,12 +43,25 @@ pub struct Chunk {
     pub is_last: bool,
 }
 
-pub struct ChunkReader(mpsc::Receiver<Chunk>);
+pub struct ChunkReader {
+    receiver: mpsc::Receiver<Chunk>,
+    stops_immediately: Arc<AtomicBool>,
+}
 
 impl ChunkReader {
     pub async fn read_chunk(&mut self) -> Result<Chunk> {
-        let chunk = self.0.recv().await;
+        let chunk = self.receiver.recv().await;
         chunk.ok_or_else(|| error!(OutcomeUnknown, "the cursor stopped before its last entry"))
+    }
+
+    /// Returns once no autocommit write can begin or commit any more.
+    pub async fn close_cursor(mut self) {
+        self.receiver.close();
+        atomic::fence(Ordering::SeqCst);
+        // The permit of the last chunk keeps `recv` waiting until the cursor has ended.
+        while self.stops_immediately.load(Ordering::Relaxed) && self.receiver.recv().await.is_some()
+        {
+        }
     }
 }
 
@@ -54,6 +70,7 @@ pub struct Cursor {
     sender: mpsc::Sender<Chunk>,
     /// Reserved, so that the last chunk never waits for the reader.
     last_chunk_permit: mpsc::OwnedPermit<Chunk>,
+    stops_immediately: Arc<AtomicBool>,
 }
 
 /// Called before the first chunk that is not the last. The checkpoint has a `state` outside a
@@ -67,7 +84,9 @@ impl Cursor {
     pub fn new(output: Output) -> (Self, ChunkReader) {
         let (sender, receiver) = mpsc::channel(2);
         let last_chunk_permit = sender.clone().try_reserve_owned().expect("the channel is empty");
-        (Self { output, sender, last_chunk_permit }, ChunkReader(receiver))
+        let stops_immediately = Arc::<AtomicBool>::default();
+        let reader = ChunkReader { receiver, stops_immediately: stops_immediately.clone() };
+        (Self { output, sender, last_chunk_permit, stops_immediately }, reader)
     }
 
     /// Returns `false` if a statement was interrupted, which without `keeps_stream` ends the session.
@@ -79,9 +98,9 @@ impl Cursor {
         keeps_stream: bool,
         begin_streaming: StreamingCallback<'_>,
     ) -> bool {
-        let stops_immediately = AtomicBool::new(false);
+        let stops_immediately = &*self.stops_immediately;
         let mut writer = EntryWriter {
-            stops_immediately: &stops_immediately,
+            stops_immediately,
             output: &mut self.output,
             sender: &self.sender,
             begin_streaming,
@@ -140,6 +159,15 @@ impl EntryWriter<'_, '_> {
         let last_commit_index =
             batch.steps.iter().rposition(|step| store.may_commit(&step.statement.source));
         for (step_index, step) in batch.steps.iter().enumerate() {
+            yield_after_slice().await;
+            let statement = &step.statement;
+            let is_enabled = step.is_enabled(&outcomes, stream.is_autocommit());
+            let is_autocommit_write = is_enabled
+                && stream.is_autocommit()
+                && store.resolve_sql(&statement.source).is_ok_and(is_write);
+            // Either this task sees that the reader has left, or whoever reacts to that sees the write.
+            self.stops_immediately.store(is_autocommit_write, Ordering::Relaxed);
+            atomic::fence(Ordering::SeqCst);
             if self.sender.is_closed() {
                 let is_query = |step: &BatchStep<'_>| {
                     store.resolve_sql(&step.statement.source).is_ok_and(is_query)
@@ -152,22 +180,17 @@ impl EntryWriter<'_, '_> {
                 }
                 return;
             }
-            if !step.is_enabled(&outcomes, stream.is_autocommit()) {
+            if !is_enabled {
                 outcomes.push(StepOutcome::Skipped);
                 continue;
             }
-            let statement = &step.statement;
             (self.step_index, self.returns_rows) = (step_index, statement.returns_rows);
-            yield_after_slice().await;
             let precedes_commit = Some(step_index) < last_commit_index;
             let is_last_step = step_index + 1 == batch.steps.len();
             // Of the statements whose rows are sent while they run, only a pragma changes its session.
             let is_pragma = store.resolve_sql(&statement.source).is_ok_and(may_be_pragma);
             self.save_checkpoint(stream, is_last_step && !is_pragma, precedes_commit);
             self.step_start_length = self.output.get_length();
-            let is_autocommit_write =
-                stream.is_autocommit() && store.resolve_sql(&statement.source).is_ok_and(is_write);
-            self.stops_immediately.store(is_autocommit_write, Ordering::Relaxed);
             let mut result = match self.output.reserve_bytes(0) {
                 Ok(()) => stream.execute_statement(statement, store, self).await,
                 Err(error) => Err(stream.refuse_statement(statement, store, error).await),

@@ -236,7 +236,7 @@ pub async fn run_cursor_jobs(
     let mut chunk = Chunk { bytes: Bytes::new(), is_last: false };
     while let Some(CursorJob { max_count, responder }) = jobs.recv().await {
         let Some(max_count) = max_count else {
-            drop(reader);
+            reader.close_cursor().await;
             return responder.send_acknowledgement("close_cursor");
         };
         if chunk.bytes.is_empty() && !chunk.is_last {
