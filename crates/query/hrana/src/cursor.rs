@@ -54,7 +54,7 @@ impl ChunkReader {
         chunk.ok_or_else(|| error!(OutcomeUnknown, "the cursor stopped before its last entry"))
     }
 
-    /// Returns once no autocommit write can begin or commit any more.
+    /// Returns once no autocommit write can begin or send its commit any more.
     pub async fn close_cursor(mut self) {
         self.receiver.close();
         atomic::fence(Ordering::SeqCst);
