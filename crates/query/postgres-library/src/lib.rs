@@ -1,12 +1,6 @@
 //! The shared library that the postmaster preloads, so that every process of an instance has it.
-//!
-//! # Safety
-//!
-//! Every `unsafe fn` of this crate has one contract: it runs on the only thread of a server process,
-//! and its pointer arguments are those that the server passed to a hook.
-//!
-//! Invariant: no value with a destructor is live during a call that can raise an error, because the
-//! server leaves such a call with `siglongjmp`.
+//! This crate has the rules that use the server's hooks, and links `pagefork-postgres-runtime`. The safety
+//! contract is that of `pagefork-postgres-bindings`.
 
 // `cargo test --lib` ignores `test = false`, and a test executable lacks the server's symbols.
 #![cfg(not(test))]
@@ -14,20 +8,15 @@
 // A declaration can have different types in different major versions.
 #![allow(clippy::unnecessary_cast)]
 
-mod bindings;
-mod collation_probe;
-mod commit_table;
-mod global;
 mod hooks;
-mod libc;
-mod memory_budget;
-mod node_calls;
 mod recovery;
-mod relation_files;
-mod server;
-mod zygote;
 
 use std::mem;
+
+use pagefork_postgres_bindings::{bindings, global, server};
+use pagefork_postgres_runtime::{
+    collation_probe, commit_table, memory_budget, node_calls, relation_files, system,
+};
 
 use crate::bindings::*;
 

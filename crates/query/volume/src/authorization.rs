@@ -54,10 +54,10 @@ impl Branch {
     fn read_announcements(&self, commit_number: u64) {
         for backend in self.backends.list_backends() {
             let Some(permit) = &*backend.permit.lock() else { continue };
-            let sequence_number = permit.get_slot().sequence_number.load(SeqCst);
+            let sequence_number = permit.get_slot().find_pending_commit();
             let mut pending_commit = backend.pending_commit.lock();
-            if pending_commit.is_none_or(|commit| commit.sequence_number != sequence_number) {
-                *pending_commit = (sequence_number % 2 == 1).then_some(PendingCommit {
+            if pending_commit.map(|commit| commit.sequence_number) != sequence_number {
+                *pending_commit = sequence_number.map(|sequence_number| PendingCommit {
                     first_commit_number: commit_number,
                     deadline: permit.deadline,
                     sequence_number,

@@ -61,7 +61,7 @@ impl ClientBackend {
     /// Returns whether a fork at `lsn` can have a commit that it has not completed.
     pub(crate) fn has_invisible_commit(&self, lsn: Lsn) -> bool {
         let sequence_number =
-            self.permit.lock().as_ref().map(|it| it.get_slot().sequence_number.load(SeqCst));
+            self.permit.lock().as_ref().and_then(|it| it.get_slot().find_pending_commit());
         self.pending_commit.lock().is_some_and(|commit| {
             Some(commit.sequence_number) == sequence_number
                 && commit.base_lsn.is_some_and(|base_lsn| base_lsn < lsn)

@@ -10,9 +10,9 @@ use crate::bindings::MyProcNumber;
 use crate::{
     commit_table::{CommitSlot, find_commit_table},
     global::Global,
-    libc,
     node_calls::{CALL_SUCCEEDED, call_node},
     server::{INSUFFICIENT_PRIVILEGE, IO_ERROR, raise_error},
+    system::read_monotonic_nanos,
 };
 
 /// Until it is set, the slot can have the permit of an earlier process.
@@ -26,14 +26,14 @@ pub unsafe fn announce_commit(has_changes: bool) {
     };
     let slot_index = MyProcNumber as usize;
     let slot = &table.slots[slot_index];
-    if !HAS_OWN_PERMIT.get() || libc::read_monotonic_nanos() >= slot.permit_end_nanos.load(SeqCst) {
+    if !HAS_OWN_PERMIT.get() || read_monotonic_nanos() >= slot.permit_end_nanos.load(SeqCst) {
         if call_node(format_args!("permit_commits.{slot_index}")) != CALL_SUCCEEDED {
             let message = "cannot execute COMMIT: the session or its token has ended";
             raise_error(INSUFFICIENT_PRIVILEGE, message);
         }
         HAS_OWN_PERMIT.set(true);
     }
-    slot.sequence_number.store((slot.sequence_number.load(SeqCst) + 1) | 1, SeqCst);
+    slot.begin_commit();
     ANNOUNCED_SLOT.set(Some(slot));
     if has_changes {
         table.has_changes.store(1, SeqCst);
@@ -43,6 +43,6 @@ pub unsafe fn announce_commit(has_changes: bool) {
 /// The process has flushed its commit record, or has aborted without writing one.
 pub fn end_commit() {
     if let Some(slot) = ANNOUNCED_SLOT.take() {
-        slot.sequence_number.fetch_add(1, SeqCst);
+        slot.end_commit();
     }
 }

@@ -10,7 +10,6 @@ use std::{
 
 use crate::{
     global::Global,
-    libc,
     server::{encode_sqlstate, raise_error},
 };
 
@@ -25,7 +24,7 @@ pub unsafe fn end_request() {
         IS_CANCELLED.store(true, SeqCst);
     }
     if !HAS_HANDLER.replace(true) {
-        libc::signal(libc::SIGUSR2, handle_signal);
+        libc::signal(libc::SIGUSR2, handle_signal as *const () as libc::sighandler_t);
     }
     IS_CANCELLED.store(false, SeqCst);
 }

@@ -6,8 +6,10 @@ use std::{
     ptr, slice,
 };
 
+use libc::EOF;
+
 use super::{early_cancellation, vacuum_warnings::is_notice_suppressed};
-use crate::{bindings::*, global::Global, libc::EOF, memory_budget};
+use crate::{bindings::*, global::Global, memory_budget};
 
 const MESSAGE_HEADER_BYTES: usize = 5;
 /// `PQ_SEND_BUFFER_SIZE` of libpq/pqcomm.c

@@ -10,7 +10,7 @@ mod copied_pages;
 mod custom_settings;
 mod database_drops;
 mod early_cancellation;
-pub mod error_log;
+mod error_log;
 mod extensions;
 mod import_commands;
 mod init_forks;
@@ -33,7 +33,7 @@ use std::{
 
 use crate::{
     bindings::*,
-    libc, memory_budget,
+    memory_budget,
     server::{get_command_name, is_temporary_relation},
 };
 
@@ -60,9 +60,9 @@ pub unsafe fn install_hooks() {
 
 /// Runs in each new process. Recovery needs twice the memory for a WAL record that its writer did.
 unsafe extern "C" fn raise_recovery_memory_limit() {
-    let mut limit = libc::ResourceLimit::default();
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     if RecoveryInProgress() && libc::getrlimit(libc::RLIMIT_DATA, &mut limit) == 0 {
-        limit.soft_limit = limit.hard_limit;
+        limit.rlim_cur = limit.rlim_max;
         libc::setrlimit(libc::RLIMIT_DATA, &limit);
     }
 }

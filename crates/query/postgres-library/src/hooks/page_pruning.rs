@@ -10,9 +10,9 @@ use std::ffi::c_int;
 use crate::{
     bindings::*,
     global::Global,
-    libc,
     node_calls::{CALL_SUCCEEDED, call_node},
     server::{is_temporary_relation, iterate_list, run_with_error_handler},
+    system::read_monotonic_nanos,
 };
 
 /// `GlobalVisState` of `procarray.c`: the lower and upper bound of the oldest transaction ID whose
@@ -81,9 +81,9 @@ unsafe fn run_without_pruning(execute: impl Fn() + Copy) {
 unsafe fn is_persist_deferred() -> bool {
     static IS_DEFERRED: Global<bool> = Global::new(true);
     static EXPIRY_NANOS: Global<u64> = Global::new(0);
-    if IS_DEFERRED.get() && libc::read_monotonic_nanos() >= EXPIRY_NANOS.get() {
+    if IS_DEFERRED.get() && read_monotonic_nanos() >= EXPIRY_NANOS.get() {
         IS_DEFERRED.set(call_node("check_is_deferring") == CALL_SUCCEEDED);
-        EXPIRY_NANOS.set(libc::read_monotonic_nanos() + DEFERRAL_STATE_TTL_NANOS);
+        EXPIRY_NANOS.set(read_monotonic_nanos() + DEFERRAL_STATE_TTL_NANOS);
     }
     IS_DEFERRED.get()
 }

@@ -12,7 +12,6 @@ use super::import_commands;
 use crate::{
     bindings::*,
     global::Global,
-    libc,
     node_calls::{CALL_SUCCEEDED, call_node},
     server::*,
 };

@@ -19,7 +19,7 @@ use crate::{
 /// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
 /// is the resulting LSN in decimal.
 const LSN_FILE_NAME: &str = "pagefork.lsn";
-/// The lookup of `pagefork.call.METHOD[.ARGUMENT].PID` is a call from `node_calls.rs` of `pagefork-postgres-library`.
+/// The lookup of `pagefork.call.METHOD[.ARGUMENT].PID` is a call from `node_calls.rs` of `pagefork-postgres-runtime`.
 const CALL_PREFIX: &[u8] = b"pagefork.call.";
 const CALL_SUCCEEDED: Errno = Errno::EEXIST;
 pub const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 60 * 60);

@@ -2,9 +2,8 @@
 
 use std::cmp::Reverse;
 
+use pagefork_instance_memory::page_index::{BlockKey, MAX_ENTRY_COUNT};
 use rustc_hash::FxHashMap;
-
-use super::layout::{BlockKey, MAX_ENTRY_COUNT};
 
 /// A key is predicted if this many of the last 16 instances have used it. A copy that is not used costs
 /// about a tenth of a FUSE request.

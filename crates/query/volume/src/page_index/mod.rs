@@ -1,12 +1,11 @@
 //! Gives a starting instance the sizes and pages of the relations that it will probably read, in one
 //! memory file. That replaces hundreds of FUSE requests and storage reads. `relation_files` of
-//! `pagefork-postgres-library` has the other side.
+//! `pagefork-postgres-runtime` has the other side.
 //!
 //! Invariants: the index has only the instance's own volume's data, as of before the instance's first
 //! write. What the node reads back selects later indexes' keys, and has no other effect.
 
 mod history;
-mod layout;
 
 use std::{
     fs::File,
@@ -18,6 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use pagefork_instance_memory::page_index::*;
 use pagefork_pagefs::{FileError, FileResult, InodeId, PAGE_SIZE, Transaction};
 use pagefork_types::{Result, TenantId};
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use quick_cache::sync::Cache;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::{task, time};
 
-use self::{history::AccessHistory, layout::*};
+use self::history::AccessHistory;
 use crate::branch::Branch;
 
 const MAX_TENANT_COUNT: usize = 512;

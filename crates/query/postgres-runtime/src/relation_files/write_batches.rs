@@ -19,8 +19,8 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
-use super::file_key::FileKey;
-use crate::{global::Global, libc};
+use super::{file_key::FileKey, libc};
+use crate::global::Global;
 
 const SLOT_COUNT: usize = 16;
 /// A write at a multiple of this offset is not deferred, so the storage quota can refuse a file's growth.
@@ -96,7 +96,7 @@ pub unsafe fn flush_all_files() -> io::Result<()> {
     SLOTS.get().iter().try_for_each(|slot| {
         let mut locked_slot = LockedSlot::acquire_lock(slot);
         locked_slot.flush_batch()?;
-        libc::madvise(slot.buffer.get().addr(), size_of::<Buffer>(), libc::MADV_REMOVE);
+        libc::madvise(slot.buffer.get().cast(), size_of::<Buffer>(), libc::MADV_REMOVE);
         Ok(())
     })
 }
@@ -128,12 +128,12 @@ pub unsafe fn defer_write(
 
 impl LockedSlot {
     unsafe fn acquire_lock(slot: &'static Slot) -> Self {
-        libc::pthread_mutex_lock(&slot.lock);
+        libc::pthread_mutex_lock(slot.lock.get_pointer());
         Self(slot)
     }
 
     unsafe fn try_lock(slot: &'static Slot) -> Option<Self> {
-        (libc::pthread_mutex_trylock(&slot.lock) == 0).then(|| Self(slot))
+        (libc::pthread_mutex_trylock(slot.lock.get_pointer()) == 0).then(|| Self(slot))
     }
 
     unsafe fn get_batch(&mut self) -> &mut Option<Batch> {
@@ -186,6 +186,6 @@ impl LockedSlot {
 impl Drop for LockedSlot {
     fn drop(&mut self) {
         // SAFETY: this process holds the lock.
-        unsafe { libc::pthread_mutex_unlock(&self.0.lock) };
+        unsafe { libc::pthread_mutex_unlock(self.0.lock.get_pointer()) };
     }
 }

@@ -3,8 +3,7 @@
 //! original under its second name, such as `pread64`.
 
 mod file_key;
-#[path = "../../../volume/src/page_index/layout.rs"]
-mod layout;
+mod libc;
 mod open_files;
 mod page_index;
 mod write_batches;
@@ -18,6 +17,8 @@ use std::{
     sync::atomic::Ordering::Relaxed,
 };
 
+use pagefork_instance_memory::page_index as layout;
+
 pub use self::write_batches::flush_all_files;
 use self::{
     file_key::FileKey,
@@ -25,10 +26,7 @@ use self::{
     page_index::{BLOCK_BYTES, PAGE_INDEX, PageIndex},
 };
 use crate::{
-    commit_table::find_commit_table,
-    global::Global,
-    libc::{self, find_original},
-    memory_budget,
+    commit_table::find_commit_table, global::Global, memory_budget, system::find_original,
 };
 
 /// With this many, advice to prefetch is ignored. Each adds a request to a queue that all tenants share.
@@ -261,7 +259,7 @@ unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn stat(path: *const c_char, result: *mut u8) -> c_int {
     call_on_path(path, || {
-        libc::syscall(libc::SYS_NEWFSTATAT, libc::AT_FDCWD, path, result, 0) as c_int
+        libc::syscall(libc::SYS_newfstatat, libc::AT_FDCWD, path, result, 0) as c_int
     })
 }
 

@@ -1,21 +1,22 @@
 //! The functions of libc and OpenSSL that the library replaces, because it is in `LD_PRELOAD`.
 
 use std::{
-    ffi::{CStr, c_char, c_int, c_uint, c_void},
+    ffi::CStr,
     fs::File,
     os::fd::{AsRawFd, BorrowedFd, RawFd},
     ptr, slice,
 };
 
+use libc::*;
+
 use super::{
     LOCK_FILE_PATH, PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error,
     serve_clone_requests,
     shared_memory::{self, Mapping},
-    system::*,
 };
 use crate::{
-    libc::{self, *},
     memory_budget, relation_files,
+    system::{fail_with_errno, find_original, map_memory},
 };
 
 /// The limit of `getentropy`.
@@ -32,8 +33,7 @@ unsafe extern "C" fn fork() -> c_int {
         exit_on_error("clone the postmaster", serve_clone_requests());
     }
     if PROCESS_ROLE.get() == ProcessRole::ClonedPostmaster && background_processes::defer_fork() {
-        *libc::__errno_location() = EAGAIN;
-        return -1;
+        return fail_with_errno(EAGAIN);
     }
     let pid = original();
     if pid == 0 {
@@ -54,7 +54,7 @@ unsafe extern "C" fn accept(socket: RawFd, address: *mut c_void, size_bytes: *mu
 unsafe extern "C" fn kill(pid: c_int, signal: c_int) -> c_int {
     background_processes::record_signal(pid, signal);
     // A signal handler can call this function, and must not call `dlsym`.
-    syscall(SYS_KILL, pid, signal) as c_int
+    syscall(SYS_kill, pid, signal) as c_int
 }
 
 /// Backs the zygote's anonymous shared memory with a file, whose holes can be found.
@@ -105,8 +105,8 @@ unsafe extern "C" fn listen(socket: RawFd, backlog: c_int) -> c_int {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn signalfd(descriptor: RawFd, mask: &SignalSet, flags: c_int) -> RawFd {
-    type Signature = unsafe extern "C" fn(RawFd, &SignalSet, c_int) -> RawFd;
+unsafe extern "C" fn signalfd(descriptor: RawFd, mask: &sigset_t, flags: c_int) -> RawFd {
+    type Signature = unsafe extern "C" fn(RawFd, &sigset_t, c_int) -> RawFd;
     let result = find_original!(c"signalfd", Signature)(descriptor, mask, flags);
     if is_zygote() {
         descriptors::SIGNAL_FILE.set(Some((result, *mask)));
@@ -149,7 +149,10 @@ unsafe extern "C" fn RAND_bytes(buffer: *mut u8, size_bytes: c_int) -> c_int {
         return (size_bytes == 0).into();
     }
     let bytes = slice::from_raw_parts_mut(buffer, size_bytes as usize);
-    bytes.chunks_mut(MAX_ENTROPY_BYTES).all(|it| getentropy(it.as_mut_ptr(), it.len()) == 0).into()
+    bytes
+        .chunks_mut(MAX_ENTROPY_BYTES)
+        .all(|it| getentropy(it.as_mut_ptr().cast(), it.len()) == 0)
+        .into()
 }
 
 /// The kernel's generator is always seeded.

@@ -2,16 +2,13 @@
 //!
 //! Invariant: the instance can change every value, but cannot make an access fail.
 
-mod layout;
-
 use std::{io, ops::Deref, os::fd::OwnedFd, ptr};
 
+pub(crate) use pagefork_instance_memory::commit_table::{CommitSlot, CommitTable};
 use rustix::{
     fs::{self, MemfdFlags, SealFlags},
     mm::{self, MapFlags, ProtFlags},
 };
-
-pub(crate) use self::layout::{CommitSlot, CommitTable};
 
 pub(crate) struct CommitMemory(*mut CommitTable);
 

@@ -3,8 +3,8 @@
 
 use std::{ffi::c_int, os::fd::RawFd};
 
-use super::file_key::FileKey;
-use crate::{global::Global, libc};
+use super::{file_key::FileKey, libc};
+use crate::global::Global;
 
 /// `max_files_per_process` is far lower.
 const MAX_DESCRIPTOR_COUNT: usize = 1024;

@@ -3,10 +3,7 @@
 
 use std::{ffi::c_int, fmt::Display, process};
 
-use crate::{
-    libc,
-    server::{DISK_FULL, IO_ERROR, raise_error},
-};
+use crate::server::{DISK_FULL, IO_ERROR, raise_error};
 
 /// The kernel would cache ENOENT.
 pub const CALL_SUCCEEDED: c_int = libc::EEXIST;

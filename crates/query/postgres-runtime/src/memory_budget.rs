@@ -7,17 +7,19 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout},
-    ffi::{c_int, c_void},
+    mem,
     os::fd::RawFd,
     ptr,
     sync::atomic::{AtomicI64, Ordering::Relaxed},
 };
 
+use libc::*;
+
 use crate::{
     bindings::*,
     commit_table::{CommitTable, find_commit_table},
     global::Global,
-    libc::{self, *},
+    system::fail_with_errno,
 };
 
 /// The uncounted memory of a hundred sessions stays below half of the limit.
@@ -30,6 +32,15 @@ const TRIM_DIVISOR: i64 = 16;
 const MAX_FREED_UNITS: i64 = 4;
 /// Keeps the sums from overflowing.
 const MAX_REQUEST_BYTES: usize = 1 << 48;
+
+// The second names of the functions that this module replaces.
+unsafe extern "C" {
+    fn __libc_calloc(count: usize, size_bytes: usize) -> *mut c_void;
+    fn __libc_free(block: *mut c_void);
+    fn __libc_malloc(size_bytes: usize) -> *mut c_void;
+    fn __libc_memalign(alignment: usize, size_bytes: usize) -> *mut c_void;
+    fn __libc_realloc(block: *mut c_void, size_bytes: usize) -> *mut c_void;
+}
 
 #[derive(Clone, Copy)]
 struct Budget {
@@ -45,12 +56,12 @@ static FREED_BYTES: AtomicI64 = AtomicI64::new(0);
 
 /// Follows each transaction, the first of which is a part of the login.
 pub unsafe fn join_budget() {
-    let mut limit = ResourceLimit::default();
+    let mut limit = mem::zeroed::<rlimit>();
     if BUDGET.get().is_none()
         && getrlimit(RLIMIT_DATA, &mut limit) == 0
         && let Some(table) = find_commit_table()
     {
-        let limit_bytes = limit.soft_limit.min(MAX_REQUEST_BYTES as u64) as i64;
+        let limit_bytes = limit.rlim_cur.min(MAX_REQUEST_BYTES as u64) as i64;
         BUDGET.set(Some(Budget { table, limit_bytes }));
     }
     release_freed_memory();
@@ -119,9 +130,9 @@ impl Budget {
     unsafe fn try_reserve_bytes(self, size_bytes: i64) -> bool {
         let excess_bytes = if size_bytes < MIN_LARGE_BYTES { self.limit_bytes / 4 } else { 0 };
         let is_refused = self.add_bytes(size_bytes).is_some_and(|sum_bytes| {
-            let mut status = FileSystemStatus::default();
+            let mut status = mem::zeroed::<statfs64>();
             statfs64(c"/tmp".as_ptr(), &mut status);
-            let shared_bytes = (status.block_count - status.free_block_count) * status.block_bytes;
+            let shared_bytes = (status.f_blocks - status.f_bfree) as i64 * status.f_bsize;
             // An error within a commit or a critical section is a crash.
             sum_bytes + shared_bytes > self.limit_bytes + excess_bytes
                 && InterruptHoldoffCount == 0
@@ -144,7 +155,7 @@ unsafe fn allocate_block(
     let previous_bytes = malloc_usable_size(previous_block) as i64;
     let reserved_bytes = (size_bytes.min(MAX_REQUEST_BYTES) as i64 - previous_bytes).max(0);
     if !budget.reserve_bytes(reserved_bytes) {
-        libc::fail_with_errno(ENOMEM);
+        fail_with_errno(ENOMEM);
         return ptr::null_mut();
     }
     let block = allocate();
@@ -171,8 +182,8 @@ pub unsafe fn allocate_file(
     size_bytes: u64,
     allocate: impl FnOnce() -> c_int,
 ) -> c_int {
-    let mut status = FileSystemStatus::default();
-    let is_memory = fstatfs64(descriptor, &mut status) == 0 && status.magic == TMPFS_MAGIC;
+    let mut status = mem::zeroed::<statfs64>();
+    let is_memory = fstatfs64(descriptor, &mut status) == 0 && status.f_type == TMPFS_MAGIC;
     let Some(budget) = BUDGET.get().filter(|_| is_memory) else { return allocate() };
     let size_bytes = size_bytes.min(MAX_REQUEST_BYTES as u64) as i64;
     if !budget.reserve_bytes(size_bytes) {
@@ -217,10 +228,10 @@ static ALLOCATOR: UncountedAllocator = UncountedAllocator;
 unsafe impl GlobalAlloc for UncountedAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let allocate = || __libc_memalign(layout.align(), layout.size());
-        let (mut block, mut limit) = (allocate(), ResourceLimit::default());
+        let (mut block, mut limit) = (allocate(), mem::zeroed::<rlimit>());
         // The server may have used all of the soft limit.
         if block.is_null() && getrlimit(RLIMIT_DATA, &mut limit) == 0 {
-            setrlimit(RLIMIT_DATA, &ResourceLimit { soft_limit: limit.hard_limit, ..limit });
+            setrlimit(RLIMIT_DATA, &rlimit { rlim_cur: limit.rlim_max, ..limit });
             block = allocate();
             setrlimit(RLIMIT_DATA, &limit);
         }

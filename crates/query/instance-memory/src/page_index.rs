@@ -1,4 +1,4 @@
-//! The format of a page index. The library inside PostgreSQL compiles this file too.
+//! The format of a page index.
 //!
 //! The file has a [`Header`], and pages from [`PAGES_OFFSET`] on. The node writes it before the instance
 //! starts. Later it reads the accesses, and truncates the file to `PAGES_OFFSET`.

@@ -14,7 +14,7 @@ use super::{
     file_key::FileKey,
     layout::{Entry, Header, MAX_ACCESS_COUNT, PAGES_OFFSET, WHOLE_FILE},
 };
-use crate::{bindings::BLCKSZ, global::Global, libc};
+use crate::{bindings::BLCKSZ, global::Global, system};
 
 pub const BLOCK_BYTES: u64 = BLCKSZ as u64;
 const INVALID: u32 = u32::MAX;
@@ -31,7 +31,7 @@ pub struct PageIndex {
 
 /// Runs in the postmaster, before it has a child.
 pub unsafe fn attach_page_index(file: File) -> io::Result<()> {
-    let header = libc::map_shared_memory(Some(file.as_raw_fd()))?;
+    let header = system::map_shared_memory(Some(file.as_raw_fd()))?;
     PAGE_INDEX.set(Some(Box::leak(PageIndex { header, file }.into())));
     Ok(())
 }

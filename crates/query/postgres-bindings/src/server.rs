@@ -8,7 +8,7 @@ use std::{
     ptr, slice,
 };
 
-use crate::{bindings::*, libc};
+use crate::bindings::*;
 
 pub const FEATURE_NOT_SUPPORTED: c_int = encode_sqlstate(b"0A000");
 pub const READ_ONLY_SQL_TRANSACTION: c_int = encode_sqlstate(b"25006");

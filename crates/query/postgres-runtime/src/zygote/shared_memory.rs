@@ -3,7 +3,6 @@
 //! Invariant: the image is in private memory, so no clone can change what a later clone starts from.
 
 use std::{
-    ffi::c_int,
     fs::File,
     io,
     ops::Range,
@@ -14,8 +13,13 @@ use std::{
     slice,
 };
 
-use super::system::*;
-use crate::{bindings::*, global::Global, libc::*};
+use libc::*;
+
+use crate::{
+    bindings::*,
+    global::Global,
+    system::{check_result, map_memory},
+};
 
 const BLOCK_BYTES: usize = 4096;
 /// The main segment, and the control segment of dynamic shared memory.
@@ -121,7 +125,7 @@ unsafe fn replace_system_v_segment() -> io::Result<()> {
     let address = UsedShmemSegAddr.cast::<PGShmemHeader>();
     let header = address.read();
     let id = check_result("shmget", shmget(IPC_PRIVATE, size_of_val(&header), 0o600))?;
-    check_result("shmat", shmat(id, address.cast(), SHM_REMAP))?;
+    check_result("shmat", shmat(id, address.cast(), SHM_REMAP) as isize)?;
     address.write(header);
     // At its shutdown, the server removes the control segment by this name.
     File::create(format!("/dev/shm/PostgreSQL.{}", header.dsm_control)).map(drop)

@@ -12,8 +12,8 @@ mod control_file;
 mod descriptors;
 mod huge_pages;
 mod interposed;
+mod messages;
 mod shared_memory;
-mod system;
 
 use std::{
     env,
@@ -22,7 +22,9 @@ use std::{
     os::fd::AsRawFd,
 };
 
-use self::{shared_memory::MemoryImage, system::*};
+use libc::{_exit, PR_SET_NAME, STDIN_FILENO, prctl};
+
+use self::{messages::*, shared_memory::MemoryImage};
 use crate::{bindings::*, collation_probe, global::Global};
 
 /// The lock file protects nothing in a sandbox, so it does not need the page file system.
@@ -65,9 +67,9 @@ unsafe fn serve_clone_requests() -> io::Result<()> {
     huge_pages::remap_server_code()?;
     descriptors::check_all_are_replaceable()?;
     prctl(PR_SET_NAME, c"postgres-zygote".as_ptr());
-    send_success(STANDARD_INPUT, [])?;
+    send_success(STDIN_FILENO, [])?;
     loop {
-        let Some((request, files)) = receive_message(STANDARD_INPUT)? else { _exit(0) };
+        let Some((request, files)) = receive_message(STDIN_FILENO)? else { _exit(0) };
         // If a step fails, the node reads the end of the clone's channel.
         let Ok([channel, output]) = <[File; 2]>::try_from(files) else { continue };
         if confinement::fork_into_pid_namespace() == 0 {

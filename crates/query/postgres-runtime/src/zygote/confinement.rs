@@ -3,22 +3,26 @@
 
 use std::{
     env,
-    ffi::{CString, c_long},
+    ffi::CString,
     fs::File,
     io,
     os::fd::{AsRawFd, FromRawFd, RawFd},
     process, ptr,
 };
 
-use super::system::*;
-use crate::relation_files::enable_replacements;
+use libc::*;
+
+use super::messages::*;
+use crate::{relation_files::enable_replacements, system::check_result};
 
 pub const DATA_DIRECTORY: &str = "/data";
+const CAPABILITY_VERSION_3: u32 = 0x2008_0522;
 
 /// Like `fork`. The child is process 1 of its namespace and a child of the spawner, so it can outlive
 /// the zygote.
 pub unsafe fn fork_into_pid_namespace() -> c_long {
-    syscall(SYS_CLONE, CLONE_PARENT | CLONE_NEWPID | SIGCHLD, 0usize, 0usize, 0usize, 0usize)
+    let flags = c_long::from(CLONE_PARENT | CLONE_NEWPID | SIGCHLD);
+    syscall(SYS_clone, flags, 0usize, 0usize, 0usize, 0usize)
 }
 
 fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {
@@ -33,13 +37,13 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     let user_id = u32::from_le_bytes(take_bytes(&mut request)?);
     let group_id = u32::from_le_bytes(take_bytes(&mut request)?);
     replace_temporary_directory(u64::from_le_bytes(take_bytes(&mut request)?))?;
-    let pidfd = syscall(SYS_PIDFD_OPEN, process::id() as usize, 0usize);
+    let pidfd = syscall(SYS_pidfd_open, process::id() as usize, 0usize);
     let pidfd = File::from_raw_fd(check_result("pidfd_open", pidfd)? as RawFd);
     send_success(channel, [pidfd.as_raw_fd(), File::open("/tmp")?.as_raw_fd()])?;
 
     let Some((message, mut files)) = receive_message(channel)? else { _exit(0) };
     let (page_index, input) = files.pop().zip(files.pop()).ok_or(io::ErrorKind::InvalidData)?;
-    check_result("dup2", dup2(input.as_raw_fd(), STANDARD_INPUT))?;
+    check_result("dup2", dup2(input.as_raw_fd(), STDIN_FILENO))?;
     enable_replacements(page_index)?;
     // The other files are those of its cgroups.
     for mut file in files {
@@ -52,7 +56,7 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     check_result("setresgid", setresgid(group_id, group_id, group_id))?;
     check_result("setresuid", setresuid(user_id, user_id, user_id))?;
     // Empty permitted and inheritable sets also clear the ambient set.
-    check_result("capset", capset(&[CAPABILITY_VERSION_3, 0], &[0; 6]))?;
+    check_result("capset", syscall(SYS_capset, &[CAPABILITY_VERSION_3, 0], &[0u32; 6]))?;
     // These two are the effects of `execve`.
     prctl(PR_SET_DUMPABLE, 1usize);
     prctl(PR_SET_NAME, c"postgres".as_ptr());
@@ -63,7 +67,7 @@ unsafe fn replace_temporary_directory(size_bytes: u64) -> io::Result<()> {
     let (path, tmpfs) = (c"/tmp".as_ptr(), c"tmpfs".as_ptr());
     let options = CString::new(format!("size={size_bytes}"))?;
     check_result("umount of /tmp", umount2(path, MNT_DETACH))?;
-    let result = mount(tmpfs, path, tmpfs, MS_NOSUID | MS_NODEV, options.as_ptr());
+    let result = mount(tmpfs, path, tmpfs, MS_NOSUID | MS_NODEV, options.as_ptr().cast());
     check_result("mount of /tmp", result).map(drop)
 }
 

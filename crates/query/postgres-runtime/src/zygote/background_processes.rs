@@ -8,10 +8,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use crate::{
-    bindings::*, global::Global, hooks::error_log::hide_parameters, libc,
-    server::matches_any_pattern,
-};
+use crate::{bindings::*, global::Global, server::matches_any_pattern, system::map_shared_memory};
 
 const DEFERRAL_MICROS: i64 = 30_000_000;
 /// The postmaster first starts the checkpointer, the background writer and the startup process.
@@ -23,17 +20,18 @@ const DEFERRED_FORK_MESSAGES: &[&CStr] = &[
     c"could not fork *[Ww][Aa][Ll]*writer* process*",
     c"could not fork *autovacuum launcher* process*",
 ];
-const SIGUSR1: c_int = 10;
 
 /// In shared memory. It is absent if the instance defers no process.
 static HAS_REQUESTED_PROCESS: Global<Option<&AtomicBool>> = Global::new(None);
+static NEXT_LOG_HOOK: Global<emit_log_hook_type> = Global::new(None);
 static FORK_COUNT: Global<u64> = Global::new(0);
 static HAS_REFUSED_FORK: Global<bool> = Global::new(false);
 /// The postmaster's next `fork` creates a backend.
 pub static HAS_ACCEPTED_CONNECTION: Global<bool> = Global::new(false);
 
 pub unsafe fn enable_deferral() -> io::Result<()> {
-    HAS_REQUESTED_PROCESS.set(Some(libc::map_shared_memory(None)?));
+    HAS_REQUESTED_PROCESS.set(Some(map_shared_memory(None)?));
+    NEXT_LOG_HOOK.set(emit_log_hook);
     emit_log_hook = Some(hide_refusal);
     Ok(())
 }
@@ -42,7 +40,7 @@ pub unsafe fn enable_deferral() -> io::Result<()> {
 /// process only reports its progress with it.
 pub unsafe fn record_signal(pid: c_int, signal: c_int) {
     if let Some(flag) = HAS_REQUESTED_PROCESS.get()
-        && (pid, signal) == (PostmasterPid, SIGUSR1)
+        && (pid, signal) == (PostmasterPid, libc::SIGUSR1)
         && !RecoveryInProgress()
     {
         flag.store(true, SeqCst);
@@ -64,7 +62,7 @@ pub unsafe fn defer_fork() -> bool {
 /// the deferral ends, so that the postmaster's retry succeeds.
 unsafe extern "C" fn hide_refusal(message: *mut ErrorData) {
     if !HAS_REFUSED_FORK.take() {
-        return hide_parameters(message);
+        return NEXT_LOG_HOOK.get().map_or((), |hook| hook(message));
     }
     if matches_any_pattern(CStr::from_ptr((*message).message), DEFERRED_FORK_MESSAGES) {
         (*message).output_to_server = false;

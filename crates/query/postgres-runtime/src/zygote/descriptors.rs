@@ -1,7 +1,6 @@
 //! Gives a clone its own open files, under the numbers that the server has stored.
 
 use std::{
-    ffi::c_int,
     fs::File,
     io,
     os::{
@@ -10,19 +9,16 @@ use std::{
     },
 };
 
-use super::system::*;
-use crate::{bindings::postmaster_alive_fds, global::Global};
+use libc::*;
+
+use crate::{bindings::postmaster_alive_fds, global::Global, system::check_result};
 
 /// A new descriptor gets the lowest free number, and the postmaster has fewer than ten.
 const MAX_CHECKED_DESCRIPTOR: RawFd = 64;
 
 pub static LISTENER: Global<RawFd> = Global::new(-1);
 /// The postmaster's `signalfd` and its mask, since version 16.
-pub static SIGNAL_FILE: Global<Option<(RawFd, SignalSet)>> = Global::new(None);
-
-unsafe extern "C" {
-    fn signalfd(descriptor: RawFd, mask: &SignalSet, flags: c_int) -> RawFd;
-}
+pub static SIGNAL_FILE: Global<Option<(RawFd, sigset_t)>> = Global::new(None);
 
 /// Fails if the server or a preloaded library has opened a file that clones would share.
 pub unsafe fn check_all_are_replaceable() -> io::Result<()> {

@@ -1,0 +1,50 @@
+//! Moves the server's code to anonymous huge pages. `fork` copies their page table entries, whereas each
+//! new process would fault on every part of the executable file that it uses.
+
+use std::{io, ptr, slice};
+
+use libc::*;
+
+use crate::system::{check_result, map_memory};
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// The first loaded object is the executable.
+unsafe extern "C" fn copy_first_object(
+    object: *mut dl_phdr_info,
+    _: usize,
+    result: *mut c_void,
+) -> c_int {
+    let object = &*object;
+    *result.cast() =
+        (object.dlpi_addr, slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()));
+    1
+}
+
+pub unsafe fn remap_server_code() -> io::Result<()> {
+    let mut executable: (Elf64_Addr, &[Elf64_Phdr]) = (0, &[]);
+    dl_iterate_phdr(Some(copy_first_object), (&raw mut executable).cast());
+    let ((base_address, headers), page_bytes) = (executable, getauxval(AT_PAGESZ) as usize);
+    for header in headers.iter().filter(|it| (it.p_type, it.p_flags) == (PT_LOAD, PF_R | PF_X)) {
+        let address = (base_address + header.p_vaddr) as usize;
+        let start = address - address % page_bytes;
+        let end = (address + header.p_memsz as usize).next_multiple_of(page_bytes);
+        remap_code(start, end - start)?;
+    }
+    Ok(())
+}
+
+unsafe fn remap_code(start: usize, size_bytes: usize) -> io::Result<()> {
+    let (area_bytes, flags) = (size_bytes + HUGE_PAGE_BYTES, MAP_PRIVATE | MAP_ANONYMOUS);
+    let area =
+        check_result("mmap", map_memory(ptr::null_mut(), area_bytes, PROT_NONE, flags, -1, 0))?;
+    // The copy has the same offset within a huge page as the original.
+    let copy = (area as usize + start.wrapping_sub(area as usize) % HUGE_PAGE_BYTES) as *mut c_void;
+    check_result("mprotect", mprotect(copy, size_bytes, PROT_READ | PROT_WRITE))?;
+    // It fails on a kernel without transparent huge pages.
+    madvise(copy, size_bytes, MADV_HUGEPAGE);
+    ptr::copy_nonoverlapping(start as *const u8, copy as *mut u8, size_bytes);
+    check_result("mprotect", mprotect(copy, size_bytes, PROT_READ | PROT_EXEC))?;
+    let result = mremap(copy, size_bytes, size_bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start);
+    check_result("mremap", result as isize).map(drop)
+}
