@@ -2,7 +2,7 @@
 # Freezes the stored formats of a release: generate.sh PAGEFORK_BINARY OUTPUT_DIRECTORY
 #
 # Writes data.tar.xz (the data directory of `pagefork up`, a backup and tokens), and what read.sh prints
-# when the same release reopens it. Run it as root, with PostgreSQL 15, curl, jq and sqlite3 installed.
+# when the same release reopens it. Run it as root, with PostgreSQL 15, curl, jq, psql and sqlite3 installed.
 set -euo pipefail
 
 if [[ -z ${HAS_MOUNT_NAMESPACE:-} ]]; then
@@ -109,6 +109,38 @@ write_postgres_branch() {
   pagefork sql postgres "$1" "UPDATE items SET value = '$1' WHERE id % 10 = 1"
 }
 
+# A release with unlogged tables stores their rows at a clean stop.
+write_unlogged_tenant() {
+  local definition="CREATE UNLOGGED TABLE items (id serial PRIMARY KEY, value text);
+    CREATE UNLOGGED TABLE details (item_id integer REFERENCES items, content text)"
+  local insertion="INSERT INTO items (value) SELECT md5(current_database() || id) FROM generate_series(1, 300) id;
+    INSERT INTO details SELECT id, repeat(value, 5000) FROM items WHERE id % 100 = 0"
+  pagefork tenant create unlogged --engine postgres --postgres-version 15 --retention $MAX_DURATION
+  pagefork sql unlogged main 'CREATE DATABASE second'
+  for database in postgres second; do
+    PGPASSWORD=$PAGEFORK_TOKEN psql -X "postgresql://unlogged~main@${PAGEFORK_URL#*//}/$database" -c "$definition; $insertion"
+  done
+  pagefork branch create unlogged written
+  pagefork sql unlogged written "$insertion; UPDATE items SET value = 'written' WHERE id % 10 = 1"
+}
+
+# Each role's password is its name. It ends with the admin token that set it, so no key rotation may follow.
+write_password_tenant() {
+  create_role() { pagefork sql passwords "$1" "CREATE ROLE $2 LOGIN PASSWORD '$2'"; }
+  pagefork tenant create passwords --engine postgres --postgres-version 15 --retention $MAX_DURATION
+  create_role main set_on_main
+  pagefork branch create passwords open
+  create_role open set_on_open
+  create_token passwords revoked --access write
+  PAGEFORK_TOKEN=$(<data/tokens/passwords.revoked) create_role open set_by_revoked_token
+  pagefork token revoke passwords "$(jq -r .id token.json)"
+  pagefork branch create passwords open-fork --parent open
+  pagefork branch create passwords protected
+  pagefork branch update passwords protected --protected
+  create_role protected set_on_protected
+  pagefork branch create passwords protected-fork --parent protected
+}
+
 # Leaves a stage, a lease and a pin open.
 start_long_operations() {
   pagefork tenant create importing
@@ -174,6 +206,8 @@ pagefork backup restore data/backup --tenant in-snapshot --as restored
 # Storage nodes flush within 15 s, and remove moved segments. The commits after this stay in the backlog.
 sleep 40
 write_postgres_branch in-wal
+write_unlogged_tenant
+write_password_tenant
 pagefork sql in-wal main "INSERT INTO items (value) VALUES ('in the backlog')"
 pagefork backup create data/backup
 stop_cluster

@@ -69,11 +69,46 @@ read_sqlite() {
   pagefork backup create "$data_directory/backup" --tenant in-wal | jq -c '{tenant_count}'
 }
 
+has_tenant() { pagefork tenant list | jq -e --arg name "$1" 'any(.name == $name)' > /dev/null; }
+
+print_unlogged_rows() {
+  local branch database
+  for branch in main written; do
+    for database in postgres second; do
+      echo "unlogged rows of $branch in $database:"
+      # The sequence continues, and the foreign key finds its row.
+      PGPASSWORD=$PAGEFORK_TOKEN psql -XAtq "postgresql://unlogged~$branch@${PAGEFORK_URL#*//}/$database" -c "
+        SELECT count(*), md5(string_agg(items::text, '' ORDER BY id)) FROM items;
+        INSERT INTO items (value) VALUES ('after the upgrade');
+        INSERT INTO details SELECT min(id), '' FROM items;
+        SELECT count(*), md5(string_agg(content, '' ORDER BY item_id, content)) FROM details"
+    done
+  done
+}
+
+# print_logins TENANT ROLE...
+print_logins() {
+  local branch role result
+  for branch in main open open-fork protected protected-fork; do
+    for role in "${@:2}"; do
+      result=$(PGPASSWORD=$role psql -XAt "postgresql://$1~$branch~~$role@${PAGEFORK_URL#*//}/postgres" \
+        -c 'SELECT session_user' 2>&1) || [[ $result != *FATAL:*password* ]] || result=refused
+      echo "login to $1 $branch as $role: $result"
+    done
+  done
+}
+
 read_postgres() {
   print_metadata postgres
   pagefork sql postgres main "INSERT INTO items VALUES (0, 'after the upgrade')" > /dev/null
   print_branches postgres
   restore_backup postgres
+  if has_tenant unlogged; then print_unlogged_rows; fi
+  if has_tenant passwords; then
+    print_logins passwords set_on_{main,open,protected} set_by_revoked_token
+    pagefork backup restore "$data_directory/backup" --tenant passwords --as passwords-copy > /dev/null
+    print_logins passwords-copy set_on_{main,open,protected}
+  fi
 }
 
 "read_$1"

@@ -23,6 +23,6 @@ would let one emptied controller stop the real cluster. One constant ID for all 
 
 **Tests.** `bootstrap::refuse_the_disks_of_a_former_cluster` in `crates/testing/simulator/tests/faults` and
 `rebuilt_cluster::serve_nothing_through_a_query_node_of_a_former_cluster` in `tests/system/api/access`. Both failed with a constant ID.
-`tests/system/upgrade.rs` checks that the clusters of earlier releases receive an ID.
+`tests/system/upgrade/main.rs` checks that the clusters of earlier releases receive an ID.
 
 **Cost.** New formats of the identity file, the cached map and the controller's snapshot, each with a decoder for the old one.

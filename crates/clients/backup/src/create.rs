@@ -155,6 +155,7 @@ pub async fn create_backup(
         deleted_tenant_ids.extend(tenant_ids.filter(|id| progress.undeleted_ids.contains(id)));
         lock.check_validity()?;
         let root = Root {
+            extensions: Default::default(),
             created_at: pass.start_time,
             selection,
             tenants,

@@ -1,4 +1,4 @@
-//! The stored format, version 6. `deserialize_since` marks each field that an earlier version lacks.
+//! The stored format, version 7. `deserialize_since` marks each field that an earlier version lacks.
 //!
 //! | Path | Content |
 //! |---|---|
@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::tree::Tree;
 
 const MAGIC: &[u8; 8] = b"PFBACKUP";
-const FORMAT_VERSION: u32 = 6;
+const FORMAT_VERSION: u32 = 7;
 
 pub const ROOT_DIRECTORY: &str = "backups";
 pub const TENANT_DIRECTORY: &str = "tenants";
@@ -122,6 +122,8 @@ pub struct Root {
     /// Identifies the cluster if it is final.
     #[serde(deserialize_with = "codec::deserialize_since::<6, _, _>")]
     pub bootstrap_id: BootstrapId,
+    #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
+    pub extensions: codec::NoExtensions,
 }
 
 impl Root {
@@ -172,6 +174,8 @@ pub struct Manifest {
     pub lsn: Lsn,
     pub description: TenantDescription,
     pub segments: BTreeMap<SegmentIndex, SegmentReference>,
+    #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
+    pub extensions: codec::NoExtensions,
 }
 
 impl Manifest {
@@ -351,9 +355,11 @@ mod tests {
                     is_protected: true,
                     ttl_seconds: None,
                 }),
+                extensions: Default::default(),
             }],
             branch_parents: None,
             pin_history: Default::default(),
+            extensions: Default::default(),
         }
     }
 
@@ -377,6 +383,7 @@ mod tests {
             deleted_tenant_ids: BTreeSet::new(),
             failed_tenants: vec![failure],
             bootstrap_id: BootstrapId::Unknown,
+            extensions: Default::default(),
         };
         assert_eq!(root.remove_replaced_tenants(), ["a", "c"]);
         assert_eq!(Vec::from_iter(root.tenants.iter().map(|it| it.key)), [2, 3].map(create_key));
@@ -385,8 +392,12 @@ mod tests {
 
     #[test]
     fn reject_a_manifest_that_lacks_a_segment() {
-        let manifest =
-            Manifest { lsn: Lsn(5), description: create_description(), segments: BTreeMap::new() };
+        let manifest = Manifest {
+            lsn: Lsn(5),
+            description: create_description(),
+            segments: BTreeMap::new(),
+            extensions: Default::default(),
+        };
         assert!(manifest.check_segments().is_err());
     }
 
@@ -402,7 +413,9 @@ mod tests {
         for version in [1, 2] {
             assert_eq!(codec::decode_version(&bytes, version).as_ref(), Ok(&description));
         }
-        assert_eq!(codec::encode(&description), [&bytes[..], &[0, 0, 0]].concat());
+        let version_6_bytes = [&bytes[..], &[0; 3]].concat();
+        assert_eq!(codec::decode_version(&version_6_bytes, 6).as_ref(), Ok(&description));
+        assert_eq!(codec::encode(&description), [&bytes[..], &[0; 5]].concat());
     }
 
     #[test]

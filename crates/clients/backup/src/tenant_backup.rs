@@ -99,7 +99,12 @@ impl BackupJob {
             .try_collect()
             .await?;
 
-        let manifest = Manifest { lsn: pin.lsn, description: description.clone(), segments };
+        let manifest = Manifest {
+            lsn: pin.lsn,
+            description: description.clone(),
+            segments,
+            extensions: Default::default(),
+        };
         Ok(TenantEntry {
             name: summary.name.clone(),
             key,

@@ -11,8 +11,8 @@ use std::{
 
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::{
-    ClusterMap, ClusterMapV2, ClusterMapV3, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, MapUpdate,
-    NodeDescriptor, NodeRole, NodeState, ReadmitPartition, SendHeartbeat,
+    ClusterMap, ClusterMapV2, ClusterMapV3, ClusterMapV4, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL,
+    MapUpdate, NodeDescriptor, NodeRole, NodeState, ReadmitPartition, SendHeartbeat,
 };
 use pagefork_rpc::RpcClient;
 use pagefork_types::{BootstrapId, ErrorCode, Result};
@@ -23,7 +23,8 @@ use crate::{
     peer_map::wait_for_newer_map,
 };
 
-const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 4 };
+const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 5 };
+const MAP_FORMAT_V4: MetadataFormat = MetadataFormat { version: 4, ..MAP_FORMAT };
 const MAP_FORMAT_V3: MetadataFormat = MetadataFormat { version: 3, ..MAP_FORMAT };
 const MAP_FORMAT_V2: MetadataFormat = MetadataFormat { version: 2, ..MAP_FORMAT };
 const LEGACY_MAP_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..MAP_FORMAT };
@@ -96,6 +97,9 @@ async fn read_cached_map(environment: &Environment, map_path: &Path) -> Option<C
             return Ok(Some(map.into()));
         }
         if let Ok(Some(map)) = MAP_FORMAT_V3.read_file::<ClusterMapV3>(file_system, &path) {
+            return Ok(Some(map.into()));
+        }
+        if let Ok(Some(map)) = MAP_FORMAT_V4.read_file::<ClusterMapV4>(file_system, &path) {
             return Ok(Some(map.into()));
         }
         MAP_FORMAT.read_file(file_system, &path)

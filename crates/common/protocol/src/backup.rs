@@ -98,6 +98,8 @@ pub struct TenantDescription {
     /// It may end with a later pin than the described one.
     #[serde(deserialize_with = "codec::deserialize_since::<3, _, _>")]
     pub pin_history: PinHistory,
+    #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
+    pub extensions: codec::NoExtensions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +111,8 @@ pub struct TimelineDescription {
     pub head_attributes: TimelineAttributes,
     /// `None` for a timeline that only descendants read.
     pub branch: Option<BranchDescription>,
+    #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
+    pub extensions: codec::NoExtensions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

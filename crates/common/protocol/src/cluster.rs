@@ -124,6 +124,8 @@ pub struct ClusterMap {
     /// The result of each tenant's last finished move. The controller's format version 6 added it.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
     pub moved_tenants: Arc<BTreeMap<TenantId, MovedTenant>>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
+    pub extensions: pagefork_types::codec::NoExtensions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +133,19 @@ pub struct MovedTenant {
     /// The version of the map in which this entry last changed.
     pub version: u64,
     pub location: TenantLocation,
+}
+
+/// The stored layout of a [`ClusterMap`] in format version 4.
+#[derive(Deserialize)]
+pub struct ClusterMapV4 {
+    map: ClusterMapV3,
+    moved_tenants: Arc<BTreeMap<TenantId, MovedTenant>>,
+}
+
+impl From<ClusterMapV4> for ClusterMap {
+    fn from(ClusterMapV4 { map, moved_tenants }: ClusterMapV4) -> Self {
+        Self { moved_tenants, ..map.into() }
+    }
 }
 
 /// The stored layout of a [`ClusterMap`] in format version 3.
@@ -182,9 +197,7 @@ impl From<LegacyClusterMap> for ClusterMap {
             partitions: map.partitions,
             token_keys: map.token_keys,
             bootstrap_id: BootstrapId::Legacy,
-            unfounded_partition_ids: BTreeSet::new(),
-            upgraded_node_ids: BTreeSet::new(),
-            moved_tenants: Arc::default(),
+            ..Self::default()
         }
     }
 }

@@ -30,7 +30,7 @@ pub mod verification;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Sent first on every connection. Nodes with different versions refuse each other.
-pub const PROTOCOL_VERSION: u32 = 10;
+pub const PROTOCOL_VERSION: u32 = 11;
 
 /// A message that is answered with a `Result<Self::Response>`.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

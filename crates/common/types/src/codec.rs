@@ -2,7 +2,10 @@
 //!
 //! The encoding is positional. Appending an enum variant keeps old bytes readable; any other change
 //! to a serialized type requires a new version of the protocol or of the file that contains it.
-//! [`decode_version`] reads the earlier versions of a file whose structs have only gained fields.
+//! [`decode_version`] reads the earlier versions of a file whose structs have only gained fields, and
+//! [`crate::define_extensions`] adds a field without a new version.
+
+mod extensions;
 
 use std::{cell::Cell, fmt, marker::PhantomData};
 
@@ -11,6 +14,7 @@ use serde::{
     de::{DeserializeOwned, MapAccess, Visitor},
 };
 
+pub use self::extensions::NoExtensions;
 use crate::{Error, ErrorCode, Result};
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -32,16 +36,24 @@ pub fn encode_large_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>)
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let create_error = |cause: String| {
-        let type_name = std::any::type_name::<T>();
-        let message = format!("cannot decode {type_name} from {} bytes: {cause}", bytes.len());
-        Error::new(ErrorCode::Corrupt, message)
-    };
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok((_, remainder)) => Err(create_error(format!("{} trailing bytes", remainder.len()))),
-        Err(error) => Err(create_error(error.to_string())),
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        (_, remainder) => Err(create_decoding_error::<T>(
+            bytes,
+            format_args!("{} trailing bytes", remainder.len()),
+        )),
     }
+}
+
+/// Returns the value at the start of `bytes`, and the bytes that follow it.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    postcard::take_from_bytes(bytes).map_err(|error| create_decoding_error::<T>(bytes, error))
+}
+
+fn create_decoding_error<T>(bytes: &[u8], cause: impl fmt::Display) -> Error {
+    let type_name = std::any::type_name::<T>();
+    let message = format!("cannot decode {type_name} from {} bytes: {cause}", bytes.len());
+    Error::new(ErrorCode::Corrupt, message)
 }
 
 thread_local! {

@@ -54,6 +54,8 @@ pub struct Catalog {
     pub(crate) outcomes: OutcomeStore,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
     pub(crate) moves: Moves,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
+    extensions: pagefork_types::codec::NoExtensions,
 }
 
 /// What the indexes that span tenants record of one tenant.

@@ -23,11 +23,13 @@ pub enum RulesVersion {
     DurableMoves,
     /// Version 7 keeps a reset from making a branch its own ancestor.
     AcyclicParents,
+    /// Version 8 records with each timeline whose passwords it accepts.
+    ProtectionEpochs,
 }
 
 impl RulesVersion {
     /// A leader commits this version before it proposes a record.
-    pub const CURRENT: Self = Self::AcyclicParents;
+    pub const CURRENT: Self = Self::ProtectionEpochs;
 }
 
 /// Defines a method for each rule, which returns whether a version has that rule.

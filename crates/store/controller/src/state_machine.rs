@@ -87,7 +87,7 @@ impl StateMachine for ControllerStateMachine {
     type Command = Command;
     type Output = Result<()>;
     type Snapshot = ControllerState;
-    const FORMAT_VERSION: u32 = 8;
+    const FORMAT_VERSION: u32 = 9;
 
     fn decode_older_snapshot(format_version: u32, bytes: &[u8]) -> Result<ControllerState> {
         match format_version {

@@ -25,7 +25,11 @@ pub(crate) struct Timeline {
     pub commits: Option<Box<CommitState>>,
     /// `None` once only descendants read the timeline.
     pub branch: Option<Branch>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
+    pub extensions: TimelineExtensions,
 }
+
+pub(crate) type TimelineExtensions = pagefork_types::codec::NoExtensions;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CommitState {

@@ -141,6 +141,7 @@ impl Tenant {
             fork_lsn: fork_point.lsn,
         };
         let timeline = Timeline {
+            extensions: Default::default(),
             link,
             created_at: context.now,
             fork_attributes: fork_point.attributes,

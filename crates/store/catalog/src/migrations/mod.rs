@@ -5,7 +5,7 @@
 //! | Change | What it requires |
 //! |---|---|
 //! | A record or deadline gets another effect | A rule in `rules.rs`, without which the former effect applies. `rules_upgrade.rs` prepares the existing state for it |
-//! | A struct of the snapshot gains a field | `codec::deserialize_since` with [`FORMAT_VERSION`]. Under earlier rules, the field must keep the value that `snapshot_upgrade.rs` gives it |
+//! | The snapshot gains a field | A new tag in the `extensions` of the `Catalog`, `Tenant` or `Timeline`; see `define_extensions!`. Under earlier rules, the field must keep its default value |
 //! | A struct of a command gains a field | A new variant at the end of `Command` or `Record`, because entries have no version |
 //!
 //! A moving tenant is stored in the target's entries and snapshots as an `IncomingCopy`, with its own format
@@ -19,4 +19,4 @@ mod rules_upgrade;
 mod snapshot_upgrade;
 
 /// The version of the serialized [`Catalog`].
-pub const FORMAT_VERSION: u32 = 8;
+pub const FORMAT_VERSION: u32 = 9;

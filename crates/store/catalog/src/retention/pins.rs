@@ -49,6 +49,7 @@ impl Timeline {
     fn create_description(&self) -> PinnedTimeline {
         let branch = self.branch.as_ref().filter(|branch| branch.state.is_live());
         let description = TimelineDescription {
+            extensions: Default::default(),
             link: self.link,
             fork_attributes: self.fork_attributes,
             head_lsn: self.get_head_lsn(),
@@ -173,6 +174,7 @@ impl Tenant {
 
     fn create_description(&self, pin: &Pin) -> PinDescription {
         let tenant = TenantDescription {
+            extensions: Default::default(),
             engine: self.engine,
             layout: self.layout,
             settings: pin.settings.clone(),

@@ -93,7 +93,10 @@ pub struct Tenant {
     pub(crate) segments: Segments,
     pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
     pub(crate) name_history: NameHistory,
+    pub(crate) extensions: TenantExtensions,
 }
+
+pub(crate) type TenantExtensions = pagefork_types::codec::NoExtensions;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Lifecycle {
@@ -159,6 +162,7 @@ impl Tenant {
         let mut tenant = Self {
             id,
             name: None,
+            extensions: TenantExtensions::default(),
             engine,
             layout,
             settings,

@@ -1,7 +1,7 @@
 //! A tenant's format in a snapshot.
 //!
 //! The encoding is positional, and each release appended its fields, so those of one part are not adjacent.
-//! Add a field at the end, and never reorder or remove one.
+//! Add a field to [`TenantExtensions`], and never reorder or remove one.
 
 use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
@@ -31,7 +31,7 @@ use crate::{
         state::{Pin, Retention},
         time_index::TimeIndex,
     },
-    tenant::{Deadline, Lifecycle},
+    tenant::{Deadline, Lifecycle, TenantExtensions},
     token_list::TokenList,
     tokens::{RotationWindow, Tokens},
 };
@@ -112,6 +112,8 @@ pub(super) struct StoredTenant {
     rotation_window: RotationWindow,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<8, _, _>")]
     name: Option<ArcStr>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
+    extensions: TenantExtensions,
 }
 
 impl From<Tenant> for StoredTenant {
@@ -150,6 +152,7 @@ impl From<Tenant> for StoredTenant {
             upgraded_at,
             name,
             retention,
+            extensions,
         } = tenant;
         let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
         let (live_branches, restorable_index, replaced_timelines) = names.into_stored();
@@ -202,6 +205,7 @@ impl From<Tenant> for StoredTenant {
             upgraded_at,
             rotation_window,
             name,
+            extensions,
         }
     }
 }
@@ -240,6 +244,7 @@ impl From<StoredTenant> for Tenant {
             undelete_lsn: stored.undelete_lsn,
             upgraded_at: stored.upgraded_at,
             name: stored.name,
+            extensions: stored.extensions,
             timelines: Timelines::from_stored((
                 stored.timelines,
                 stored.packed_timelines,

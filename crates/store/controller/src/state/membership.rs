@@ -121,6 +121,7 @@ impl Membership {
                 unfounded_partition_ids: map.unfounded_partition_ids.clone(),
                 upgraded_node_ids: map.upgraded_node_ids.clone(),
                 moved_tenants: Arc::new(moved_tenants.map(|(&id, &tenant)| (id, tenant)).collect()),
+                extensions: map.extensions.clone(),
                 ..*map
             },
             removed_node_ids: is_delta.then(|| removed_ids.collect()),

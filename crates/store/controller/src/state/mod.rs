@@ -169,6 +169,8 @@ pub(crate) struct ControllerState {
     /// The keys that rotations have created within [`directory::OUTCOME_RETENTION`], oldest first.
     recent_keys: Vector<TokenKey>,
     pub tenant_refusals: tenant_refusals::TenantRefusals,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
+    extensions: pagefork_types::codec::NoExtensions,
 }
 
 /// Returns whether the request that created `key` can still be repeated.

@@ -188,7 +188,7 @@ fn start_on_a_full_disk_after_an_upgrade() {
             host.crash_process();
             let NodeDescriptor { role, address, .. } = &config.descriptor;
             let content = (config.cluster_id, role, address, bootstrap_id);
-            let format = MetadataFormat { magic: *b"PFNODEID", version: 7 };
+            let format = MetadataFormat { magic: *b"PFNODEID", version: 8 };
             let (file_system, path) =
                 (host.get_disk().get_file_system(), "/data/identity".as_ref());
             format.write_file(&*file_system, path, &content).unwrap();

@@ -10,7 +10,7 @@ use crate::{
     branches::{
         name_history::state::AmbiguousRange,
         packed_map::{Key, PackedMap, Row},
-        timeline::{Branch, BranchState, CommitState, Timeline},
+        timeline::{Branch, BranchState, CommitState, Timeline, TimelineExtensions},
     },
     retention::head_index::HeadEntry,
 };
@@ -22,7 +22,8 @@ pub(crate) struct PackedTimelines {
     rows: PackedMap<VALUE_COUNT>,
 }
 
-/// The fields that are not numbers. Those that adjacent rows usually share come first.
+/// The fields that are not numbers. Those that adjacent rows usually share come first. The timeline's
+/// `extensions` follow, unless they have their default value.
 #[derive(Serialize, Deserialize)]
 struct Payload {
     was_replaced: bool,
@@ -112,7 +113,11 @@ fn encode_row(mut timeline: Timeline, history: &[HeadEntry]) -> Row<VALUE_COUNT>
         name: branch.name,
         history,
     };
-    Row { key: create_key(link.id), values, payload: codec::encode(&payload) }
+    let mut payload = codec::encode(&payload);
+    if timeline.extensions != TimelineExtensions::default() {
+        codec::encode_into(&timeline.extensions, &mut payload);
+    }
+    Row { key: create_key(link.id), values, payload }
 }
 
 /// Returns the timeline and its history as they would be if `advance_cutoff` had visited them up to `cutoff_lsn`.
@@ -137,7 +142,12 @@ fn decode_row(row: &Row<VALUE_COUNT>, cutoff_lsn: Lsn) -> (Timeline, Vec<HeadEnt
         branch_id_distance,
         branch_age,
     ] = row.values;
-    let payload: Payload = codec::decode(&row.payload).expect("encode_row wrote the payload");
+    let (payload, remainder): (Payload, _) =
+        codec::decode_prefix(&row.payload).expect("encode_row wrote the payload");
+    let extensions = match remainder {
+        [] => TimelineExtensions::default(),
+        _ => codec::decode(remainder).expect("encode_row wrote the extensions"),
+    };
     let decode_option = |value: u64| value.checked_sub(1);
     let link = TimelineLink {
         id: TimelineId(row.key.numbers[0]),
@@ -186,6 +196,7 @@ fn decode_row(row: &Row<VALUE_COUNT>, cutoff_lsn: Lsn) -> (Timeline, Vec<HeadEnt
         child_count: 0,
         commits: Some(commits.into()),
         branch: Some(branch),
+        extensions,
     };
     (timeline, history)
 }

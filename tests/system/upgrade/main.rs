@@ -25,8 +25,10 @@ use pagefork_types::{BootstrapId, TenantId, TokenId, codec};
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/releases");
-const ENGINE_REQUIREMENTS: [(&str, &[&str]); 2] =
-    [("sqlite", &["curl", "jq", "xz"]), ("postgres", &["curl", "jq", "xz", "PostgreSQL", "FUSE"])];
+const ENGINE_REQUIREMENTS: [(&str, &[&str]); 2] = [
+    ("sqlite", &["curl", "jq", "xz"]),
+    ("postgres", &["curl", "jq", "xz", "psql", "PostgreSQL", "FUSE"]),
+];
 
 fn extract_release_data(release_directory: &Path) -> Result<(fs::File, ClusterDirectory), Failed> {
     // The archive fixes the nodes' ports and the names of their marks, so only one copy can run.
@@ -63,7 +65,7 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
         wait_until(has_bootstrap_id, TEST_TIMEOUT).await;
     }
     cluster.stop().await;
-    let previous_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 6 };
+    let previous_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 8 };
     for node in &description.nodes {
         let result = previous_format
             .read_file::<()>(&pagefork_platform::OsFileSystem, &node.data_dir.join("identity"));
