@@ -25,15 +25,15 @@ list_hosts() {
   awk -v role="$1" -v format="${2:-%s}\n" '$2 == role { printf format, $1 }' "$inventory"
 }
 
-# Each line has the time, the machine's busy, stolen and total CPU ticks, the ticks of process $1,
-# and the bytes and packets that each network interface has received and sent.
+# Each line has the time; the machine's CPU ticks in programs, in interrupts, idle with a pending disk request,
+# stolen and idle; the ticks of process $1; and the bytes and packets that each network interface has received and sent.
 sample_load() {
   while sleep "$SAMPLE_INTERVAL_SECONDS"; do
     awk -v time="$EPOCHREALTIME" '
-      $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; stolen = $9; total = busy + stolen + $5 + $6 }
+      $1 == "cpu" { ticks = sprintf("%.0f %.0f %.0f %.0f %.0f", $2 + $3 + $4, $7 + $8, $6, $9, $5) }
       FILENAME ~ /[0-9]/ { process = $14 + $15 }
       FILENAME ~ /dev$/ && sub(/:/, " ") && $1 != "lo" { network = network " " $2 " " $3 " " $10 " " $11 }
-      END { printf "%s %.0f %.0f %.0f %.0f %s\n", time, busy, stolen, total, process, network }
+      END { printf "%s %s %.0f %s\n", time, ticks, process, network }
     ' /proc/stat /proc/net/dev ${1:+"/proc/$1/stat"}
   done
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs machine.sh and summarize.py on this machine, with a loopback address for each node and generator.
-# Only the column "node" of the summary then describes a single node.
+# The summary's shares of time and its limit then describe this machine, not the nodes.
 #
 # Usage: rehearse.sh BINARY LOG_NODES STORAGE_NODES QUERY_NODES GENERATORS --rate RATE [BENCHMARK_FLAG...]
 set -euo pipefail

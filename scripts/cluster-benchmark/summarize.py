@@ -1,72 +1,222 @@
 #!/usr/bin/env python3
-"""Usage: summarize.py BINARY OUTPUT_DIRECTORY...
+"""Prints where the branch job's time went, from the output directories of machine.sh.
 
-Reads the output directories of machine.sh. For each trial and the measurement, prints the rate per machine and the
-load of each role. The last line is the merged report in JSON.
+The output is Markdown, except that its last line is the merged report in JSON.
 """
 
+import argparse
 import json
+import math
+import re
 import statistics
 import subprocess
 import sys
-from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
 
-COLUMNS = ["busy %", "stolen %", "node %", "MB/s in", "packets/s in", "MB/s out", "packets/s out"]
+Report = dict[str, Any]
+
+# The least CPU time of a job, without packets. See journal/measurements/full-size-427a936c.md.
+LIMIT_MS_BY_ENGINE = {"sqlite": 5.0, "postgres": 43.0}
+SHARE_NAMES = ["Node", "Other programs", "Interrupts", "Disk wait", "Stolen", "Idle"]
 
 
-def compute_load(directory, start_time, end_time):
-    """Returns the values of COLUMNS, or None if the machine has fewer than two samples in the interval."""
-    samples = [list(map(float, line.split())) for line in (directory / "load.txt").read_text().splitlines()]
-    samples = [sample for sample in samples if start_time <= sample[0] <= end_time]
+@dataclass
+class Machine:
+    host: str
+    role: str
+    core_count: int
+    directory: Path
+
+
+@dataclass
+class Load:
+    machine: Machine
+    shares: dict[str, float]
+    sent_megabytes_per_second: float
+    sent_packets_per_second: float
+
+    def get_busy_share(self) -> float:
+        return self.shares["Node"] + self.shares["Other programs"] + self.shares["Interrupts"]
+
+
+def read_machine(directory: Path) -> Machine:
+    host, role, core_count = (directory / "machine.txt").read_text().split()
+    return Machine(host, role, int(core_count), directory)
+
+
+def compute_load(machine: Machine, period: Report) -> Load | None:
+    """Returns None if the machine has fewer than two samples in the period."""
+    lines = (machine.directory / "load.txt").read_text().splitlines()
+    samples = [list(map(float, line.split())) for line in lines]
+    start_time = period["start_unix_seconds"]
+    samples = [it for it in samples if start_time <= it[0] <= start_time + period["seconds"]]
     if len(samples) < 2:
         return None
-    seconds, busy, stolen, total, process, *network = (last - first for first, last in zip(samples[0], samples[-1]))
-    shares = [100 * ticks / total for ticks in (busy, stolen, process)]
+    changes = [last - first for first, last in zip(samples[0], samples[-1], strict=False)]
+    seconds, programs, interrupts, disk_wait, stolen, idle, node, *network = changes
+    ticks = [node, max(programs - node, 0), interrupts, disk_wait, stolen, idle]
+    shares = {name: count / sum(ticks) for name, count in zip(SHARE_NAMES, ticks, strict=True)}
     # The interface that received most. A sum would count a tunnel's packets twice.
-    counts = max((network[index : index + 4] for index in range(0, len(network), 4)), default=[0] * 4)
-    return shares + [count / seconds / unit for count, unit in zip(counts, (1e6, 1, 1e6, 1))]
+    interfaces = [network[index : index + 4] for index in range(0, len(network), 4)]
+    _, _, sent_bytes, sent_packets = max(interfaces, default=[0.0] * 4)
+    return Load(machine, shares, sent_bytes / seconds / 1e6, sent_packets / seconds)
 
 
-def print_period(period, machines_by_role):
-    rate = period["jobs_per_second"]
-    machine_count = sum(len(machines) for role, machines in machines_by_role.items() if role != "generator")
-    print(
-        f"{period.get('rate') or period['offered_rate']:.0f} jobs/s offered, {rate:.0f} verified, "
-        f"{rate / machine_count:.1f} for each of {machine_count} machines; "
-        f"{period['failed_jobs']} failed, of which {period['refused_jobs']} refused; "
-        f"p99 first row {period['first_row_p99_ms']:.0f} ms, commit {period['commit_p99_ms']:.0f}, "
-        f"page read {period['page_read_p99_ms']}; {period['page_reads'] / max(rate * period['seconds'], 1):.1f} page reads a job"
+def read_start_seconds(machine: Machine) -> float | None:
+    """Returns the time from the node's last start until it served."""
+    log = (machine.directory / "node.log").read_text(errors="replace")
+    times = dict(
+        it[::-1] for it in re.findall(r"^(\S+) .*: (starting|serving) role=", log, re.MULTILINE)
     )
-    print(f"  {'median, maximum':15}" + "".join(f"{column:>15}" for column in COLUMNS) + "  node ms/job  busiest")
-    start_time = period["start_unix_seconds"]
-    for role, machines in sorted(machines_by_role.items()):
-        loads, node_cores = {}, 0
-        for host, core_count, directory in machines:
-            if load := compute_load(directory, start_time, start_time + period["seconds"]):
-                loads[host] = load
-                node_cores += load[COLUMNS.index("node %")] / 100 * core_count
-        cells = (f"{statistics.median(values):.0f}, {max(values):.0f}" for values in zip(*loads.values()))
-        print(
-            f"  {len(loads):4} {role:10}" + "".join(f"{cell:>15}" for cell in cells),
-            f"{1000 * node_cores / max(rate, 1):12.1f} ",
-            max(loads, key=loads.get, default=""),
+    if len(times) < 2:
+        return None
+    start_time, end_time = (datetime.fromisoformat(times[it]) for it in ["starting", "serving"])
+    return (end_time - start_time).total_seconds()
+
+
+def print_table(headings: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+    for row in [headings, ["---"] * len(headings), *rows]:
+        print("| " + " | ".join(row) + " |")
+    print()
+
+
+def format_phase(name: str, unit: str, values_by_host: dict[str, float]) -> list[str]:
+    hosts = sorted(values_by_host, key=values_by_host.__getitem__)
+    ranks = [math.ceil(len(hosts) * share) for share in (0.5, 0.9, 1)]
+    return [name, *(f"{values_by_host[hosts[it - 1]]:.1f} {unit}" for it in ranks), hosts[-1]]
+
+
+def print_phases(phases: list[tuple[str, str, dict[str, float]]]) -> None:
+    rows = [format_phase(name, unit, values) for name, unit, values in phases if values]
+    print_table(["Phase", "Half done", "90%", "Last", "The last machine"], rows)
+
+
+def format_stages(stage_ms: dict[str, float]) -> str:
+    stages = sorted(stage_ms.items(), key=lambda item: -item[1])
+    total_ms = sum(stage_ms.values())
+    return ", ".join(f"{name} {ms:.2f}" for name, ms in stages if ms >= total_ms / 50)
+
+
+def print_rate(period: Report, loads: list[Load], limit_ms: float) -> None:
+    rate = period["jobs_per_second"]
+    servers = [load for load in loads if load.machine.role != "generator"]
+    cores = sum(load.machine.core_count * (1 - load.shares["Stolen"]) for load in servers)
+    busy_cores = sum(load.machine.core_count * load.get_busy_share() for load in servers)
+    print(
+        f"{rate:.0f} jobs/s were verified on {len(servers)} machines, "
+        f"at {1000 * busy_cores / max(rate, 1):.1f} ms of CPU a job. "
+        f"The limit is {1000 * cores / limit_ms:.0f} jobs/s: "
+        f"{limit_ms:g} ms a job on the {cores:.0f} cores that the hosts left. "
+        f"{period['failed_jobs']} jobs failed, of which {period['refused_jobs']} were refused. "
+        f"The p99 was {period['first_row_p99_ms']:.0f} ms to the first row, "
+        f"{period['commit_p99_ms']:.0f} for a commit and {period['page_read_p99_ms']} for a page "
+        f"read. A job made {period['page_reads'] / max(rate * period['seconds'], 1):.1f} of those.\n"
+    )
+
+
+def print_requests(period: Report) -> None:
+    rows = [
+        [kind, str(classes["all"]["requests"])]
+        + [
+            f"{classes[name]['mean_ms']:.1f}: {format_stages(classes[name]['stage_ms'])}"
+            for name in ["typical", "slowest"]
+        ]
+        for kind, classes in period["stages"].items()
+    ]
+    print_table(["Request", "Count", "Typical, ms", "Slowest 1%, ms"], rows)
+
+
+def format_mean_shares(loads: Sequence[Load]) -> list[str]:
+    return [f"{statistics.mean(it.shares[name] for it in loads):.0%}" for name in SHARE_NAMES]
+
+
+def print_roles(period: Report, loads: list[Load]) -> None:
+    rate, rows = max(period["jobs_per_second"], 1), []
+    for role in sorted({load.machine.role for load in loads}):
+        members = sorted((it for it in loads if it.machine.role == role), key=Load.get_busy_share)
+        busy_shares = [members[it].get_busy_share() for it in (0, len(members) // 2, -1)]
+        node_cores = sum(load.shares["Node"] * load.machine.core_count for load in members)
+        rows.append(
+            [f"{len(members)} {role}", *format_mean_shares(members)]
+            + [", ".join(f"{share:.0%}" for share in busy_shares), members[-1].machine.host]
+            + [f"{1000 * node_cores / rate:.1f}"]
+            + [f"{sum(load.sent_packets_per_second for load in members) / rate:.0f}"]
+            + [f"{max(load.sent_megabytes_per_second for load in members):.0f}"]
         )
+    headings = ["Machines", *SHARE_NAMES, "Least, median and most busy", "The busiest"]
+    print_table([*headings, "Node ms a job", "Packets sent a job", "Most MB/s sent"], rows)
 
 
-def main():
-    if len(sys.argv) < 3:
-        sys.exit(__doc__)
-    machines_by_role = defaultdict(list)
-    for directory in map(Path, sys.argv[2:]):
-        host, role, core_count = (directory / "machine.txt").read_text().split()
-        machines_by_role[role].append((host, int(core_count), directory))
-    shard_paths = [directory / "shard.json" for _, _, directory in machines_by_role["generator"]]
-    merge = subprocess.run([sys.argv[1], "bench", "merge", *shard_paths], stdout=subprocess.PIPE, text=True)
+def print_query_tail(nodes: dict[str, Report], loads: list[Load]) -> None:
+    """Shows whether the last machines were slower, had more work, or waited for others."""
+    members = [load for load in loads if load.machine.host in nodes]
+    members.sort(key=lambda load: nodes[load.machine.host]["mean_ms"])
+    tail_start, rows = len(members) - math.ceil(len(members) / 10), []
+    for name, group in [("Up to 90%", members[:tail_start]), ("The last", members[tail_start:])]:
+        if not group:
+            continue
+        reports = [nodes[load.machine.host] for load in group]
+        stage_ms = {
+            stage: statistics.mean(report["stage_ms"].get(stage, 0) for report in reports)
+            for stage in {stage for report in reports for stage in report["stage_ms"]}
+        }
+        request_count = statistics.mean(report["requests"] for report in reports)
+        rows.append(
+            [name, f"{request_count:.0f}", *format_mean_shares(group), format_stages(stage_ms)]
+        )
+    print_table(["Query machines", "Requests each", *SHARE_NAMES, "Mean request, ms"], rows)
+
+
+def print_period(period: Report, machines: list[Machine], limit_ms: float) -> None:
+    print(f"## {period.get('rate') or period['offered_rate']:.0f} jobs/s offered\n")
+    loads = [load for machine in machines if (load := compute_load(machine, period))]
+    nodes = {urlsplit(url).hostname: means for url, means in period["query_nodes"].items()}
+    print_rate(period, loads, limit_ms)
+    mean_ms_by_host = {host: means["mean_ms"] for host, means in nodes.items()}
+    print_phases([("A query node's mean request", "ms", mean_ms_by_host)])
+    print_requests(period)
+    print_roles(period, loads)
+    print_query_tail(nodes, loads)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary")
+    parser.add_argument("output_directories", nargs="+", type=Path)
+    parser.add_argument(
+        "--limit-ms",
+        type=float,
+        help=f"the least CPU time of a job, with its packets (default: {LIMIT_MS_BY_ENGINE})",
+    )
+    arguments = parser.parse_args()
+    machines = list(map(read_machine, arguments.output_directories))
+    shard_paths = {
+        it.host: it.directory / "shard.json" for it in machines if it.role == "generator"
+    }
+    command = [arguments.binary, "bench", "merge", *shard_paths.values()]
+    merge = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     if merge.stdout:
         report = json.loads(merge.stdout)
+        start_seconds = {
+            machine.host: seconds
+            for machine in machines
+            if machine.role != "generator" and (seconds := read_start_seconds(machine)) is not None
+        }
+        load_seconds = {
+            host: json.loads(path.read_text())["load_seconds"] for host, path in shard_paths.items()
+        }
+        print("## Setup\n")
+        print_phases(
+            [("A node's start", "s", start_seconds), ("A shard's load", "s", load_seconds)]
+        )
+        limit_ms = arguments.limit_ms or LIMIT_MS_BY_ENGINE[report["engine"]]
         for period in [*report["trials"], report]:
-            print_period(period, machines_by_role)
+            print_period(period, machines, limit_ms)
         print(merge.stdout, end="")
     sys.exit(merge.returncode)
 

@@ -9,6 +9,11 @@ node_modules/.bin/biome ci --error-on-warnings
 .venv/bin/mypy --cache-dir /dev/null --disallow-untyped-defs --ignore-missing-imports psycopg_client.py django_project \
   extension_*.py
 
+scripts=../../scripts/cluster-benchmark
+.venv/bin/ruff check --no-cache --config ruff.toml $scripts
+.venv/bin/ruff format --check --no-cache --config ruff.toml $scripts
+.venv/bin/mypy --cache-dir /dev/null --strict $scripts
+
 examples=../../examples
 node_modules/.bin/biome check --stdin-file-path=users.test.js --write <$examples/node/users.test.js |
   diff $examples/node/users.test.js -

@@ -108,6 +108,10 @@ async fn merge_shards_into_the_jobs_of_one_generator() {
     assert_eq!(cluster.client.list_all_tenants(false).await.unwrap(), []);
     let merged = run_benchmark(&format!("bench merge {second_path} {first_path}")).await;
     assert_jobs_are_verified(&merged);
+    for (kind, stage) in [("fork", "append"), ("sqlite_read", "lookup"), ("sqlite_write", "append")]
+    {
+        assert!(merged["stages"][kind]["all"]["stage_ms"][stage].as_f64() > Some(0.0), "{merged}");
+    }
     let expected: Value = serde_json::from_str(&run_generator("").await).unwrap();
     for pointer in ["/arrived_jobs", "/latencies/dispatch/count", "/data_bytes", "/trials/0/rate"] {
         assert_eq!(

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -36,6 +38,10 @@ pub struct SlowStatement {
     pub age_seconds: u64,
     /// Includes its waits for the write lock, for quotas and for a cursor's reader.
     pub duration_millis: u64,
+    /// The stages that took at least a millisecond of that time, such as `lock` and `page_read`. It is empty if the
+    /// client left before the statement ended.
+    #[serde(default)]
+    pub stage_millis: BTreeMap<String, u64>,
     /// Its start, without its arguments.
     pub sql: String,
 }

@@ -3,13 +3,15 @@
 //! [`TokenBucket`] limits one tenant's rate. [`FairQueue`] orders the requests of many tenants by
 //! the cost that each tenant has caused, and [`FairSemaphore`] grants permits in that order.
 //! [`TenantCache`] divides cache space. In an overload, [`ForkAdmission`] refuses new jobs, and [`MemoryQueue`]
-//! delays statements until their memory is free.
+//! delays statements until their memory is free. [`TimedRequest`] measures what a request waits for.
 
 mod adaptive_rate;
 mod fair_queue;
 mod fair_semaphore;
 mod fork_admission;
 mod memory_queue;
+mod stage_totals;
+mod stages;
 mod tenant_cache;
 mod token_bucket;
 
@@ -19,6 +21,8 @@ pub use fork_admission::{ForkAdmission, ReadLoad};
 pub use memory_queue::{
     MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId,
 };
+pub use stage_totals::{RequestKind, StageTotal, list_stage_totals, record_request};
+pub use stages::{Stage, StageFuture, StageFutureExt, StageMark, StageTimes, TimedRequest};
 pub use tenant_cache::TenantCache;
 pub use token_bucket::TokenBucket;
 

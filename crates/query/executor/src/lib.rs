@@ -22,7 +22,7 @@ use std::{
 };
 
 use pagefork_protocol::quota::Rate;
-use pagefork_scheduler::Isolation;
+use pagefork_scheduler::{Isolation, RequestKind, StageFutureExt};
 use pagefork_store_client::TenantQuota;
 use pagefork_types::{Result, TenantId};
 
@@ -83,7 +83,7 @@ impl Scheduler {
         let owner = TaskOwner::new(tenant_id);
         let thread_kind = if is_small { ThreadKind::Caller } else { ThreadKind::Foreground };
         let future = run_slices(owner.clone(), quota.clone(), thread_kind, task);
-        self.0.spawn_task(owner, thread_kind, future).await
+        self.0.spawn_task(owner, thread_kind, future.time_request(RequestKind::Sqlite)).await
     }
 }
 

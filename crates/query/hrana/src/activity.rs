@@ -12,6 +12,7 @@ use std::{
 use pagefork_auth::get_public_code;
 use pagefork_protocol::{define_request, tenant::Principal};
 use pagefork_rpc::Router;
+use pagefork_scheduler::{StageMark, StageTimes};
 use pagefork_sqlite::{Interrupt, Session, SqlError};
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{ErrorCode, TenantId};
@@ -67,6 +68,8 @@ pub struct StatementReport {
     pub principal: Principal,
     pub sql: String,
     pub duration: Duration,
+    /// The division of `duration`. It is known only for a finished statement whose request was not cancelled.
+    pub stage_times: Option<StageTimes>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +96,7 @@ struct SessionEntry {
     branch: Arc<BranchAddress>,
     phase: SessionPhase,
     phase_start_time: Instant,
+    statement_start: Option<StageMark>,
     sql: String,
     holds_lock: Arc<AtomicBool>,
     interrupt: Interrupt,
@@ -115,6 +119,7 @@ impl SessionEntry {
             principal: self.branch.principal,
             sql: self.sql.clone(),
             duration: self.phase_start_time.elapsed(),
+            stage_times: None,
         }
     }
 }
@@ -209,6 +214,7 @@ impl SessionMonitor {
             branch,
             phase: SessionPhase::Idle,
             phase_start_time: Instant::now(),
+            statement_start: None,
             sql: String::new(),
             holds_lock,
             interrupt,
@@ -234,6 +240,7 @@ impl SessionMonitor {
     pub fn begin_statement(&self, session: &Session, sql: &str) {
         let mut entry = self.entry.lock();
         (entry.phase, entry.phase_start_time) = (SessionPhase::Active, Instant::now());
+        entry.statement_start = StageMark::get_current();
         entry.branch = session.get_branch().clone();
         sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].clone_into(&mut entry.sql);
     }
@@ -250,7 +257,10 @@ impl SessionMonitor {
         if entry.phase == SessionPhase::Active {
             let duration = entry.phase_start_time.elapsed();
             self.activity.statement_seconds.observe(duration.as_secs_f64());
-            slow_statement = (duration >= MIN_SLOW_DURATION).then(|| entry.create_report());
+            slow_statement = (duration >= MIN_SLOW_DURATION).then(|| StatementReport {
+                stage_times: entry.statement_start.and_then(|mark| mark.divide_duration(duration)),
+                ..entry.create_report()
+            });
             entry.phase_start_time += duration;
         }
         entry.phase =

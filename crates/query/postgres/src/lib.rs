@@ -63,7 +63,7 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 pub use pagefork_sandbox::{Cgroup, SPAWNER_SUBCOMMAND};
-use pagefork_scheduler::Isolation;
+use pagefork_scheduler::{Isolation, Stage, StageFutureExt};
 use pagefork_store_client::{BranchAddress, Client};
 use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};
 use quick_cache::sync::Cache;
@@ -308,7 +308,8 @@ impl PostgresService {
         };
         if let Some(name) = parent_name {
             let parent = BranchAddress { tenant_id, principal, name };
-            Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).await;
+            let checkpoint = Box::pin(fork_preparation::prepare_fork(&self.0, &parent));
+            checkpoint.count_as(Stage::Instance).await;
         }
     }
 

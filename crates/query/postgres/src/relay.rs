@@ -12,6 +12,7 @@ use std::{
 
 use pagefork_platform::Stream;
 use pagefork_rpc::absorb_self_wakes;
+use pagefork_scheduler::{RequestKind, Stage, StageTimes, record_request};
 use pagefork_types::Result;
 use parking_lot::Mutex;
 use tokio::{
@@ -44,6 +45,8 @@ struct Relay<'a> {
     required_time: Mutex<Option<Instant>>,
     /// The last `required_time` that this session has confirmed.
     confirmed_time: watch::Sender<Option<Instant>>,
+    /// The arrival of the first request since the last response.
+    arrival_time: Mutex<Option<Instant>>,
     new_request: Notify,
     /// The last response was that to `BEGIN`, so nothing waits for the running confirmation.
     is_confirmation_unused: AtomicBool,
@@ -65,6 +68,7 @@ pub async fn relay_session(
         protocol,
         required_time: Mutex::default(),
         confirmed_time: watch::Sender::default(),
+        arrival_time: Mutex::default(),
         new_request: Notify::new(),
         is_confirmation_unused: false.into(),
         confirmation_restart: Notify::new(),
@@ -109,7 +113,9 @@ impl Relay<'_> {
         self.protocol.hold_request();
         self.token.confirm_token().await?;
         self.protocol.record_request(bytes);
-        *self.required_time.lock() = Some(Instant::now());
+        let now = Instant::now();
+        *self.required_time.lock() = Some(now);
+        self.arrival_time.lock().get_or_insert(now);
         self.new_request.notify_one();
         if self.is_confirmation_unused.swap(false, Relaxed) {
             self.confirmation_restart.notify_waiters();
@@ -144,12 +150,19 @@ impl Relay<'_> {
         client: &mut (impl AsyncWrite + Unpin),
         bytes: &[u8],
     ) -> Result<()> {
+        let times = self.arrival_time.lock().take().map(|time| (time, Instant::now()));
         let is_begin_response = self.protocol.is_begin_response(bytes);
         self.is_confirmation_unused.store(is_begin_response, Relaxed);
         if !is_begin_response {
             self.wait_for_confirmation().await?;
         }
         self.token.confirm_token().await?;
+        if let Some((arrival_time, response_time)) = times {
+            let mut times = StageTimes::ZERO;
+            times.add_duration(Stage::Instance, response_time - arrival_time);
+            times.add_duration(Stage::Lookup, response_time.elapsed());
+            record_request(RequestKind::PostgresStatement, &times);
+        }
         self.protocol.send_response(client, bytes).await
     }
 

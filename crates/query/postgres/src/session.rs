@@ -9,6 +9,7 @@ use std::{
 use futures_util::{FutureExt, TryFutureExt};
 use pagefork_platform::Stream;
 use pagefork_protocol::ownership::NodeLeaseState;
+use pagefork_scheduler::{RequestKind, Stage, StageFutureExt};
 use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{Error, ErrorCode, Result, ensure, error};
 use tokio::{
@@ -98,6 +99,7 @@ async fn run_session(
 ) -> Result<()> {
     service.metrics.logins.inc();
     let open = open_session(service, request)
+        .time_request(RequestKind::PostgresLogin)
         .boxed()
         .inspect_err(|error| service.metrics.record_login_error(error));
     let session = match run_until_disconnect(client, open).await? {
@@ -151,7 +153,8 @@ async fn open_session(service: &Arc<Service>, request: &SessionRequest) -> Resul
             descriptors,
             server.admit_session(request, service.options.memory_limit_bytes).await?,
         );
-        let result = server.open_client_connection(role, password_origin, request).await;
+        let login = server.open_client_connection(role, password_origin, request);
+        let result = login.count_as(Stage::Instance).await;
         // A backend on a fenced volume reports an I/O error, unless it is killed first.
         let result = server.volume.check_is_unfenced().and(result);
         let is_unavailable = match &result {
@@ -195,7 +198,7 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
     let tenant_id = request.branch.tenant_id;
     let (mut attempt_count, mut failure_count, mut first_failure_time) = (0, 0, None);
     while attempt_count < MAX_ROUTING_ATTEMPTS {
-        let info = service.client.find_owner(&request.branch).await?;
+        let info = service.client.find_owner(&request.branch).count_as(Stage::Lookup).await?;
         crate::get_major_version(info.snapshot.engine)?;
         match info.owner.as_ref().filter(|owner| owner.address != service.address) {
             Some(owner) if info.owner_lease != NodeLeaseState::Expired => {
@@ -229,7 +232,7 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
         let token_identity = request.token.as_ref().map(|(_, identity)| *identity);
         let password_origin = PasswordOrigin::new(token_identity, &info).encode_text();
-        match acquire_instance(service, tenant_id, info).await {
+        match acquire_instance(service, tenant_id, info).count_as(Stage::InstanceStart).await {
             Ok(lease) => {
                 if request.must_publish_verifiers {
                     Box::pin(publish_verifiers(&lease.server)).await?;

@@ -14,6 +14,7 @@ mod request_routing;
 mod rest;
 mod server;
 mod shutdown;
+mod stage_metrics;
 mod timeout_body;
 mod tls;
 
@@ -98,6 +99,7 @@ pub async fn start_query_node(
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
 
     let mut registry = Registry::default();
+    registry.register_collector(Box::new(stage_metrics::StageMetrics));
     let http_metrics = HttpMetrics::register(&mut registry);
     let get_share_bytes = |share| memory_budget_bytes / 32 * share;
     let cache_bytes = page_cache_bytes.unwrap_or(get_share_bytes(PAGE_CACHE_SHARE));

@@ -7,6 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::future::poll_immediate;
+use pagefork_scheduler::{Stage, StageFutureExt};
 use pagefork_store_client::Snapshot;
 use pagefork_types::{PageNumber, PageRange, Result};
 use tokio_util::task::AbortOnDropHandle;
@@ -131,12 +132,12 @@ impl ReadAhead {
             // The holder of the scan slot may be waiting for this statement's reservation.
             self.scan_permit = match coroutine::has_memory_reservation() {
                 true => coroutine::block_on(poll_immediate(admit_scan))?,
-                false => Some(coroutine::block_on(admit_scan)?),
+                false => Some(coroutine::block_on(admit_scan.count_as(Stage::Quota))?),
             };
         }
         self.extend_windows(snapshot, page_number);
         if let Some(task) = self.windows[index].task.take()
-            && let Ok(Ok(pages)) = coroutine::block_on(task)?
+            && let Ok(Ok(pages)) = coroutine::block_on(task.count_as(Stage::PageRead))?
         {
             self.windows[index].pages = pages;
         }

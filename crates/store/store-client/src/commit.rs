@@ -10,6 +10,7 @@ use pagefork_protocol::{
     stage::create_missing_stage_error,
     tenant::{Principal, TimelineAttributes},
 };
+use pagefork_scheduler::{Stage, StageFutureExt};
 use pagefork_types::{
     Error, ErrorCode, Lsn, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
     TenantId, TenantLayout, ensure, error,
@@ -192,8 +193,8 @@ impl CommitBuilder {
         });
         // A release before the outcome would grant the next writer a head that this record then replaces.
         let result = match has_lock {
-            true => run_to_completion(&client.0.runtime, append).await,
-            false => append.await,
+            true => run_to_completion(&client.0.runtime, append).count_as(Stage::Append).await,
+            false => append.count_as(Stage::Append).await,
         };
         let lsn = result.map_err(|error| self.convert_stage_error(error))?;
         self.stage_id = None;
@@ -264,7 +265,7 @@ impl CommitBuilder {
 
     async fn wait_for_chunks(&mut self, max_remaining_count: usize) -> Result<()> {
         while self.chunks_in_flight.len() > max_remaining_count
-            && let Some(result) = self.chunks_in_flight.join_next().await
+            && let Some(result) = self.chunks_in_flight.join_next().count_as(Stage::Append).await
         {
             result
                 .map_err(|cause| error!(Internal, "the task that staged a chunk failed: {cause}"))?

@@ -17,6 +17,7 @@ mod postgres;
 mod process_tree;
 mod random;
 mod sql;
+mod stage_counters;
 mod storage_admin;
 mod targets;
 mod temporary_cluster;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use pagefork_launcher::ResourceUsage;
 use serde::{Deserialize, Serialize};
 
-use crate::operation_counts::OperationCounts;
+use crate::{operation_counts::OperationCounts, stage_counters::StageCounters};
 
 const PAGE_READ_BUCKET_PREFIX: &str = "pagefork_storage_read_seconds_bucket{";
 
@@ -15,7 +15,8 @@ pub struct UsageSample {
     /// Empty if the server's processes are not visible.
     pub roles: BTreeMap<&'static str, RoleUsage>,
     pub page_reads: PageReadHistogram,
-    /// `page_reads` lacks the recent reads of a query node.
+    pub stages: StageCounters,
+    /// `page_reads` and `stages` lack the recent requests of a query node.
     pub has_unreachable_node: bool,
     pub maintenance: Option<MaintenanceCounts>,
 }
@@ -144,24 +145,29 @@ impl PageReadHistogram {
     }
 }
 
-/// Sums the reads of each query node since its first sample, although nodes restart and miss samples.
+/// Sums the metrics of each query node since its first sample, although nodes restart and miss samples.
 #[derive(Default)]
-pub struct PageReadTotals {
-    /// By the index of the node.
-    last_samples: BTreeMap<usize, PageReadHistogram>,
-    total: PageReadHistogram,
+pub struct QueryNodeTotals {
+    /// By the node's URL.
+    last_samples: BTreeMap<String, (PageReadHistogram, StageCounters)>,
+    pub page_reads: PageReadHistogram,
+    pub stages: StageCounters,
 }
 
-impl PageReadTotals {
-    pub fn record_node(&mut self, node_index: usize, sample: PageReadHistogram) {
-        let Some(previous) = self.last_samples.insert(node_index, sample.clone()) else { return };
-        let has_restarted = sample.get_count() < previous.get_count();
-        let added_reads = if has_restarted { sample } else { sample.subtract_histogram(&previous) };
-        self.total.add_histogram(added_reads);
-    }
-
-    pub fn get_total(&self) -> PageReadHistogram {
-        self.total.clone()
+impl QueryNodeTotals {
+    pub fn record_metrics(&mut self, url: &str, metrics: &str) -> Result<()> {
+        let reads = PageReadHistogram::parse_metrics(metrics)?;
+        let stages = StageCounters::parse_metrics(url, metrics)?;
+        let previous = self.last_samples.insert(url.into(), (reads.clone(), stages.clone()));
+        let Some(mut previous) = previous else { return Ok(()) };
+        if reads.get_count() < previous.0.get_count() || stages.get_count() < previous.1.get_count()
+        {
+            // The node has restarted.
+            previous = Default::default();
+        }
+        self.page_reads.add_histogram(reads.subtract_histogram(&previous.0));
+        self.stages.add_counters(&stages.subtract_counters(&previous.1), 1.0);
+        Ok(())
     }
 }
 
@@ -169,21 +175,24 @@ impl PageReadTotals {
 mod tests {
     use super::*;
 
-    fn create_histogram(counts: [u64; 3]) -> PageReadHistogram {
+    fn format_metrics(counts: [u64; 3]) -> String {
         let lines = ["0.001", "0.02", "+Inf"].into_iter().zip(counts);
-        let metrics: String = lines
+        lines
             .map(|(bound, count)| format!("{PAGE_READ_BUCKET_PREFIX}le=\"{bound}\"}} {count}\n"))
-            .collect();
-        PageReadHistogram::parse_metrics(&metrics).unwrap()
+            .collect()
+    }
+
+    fn create_histogram(counts: [u64; 3]) -> PageReadHistogram {
+        PageReadHistogram::parse_metrics(&format_metrics(counts)).unwrap()
     }
 
     #[test]
     fn sum_reads_of_nodes_that_restart_or_miss_a_sample() {
-        let mut totals = PageReadTotals::default();
-        for (node_index, count) in [(0, 100), (0, 110), (1, 500), (0, 3), (1, 520)] {
-            totals.record_node(node_index, create_histogram([count; 3]));
+        let mut totals = QueryNodeTotals::default();
+        for (url, count) in [("a", 100), ("a", 110), ("b", 500), ("a", 3), ("b", 520)] {
+            totals.record_metrics(url, &format_metrics([count; 3])).unwrap();
         }
-        assert_eq!(totals.get_total().get_count(), 10 + 3 + 20);
+        assert_eq!(totals.page_reads.get_count(), 10 + 3 + 20);
     }
 
     #[test]

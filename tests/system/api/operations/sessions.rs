@@ -52,6 +52,27 @@ async fn find_and_terminate_the_holder_of_a_write_lock() {
 }
 
 #[tokio::test]
+async fn attribute_a_slow_statement_to_the_write_lock() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.admin.with_token(&fixture.tenant_token).unwrap();
+    let mut holder = client.open_stream("acme", "main");
+    holder.execute("BEGIN IMMEDIATE").await.unwrap();
+    let mut writer = client.open_stream("acme", "main");
+    writer.execute("PRAGMA busy_timeout = 2000").await.unwrap();
+    let error = writer.execute("DELETE FROM users").await.unwrap_err();
+    assert_eq!(error.get_code(), Some("SQLITE_BUSY"));
+
+    let statements = client.list_sessions("acme").await.unwrap().slow_statements;
+    let statement = statements.iter().find(|it| it.sql == "DELETE FROM users").unwrap();
+    assert!(statement.stage_millis.contains_key("lock"), "{statement:?}");
+    let total_millis: u64 = statement.stage_millis.values().sum();
+    assert!(total_millis.abs_diff(statement.duration_millis) <= 10, "{statement:?}");
+    let metrics = fixture.admin.get_metrics().await.unwrap();
+    let prefix = "pagefork_request_stage_seconds_total{kind=\"sqlite_write\"";
+    assert!(metrics.lines().any(|it| it.starts_with(prefix) && it.contains("stage=\"lock\"")));
+}
+
+#[tokio::test]
 async fn list_the_usage_of_all_tenants_in_pages() {
     let fixture = Fixture::start().await;
     let admin = &fixture.admin;

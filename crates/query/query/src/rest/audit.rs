@@ -16,6 +16,7 @@ use axum::{
 use pagefork_api::{self as api, AuditEventList, AuditOptions};
 use pagefork_auth::{Actor, DataRead, redact_tokens};
 use pagefork_protocol::audit::{AuditEvent, ListAuditEvents};
+use pagefork_scheduler::{RequestKind, StageFutureExt};
 use pagefork_types::{ErrorCode, RequestScope, TenantId, error};
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 use tokio::sync::oneshot;
@@ -57,7 +58,8 @@ pub(super) async fn audit_request(
     let (method, uri) = (request.method(), request.uri());
     let is_fork = method == Method::POST && uri.path().ends_with("/branches");
     let token = get_bearer_token(request.headers()).filter(|_| !method.is_safe() && !is_fork);
-    let run_request = |request| RequestScope::new(next.run(request));
+    let kind = if is_fork { RequestKind::Fork } else { RequestKind::Rest };
+    let run_request = |request| RequestScope::new(next.run(request)).time_request(kind);
     let Some(token) = token else { return run_request(request).await };
     let Some(actor) = state.authenticator.identify_actor(token).await else {
         return run_request(request).await;

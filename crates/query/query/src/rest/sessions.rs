@@ -70,11 +70,15 @@ pub(super) async fn list_sessions(
             });
         }
         for (statement, age) in activity.slow_statements.into_iter().rev() {
+            let stage_millis = (statement.stage_times.unwrap_or_default().list_durations())
+                .map(|(stage, duration)| (stage.get_name().into(), duration.as_millis() as u64))
+                .filter(|&(_, millis)| millis > 0);
             list.slow_statements.push(SlowStatement {
                 branch: statement.branch,
                 token_id: format_principal(statement.principal),
                 age_seconds: age.as_secs(),
                 duration_millis: statement.duration.as_millis() as u64,
+                stage_millis: stage_millis.collect(),
                 sql: statement.sql,
             });
         }

@@ -13,7 +13,8 @@ use std::{
 
 use futures_util::future::poll_immediate;
 use pagefork_scheduler::{
-    MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId,
+    MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId, Stage,
+    StageFutureExt,
 };
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
@@ -116,7 +117,7 @@ impl MemoryAdmission {
                 tokio::spawn(self.clone().poll_queue());
             }
         }
-        receiver.await.ok()
+        receiver.count_as(Stage::Quota).await.ok()
     }
 
     fn release_reservation(&self, id: ReservationId) {

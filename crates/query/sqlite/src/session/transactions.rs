@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use pagefork_protocol::tenant::{Engine, Position};
+use pagefork_scheduler::{Stage, StageFutureExt};
 use pagefork_types::{Error, ErrorCode};
 use rusqlite::ffi;
 
@@ -65,7 +66,7 @@ impl Session {
             None => engine.client.lock_branch(branch, busy_timeout).await,
         };
         let locked_snapshot = match takes_lock {
-            true => match lock_branch().await {
+            true => match lock_branch().count_as(Stage::Lock).await {
                 Ok(locked_snapshot) => Some(locked_snapshot),
                 // SQLite refuses the statement if it does write to the branch.
                 Err(error) if error.code == ErrorCode::PermissionDenied => None,

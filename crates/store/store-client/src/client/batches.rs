@@ -18,6 +18,7 @@ use pagefork_protocol::{
     record::AppendResponse,
     tenant::Position,
 };
+use pagefork_scheduler::{Stage, StageFutureExt};
 use pagefork_types::{PartitionId, Result, TenantId, ensure, error};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -146,7 +147,8 @@ impl Client {
             );
             receive_read_result(receiver)
         };
-        let lookup = self.0.cluster.route_to_tenant(tenant_id, queue_lookup);
+        let lookup =
+            self.0.cluster.route_to_tenant(tenant_id, queue_lookup).count_as(Stage::Lookup);
         self.create_snapshot(tenant_id, view.clone(), lookup).await
     }
 
@@ -160,7 +162,8 @@ impl Client {
             self.queue_request(partition_id, check, |requests| &mut requests.checks, usize::MAX);
             receive_read_result(receiver)
         };
-        let results = self.0.cluster.route_to_tenant(tenant_id, queue_check).await?;
+        let results =
+            self.0.cluster.route_to_tenant(tenant_id, queue_check).count_as(Stage::Lookup).await?;
         ensure!(results.len() == claim_count, Corrupt, "expected {claim_count} ownership results");
         Ok(results)
     }

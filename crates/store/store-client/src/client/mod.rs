@@ -16,7 +16,7 @@ use pagefork_protocol::{
     record::{AppendRecord, IdempotencyKey, Record, RecordOutcome},
     tenant::{Position, Principal},
 };
-use pagefork_scheduler::Priority;
+use pagefork_scheduler::{Priority, Stage, StageFutureExt};
 use pagefork_types::{ErrorCode, PartitionId, Result, TenantId};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -233,7 +233,8 @@ impl Client {
             }
             self.apply_response(tenant_id, &view, response)
         };
-        self.create_snapshot(tenant_id, view.clone(), send_request).await
+        let stage = if lock.is_some() { Stage::Lock } else { Stage::Lookup };
+        self.create_snapshot(tenant_id, view.clone(), send_request.count_as(stage)).await
     }
 
     pub(crate) fn apply_response(
@@ -284,7 +285,8 @@ impl Client {
             release_lock: None,
             known_lsn: None,
         };
-        Ok(self.send_append(request, None, RetryPolicy::LeaderChange).await?.outcome)
+        let append = self.send_append(request, None, RetryPolicy::LeaderChange);
+        Ok(append.count_as(Stage::Append).await?.outcome)
     }
 
     /// Appends a commit or a stage's record that the caller has built on `base`.
@@ -304,7 +306,8 @@ impl Client {
             release_lock: None,
             known_lsn: None,
         };
-        Ok(self.send_append(request, None, RetryPolicy::LeaderChange).await?.outcome)
+        let append = self.send_append(request, None, RetryPolicy::LeaderChange);
+        Ok(append.count_as(Stage::Append).await?.outcome)
     }
 
     fn get_request_ids(&self, partition_id: PartitionId) -> Arc<RequestIds> {

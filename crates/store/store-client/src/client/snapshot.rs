@@ -7,7 +7,7 @@ use pagefork_protocol::{
     quota::Rate,
     storage::{ForkPointPage, MAX_PAGES_PER_READ, MAX_PAGES_PER_SMALL_READ, ReadPages},
 };
-use pagefork_scheduler::Priority;
+use pagefork_scheduler::{Priority, Stage, StageFutureExt};
 use pagefork_types::{Lsn, NodeId, PageNumber, PageRange, Result, SegmentKey, TenantId};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -190,6 +190,7 @@ impl Snapshot {
                     WRITTEN_PAGES_TIMEOUT,
                     self.fetch_written_pages(page_number),
                 ))
+                .count_as(Stage::PageRead)
                 .await;
                 lookup = self.look_up_page(page_number);
             }
@@ -212,7 +213,8 @@ impl Snapshot {
         }
         let snapshot = self.clone();
         let read = Box::pin(async move { snapshot.read_into_cache(missing_keys).await });
-        let read_pages = self.0.client.run_read(missing_indexes.len(), read).await?;
+        let read = self.0.client.run_read(missing_indexes.len(), read);
+        let read_pages = read.count_as(Stage::PageRead).await?;
         for (index, page) in missing_indexes.into_iter().zip(read_pages) {
             pages[index] = page;
         }
@@ -253,13 +255,15 @@ impl Snapshot {
     /// never been written needs no request.
     pub async fn read_page_uncached(&self, page_number: PageNumber) -> Result<Bytes> {
         self.get_quota().admit_work(Rate::ReadPages, 1, self.get_priority()).await?;
-        Ok(self.read_from_storage(vec![page_number], self.0.info.lsn, false).await?.remove(0))
+        let read = self.read_from_storage(vec![page_number], self.0.info.lsn, false);
+        Ok(read.count_as(Stage::PageRead).await?.remove(0))
     }
 
     /// Reads the pages from storage nodes, bypassing the cache. The read quota only slows it.
     pub async fn read_range_uncached(&self, range: PageRange) -> Result<Vec<Bytes>> {
         self.get_quota().throttle_work(Rate::ReadPages, range.len() as u64, Priority::Low).await;
-        self.0.client.run_read(range.len(), self.clone().read_range_from_storage(range)).await
+        let read = self.0.client.run_read(range.len(), self.clone().read_range_from_storage(range));
+        read.count_as(Stage::PageRead).await
     }
 
     async fn read_range_from_storage(self, range: PageRange) -> Result<Vec<Bytes>> {

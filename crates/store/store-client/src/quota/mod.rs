@@ -19,7 +19,8 @@ use pagefork_protocol::quota::{
     PerRate, Quota, QuotaGrant, Rate, StorageState, UsageCounters, UsageReport,
 };
 use pagefork_scheduler::{
-    FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig, TokenBucket,
+    FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig, Stage,
+    StageFutureExt, TokenBucket,
 };
 use pagefork_types::{Result, TenantId, ensure, error};
 use parking_lot::{Mutex, MutexGuard};
@@ -200,7 +201,7 @@ impl TenantQuota {
         // A long delay is taken in steps, so that a raised quota shortens it.
         while !delay.is_zero() {
             let step = delay.min(MAX_ADMISSION_DELAY);
-            Box::pin(time::sleep(step)).await;
+            Box::pin(time::sleep(step)).count_as(Stage::Quota).await;
             self.0.metrics.record_delay(rate, step);
             let mut state = self.lock_for_use();
             state.unreported_usage.throttled_micros += step.as_micros() as u64;
@@ -279,7 +280,8 @@ impl TenantQuota {
                 state_changed.await;
             }
         };
-        if Box::pin(time::timeout(FIRST_GRANT_TIMEOUT, wait_for_report)).await.is_err() {
+        let wait_for_report = Box::pin(time::timeout(FIRST_GRANT_TIMEOUT, wait_for_report));
+        if wait_for_report.count_as(Stage::Quota).await.is_err() {
             self.0.state.lock().is_initialized = true;
         }
     }

@@ -39,7 +39,7 @@ use crate::{
     data_error::is_data_error,
     operation_counts::OperationCounter,
     temporary_cluster::{ROLES, TemporaryCluster},
-    usage::{PageReadHistogram, PageReadTotals, UsageSample},
+    usage::{QueryNodeTotals, UsageSample},
 };
 
 /// The PostgreSQL instances in a [`UsageSample`].
@@ -67,7 +67,7 @@ pub struct ClusterBackend {
     unlisted_node_index: RwLock<Option<usize>>,
     /// When a fork's `url` last named that node.
     last_placement_time: Mutex<Option<Instant>>,
-    page_reads: Mutex<PageReadTotals>,
+    query_node_totals: Mutex<QueryNodeTotals>,
     /// `None` for a cluster that the benchmark did not start.
     cluster: Option<Arc<TemporaryCluster>>,
     /// By the name of the role.
@@ -109,7 +109,7 @@ impl ClusterBackend {
             round_robin_counter: None,
             unlisted_node_index: RwLock::default(),
             last_placement_time: Mutex::default(),
-            page_reads: Mutex::default(),
+            query_node_totals: Mutex::default(),
             cluster,
             operation_counters: Vec::new(),
         })
@@ -211,7 +211,7 @@ impl ClusterBackend {
     }
 
     /// A query node that does not respond is left out, unless the benchmark has started it.
-    async fn sample_page_reads(&self, sample: &mut UsageSample) -> anyhow::Result<()> {
+    async fn sample_query_nodes(&self, sample: &mut UsageSample) -> anyhow::Result<()> {
         let get_metrics = async |client: &ApiClient| match self.cluster {
             Some(_) => client.get_metrics().await,
             None => client.with_timeout(METRICS_TIMEOUT).get_metrics().await,
@@ -221,23 +221,19 @@ impl ClusterBackend {
             Vec::from_iter(node_indexes.filter(|&it| self.skip_unlisted_node(it) == it));
         let clients = Vec::from_iter(node_indexes.iter().map(|&index| &self.admin_clients[index]));
         let responses = join_all(clients.into_iter().map(get_metrics)).await;
-        let mut totals = self.page_reads.lock();
+        let mut totals = self.query_node_totals.lock();
         for (node_index, response) in node_indexes.into_iter().zip(responses) {
+            let url = self.admin_clients[node_index].get_url();
             match response {
-                Ok(metrics) => {
-                    totals.record_node(node_index, PageReadHistogram::parse_metrics(&metrics)?)
-                }
+                Ok(metrics) => totals.record_metrics(url, &metrics)?,
                 Err(error) if self.cluster.is_none() => {
-                    eprintln!(
-                        "Cannot read the metrics of {}: {error}",
-                        self.admin_clients[node_index].get_url()
-                    );
+                    eprintln!("Cannot read the metrics of {url}: {error}");
                     sample.has_unreachable_node = true;
                 }
                 Err(error) => return Err(error.into()),
             }
         }
-        sample.page_reads = totals.get_total();
+        (sample.page_reads, sample.stages) = (totals.page_reads.clone(), totals.stages.clone());
         Ok(())
     }
 
@@ -416,7 +412,7 @@ impl Backend for ClusterBackend {
             }
             sample.maintenance = Some(cluster.count_maintenance().await?);
         }
-        self.sample_page_reads(&mut sample).await?;
+        self.sample_query_nodes(&mut sample).await?;
         Ok(sample)
     }
 }

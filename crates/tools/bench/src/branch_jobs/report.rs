@@ -11,7 +11,12 @@ use super::{
     shard_samples::ShardSamples,
     statistics::{Statistics, Step},
 };
-use crate::{latency::LatencySummary, operation_counts::OperationCounts, usage::MaintenanceCounts};
+use crate::{
+    latency::LatencySummary,
+    operation_counts::OperationCounts,
+    stage_counters::{RequestStages, StageMeans},
+    usage::MaintenanceCounts,
+};
 
 const MAX_FAILURE_RATIO: f64 = 0.001;
 const MAX_MEMORY_BYTES: u64 = 16 << 30;
@@ -66,6 +71,8 @@ pub struct Trial {
     pub commit_p99_ms: f64,
     pub page_read_p99_ms: Option<f64>,
     pub page_reads: u64,
+    pub stages: BTreeMap<String, RequestStages>,
+    pub query_nodes: BTreeMap<String, StageMeans>,
 }
 
 impl From<Measurement> for Trial {
@@ -82,6 +89,8 @@ impl From<Measurement> for Trial {
             commit_p99_ms: measurement.commit_p99_ms,
             page_read_p99_ms: measurement.page_read_p99_ms,
             page_reads: measurement.page_reads,
+            stages: measurement.stages,
+            query_nodes: measurement.query_nodes,
         }
     }
 }
@@ -109,6 +118,10 @@ pub struct Measurement {
     pub page_read_p99_ms: Option<f64>,
     pub page_reads: u64,
     pub latencies: BTreeMap<Step, LatencySummary>,
+    /// Where the query nodes' requests spent their time, by kind.
+    pub stages: BTreeMap<String, RequestStages>,
+    /// The same for all requests of each query node, by its URL.
+    pub query_nodes: BTreeMap<String, StageMeans>,
     pub server_cores: f64,
     pub generator_cores: f64,
     /// Everything on the machine, kernel threads and other programs included.
@@ -169,6 +182,7 @@ impl Measurement {
         }
         let server_cores = roles.values().fold(0.0, |sum, role| sum + role.cores);
         let page_reads = usage_at_end.page_reads.subtract_histogram(&usage_at_start.page_reads);
+        let stages = usage_at_end.stages.subtract_counters(&usage_at_start.stages);
         let generator_cpu_seconds: f64 =
             windows.iter().map(|window| window.generator_cpu_seconds).sum();
         let memory_bytes: u64 = roles.values().map(|role| role.peak_memory_bytes).sum();
@@ -192,6 +206,8 @@ impl Measurement {
             page_read_p99_ms: page_reads.get_quantile_bound(0.99).map(|seconds| seconds * 1000.0),
             page_reads: page_reads.get_count(),
             latencies: statistics.list_latencies(),
+            stages: stages.summarize_kinds(),
+            query_nodes: stages.summarize_nodes(),
             server_cores,
             generator_cores: generator_cpu_seconds / seconds,
             machine_cores: windows.iter().map(|it| it.machine_cpu_seconds).sum::<f64>() / seconds,

@@ -13,7 +13,10 @@ use super::{
     shards::Shard,
     statistics::Statistics,
 };
-use crate::usage::{PageReadHistogram, UsageSample};
+use crate::{
+    stage_counters::StageCounters,
+    usage::{PageReadHistogram, UsageSample},
+};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ShardSamples {
@@ -32,6 +35,8 @@ pub struct WindowSamples {
     statistics: Statistics,
     /// Of the whole cluster.
     page_reads: PageReadHistogram,
+    /// Like `page_reads`, it covers the whole cluster.
+    stages: StageCounters,
     generator_cpu_seconds: f64,
     machine_cpu_seconds: f64,
     live_job_count: usize,
@@ -47,6 +52,7 @@ impl WindowSamples {
             statistics,
             page_reads: (window.usage_at_end.page_reads)
                 .subtract_histogram(&window.usage_at_start.page_reads),
+            stages: window.usage_at_end.stages.subtract_counters(&window.usage_at_start.stages),
             generator_cpu_seconds: window.generator_cpu_seconds,
             machine_cpu_seconds: window.machine_cpu_seconds,
             live_job_count: window.live_job_count,
@@ -68,6 +74,7 @@ pub fn restore_windows(period: Vec<WindowSamples>) -> Vec<Window> {
     let restore_window = |mut samples: WindowSamples| {
         let (start, usage_at_start) = (end, usage.clone());
         usage.page_reads.add_histogram(samples.page_reads);
+        usage.stages.add_counters(&samples.stages, 1.0);
         end += samples.phase.duration;
         samples.statistics.last_active_end = Some(start + samples.busy_duration);
         Window {
@@ -97,6 +104,7 @@ mod tests {
             busy_duration: Duration::ZERO,
             statistics: Statistics::default(),
             page_reads: serde_json::from_str(&format!(r#"{{"1000":{read_count}}}"#)).unwrap(),
+            stages: StageCounters::default(),
             generator_cpu_seconds: 0.0,
             machine_cpu_seconds: 0.0,
             live_job_count: 0,

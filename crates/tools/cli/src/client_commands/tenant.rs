@@ -77,7 +77,7 @@ const USAGE_LIST_FIELDS: &[&str] = &[
 const SESSION_FIELDS: &[&str] =
     &["id", "branch", "token_id", "state", "state_millis", "holds_write_lock", "sql"];
 const SLOW_STATEMENT_FIELDS: &[&str] =
-    &["age_seconds", "duration_millis", "branch", "token_id", "sql"];
+    &["age_seconds", "duration_millis", "stage_millis", "branch", "token_id", "sql"];
 const TOP_FIELDS: &[&str] = &[
     "name",
     "utilization",
