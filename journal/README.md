@@ -106,6 +106,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 
 - [The independent audit](measurements/audit.md)
 - [A review of the tests that changed after add4b200](measurements/changed-tests-review.md)
+- [Where the main job's time goes at full size, at 427a936c](measurements/full-size-427a936c.md)
 - [The baseline](measurements/baseline.md)
 - [Where the branch job's CPU goes](measurements/branch-job-cost.md)
 - [What the correctness fixes cost the branch job](measurements/cost-of-correctness-fixes.md)
