@@ -30,4 +30,19 @@ A cluster that was stopped for ten minutes refuses nothing.
 an idle partition refused the admin token's keys until its next entry: a lookup does not advance the time. The end of those refusals is now a deadline, which
 `schedule_the_end_of_the_refusals_after_two_consecutive_upgrades` checks.
 
-**Open.** The commands that generate their own keys are refused too. They could repeat the request without its key, but a proxy's copy of that request could then apply twice.
+**That fix broke programs.** The commands generate their own keys, so every change of a branch got 503 for ten minutes, and so did the retry that the manual recommends.
+
+**Third fix, which replaces the wait.** The earlier rules kept every successful outcome until its tenant's purge. They lack only two facts, and the upgrade marks the tenants that each concerns:
+
+| Missing | Marked tenants | Effect on an admin's key without an outcome |
+|---|---|---|
+| The predecessors of a tenant | Those that are recently created or undeleted | The query node asks the controller for them |
+| The outcomes of a purged tenant | The purged ones | 503 if such a tenant is a predecessor |
+
+The second mark is what the first fix lacked: it is on the purged tenant, so it does not matter when the successor is created. A tenant's own tokens are never refused.
+The query node again accepts the request hashes of 0.1.0.
+
+**Tests.** `first_release_keys::apply_each_key_once` runs the binary of 0.1.0, and repeats nine keyed requests with both kinds of token. It also reuses a deleted and a purged name, before and after the upgrade.
+
+**Cost.** A name that was purged in the ten minutes before the upgrade refuses the admin's keys for the rest of them: nothing distinguishes a retry from a new request there.
+In those minutes, an admin's key on a marked tenant also needs the controller.

@@ -1,5 +1,7 @@
 //! Opens the data that earlier releases wrote, which tests/releases holds, and data of a newer format.
 
+mod first_release_keys;
+
 use std::{
     env, fs,
     path::{Path, PathBuf},
@@ -206,6 +208,11 @@ fn main() -> ExitCode {
             revoke_only_tokens_whose_descendants_are_known().await?;
             Ok(Completion::Completed)
         },
+    ));
+    trials.push(create_trial_with_requirements(
+        "first_release_keys::apply_each_key_once",
+        &["tests/known_issues/install.sh"],
+        async || first_release_keys::apply_each_key_once().await.map(|()| Completion::Completed),
     ));
     let entries = fs::read_dir(RELEASES_DIRECTORY).expect("cannot list the releases");
     for entry in entries.map(Result::unwrap).filter(|entry| entry.path().is_dir()) {

@@ -128,6 +128,13 @@ pub struct CheckTenantsAreLive {
 }
 define_request!(125, CheckTenantsAreLive => Vec<(TenantId, bool)>);
 
+/// Returns the other tenants that have had the tenant's name within the last ten minutes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPredecessors {
+    pub tenant_id: TenantId,
+}
+define_request!(138, ListPredecessors => Vec<TenantId>);
+
 /// A linearizable read at a log partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListLiveTenants {

@@ -106,6 +106,10 @@ pub struct OutcomeLookup {
     pub outcome: Option<StoredOutcome>,
     /// See [`Record::AddPredecessors`]. Those of the first tenant.
     pub predecessor_ids: Vec<TenantId>,
+    /// Whether an earlier release may have given a tenant further predecessors, which `ListPredecessors` returns.
+    pub has_unknown_predecessors: bool,
+    /// Whether an earlier release may have purged a tenant together with an outcome of the key.
+    pub has_discarded_outcomes: bool,
 }
 
 /// Answered once a majority has synced the record and the catalog has accepted it.

@@ -161,4 +161,8 @@ define_rules! {
         /// A tenant's tokens can be rotated only a limited number of times in a week.
         limits_token_rotations,
     }
+    ProtectionEpochs {
+        /// After the move of the outcomes to the partition, only the keys that a purge may have discarded are refused.
+        marks_incomplete_outcomes,
+    }
 }

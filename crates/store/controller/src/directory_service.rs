@@ -9,7 +9,7 @@ use pagefork_protocol::{
     backup::GetMapVersion,
     directory::{
         CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
-        DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListTenants, PurgeTenant,
+        DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListPredecessors, ListTenants, PurgeTenant,
         RelistTenants, ResolveTenant, RestoreTenant, StoreTenantRefusal, WatchDirectory,
     },
     record::{AppendRecord, GetSessionGeneration, Record, RecordOutcome},
@@ -101,6 +101,10 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
         let CheckTenantsAreLive { tenant_ids } = request;
         Ok(controller.read_directory().await?.check_tenants_are_live(tenant_ids))
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let ListPredecessors { tenant_id } = request;
+        Ok(controller.read_directory().await?.list_predecessors_by_id(tenant_id))
     });
     router.add_route(controller.clone(), async |controller: Arc<Controller>, _: GetMapVersion| {
         controller.read_directory().await?;

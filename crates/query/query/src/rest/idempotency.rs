@@ -6,10 +6,10 @@ use aws_lc_rs::digest::{SHA256, digest};
 use axum::http::HeaderMap;
 use pagefork_api::IDEMPOTENCY_KEY_HEADER;
 use pagefork_auth::Access;
-use pagefork_protocol::record::{
+use pagefork_protocol::{directory::ListPredecessors, record::{
     FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome,
-};
-use pagefork_types::{Error, Result, TenantId, codec, ensure};
+}};
+use pagefork_types::{Error, ErrorCode, Result, TenantId, codec, ensure};
 use serde::Serialize;
 
 use super::RestState;
@@ -57,17 +57,31 @@ pub(super) async fn find_outcome(
             .query_partition(partition_id, &create_request(partition_id, vec![tenant_id]))
             .await
     };
-    let OutcomeLookup { mut outcome, predecessor_ids } =
+    let OutcomeLookup { mut outcome, mut predecessor_ids, has_unknown_predecessors, .. } =
         state.cluster.route_to_tenant(tenant_id, query_tenant).await?;
     let is_undecided = |outcome: &Option<StoredOutcome>| {
         outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)
     };
     if principal.is_admin() && is_undecided(&outcome) {
+        if has_unknown_predecessors {
+            let request = ListPredecessors { tenant_id };
+            predecessor_ids.extend(Box::pin(state.cluster.query_controller(&request)).await?);
+        }
+        let mut has_discarded_outcomes = false;
         for (_, result) in state.cluster.query_tenants(predecessor_ids, create_request).await {
             if is_undecided(&outcome) {
-                outcome = result?.outcome.or(outcome);
+                let lookup = result?;
+                outcome = lookup.outcome.or(outcome);
+                has_discarded_outcomes |= lookup.has_discarded_outcomes;
             }
         }
+        ensure!(
+            outcome.is_some() || !has_discarded_outcomes,
+            Overloaded,
+            "this Idempotency-Key may have applied to a tenant of this name that was purged just \
+             before the upgrade; send a new request with a token of the tenant, or ten minutes after \
+             that purge"
+        );
     }
     Ok(outcome)
 }
@@ -103,6 +117,19 @@ pub(super) async fn select_former_tenant(
     Err(refusal)
 }
 
+/// Returns the `request_hash` that the release 0.1.0 gave the request of `record`, if that differs.
+fn compute_legacy_hash(record: &Record) -> Option<u64> {
+    let legacy_record = match record.clone() {
+        Record::Fork(fork) => Record::LegacyFork(fork),
+        Record::RestoreBranch { name, timeline_id, new_name } => {
+            Record::LegacyRestoreBranch { name, timeline_id, new_name }
+        }
+        Record::RevokeInitialToken { token_id } => Record::RevokeToken { token_id },
+        _ => return None,
+    };
+    Some(compute_hash(&legacy_record) as u64)
+}
+
 /// Appends `record`, unless `key` has an outcome.
 pub(super) async fn append_record_once(
     state: &RestState,
@@ -113,10 +140,20 @@ pub(super) async fn append_record_once(
     let append =
         state.client.append_record(access.tenant_id, access.principal, record.clone(), key);
     let Some(IdempotencyKey { key_hash, request_hash }) = key else { return append.await };
+    let replay_outcome = |outcome: StoredOutcome| {
+        let legacy_hash = compute_legacy_hash(record).filter(|&hash| hash == outcome.request_hash);
+        outcome.replay_result(legacy_hash.unwrap_or(request_hash))
+    };
     if access.principal.is_admin()
         && let Some(outcome) = find_outcome(state, access, key_hash).await?
     {
-        return outcome.replay_result(request_hash);
+        return replay_outcome(outcome);
     }
-    append.await
+    match append.await {
+        // The catalog takes a legacy hash for that of a different request.
+        Err(error) if error.code == ErrorCode::InvalidArgument => {
+            Box::pin(find_outcome(state, access, key_hash)).await?.map_or(Err(error), replay_outcome)
+        }
+        result => result,
+    }
 }

@@ -1,7 +1,7 @@
 //! Takes over the outcomes that earlier releases stored. `crate::migrations` calls these steps.
 
 use pagefork_protocol::record::StoredOutcome;
-use pagefork_types::{Result, Timestamp, codec};
+use pagefork_types::{Result, TenantId, Timestamp, codec};
 
 use crate::{
     Catalog, Effects,
@@ -20,6 +20,12 @@ impl OutcomeStore {
         }
         Ok(())
     }
+
+    /// Earlier rules refused every key of a marked tenant, and did not mark the purged ones.
+    pub fn extend_legacy_window(&mut self) {
+        let marks = self.predecessors.iter().filter(|((id, predecessor_id), _)| id == predecessor_id);
+        self.legacy_window_end = marks.map(|(_, &time)| time).chain(self.legacy_window_end).max();
+    }
 }
 
 impl Catalog {
@@ -31,11 +37,26 @@ impl Catalog {
     }
 
     /// Before `RulesVersion::PartitionOutcomes`, a creation or undelete recorded no predecessors.
+    fn list_tenants_with_unknown_predecessors(&self) -> Vec<TenantId> {
+        let tenants = self.tenants.values().filter(|tenant| {
+            tenant.created_at + IDEMPOTENCY_WINDOW > self.get_time() || tenant.directory_version > 0
+        });
+        tenants.map(|tenant| tenant.id).collect()
+    }
+
     pub(crate) fn mark_unknown_predecessors(&mut self) {
-        let now = self.get_time();
-        for (&tenant_id, tenant) in &self.tenants {
-            if tenant.created_at + IDEMPOTENCY_WINDOW > now || tenant.directory_version > 0 {
-                self.outcomes.add_predecessor((tenant_id, tenant_id), now);
+        for tenant_id in self.list_tenants_with_unknown_predecessors() {
+            self.outcomes.add_predecessor((tenant_id, tenant_id), self.get_time());
+        }
+    }
+
+    /// Also marks the purged tenants, because the same rules discarded a tenant's outcomes with it.
+    pub(crate) fn mark_incomplete_outcomes(&mut self, last_entry_time: Timestamp) {
+        let end_time = last_entry_time + IDEMPOTENCY_WINDOW;
+        if end_time > self.get_time() {
+            let tenant_ids = self.list_tenants_with_unknown_predecessors();
+            for &tenant_id in tenant_ids.iter().chain(&self.purged_tenants) {
+                self.outcomes.set_predecessor_expiry((tenant_id, tenant_id), end_time);
             }
         }
     }

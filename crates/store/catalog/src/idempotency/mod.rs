@@ -50,18 +50,21 @@ impl Catalog {
     pub fn find_outcome(&self, request: &FindOutcome) -> Result<OutcomeLookup> {
         let store = &self.outcomes;
         request.tenant_ids.iter().try_for_each(|&id| self.check_residence(id))?;
-        request.tenant_ids.iter().try_for_each(|&id| store.check_legacy_window(id))?;
+        request.tenant_ids.iter().try_for_each(|&id| store.check_legacy_window(id, self.rules_version))?;
         let outcome = (request.tenant_ids.iter())
             .filter_map(|&id| {
                 store.find_outcome(id, request.principal, request.key_hash).transpose()
             })
             .min_by_key(|outcome| outcome.as_ref().is_ok_and(StoredOutcome::is_tenant_refusal));
+        let mut marked_ids = request.tenant_ids.iter().filter(|&&id| store.is_marked(id));
         let predecessor_ids = (request.tenant_ids.iter().take(1))
             .flat_map(|&id| store.predecessors.range((id, TenantId(0))..=(id, TenantId(u64::MAX))))
-            .map(|(&(_, predecessor_id), _)| predecessor_id);
+            .filter_map(|(&(id, predecessor_id), _)| (id != predecessor_id).then_some(predecessor_id));
         Ok(OutcomeLookup {
             outcome: outcome.transpose()?,
             predecessor_ids: predecessor_ids.collect(),
+            has_unknown_predecessors: marked_ids.clone().next().is_some(),
+            has_discarded_outcomes: marked_ids.any(|&id| self.is_purged(id)),
         })
     }
 
@@ -91,7 +94,7 @@ impl Catalog {
         if let Some(IdempotencyKey { key_hash, request_hash }) = key {
             self.find_tenant(tenant_id, principal)?;
             if self.rules_version.waits_for_legacy_keys() {
-                self.outcomes.check_legacy_window(tenant_id)?;
+                self.outcomes.check_legacy_window(tenant_id, self.rules_version)?;
             }
             if let Some(outcome) = self.outcomes.find_outcome(tenant_id, principal, key_hash)? {
                 // The writer would cache its pages at the LSN of the other commit.

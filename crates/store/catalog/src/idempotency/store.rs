@@ -26,8 +26,8 @@ pub(crate) struct OutcomeStore {
     pub(super) size_bytes: u64,
     /// Indexed by [`ReserveKind`].
     pub(super) reserves: [Reserve; 2],
-    /// The expiry time of each pair of a tenant and its predecessor. An upgrade to `RulesVersion::OutageDetection` paired
-    /// a tenant with itself if its predecessors were unknown.
+    /// The expiry time of each pair of a tenant and its predecessor. A tenant that is paired with itself is *marked*:
+    /// the rules before `PartitionOutcomes` have not recorded its predecessors, or have purged it with its outcomes.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(super) predecessors: OrdMap<(TenantId, TenantId), Timestamp>,
     predecessor_expiries: OrdSet<(Timestamp, (TenantId, TenantId))>,
@@ -208,12 +208,16 @@ impl OutcomeStore {
         [outcome_expiry, predecessor_expiry, self.legacy_window_end].into_iter().flatten().min()
     }
 
+    pub(super) fn is_marked(&self, tenant_id: TenantId) -> bool {
+        self.predecessors.contains_key(&(tenant_id, tenant_id))
+    }
+
     /// Fails while a key may have been used under the rules before `PartitionOutcomes`, which kept too few outcomes to tell.
     /// The code is `Overloaded`, because the caller would retry `Unavailable` until its timeout.
-    pub(super) fn check_legacy_window(&self, tenant_id: TenantId) -> Result<()> {
-        let marked_until = self.predecessors.get(&(tenant_id, tenant_id)).copied();
+    pub(super) fn check_legacy_window(&self, tenant_id: TenantId, rules_version: RulesVersion) -> Result<()> {
         ensure!(
-            self.legacy_window_end.or(marked_until).is_none(),
+            self.legacy_window_end.is_none()
+                && (rules_version.marks_incomplete_outcomes() || !self.is_marked(tenant_id)),
             Overloaded,
             "this Idempotency-Key may have been used before the upgrade; send the request without a key, or \
              ten minutes after the earlier release stopped"

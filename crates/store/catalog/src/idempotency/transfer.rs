@@ -23,7 +23,7 @@ impl OutcomeStore {
         let expiries = self.expiries.iter().filter(|&&(_, id, _)| id == tenant_id);
         let pairs = (tenant_id, TenantId(0))..=(tenant_id, TenantId(u64::MAX));
         let predecessors = self.predecessors.range(pairs).map(|(&(_, id), &time)| (id, time));
-        // A tenant that precedes itself refuses keys, as all do in a legacy window.
+        // The target has no legacy window, so it must look for the tenant's unrecorded predecessors.
         let legacy_marker = self.legacy_window_end.map(|time| (tenant_id, time));
         OutcomeCopy {
             outcomes: self.tenants.get(&tenant_id).cloned(),

@@ -36,11 +36,15 @@ impl Catalog {
         }
         if is_new(RulesVersion::stores_outcomes_in_partition) {
             self.migrate_outcomes(effects);
-            if version.waits_for_legacy_keys() {
+            if version.marks_incomplete_outcomes() {
+                self.mark_incomplete_outcomes(self.previous_entry_time);
+            } else if version.waits_for_legacy_keys() {
                 self.start_legacy_window(self.previous_entry_time);
             } else if version.marks_unknown_predecessors() {
                 self.mark_unknown_predecessors();
             }
+        } else if is_new(RulesVersion::marks_incomplete_outcomes) {
+            self.outcomes.extend_legacy_window();
         }
         if is_new(RulesVersion::limits_size_history) {
             // The block boundaries of a replica depend on the snapshot that it has decoded.

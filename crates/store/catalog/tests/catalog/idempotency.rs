@@ -41,7 +41,7 @@ fn keep_the_outcomes_of_earlier_rules() {
         append_with_key(&mut fixture, 1, create_deletion("a")).unwrap_err();
         let outcome = append_with_key(&mut fixture, 2, fork.clone()).unwrap();
         append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
-        fixture.set_rules(RulesVersion::OutageDetection);
+        fixture.set_rules(RulesVersion::CURRENT);
         assert_eq!(append_with_key(&mut fixture, 2, fork), Ok(outcome));
         fixture.advance_time(WINDOW);
     }
@@ -65,18 +65,22 @@ fn replay_the_outcomes_of_shared_key_spaces_after_an_upgrade() {
     }
 }
 
+/// The release that installed `AcyclicParents` refused them, and its log must replay to the same state.
 #[test]
-fn apply_no_keyed_record_directly_after_an_upgrade_from_earlier_rules() {
-    let mut fixture = Fixture::with_rules(RulesVersion::Initial);
-    fixture.fork_branch("a", "main").unwrap();
-    fixture.advance_time(Duration::ZERO);
-    fixture.set_rules(RulesVersion::CURRENT);
-    let result = append_with_key(&mut fixture, 1, create_deletion("a"));
-    // The caller would retry `Unavailable` until its timeout.
-    assert_eq!(get_error_code(result), ErrorCode::Overloaded);
-    fixture.fork_branch("b", "a").unwrap();
-    fixture.advance_time(WINDOW);
-    append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
+fn apply_keyed_records_directly_after_an_upgrade_from_earlier_rules() {
+    for (rules_version, expected_code) in
+        [(RulesVersion::AcyclicParents, Some(ErrorCode::Overloaded)), (RulesVersion::CURRENT, None)]
+    {
+        let mut fixture = Fixture::with_rules(RulesVersion::Initial);
+        fixture.fork_branch("a", "main").unwrap();
+        fixture.advance_time(Duration::ZERO);
+        fixture.set_rules(rules_version);
+        let result = append_with_key(&mut fixture, 1, create_deletion("a"));
+        assert_eq!(result.err().map(|error| error.code), expected_code);
+        fixture.fork_branch("b", "main").unwrap();
+        fixture.advance_time(WINDOW);
+        append_with_key(&mut fixture, 1, create_deletion("b")).unwrap();
+    }
 }
 
 /// A refused lookup appends no entry, so only a deadline advances the time of an idle partition.
@@ -240,7 +244,7 @@ fn isolate_tenant_token_revocations_from_admin_branch_operations() {
 }
 
 #[test]
-fn refuse_keys_until_the_last_entry_of_earlier_rules_leaves_the_window() {
+fn report_discarded_outcomes_until_the_last_entry_of_earlier_rules_leaves_the_window() {
     use pagefork_protocol::{record::FindOutcome, tenant::Principal};
 
     let accepts_keys = |fixture: &Fixture| {
@@ -250,8 +254,7 @@ fn refuse_keys_until_the_last_entry_of_earlier_rules_leaves_the_window() {
             principal: Principal::Admin,
             key_hash: 1,
         };
-        let result = fixture.catalog.find_outcome(&request);
-        result.inspect_err(|error| assert_eq!(error.code, ErrorCode::Overloaded)).is_ok()
+        !fixture.catalog.find_outcome(&request).unwrap().has_discarded_outcomes
     };
     for (rules, downtime, is_refused) in [
         (RulesVersion::Initial, WINDOW / 2, true),

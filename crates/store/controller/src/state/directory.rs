@@ -222,6 +222,13 @@ impl Directory {
         BTreeSet::from_iter(predecessors.map(|it| it.id)).into_iter().collect()
     }
 
+    /// Visits every outcome. A tenant without one has had its name for all of [`OUTCOME_RETENTION`].
+    pub fn list_predecessors_by_id(&self, tenant_id: TenantId) -> Vec<TenantId> {
+        let changed_entries = self.outcomes.values().flatten().flatten();
+        let mut entries = changed_entries.chain(self.operations.values().map(|it| &it.entry));
+        entries.find(|it| it.id == tenant_id).map_or(Vec::new(), |it| self.list_predecessors(it))
+    }
+
     /// Returns the operations in progress whose ID is greater than `after_id`.
     pub fn list_operations(&self, after_id: u64) -> Vec<(u64, Operation)> {
         let operations = self.operations.range(after_id + 1..);
