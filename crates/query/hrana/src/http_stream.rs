@@ -15,6 +15,7 @@ use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{ErrorCode, Result, error};
 use serde::Deserialize;
 use tokio::sync::oneshot;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::{
     Service, Target,
@@ -42,6 +43,7 @@ pub struct HttpStream {
     connection_permit: ConnectionPermit,
     /// Whether the session was terminated before its last baton, which therefore cannot recover it.
     is_ended: bool,
+    transaction_token: Option<TaskTrackerToken>,
 }
 
 impl HttpStream {
@@ -75,6 +77,8 @@ struct ActiveStream {
     store: SqlStore,
     connection_permit: ConnectionPermit,
     lease: Option<Lease<HttpStream>>,
+    /// See [`Self::admit_transaction`].
+    transaction_token: Option<TaskTrackerToken>,
 }
 
 pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlResult<Reply> {
@@ -143,6 +147,9 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
         && request.session_url.is_none()
         && is_closing_pipeline(&requests);
     let keeps_session = request.session_url.is_some() && is_closing_pipeline(&requests);
+    if keeps_session || !requests.iter().any(|it| matches!(it.operation, Operation::Close)) {
+        active.admit_transaction(service)?;
+    }
     let has_single_stream = request.client_kind == ClientKind::Python;
     let was_autocommit = active.stream.is_autocommit();
     output.json.write_raw(r#"{"results":["#);
@@ -243,6 +250,7 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
+    active.admit_transaction(service)?;
     // Python does not ask after a cursor, and would omit the `BEGIN` before its next write.
     active.stream.lacks_get_autocommit = request.client_kind == ClientKind::Python;
     let (cursor, reader) = Cursor::new(create_output(service, &request.target));
@@ -358,7 +366,9 @@ async fn resume_stream(
             } else {
                 match service.pinned_streams.take_stream(ticket, &is_rollback).await? {
                     StreamLookup::Found(
-                        HttpStream { mut stream, store, connection_permit, .. },
+                        HttpStream {
+                            mut stream, store, connection_permit, transaction_token, ..
+                        },
                         lease,
                     ) => {
                         stream.abort_if_terminated().await;
@@ -367,7 +377,13 @@ async fn resume_stream(
                             stream.record_possible_commit();
                         }
                         let lease = Some(lease);
-                        return Ok(Ok(ActiveStream { stream, store, connection_permit, lease }));
+                        return Ok(Ok(ActiveStream {
+                            stream,
+                            store,
+                            connection_permit,
+                            lease,
+                            transaction_token,
+                        }));
                     }
                     StreamLookup::Expired => {}
                     StreamLookup::Unknown => is_outcome_known = false,
@@ -404,7 +420,7 @@ async fn resume_stream(
     if !is_aborted {
         stream.require_admission();
     }
-    Ok(Ok(ActiveStream { stream, store, connection_permit, lease: None }))
+    Ok(Ok(ActiveStream { stream, store, connection_permit, lease: None, transaction_token: None }))
 }
 
 /// Returns whether the node at `address` was removed, or is no longer expected to return.
@@ -458,6 +474,14 @@ fn issue_baton(
 }
 
 impl ActiveStream {
+    /// Precedes a request that can leave a transaction open. A stopping node admits only one that continues it.
+    fn admit_transaction(&mut self, service: &Service) -> Result<()> {
+        if self.transaction_token.is_none() {
+            self.transaction_token = Some(service.work_tracker.admit_http_transaction()?);
+        }
+        Ok(())
+    }
+
     /// Returns the baton that continues the stream.
     fn suspend_stream(mut self, service: &Service, target: &Target) -> String {
         let (is_ended, checkpoint) = (self.stream.is_terminated(), self.stream.create_checkpoint());
@@ -467,12 +491,13 @@ impl ActiveStream {
     }
 
     fn return_stream(self, is_ended: bool) {
-        let Self { mut stream, store, connection_permit, lease } = self;
+        let Self { mut stream, store, connection_permit, lease, transaction_token } = self;
         if let Some(lease) = lease {
             stream.finish_request();
             let is_in_transaction = !stream.session.is_autocommit();
+            let transaction_token = transaction_token.filter(|_| is_in_transaction);
             lease.return_stream(
-                HttpStream { stream, store, connection_permit, is_ended },
+                HttpStream { stream, store, connection_permit, is_ended, transaction_token },
                 is_in_transaction,
             );
         }

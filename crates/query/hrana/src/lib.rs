@@ -29,6 +29,7 @@ mod sql_store;
 mod stream;
 mod supervision;
 mod websocket;
+mod work_tracker;
 
 use std::sync::Arc;
 
@@ -45,8 +46,8 @@ use pagefork_types::RequestScope;
 pub use path::format_branch_path;
 pub use session_url::PublicOrigin;
 use tokio::time::{self, Duration};
-use tokio_util::task::TaskTracker;
 pub use websocket::transport::{InputAccount, WebSocket, accept_handshake, open_web_socket};
+pub use work_tracker::WorkTracker;
 
 use crate::{
     baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
@@ -67,8 +68,7 @@ pub struct HranaConfig {
     pub join_secret: JoinSecret,
     /// Bounds requests, responses and stored SQL. One tenant may use half of it.
     pub memory_budget_bytes: u64,
-    /// Counts the streams that run a statement or have an open transaction, and the unsent forwarded replies.
-    pub work_tracker: TaskTracker,
+    pub work_tracker: WorkTracker,
 }
 
 struct Service {
@@ -86,7 +86,7 @@ struct Service {
     memory_limiter: Arc<Limiter>,
     pinned_streams: Arc<PinnedStreams<HttpStream>>,
     forwarded_replies: ForwardedReplies,
-    work_tracker: TaskTracker,
+    work_tracker: WorkTracker,
 }
 
 /// The database that a request addresses, and its authenticated caller.
@@ -102,6 +102,11 @@ impl Service {
         let quota = self.engine.get_tenant_quota(branch.tenant_id);
         let token = self.authenticator.create_lease(token, branch.tenant_id, branch.principal);
         Arc::new(Target { branch, position, token, quota })
+    }
+
+    async fn admit_websocket_request(&self, target: &Target) -> pagefork_types::Result<()> {
+        target.admit_request().await?;
+        self.work_tracker.admit_websocket_request()
     }
 }
 

@@ -17,7 +17,7 @@ use pagefork_sqlite::{
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;
-use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::{
     Service, Target,
@@ -52,7 +52,7 @@ pub struct Stream {
     first_error: Option<SqlError>,
     /// Set once a statement has failed because a `close` would discard its effect. That `close` must follow.
     pub has_refused_state: bool,
-    work_tracker: TaskTracker,
+    work_tracker: crate::WorkTracker,
     /// Present during a statement or a transaction, so that a stopping node waits for it.
     work_token: Option<TaskTrackerToken>,
     _permit: Permit,
@@ -489,7 +489,7 @@ impl Stream {
     /// Precedes each call of the session that can begin or end a transaction. Returns the `was_autocommit`
     /// of [`Self::finish_call`].
     fn begin_call(&mut self) -> bool {
-        self.work_token.get_or_insert_with(|| self.work_tracker.token());
+        self.work_token.get_or_insert_with(|| self.work_tracker.track_work());
         self.save_session();
         self.session.is_autocommit()
     }

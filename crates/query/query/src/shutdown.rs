@@ -5,14 +5,15 @@
 
 use std::time::Duration;
 
+use pagefork_hrana::WorkTracker;
 use pagefork_membership::Cluster;
 use pagefork_postgres::PostgresService;
 use tokio::time;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A transaction's next request may arrive on a new connection, so the listener stays open this long.
-const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A busy node admits all work for this long, while its clients move to other nodes.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const INSTANCE_STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lets the last responses reach WebSockets, and the query nodes that forwarded their requests.
@@ -25,8 +26,7 @@ pub(crate) struct ShutdownState {
     /// Once cancelled, the listener closes, and each connection after its next response.
     pub closing: CancellationToken,
     pub connections: TaskTracker,
-    /// The SQLite statements and forwarded requests in progress, and the open transactions.
-    pub sql_work: TaskTracker,
+    pub sql_work: WorkTracker,
 }
 
 /// A handle to a running query node. Dropping it does not stop the node.
@@ -42,20 +42,21 @@ impl QueryNode {
         let ShutdownState { stopping, closing, connections, sql_work } = self.shutdown;
         stopping.cancel();
         connections.close();
-        sql_work.close();
         // Without the announcement, the controller notices after its failure timeout.
         let _ = tokio::join!(
             time::timeout(ANNOUNCEMENT_TIMEOUT, self.cluster.announce_shutdown()),
-            time::timeout(TRANSACTION_TIMEOUT, sql_work.wait()),
+            time::timeout(IDLE_TIMEOUT, sql_work.wait_until_idle()),
         );
-        closing.cancel();
-        let wait_until_idle = async {
+        let finish_work = async {
+            sql_work.finish_http_transactions().await;
+            closing.cancel();
             connections.wait().await;
             self.postgres.wait_for_forwarded_sessions().await;
-            sql_work.wait().await;
+            sql_work.finish_all_work().await;
         };
-        if time::timeout(REQUEST_TIMEOUT, wait_until_idle).await.is_err() {
-            let (connection_count, transaction_count) = (connections.len(), sql_work.len());
+        if time::timeout(REQUEST_TIMEOUT, finish_work).await.is_err() {
+            let (connection_count, transaction_count) =
+                (connections.len(), sql_work.get_work_count());
             tracing::warn!(connection_count, transaction_count, "stopping with work in progress");
         }
         wait_for_instances(self.postgres.stop_instances(), self.postgres.wait_for_unlogged_data())

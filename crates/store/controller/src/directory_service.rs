@@ -9,8 +9,9 @@ use pagefork_protocol::{
     backup::GetMapVersion,
     directory::{
         CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
-        DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListPredecessors, ListTenants, PurgeTenant,
-        RelistTenants, ResolveTenant, RestoreTenant, StoreTenantRefusal, WatchDirectory,
+        DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListPredecessors, ListTenants,
+        PurgeTenant, RelistTenants, ResolveTenant, RestoreTenant, StoreTenantRefusal,
+        WatchDirectory,
     },
     record::{AppendRecord, GetSessionGeneration, Record, RecordOutcome},
     tenant::Principal,

@@ -19,6 +19,7 @@ mod pipelines;
 mod pooled_connections;
 mod refused_requests;
 mod session_urls;
+mod shutdown;
 mod socket;
 mod stock_clients;
 mod terminations;

@@ -26,7 +26,7 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
         // A task of its own, because nothing polls `parts` between two requests for them.
         let task = tokio::spawn(serve_forwarded_request(service.clone(), request));
         // A stopping node waits until the last part has been fetched.
-        let work_token = service.work_tracker.token();
+        let work_token = service.work_tracker.track_work();
         let parts = stream::once(AbortOnDropHandle::new(task))
             .flat_map(|parts| parts.unwrap_or_else(|error| resume_unwind(error.into_panic())))
             .inspect(move |_| {

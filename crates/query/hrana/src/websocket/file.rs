@@ -124,10 +124,10 @@ impl FileSocket {
     ) -> Result<()> {
         let (mut retry_deadline, mut work_token) = (Instant::now(), None);
         while let Some(request) = self.read_request(&mut session, retry_deadline).await? {
-            work_token.get_or_insert_with(|| service.work_tracker.token());
+            work_token.get_or_insert_with(|| service.work_tracker.track_work());
             let operation = request.operation;
             match operation {
-                FileOperation::Begin => target.admit_request().await,
+                FileOperation::Begin => service.admit_websocket_request(target).await,
                 FileOperation::VALIDATE_BRANCH => Ok(()),
                 FileOperation::Read { length, .. } => self
                     .output_permit

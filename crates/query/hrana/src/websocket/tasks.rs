@@ -102,7 +102,11 @@ pub async fn run_stream_jobs(service: Arc<Service>, mut stream: Stream, mut queu
         let refusal = match &job.action {
             StreamAction::Refuse(error) => Some(error.clone()),
             // An open transaction is only slowed, so that it can end.
-            _ => target.admit_request().await.err().filter(|_| stream.is_autocommit()),
+            _ => service
+                .admit_websocket_request(&target)
+                .await
+                .err()
+                .filter(|_| stream.is_autocommit()),
         };
         if let Some(error) = refusal {
             if job.may_have_prerequisite {

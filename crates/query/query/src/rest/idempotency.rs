@@ -6,9 +6,10 @@ use aws_lc_rs::digest::{SHA256, digest};
 use axum::http::HeaderMap;
 use pagefork_api::IDEMPOTENCY_KEY_HEADER;
 use pagefork_auth::Access;
-use pagefork_protocol::{directory::ListPredecessors, record::{
-    FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome,
-}};
+use pagefork_protocol::{
+    directory::ListPredecessors,
+    record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
+};
 use pagefork_types::{Error, ErrorCode, Result, TenantId, codec, ensure};
 use serde::Serialize;
 
@@ -152,7 +153,9 @@ pub(super) async fn append_record_once(
     match append.await {
         // The catalog takes a legacy hash for that of a different request.
         Err(error) if error.code == ErrorCode::InvalidArgument => {
-            Box::pin(find_outcome(state, access, key_hash)).await?.map_or(Err(error), replay_outcome)
+            Box::pin(find_outcome(state, access, key_hash))
+                .await?
+                .map_or(Err(error), replay_outcome)
         }
         result => result,
     }

@@ -23,7 +23,8 @@ impl OutcomeStore {
 
     /// Earlier rules refused every key of a marked tenant, and did not mark the purged ones.
     pub fn extend_legacy_window(&mut self) {
-        let marks = self.predecessors.iter().filter(|((id, predecessor_id), _)| id == predecessor_id);
+        let marks =
+            self.predecessors.iter().filter(|((id, predecessor_id), _)| id == predecessor_id);
         self.legacy_window_end = marks.map(|(_, &time)| time).chain(self.legacy_window_end).max();
     }
 }

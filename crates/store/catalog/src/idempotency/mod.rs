@@ -50,7 +50,10 @@ impl Catalog {
     pub fn find_outcome(&self, request: &FindOutcome) -> Result<OutcomeLookup> {
         let store = &self.outcomes;
         request.tenant_ids.iter().try_for_each(|&id| self.check_residence(id))?;
-        request.tenant_ids.iter().try_for_each(|&id| store.check_legacy_window(id, self.rules_version))?;
+        request
+            .tenant_ids
+            .iter()
+            .try_for_each(|&id| store.check_legacy_window(id, self.rules_version))?;
         let outcome = (request.tenant_ids.iter())
             .filter_map(|&id| {
                 store.find_outcome(id, request.principal, request.key_hash).transpose()
@@ -59,7 +62,9 @@ impl Catalog {
         let mut marked_ids = request.tenant_ids.iter().filter(|&&id| store.is_marked(id));
         let predecessor_ids = (request.tenant_ids.iter().take(1))
             .flat_map(|&id| store.predecessors.range((id, TenantId(0))..=(id, TenantId(u64::MAX))))
-            .filter_map(|(&(id, predecessor_id), _)| (id != predecessor_id).then_some(predecessor_id));
+            .filter_map(|(&(id, predecessor_id), _)| {
+                (id != predecessor_id).then_some(predecessor_id)
+            });
         Ok(OutcomeLookup {
             outcome: outcome.transpose()?,
             predecessor_ids: predecessor_ids.collect(),

@@ -214,7 +214,11 @@ impl OutcomeStore {
 
     /// Fails while a key may have been used under the rules before `PartitionOutcomes`, which kept too few outcomes to tell.
     /// The code is `Overloaded`, because the caller would retry `Unavailable` until its timeout.
-    pub(super) fn check_legacy_window(&self, tenant_id: TenantId, rules_version: RulesVersion) -> Result<()> {
+    pub(super) fn check_legacy_window(
+        &self,
+        tenant_id: TenantId,
+        rules_version: RulesVersion,
+    ) -> Result<()> {
         ensure!(
             self.legacy_window_end.is_none()
                 && (rules_version.marks_incomplete_outcomes() || !self.is_marked(tenant_id)),
