@@ -454,13 +454,15 @@ fn decode_snapshots_of_format_versions_2_and_3() {
     let directory_offset = windows.position(|it| it == &directory_bytes[..]).unwrap();
     let mut bytes = expected.to_vec();
     assert_eq!(bytes.remove(directory_offset + directory_bytes.len() - 1), 0);
-    // It also lacks the map's last field, `moved_tenants`.
+    // It also lacks the state's `extensions`, and the map's last fields, `moved_tenants` and `extensions`.
+    assert_eq!(bytes.pop(), Some(0));
     let map_offset = expected.windows(map_bytes.len()).position(|it| it == &map_bytes[..]).unwrap();
     assert_eq!(bytes.remove(map_offset + map_bytes.len() - 1), 0);
+    assert_eq!(bytes.remove(map_offset + map_bytes.len() - 2), 0);
     let state = ControllerStateMachine::decode_older_snapshot(3, &bytes).unwrap();
     assert_eq!(codec::encode(&state), expected);
     // Version 2 also lacks `upgraded_node_ids`, which is an empty set here.
-    assert_eq!(bytes.remove(map_offset + map_bytes.len() - 2), 0);
+    assert_eq!(bytes.remove(map_offset + map_bytes.len() - 3), 0);
     // It also lacks `tenant_refusals`, whose two collections are empty here.
     assert_eq!(bytes.split_off(bytes.len() - 2), [0, 0]);
     let state = ControllerStateMachine::decode_older_snapshot(2, &bytes).unwrap();
