@@ -15,8 +15,7 @@ COPIED_BYTES = 8 << 20
 
 
 def measure_logical_bytes(cluster: Cluster, branch: str) -> int:
-    # Creating an unlogged sequence waits for a persist.
-    statements = ["DROP DATABASE IF EXISTS clone", "CHECKPOINT", "CREATE UNLOGGED SEQUENCE barrier", "DROP SEQUENCE barrier"]
+    statements = ["DROP DATABASE IF EXISTS clone", "CHECKPOINT", "SET pagefork.debug_persist_files = on"]
     run_sql(cluster, "shop", branch, *statements)
     return cluster.call_api("GET", f"/v1/tenants/shop/branches/{branch}")["logical_bytes"]
 

@@ -21,8 +21,8 @@ STATEMENTS = [
 
 
 def wait_until_persisted(cluster: Cluster, tenant: str, branch: str = "main") -> None:
-    """Creates an unlogged sequence, which returns once the files are persisted, and then waits until the head has not moved for 2 s."""
-    run_sql(cluster, tenant, branch, "CREATE UNLOGGED SEQUENCE persist_barrier", "DROP SEQUENCE persist_barrier")
+    """Persists the files, and then waits until the head has not moved for 2 s."""
+    run_sql(cluster, tenant, branch, "SET pagefork.debug_persist_files = on")
     previous_rows = None
     while previous_rows != (previous_rows := run_sql(cluster, tenant, branch, "SELECT pagefork_lsn()")):
         time.sleep(2)

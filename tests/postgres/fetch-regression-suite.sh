@@ -5,7 +5,8 @@ set -eu
 suite_directory=$1
 # A newer suite tests for crashes that the installed version still has.
 version=$(dpkg-query --show --showformat '${source:Version}' postgresql-15)
-[ ! -e "$suite_directory/version-$version" ] || exit 0
+marker_name=version-$version-$(cksum <"$0" | cut -d " " -f 1)
+[ ! -e "$suite_directory/$marker_name" ] || exit 0
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -27,6 +28,8 @@ sed -i -E "s/^COPY ([a-z0-9_]+) FROM :'filename';/\\\\set copy_command '\\\\\\\\
 # Without a superuser, the SET ROLE before this statement fails. It then calls a cast function that the suite
 # expects to be refused, which occasionally crashes a stock server.
 sed -i '/^UPDATE FKTABLE SET ftest2 = 2; -- fails$/d' regress/sql/foreign_key.sql
-touch "regress/version-$version"
+# A branch stores unlogged relations as logged ones, so both servers get those.
+sed -i -E 's/\b(CREATE|INTO) UNLOGGED\b/\1/I; s/\bSET UNLOGGED\b/SET LOGGED/I' regress/sql/*.sql
+touch "regress/$marker_name"
 rm -rf "$suite_directory"
 mv regress "$suite_directory"

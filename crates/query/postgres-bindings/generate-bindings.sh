@@ -20,13 +20,15 @@ headers=(
   utils/builtins catalog/pg_namespace catalog/pg_statistic utils/selfuncs utils/syscache
   access/brin_xlog access/heapam_xlog access/xlogreader access/xlogutils catalog/storage_xlog
   storage/reinit utils/snapmgr catalog/pg_subscription storage/procarray tcop/tcopprot
+  optimizer/planner utils/rel
 )
 # The library only passes pointers to these, and their fields would add most of the server's types.
 opaque_types=(
   _DestReceiver Alias Bitmapset CachedPlan FunctionCallInfoBaseData FromExpr JumbleState
-  MemoryContextData OnConflictExpr ParamListInfoData ParseState Plan QueryDesc RelationData
+  MemoryContextData OnConflictExpr ParamListInfoData ParseState Plan QueryDesc
   SnapshotData SysScanDescData TableFunc TableSampleClause TupleDescData PlannerInfo VariableStatData
-  SMgrRelationData
+  SMgrRelationData TableAmRoutine IndexAmRoutine FdwRoutine PgStat_TableStatus RuleLock TriggerDesc
+  RowSecurityDesc PartitionKeyData PartitionDescData PublicationDesc FormData_pg_index
 )
 
 opaque_pattern=$(tr " " "|" <<<"${opaque_types[*]}")

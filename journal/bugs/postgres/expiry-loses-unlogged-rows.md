@@ -19,8 +19,6 @@ The owner looks up each running branch's TTL every 5 s. It stops an instance wit
 
 Each running instance sends one lookup every 5 s. Such a branch's sessions end 4 s before its TTL does. A renewal in those seconds, or a query node with a wrong clock, costs it a restart and up to 5 s without logins.
 
-## What remains
+## Fix
 
-The rows are lost if the stop takes over 4 s, as in `tests/known_issues/expiry_loses_unlogged_rows.py`, or if the TTL is set too late for a lookup to see it.
-No margin suffices, because a write quota or an outage can delay a stop without a limit, and the catalog refuses the owner's commits from the expiry on.
-An exact fix is a new rule of the catalog, by which an expiry waits for a running owner. It was not built.
+No margin sufficed, because a write quota or an outage can delay a stop without a limit. [Unlogged tables are now stored as logged ones](../../decisions/unlogged-tables.md), and the lookup, the stop and that test are gone.

@@ -6,6 +6,6 @@ Found by a model tester of the clients. The tenant exceeded `branch_ops_per_seco
 
 The [clean stop before a removal](undelete-loses-unlogged-rows.md) precedes the record, and the quota admits a request only when its record is appended.
 
-## Open
+## Fix
 
-No rows are lost, and no fix was built. It would admit the request before the stop, and append its record without a second admission. `tests/known_issues/refused_reset_ends_sessions.py` shows the bug.
+[Unlogged tables are now stored as logged ones](../../decisions/unlogged-tables.md), so no stop precedes a removal.

@@ -18,3 +18,7 @@ During a storage outage, a running PostgreSQL branch may be removable only with 
 A login that starts an instance between the last stop and the removal's record still loses that branch's unlogged rows:
 `tests/known_issues/login_before_tenant_deletion_record_loses_unlogged_rows.py`. Each node could refuse to start the tenant's instances for some time.
 That was not built: such a refusal must end at an undelete or a failed deletion, and a node without an instance has no volume whose fence reports the outcome.
+
+## Later fix
+
+[Unlogged tables are now stored as logged ones](../../decisions/unlogged-tables.md), so a removal needs no stop, and the remaining cases are gone.

@@ -32,7 +32,7 @@ pub async fn isolate_forks(major_version: u8) -> TestResult {
     let fork = connect_url(&url, &fixture.token).await.unwrap();
     run_query(&fork, "INSERT INTO items VALUES (4)").await;
     assert_eq!(run_query(&fork, LIST_ITEMS).await, "1,2,4");
-    assert_eq!(run_query(&fork, "SELECT count(*) FROM scratch").await, "0");
+    assert_eq!(run_query(&fork, "SELECT count(*) FROM scratch").await, "1");
     assert_eq!(run_query(&fork, "SHOW max_logical_replication_workers").await, "0");
 
     fixture.fork_branch("main", "past", Some(lsn)).await;

@@ -33,6 +33,7 @@ async fn restart_with_other_libraries(
     session: Client,
 ) -> Result<Client, Error> {
     fs::write(find_versions_file(fixture), "glibc 2.17").unwrap();
+    run_query(&session, crate::recovery::PERSIST_FILES).await;
     drop(session);
     wait_until_stopped(fixture).await;
     connect_url(&fixture.format_url(0, branch), &fixture.token).await
@@ -117,7 +118,7 @@ pub async fn check_constraints_with_casts(major_version: u8) -> TestResult {
         let sql = format!(
             "CREATE TYPE kind AS ENUM ('person', 'system');
             CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN true;
-            CREATE UNLOGGED TABLE users (name text, kind kind, numbers text,
+            CREATE TABLE users (name text, kind kind, numbers text,
                 CONSTRAINT valid_user CHECK ({condition} OR is_valid(name)));
             INSERT INTO users VALUES ('person', 'person', '{{1}}');
             CREATE OR REPLACE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN false"
@@ -161,8 +162,7 @@ pub async fn accept_valid_databases(major_version: u8) -> TestResult {
 }
 
 pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
-    // With unlogged rows, a fork's stop always persists the changed versions file.
-    const CREATE_TABLE: &str = r"CREATE UNLOGGED TABLE codes (code text CHECK (code ~ '^\d+$'));
+    const CREATE_TABLE: &str = r"CREATE TABLE codes (code text CHECK (code ~ '^\d+$'));
         INSERT INTO codes VALUES ('1')";
     const DESCRIBE_ACCESS: &str =
         "SELECT (datconnlimit, datacl, (SELECT count(*) FROM pg_roles))::text
@@ -390,7 +390,7 @@ pub async fn check_domain_constraints(major_version: u8) -> TestResult {
             "CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN true;
             CREATE DOMAIN login AS text CHECK (is_valid(VALUE)); CREATE DOMAIN admin_login AS login;
             CREATE TYPE account AS (name login); CREATE TYPE login_range AS RANGE (subtype = login);
-            CREATE UNLOGGED TABLE users AS SELECT '{value}'::{column_type} AS name;
+            CREATE TABLE users AS SELECT '{value}'::{column_type} AS name;
             CREATE OR REPLACE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN $1 <> 'ann'"
         );
         let session = fixture.connect(0, branch).await;

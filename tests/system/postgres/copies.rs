@@ -80,7 +80,7 @@ pub async fn export_during_a_migration(major_version: u8) -> TestResult {
     let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
     let read_token = fixture.create_token(TokenAccess::Read, None).await.token;
     let main = fixture.connect(0, "main").await;
-    run_query(&main, "CREATE UNLOGGED TABLE orders AS SELECT 123456 AS total").await;
+    run_query(&main, "CREATE TABLE orders AS SELECT 123456 AS total").await;
     let commit_migration = async || {
         let sql = "SELECT bool_and(granted) FROM pg_locks WHERE locktype = 'relation'";
         wait_until(async || run_query(&main, sql).await == "f", TEST_TIMEOUT).await;
@@ -517,12 +517,11 @@ pub async fn require_an_option_for_each_omission(major_version: u8) -> TestResul
     let (main, reader) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
     let arguments = ["--file=plain.sql", &fixture.format_url(0, "main")];
     run_command(fixture.create_command("pg_dump").args(arguments).current_dir(&directory)).await;
-    run_query(&main, "CREATE UNLOGGED TABLE carts AS SELECT 1 AS id").await;
+    run_query(&main, "CREATE TABLE carts AS SELECT 1 AS id").await;
     let check_option = async |arguments: &str, option: &str| {
         assert_contains(&run_pagefork(&fixture, &directory, arguments).await.unwrap_err(), option);
         run_pagefork(&fixture, &directory, &format!("{arguments} {option}")).await.unwrap();
     };
-    check_option("branch create acme copy --detach", "--skip-unlogged-rows").await;
     check_option("import acme main plain.sql", "--skip-locale").await;
 
     // The build waits for this snapshot in its last phase, in which the index already refuses duplicates.

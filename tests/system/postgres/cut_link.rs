@@ -121,10 +121,9 @@ pub async fn commit_while_the_owner_cannot_reach_a_log_node(major_version: u8) -
 /// Creates `dev`. The second node writes its table, so the first has not cached it.
 async fn create_uncached_fork(fixture: &Fixture) {
     fixture.fork_branch("main", "parent", None).await;
-    // Creating an unlogged sequence waits for a persist.
-    let sql = "CREATE TABLE items AS SELECT generate_series(1, 100000); COMMIT; CHECKPOINT;
-        CREATE UNLOGGED SEQUENCE barrier";
-    run_query(&fixture.connect(1, "parent").await, sql).await;
+    let sql = "CREATE TABLE items AS SELECT generate_series(1, 100000); COMMIT; CHECKPOINT";
+    let sql = format!("{sql}; {}", crate::recovery::PERSIST_FILES);
+    run_query(&fixture.connect(1, "parent").await, &sql).await;
     fixture.fork_branch("parent", "dev", None).await;
 }
 
@@ -165,14 +164,14 @@ pub async fn read_while_the_owner_cannot_reach_storage(major_version: u8) -> Tes
     Ok(())
 }
 
-/// A takeover would end the owner's session and empty the unlogged table.
+/// A takeover would end the owner's session.
 pub async fn forward_and_cancel_without_a_link_to_the_owner(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Query).await;
     cut_target.send_replace(targets[0].1.clone());
     fixture.fork_branch("main", "dev", None).await;
     let owner_session = fixture.connect(1, "dev").await;
-    run_query(&owner_session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+    run_query(&owner_session, "CREATE TABLE items AS SELECT 1 AS id").await;
     let session = fixture.connect(0, "dev").await;
     assert_eq!(run_query(&session, "TABLE items").await, "1");
     let cancel_token = session.cancel_token();
@@ -207,7 +206,7 @@ pub async fn keep_an_owner_that_only_a_slow_relay_reaches(major_version: u8) -> 
     cut_target.send_replace(targets[0].1.clone());
     fixture.fork_branch("main", "dev", None).await;
     let owner_session = fixture.connect(1, "dev").await;
-    run_query(&owner_session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+    run_query(&owner_session, "CREATE TABLE items AS SELECT 1 AS id").await;
 
     let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
     fixture.cluster.kill_node(log_node_id).await;
@@ -223,7 +222,9 @@ pub async fn keep_an_owner_that_only_a_slow_relay_reaches(major_version: u8) -> 
         }
     });
     fixture.cluster.start_node(log_node_id).await.unwrap();
-    assert_eq!(run_query(&fixture.connect(0, "dev").await, "TABLE items").await, "1");
+    for session in [&fixture.connect(0, "dev").await, &owner_session] {
+        assert_eq!(run_query(session, "TABLE items").await, "1");
+    }
     Ok(())
 }
 
@@ -377,8 +378,7 @@ pub async fn keep_an_owner_whose_commit_is_stalled(major_version: u8) -> TestRes
     let fixture = Fixture::start(major_version).await?;
     let (is_faulty, _proxy) = start_small_mtu_proxy(&fixture, None).await;
     let session = fixture.connect(0, "main").await;
-    run_query(&session, "CREATE UNLOGGED TABLE cache AS SELECT 7; CREATE TABLE items (hash bytea)")
-        .await;
+    run_query(&session, "CREATE TABLE cache AS SELECT 7; CREATE TABLE items (hash bytea)").await;
     let forwarded_session = fixture.connect(1, "main").await;
 
     is_faulty.send_replace(true);

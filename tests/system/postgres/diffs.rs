@@ -13,7 +13,7 @@ const SCHEMA: &str = "CREATE ROLE app; CREATE ROLE analyst; GRANT app TO postgre
     CREATE TRIGGER audit AFTER UPDATE ON users FOR EACH ROW EXECUTE FUNCTION audit()";
 
 /// Each statement, with the type of the only object that it changes.
-const CHANGES: [(&str, &str); 45] = [
+const CHANGES: [(&str, &str); 44] = [
     ("GRANT SELECT (name) ON users TO PUBLIC", "table"),
     ("ALTER TABLE users REPLICA IDENTITY FULL", "table"),
     ("ALTER TABLE users ALTER name SET STORAGE PLAIN", "table"),
@@ -29,7 +29,6 @@ const CHANGES: [(&str, &str); 45] = [
     ("CREATE OR REPLACE AGGREGATE total(integer) (sfunc = int4mi, stype = integer)", "function"),
     ("REVOKE ALL ON FUNCTION audit FROM PUBLIC", "function"),
     ("ALTER FUNCTION audit OWNER TO app", "function"),
-    ("ALTER SEQUENCE numbers SET UNLOGGED", "sequence"),
     ("ALTER SEQUENCE numbers CACHE 100", "sequence"),
     ("ALTER SEQUENCE numbers OWNED BY users.id", "sequence"),
     ("GRANT USAGE ON SEQUENCE numbers TO app", "sequence"),
@@ -122,11 +121,11 @@ pub async fn read_one_state_beside_a_migration(major_version: u8) -> TestResult 
 pub async fn report_only_the_changed_sequences(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let setup = "CREATE SEQUENCE unused; CREATE SEQUENCE used; CREATE SEQUENCE advanced; CREATE SEQUENCE assigned;
-        CREATE SEQUENCE shared; CREATE UNLOGGED SEQUENCE unlogged;
+        CREATE SEQUENCE shared;
         SELECT nextval('used'), nextval('advanced')";
     run_query(&fixture.connect(0, "main").await, setup).await;
     fixture.fork_branch("main", "feature", None).await;
-    let shared_sql = "SELECT nextval('shared'), nextval('unlogged')";
+    let shared_sql = "SELECT nextval('shared')";
     run_query(&fixture.connect(0, "main").await, shared_sql).await;
     let sql =
         format!("SELECT nextval('advanced'), setval('assigned', 1000); {shared_sql}; {shared_sql}");
@@ -134,7 +133,7 @@ pub async fn report_only_the_changed_sequences(major_version: u8) -> TestResult 
     let tables = compare_with_main(&fixture).await.tables;
     assert_eq!(
         Vec::from_iter(tables.iter().map(|table| &*table.name)),
-        ["advanced", "assigned", "shared", "unlogged"]
+        ["advanced", "assigned", "shared"]
     );
     Ok(())
 }

@@ -5,9 +5,7 @@ use pagefork_sdk::{
     ApiClient, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, Engine, Token,
     TokenAccess,
 };
-use pagefork_test_support::{
-    LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster, retry_until_success,
-};
+use pagefork_test_support::{LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster};
 use rustix::process::Pid;
 use tokio::{process::Command, time};
 use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
@@ -100,16 +98,6 @@ impl Fixture {
         let (text, prefix) =
             (self.admin.get_metrics().await.unwrap(), format!("pagefork_postgres_{name} "));
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
-    }
-
-    /// Returns the first query node's prepared sandboxes. The node must run no instance.
-    pub async fn wait_for_prepared_sandboxes(&self) -> Vec<Pid> {
-        const PREPARED_SANDBOX_COUNT: usize = 8;
-        let list_sandboxes = async || {
-            let pids = self.list_sandboxes();
-            if pids.len() == PREPARED_SANDBOX_COUNT { Ok(pids) } else { Err(pids) }
-        };
-        retry_until_success(list_sandboxes, TEST_TIMEOUT).await
     }
 
     /// Returns process 1 of each sandbox of the first query node.

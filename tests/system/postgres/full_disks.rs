@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use pagefork_sdk::ResetBranchRequest;
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use tokio::{process::Command, time};
@@ -120,7 +119,7 @@ pub async fn recover_and_truncate_after_a_load_has_filled_the_disk(
     let session = fixture.connect(0, "main").await;
     let create_tables =
         "CREATE TABLE events (value bytea); ALTER TABLE events ALTER value SET STORAGE PLAIN;
-        CREATE UNLOGGED TABLE carts (id serial); CREATE TABLE users (id integer PRIMARY KEY)";
+        CREATE TABLE carts (id serial); CREATE TABLE users (id integer PRIMARY KEY)";
     run_query(&session, create_tables).await;
     let mut row_count = 0;
     while try_query(&session, INSERT_ROWS).await.is_ok() {
@@ -146,43 +145,23 @@ async fn wait_until_refused(session: &Client) {
     wait_until(async || insert_row().await.is_err(), TEST_TIMEOUT).await;
 }
 
-/// Returns a session of `staging`, and the filler file. A new fork defers its persists, so its unlogged table
-/// `carts` of 25 MB is not stored, and no persist has been refused.
+/// Returns a session of `staging`, and the filler file. A new fork defers its persists, and so do the forks of its
+/// positions. So 24 MB of the table `carts` are not stored, and no persist has been refused.
 async fn fill_the_disk_under_a_new_fork(fixture: &Fixture, disk: &SmallDisk) -> (Client, File) {
-    fixture.fork_branch("main", "staging", None).await;
-    let session = fixture.connect(0, "staging").await;
-    let create_tables = "CREATE TABLE items (id integer); CREATE UNLOGGED TABLE carts AS
-        SELECT sha512(int4send(id)) AS hash FROM generate_series(1, 250000) AS id";
-    run_query(&session, create_tables).await;
+    const INSERT_CARTS: &str =
+        "INSERT INTO carts SELECT sha512(float8send(random())) FROM generate_series(1, 80000)";
+    fixture.fork_branch("main", "first", None).await;
+    let mut session = fixture.connect(0, "first").await;
+    run_query(&session, "CREATE TABLE items (id integer); CREATE TABLE carts (hash bytea)").await;
+    for (parent, name) in [("first", "second"), ("second", "staging")] {
+        run_query(&session, INSERT_CARTS).await;
+        fixture.fork_branch(parent, name, Some(crate::recovery::query_lsn(&session).await)).await;
+        session = fixture.connect(0, name).await;
+    }
+    run_query(&session, INSERT_CARTS).await;
     let filler = disk.create_filler_file();
     wait_until_refused(&session).await;
     (session, filler)
-}
-
-pub async fn keep_a_branch_usable_after_a_refused_removal(major_version: u8) -> TestResult {
-    let fixture = Fixture::start(major_version).await?;
-    let disk = SmallDisk::mount_disk(&fixture).await?;
-    let (session, filler) = fill_the_disk_under_a_new_fork(&fixture, &disk).await;
-
-    let admin_token = fixture.cluster.get_description().admin_token;
-    let request = ResetBranchRequest::default();
-    for node_index in [0, 1] {
-        let admin = fixture.cluster.create_client(node_index, &admin_token);
-        for error in [
-            admin.reset_branch(TENANT, "staging", &request).await.unwrap_err(),
-            admin.delete_branch(TENANT, "staging", false).await.unwrap_err(),
-            admin.delete_tenant(TENANT, false).await.unwrap_err(),
-        ] {
-            assert_eq!(error.get_status(), Some(507), "{error}");
-        }
-    }
-    for session in [&session, &fixture.connect(1, "staging").await] {
-        assert_eq!(run_query(session, "SELECT count(*) FROM carts").await, "250000");
-    }
-    filler.set_len(0).unwrap();
-    let reset_branch = async || fixture.admin.reset_branch(TENANT, "staging", &request).await;
-    retry_until_success(reset_branch, TEST_TIMEOUT).await;
-    Ok(())
 }
 
 /// The fork's checkpoint begins a persist that has the pages of `carts`, and no later one can overtake it.

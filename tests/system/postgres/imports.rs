@@ -33,7 +33,10 @@ pub async fn dump_database(fixture: &Fixture, url: &str) -> String {
     // These lines have a random key.
     let is_random =
         |line: &&str| line.starts_with("\\restrict") || line.starts_with("\\unrestrict");
-    Vec::from_iter(dump.lines().filter(|line| !is_random(line))).join("\n")
+    // A branch stores an unlogged table as a logged one.
+    Vec::from_iter(dump.lines().filter(|line| !is_random(line)))
+        .join("\n")
+        .replace(" UNLOGGED ", " ")
 }
 
 #[track_caller]
@@ -211,7 +214,7 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
     let main = fixture.connect(0, "main").await;
     let schema =
         "CREATE TABLE items (id serial); INSERT INTO items SELECT FROM generate_series(1, 5);
-        CREATE UNLOGGED TABLE scratch AS SELECT 1 AS id; CREATE EXTENSION citext;
+        CREATE TABLE scratch AS SELECT 1 AS id; CREATE EXTENSION citext;
         CREATE ROLE other; GRANT other TO postgres; GRANT CREATE ON SCHEMA public TO other;
         CREATE SEQUENCE other_sequence; ALTER SEQUENCE other_sequence OWNER TO other;
         CREATE TABLE notes (author name DEFAULT SESSION_USER); GRANT ALL ON notes TO other;

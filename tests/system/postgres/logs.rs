@@ -114,7 +114,7 @@ pub async fn report_a_long_statement_at_the_memory_limit(major_version: u8) -> T
     let fixture =
         Fixture::start_with_arguments(major_version, &["--postgres-memory-limit=256MiB"]).await?;
     let session = fixture.connect(0, "main").await;
-    run_query(&session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+    run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
     let sql = format!(
         "SELECT array_agg(repeat(id::text, $1)) FROM generate_series(1, 3000000) AS id -- {}",
         "é".repeat(4 << 20)

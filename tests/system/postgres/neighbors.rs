@@ -25,7 +25,7 @@ async fn set_quota(fixture: &Fixture, quota: QuotaUpdate) {
 pub async fn evict_another_instance_during_a_throttled_stop(major_version: u8) -> TestResult {
     let fixture =
         Fixture::start_with_arguments(major_version, &["--postgres-max-instances=2"]).await?;
-    let sql = "CREATE UNLOGGED TABLE staging AS
+    let sql = "CREATE TABLE staging AS
         SELECT gen_random_uuid() a, gen_random_uuid() b FROM generate_series(1, 500000)";
     let session = fixture.connect(0, "main").await;
     run_query(&session, sql).await;

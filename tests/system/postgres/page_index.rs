@@ -24,7 +24,7 @@ pub async fn read_no_outdated_page_or_size(major_version: u8) -> TestResult {
     let fixture =
         Fixture::start_with_arguments(major_version, &["--postgres-memory-limit=128MiB"]).await?;
     let main = fixture.connect(0, "main").await;
-    for name in ["TABLE updated", "TABLE extended", "TABLE vacuumed", "UNLOGGED TABLE cache"] {
+    for name in ["TABLE updated", "TABLE extended", "TABLE vacuumed", "TABLE cache"] {
         run_query(&main, &format!("CREATE {name} AS SELECT 1 AS id FROM generate_series(1, 1000)"))
             .await;
     }
@@ -41,7 +41,7 @@ pub async fn read_no_outdated_page_or_size(major_version: u8) -> TestResult {
         run_query(&main, &format!("UPDATE updated SET id = id + 1 WHERE {condition}")).await;
         let sum: usize = run_query(&main, "SELECT sum(id) FROM updated").await.parse().unwrap();
         let (session, postmaster) = start_fork(&fixture, &format!("fork-{round}")).await;
-        assert_eq!(run_query(&session, READ_TABLES).await, format!("{sum} 1000 1000 0"));
+        assert_eq!(run_query(&session, READ_TABLES).await, format!("{sum} 1000 1000 1000"));
         for sql in [
             "UPDATE updated SET id = id * 2",
             "INSERT INTO extended TABLE extended; INSERT INTO cache VALUES (1)",
@@ -53,7 +53,10 @@ pub async fn read_no_outdated_page_or_size(major_version: u8) -> TestResult {
             run_query(&session, sql).await;
         }
         let other_session = fixture.connect(0, &format!("fork-{round}")).await;
-        assert_eq!(run_query(&other_session, READ_TABLES).await, format!("{} 2000 300 1", sum * 2));
+        assert_eq!(
+            run_query(&other_session, READ_TABLES).await,
+            format!("{} 2000 300 1001", sum * 2)
+        );
         indexed_fork_count += usize::from(read_entry_count(postmaster) > 100);
         fixture.admin.delete_branch(TENANT, &format!("fork-{round}"), true).await.unwrap();
     }

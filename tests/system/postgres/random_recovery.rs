@@ -20,7 +20,7 @@ const CONCURRENT_FORK_COUNT: usize = 6;
 const CREATE_TEMPLATE: &str = "CREATE TABLE events AS SELECT generate_series(1, 1000) AS id;
     CREATE INDEX ranges ON events USING brin (id) WITH (pages_per_range = 1)";
 const INSERT_ROWS: &str = "CALL insert_rows('$table', 300 + $number)";
-/// Each runs once for the logged table and once for the unlogged one. A statement commits at most one
+/// Each runs once for each table. A statement commits at most one
 /// change of `describe_state()`.
 const TABLE_STEPS: &[&[&str]] = &[
     &[INSERT_ROWS, "UPDATE $table SET value = (value + 1) % 5 WHERE id % 7 = $number % 7"],
@@ -28,14 +28,14 @@ const TABLE_STEPS: &[&[&str]] = &[
     &[INSERT_ROWS, "VACUUM (FREEZE, ANALYZE) $table", "REINDEX INDEX $table_brin"],
     &[INSERT_ROWS, "SELECT brin_summarize_new_values('$table_brin'); TRUNCATE $table"],
     &["BEGIN; TRUNCATE $table; CALL insert_rows('$table', $number); TRUNCATE $table; ROLLBACK"],
-    &["CALL create_table('$table', '$persistence')"],
+    &["CALL create_table('$table')"],
     &["VACUUM FULL $table"],
     &["REINDEX INDEX CONCURRENTLY $table_bloom"],
     &[INSERT_ROWS, "CREATE INDEX delayed ON $table (delay_key(id))", "DROP INDEX delayed"],
     &["SELECT pg_current_xact_id()"],
 ];
 const OTHER_STEPS: &[&[&str]] = &[
-    &["ALTER TABLE items0 SET UNLOGGED", "ALTER TABLE items0 SET LOGGED"],
+    &["ALTER TABLE items0 ALTER id TYPE bigint", "ALTER TABLE items0 ALTER id TYPE integer"],
     &["CREATE DATABASE clone TEMPLATE seed STRATEGY wal_log", "DROP DATABASE clone"],
     &["CREATE DATABASE clone TEMPLATE seed STRATEGY file_copy", "DROP DATABASE clone"],
 ];
@@ -70,18 +70,16 @@ struct State {
 }
 
 fn generate_statements(random: &mut StdRng) -> Vec<String> {
-    let tables = [("items0", ""), ("items1", "UNLOGGED")];
+    let tables = ["items0", "items1"];
     let other_steps = [OTHER_STEPS, &REPEATED_STEPS.repeat(4)].concat();
     let table_steps = TABLE_STEPS.iter().flat_map(|step| tables.map(|table| (step, table)));
     let mut steps = Vec::from_iter(table_steps.chain(other_steps.iter().map(|it| (it, tables[0]))));
     steps.shuffle(random);
     let mut statements = vec!["SELECT pg_current_xact_id()".to_owned()];
-    for (step, (table, persistence)) in steps {
+    for (step, table) in steps {
         statements.extend(step.iter().map(|sql| {
             let number = random.random_range(1..200).to_string();
-            sql.replace("$table", table)
-                .replace("$persistence", persistence)
-                .replace("$number", &number)
+            sql.replace("$table", table).replace("$number", &number)
         }));
     }
     statements

@@ -6,7 +6,7 @@ use tokio_postgres::Client;
 use crate::{
     database_copies::query_database,
     fixture::*,
-    sessions::{find_checkpointer, find_processes, wait_for_row_count},
+    sessions::{find_checkpointer, find_processes},
     storage::{STOP_AT_ONCE, wait_until_stopped},
     tracer::Tracer,
 };
@@ -14,7 +14,7 @@ use crate::{
 /// An unprotected branch then has 8 MiB of shared buffers.
 const SMALL_INSTANCES: [&str; 1] = ["--postgres-memory-limit=256MiB"];
 /// Returns once the files are persisted. It takes no checkpoint.
-pub const PERSIST_FILES: &str = "CREATE UNLOGGED SEQUENCE barrier; DROP SEQUENCE barrier";
+pub const PERSIST_FILES: &str = "SET pagefork.debug_persist_files = on";
 /// A checkpoint lists a directory after it has chosen its redo position, and before it writes a buffer.
 const PAUSE_AT_FIRST_LISTING: [&str; 2] =
     ["--trace=getdents64", "--inject=getdents64:signal=STOP:when=1"];
@@ -56,22 +56,6 @@ async fn assert_recovers_later_commit(fixture: &Fixture, session: &Client) {
     run_query(session, "DROP TABLE orders").await;
 }
 
-pub async fn recover_a_persist_during_an_unlogged_index_build(major_version: u8) -> TestResult {
-    const SCHEMA: &str = "CREATE UNLOGGED TABLE cache AS SELECT 1 AS id;
-        CREATE FUNCTION wait_for_lock(integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql
-            AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN $1; END'";
-    let (fixture, session) = start_fork(major_version).await?;
-    let observer = fixture.connect(0, "dev").await;
-    run_queries(&observer, &[SCHEMA, "CHECKPOINT", "SELECT pg_advisory_lock(1)"]).await;
-    tokio::join!(run_query(&session, "CREATE UNIQUE INDEX ON cache (wait_for_lock(id))"), async {
-        wait_for_row_count(&observer, "pg_locks WHERE NOT granted", 1).await;
-        run_queries(&observer, &[PERSIST_FILES, "SELECT pg_advisory_unlock(1)"]).await;
-    });
-    let sql = "INSERT INTO cache VALUES (1); SELECT count(*) FROM cache";
-    assert_eq!(query_fork(&fixture, &session, sql).await, "1");
-    Ok(())
-}
-
 /// The checkpoint does not write the second row, so the persisted page has no predecessor for the third.
 pub async fn recover_a_truncation_during_a_checkpoint(major_version: u8) -> TestResult {
     let (fixture, session) = start_fork(major_version).await?;
@@ -96,7 +80,7 @@ pub async fn recover_a_truncation_during_a_checkpoint(major_version: u8) -> Test
 pub async fn recover_a_reused_heap_page(major_version: u8) -> TestResult {
     const SCHEMA: &str = "CREATE TABLE workers (id integer);
         CREATE TABLE jobs AS SELECT generate_series(1, 2) AS id;
-        CREATE UNLOGGED TABLE pages (padding char(500)) WITH (fillfactor = 10)";
+        CREATE TABLE pages (padding char(500)) WITH (fillfactor = 10)";
     const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
     const EVICT_BUFFERS: &str = "INSERT INTO pages SELECT '' FROM generate_series(1, 10000)";
     let (fixture, session) = start_fork(major_version).await?;
@@ -138,30 +122,11 @@ pub async fn keep_the_brin_range_map_of_a_copied_database(major_version: u8) -> 
     Ok(())
 }
 
-pub async fn keep_the_init_fork_of_a_bloom_index(major_version: u8) -> TestResult {
-    let (fixture, session) = start_fork(major_version).await?;
-    run_query(&session, "CREATE EXTENSION bloom; CREATE UNLOGGED TABLE cache (id integer)").await;
-    for statement in [
-        "CREATE INDEX ON cache USING bloom (id)",
-        "CREATE INDEX CONCURRENTLY ON cache USING bloom (id)",
-        "REINDEX TABLE CONCURRENTLY cache",
-        "BEGIN; SAVEPOINT nested; TRUNCATE cache; TRUNCATE cache; COMMIT",
-        "VACUUM FULL cache",
-        "ALTER TABLE cache SET LOGGED; ALTER TABLE cache SET UNLOGGED",
-    ] {
-        run_query(&session, statement).await;
-        let sql = "INSERT INTO cache VALUES (1); SET enable_seqscan = off;
-            SELECT count(*) FROM cache WHERE id = 1";
-        assert_eq!(query_fork(&fixture, &session, sql).await, "1", "{statement}");
-    }
-    Ok(())
-}
-
 pub async fn repeat_no_committed_transaction_id(major_version: u8) -> TestResult {
     const QUERY_ID: &str = "SELECT pg_current_xact_id()";
     let (fixture, session) = start_fork(major_version).await?;
-    run_query(&session, "CREATE UNLOGGED TABLE cache (); CREATE TEMPORARY TABLE scratch ()").await;
-    for write in ["INSERT INTO cache DEFAULT VALUES", "INSERT INTO scratch DEFAULT VALUES", ""] {
+    run_query(&session, "CREATE TEMPORARY TABLE scratch ()").await;
+    for write in ["INSERT INTO scratch DEFAULT VALUES", ""] {
         let committed_id = run_query(&session, &format!("{write}; {QUERY_ID}")).await;
         let sql = format!("{QUERY_ID} > '{committed_id}'");
         assert_eq!(query_fork(&fixture, &session, &sql).await, "t", "write={write:?}");
@@ -175,7 +140,7 @@ pub async fn repeat_no_committed_identity_value(major_version: u8) -> TestResult
     const SCHEMA: &str = "DROP TABLE IF EXISTS events;
         CREATE TABLE events (id integer GENERATED BY DEFAULT AS IDENTITY, kind text UNIQUE)
             PARTITION BY LIST (kind);
-        CREATE UNLOGGED TABLE clicks PARTITION OF events DEFAULT;
+        CREATE TABLE clicks PARTITION OF events DEFAULT;
         INSERT INTO events VALUES (0, 'conflict')";
     let (fixture, session) = start_fork(major_version).await?;
     for kind in ["conflict", "click"] {

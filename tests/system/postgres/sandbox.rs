@@ -164,7 +164,7 @@ async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
         return Err(MissingRequirement("the query node is not permitted to create cgroups".into()));
     }
     // Each of these sessions is within the limit of a process, but their sum exceeds the instance's.
-    run_query(&session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+    run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
     let token = fixture.create_token(TokenAccess::Read, None).await.token;
     let url = fixture.format_url(0, "main");
     let fill_memory = "SELECT set_config('test.value', repeat('x', 20000000), false) IS NULL";
@@ -205,14 +205,14 @@ const MEMORY_LIMIT_OPTIONS: [[&str; 2]; 2] = [
 ];
 
 /// Each session frees about 50 MB below a block that stays allocated, which glibc does not return to the kernel.
-pub async fn keep_unlogged_rows_after_sessions_free_memory(major_version: u8) -> TestResult {
+pub async fn keep_the_instance_after_sessions_free_memory(major_version: u8) -> TestResult {
     const FREE_MEMORY: &str = "SELECT set_config('test.value', repeat('x', 100000), false) IS NULL
         FROM (SELECT array_agg(repeat('x', 1000) || id) AS texts FROM generate_series(1, 20000) AS id) AS input
         WHERE cardinality(texts) > 0";
     for options in MEMORY_LIMIT_OPTIONS {
         let fixture = Fixture::start_with_arguments(major_version, &options).await?;
         let session = fixture.connect(0, "main").await;
-        run_query(&session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+        run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
         let token = fixture.create_token(TokenAccess::Read, None).await.token;
         let url = fixture.format_url(0, "main");
         let readers =

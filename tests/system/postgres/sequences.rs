@@ -49,23 +49,20 @@ pub async fn keep_committed_values_of_copied_sequences(major_version: u8) -> Tes
     let fixture = Fixture::start(major_version).await?;
     run_query(&fixture.connect(0, "main").await, "CREATE DATABASE seed").await;
     let mut failed_statements = Vec::new();
-    for (branch, persistence, copy_sql, database) in [
-        ("template", "", "CREATE DATABASE clone TEMPLATE seed", "clone"),
-        ("logged", "UNLOGGED", "ALTER TABLE items SET LOGGED", "seed"),
-        ("start", "", "ALTER SEQUENCE items_id_seq START WITH 2", "seed"),
-        ("identity", "", "ALTER TABLE items ALTER id SET START WITH 2", "seed"),
+    for (branch, copy_sql, database) in [
+        ("template", "CREATE DATABASE clone TEMPLATE seed", "clone"),
+        ("start", "ALTER SEQUENCE items_id_seq START WITH 2", "seed"),
+        ("identity", "ALTER TABLE items ALTER id SET START WITH 2", "seed"),
         (
             "savepoint",
-            "",
             "BEGIN; SAVEPOINT copy; ALTER SEQUENCE items_id_seq START WITH 2;
             INSERT INTO items DEFAULT VALUES; COMMIT",
             "seed",
         ),
     ] {
         fixture.fork_branch("main", branch, None).await;
-        let sql = format!(
-            "CREATE {persistence} TABLE items (id integer GENERATED ALWAYS AS IDENTITY); {INSERT_ROWS}"
-        );
+        let sql =
+            format!("CREATE TABLE items (id integer GENERATED ALWAYS AS IDENTITY); {INSERT_ROWS}");
         query_database(&fixture, branch, "seed", &sql).await;
         query_database(&fixture, branch, "seed", copy_sql).await;
         let sql = format!("{INSERT_ROWS}; COMMIT; SELECT pagefork_lsn()");

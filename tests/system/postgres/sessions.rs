@@ -423,7 +423,7 @@ pub async fn keep_the_instance_after_revoking_a_throttled_writer(major_version: 
 /// The revoked token's commit waits behind one that the write quota delays.
 pub async fn keep_the_instance_after_revoking_a_queued_writer(major_version: u8) -> TestResult {
     const SCHEMA: &str = "CREATE TABLE items (hash bytea); CREATE TABLE orders (id int);
-        CREATE UNLOGGED TABLE staged AS SELECT 1";
+        CREATE TABLE staged AS SELECT 1";
     const INSERT_ROWS: &str =
         "INSERT INTO items SELECT sha512(random()::text::bytea) FROM generate_series(1, 4000)";
     const COMMITTERS: &str = "pg_stat_activity WHERE query = 'COMMIT'";
@@ -452,7 +452,7 @@ pub async fn keep_the_instance_after_revoking_a_queued_writer(major_version: u8)
 
 /// The index's function keeps the instance from completing its first start with other libraries.
 pub async fn log_in_after_an_undelete_during_the_start(major_version: u8) -> TestResult {
-    const SCHEMA: &str = "CREATE UNLOGGED TABLE words AS SELECT 'a' AS word;
+    const SCHEMA: &str = "CREATE TABLE words AS SELECT 'a' AS word;
         CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN $1; CREATE INDEX ON words (get_key(word));
         CREATE OR REPLACE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN $1 || pg_sleep(3)::text";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
@@ -461,6 +461,7 @@ pub async fn log_in_after_an_undelete_during_the_start(major_version: u8) -> Tes
     let session = fixture.connect(0, "dev").await;
     run_query(&session, SCHEMA).await;
     fs::write(find_versions_file(&fixture), "glibc 2.17").unwrap();
+    run_query(&session, crate::recovery::PERSIST_FILES).await;
     drop(session);
     wait_until_stopped(&fixture).await;
 

@@ -2,7 +2,7 @@
 
 use std::{fs, thread, time::Duration};
 
-use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use rustix::process::Pid;
 
 use crate::fixture::*;
@@ -49,34 +49,5 @@ pub async fn remove_the_directory_after_a_late_unmount(major_version: u8) -> Tes
     });
     drop(fixture);
     assert!(!node.data_dir.exists());
-    Ok(())
-}
-
-/// In a fork, the sequence's file equals its init fork, and its changed page is only in the server's buffers.
-/// A waiting commit delays the shutdown's checkpoint.
-pub async fn keep_an_unlogged_sequence_during_a_log_outage(major_version: u8) -> TestResult {
-    /// Exceeds the node's timeouts for its requests and its instances together.
-    const OUTAGE_DURATION: Duration = Duration::from_secs(60);
-    let fixture = Fixture::start(major_version).await?;
-    let session = fixture.connect(0, "main").await;
-    run_query(&session, "CREATE UNLOGGED SEQUENCE numbers; CREATE TABLE orders (id int)").await;
-    fixture.fork_branch("main", "job", None).await;
-    let session = fixture.connect(0, "job").await;
-    run_query(&session, "SELECT nextval('numbers') FROM generate_series(1, 100)").await;
-    run_query(&session, "INSERT INTO orders VALUES (1)").await;
-    let (cluster, log_node_id) =
-        (&fixture.cluster, fixture.cluster.list_node_ids(NodeRole::Log)[0]);
-    cluster.pause_node(log_node_id).unwrap();
-    tokio::spawn(async move { session.simple_query("INSERT INTO orders VALUES (2)").await });
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    let end_outage = async {
-        tokio::time::sleep(OUTAGE_DURATION).await;
-        cluster.resume_node(log_node_id).unwrap();
-    };
-    tokio::join!(cluster.stop_node(fixture.get_node_id(0)), end_outage).0.unwrap();
-    let url = fixture.format_url(1, "job");
-    let connect = async || connect_url(&url, &fixture.token).await;
-    let session = retry_until_success(connect, TEST_TIMEOUT).await;
-    assert_eq!(run_query(&session, "SELECT nextval('numbers') > 100").await, "t");
     Ok(())
 }

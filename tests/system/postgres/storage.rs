@@ -201,47 +201,17 @@ pub async fn keep_commits_after_a_clean_stop(major_version: u8) -> TestResult {
     Ok(())
 }
 
-pub async fn empty_unlogged_tables_in_a_fork_of_a_stopped_parent(major_version: u8) -> TestResult {
-    const COUNT_ROWS: &str = "SELECT count(*) FROM scratch";
+/// With its parent's counters, a fork's autovacuum would copy the parent's tables.
+pub async fn reset_statistics_in_a_fork_of_a_stopped_parent(major_version: u8) -> TestResult {
+    const COUNT_INSERTS: &str = "SELECT n_tup_ins FROM pg_stat_user_tables";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
-    let sql = "CREATE UNLOGGED TABLE scratch AS SELECT 1 AS id";
-    run_query(&fixture.connect(0, "main").await, sql).await;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items AS SELECT 1 AS id").await;
     wait_until_stopped(&fixture).await;
     fixture.fork_branch("main", "fork", None).await;
-    for (branch, expected_count) in [("fork", "0"), ("main", "1"), ("fork", "0")] {
-        let row_count = run_query(&fixture.connect(0, branch).await, COUNT_ROWS).await;
-        assert_eq!(row_count, expected_count, "branch={branch}");
-        wait_until_stopped(&fixture).await;
+    for (branch, expected_count) in [("fork", "0"), ("main", "1")] {
+        let insert_count = run_query(&fixture.connect(0, branch).await, COUNT_INSERTS).await;
+        assert_eq!(insert_count, expected_count, "branch={branch}");
     }
-    Ok(())
-}
-
-/// Each fork writes far more to its tables than to its WAL. The first only inherits an unlogged table.
-pub async fn keep_unlogged_tables_of_an_idle_fork(major_version: u8) -> TestResult {
-    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
-    let sql = "CREATE UNLOGGED TABLE inherited (id integer PRIMARY KEY, data text)";
-    run_query(&fixture.connect(0, "main").await, sql).await;
-    for (table, prefix) in
-        [("inherited", "INSERT INTO inherited"), ("own", "CREATE UNLOGGED TABLE own AS")]
-    {
-        fixture.fork_branch("main", table, None).await;
-        let sql = format!("{prefix} SELECT id, md5(id::text) FROM generate_series(1, 50000) AS id");
-        run_query(&fixture.connect(0, table).await, &sql).await;
-        wait_until_stopped(&fixture).await;
-        let sql = format!("SELECT count(*) FROM {table}");
-        assert_eq!(run_query(&fixture.connect(1, table).await, &sql).await, "50000", "{table}");
-    }
-    Ok(())
-}
-
-pub async fn keep_unlogged_tables_of_a_stopped_node(major_version: u8) -> TestResult {
-    let fixture = Fixture::start(major_version).await?;
-    fixture.fork_branch("main", "fork", None).await;
-    let sql = "CREATE UNLOGGED TABLE cache AS SELECT generate_series(1, 1000)";
-    run_query(&fixture.connect(0, "fork").await, sql).await;
-    fixture.cluster.stop_node(fixture.get_node_id(0)).await.unwrap();
-    let client = fixture.connect(1, "fork").await;
-    assert_eq!(run_query(&client, "SELECT count(*) FROM cache").await, "1000");
     Ok(())
 }
 

@@ -126,14 +126,13 @@ pub async fn initialize_no_empty_branch(major_version: u8) -> TestResult {
     Ok(())
 }
 
-/// The rows exceed the reserve, and write no WAL.
-pub async fn count_and_keep_unlogged_rows_of_a_fork(major_version: u8) -> TestResult {
+/// The rows exceed the reserve.
+pub async fn count_and_keep_the_rows_of_a_fork(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     fixture.fork_branch("main", "fork", None).await;
     let session = fixture.connect(0, "fork").await;
-    let sql = format!(
-        "CREATE UNLOGGED TABLE items AS SELECT {RANDOM_BYTES} FROM generate_series(1, 70000) AS id"
-    );
+    let sql =
+        format!("CREATE TABLE items AS SELECT {RANDOM_BYTES} FROM generate_series(1, 70000) AS id");
     run_query(&session, &sql).await;
     let is_counted =
         async || fixture.admin.get_usage(TENANT).await.unwrap().written_bytes > 24 << 20;

@@ -51,24 +51,23 @@ pub async fn stop_early_and_restart_without_copying(major_version: u8) -> TestRe
     let written_bytes = get_written_bytes().await - bytes_before;
     assert!(written_bytes < 1_000_000, "written_bytes={written_bytes}");
 
-    run_and_wait_for_stop("CREATE UNLOGGED TABLE cache AS SELECT 7 AS value").await;
+    run_and_wait_for_stop("CREATE TABLE cache AS SELECT 7 AS value").await;
     assert_eq!(run_query(&fixture.connect(0, "job").await, "TABLE cache").await, "7");
     Ok(())
 }
 
-/// Each round dirties more pages than a stop persists, unless it leaves unlogged data. Every third
-/// round ends with a kill of the owner instead.
-pub async fn keep_sequences_and_unlogged_rows_across_stops(major_version: u8) -> TestResult {
+/// Each round dirties more pages than a stop persists. Every third round ends
+/// with a kill of the owner instead.
+pub async fn keep_sequences_and_rows_across_stops(major_version: u8) -> TestResult {
     let arguments = ["--postgres-idle-timeout-seconds=3"];
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
     let main = fixture.connect(1, "main").await;
     run_query(&main, "CREATE TABLE orders (id serial PRIMARY KEY)").await;
-    run_query(&main, "CREATE UNLOGGED TABLE cache (id serial PRIMARY KEY)").await;
     let sql = "CREATE TABLE replayed AS SELECT sha512(id::text::bytea) FROM generate_series(1, 20000) AS id;
         COMMIT; SELECT pagefork_lsn()";
     create_throwaway(&fixture, run_query(&main, sql).await.parse().unwrap()).await;
 
-    let (mut last_order_id, mut expected_cache_ids) = (0, Vec::new());
+    let mut last_order_id = 0;
     for round in 1..=9 {
         let session = fixture.connect(0, "job").await;
         let order_id = run_query(&session, "INSERT INTO orders DEFAULT VALUES RETURNING id").await;
@@ -76,25 +75,10 @@ pub async fn keep_sequences_and_unlogged_rows_across_stops(major_version: u8) ->
         assert!(order_id > last_order_id, "round={round}, order_id={order_id}");
         last_order_id = order_id;
         assert_eq!(run_query(&session, "SELECT count(*) FROM orders").await, round.to_string());
-        let cache_ids =
-            run_query(&session, "SELECT string_agg(id::text, ',' ORDER BY id) FROM cache").await;
-        assert_eq!(cache_ids, expected_cache_ids.join(","), "round={round}");
-        match round {
-            1 => {}
-            5 => {
-                run_query(&session, "TRUNCATE cache RESTART IDENTITY").await;
-                expected_cache_ids.clear();
-            }
-            _ => {
-                run_query(&session, "INSERT INTO cache DEFAULT VALUES").await;
-                expected_cache_ids.push((expected_cache_ids.len() + 1).to_string());
-            }
-        }
         if round % 3 == 0 {
             fixture.cluster.kill_node(fixture.get_node_id(0)).await;
             fixture.cluster.start_node(fixture.get_node_id(0)).await.unwrap();
             fixture.cluster.wait_until_serving().await.unwrap();
-            expected_cache_ids.clear();
         } else {
             let instance_count = fixture.read_metric("instances").await;
             drop(session);

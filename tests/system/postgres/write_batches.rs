@@ -45,11 +45,11 @@ pub async fn show_batches_to_other_sessions_and_forks(major_version: u8) -> Test
     Ok(())
 }
 
-/// No WAL restores these pages.
-pub async fn flush_unlogged_rows_at_a_clean_stop(major_version: u8) -> TestResult {
+/// The next start replays no WAL, which would restore these pages.
+pub async fn flush_rows_at_a_clean_stop(major_version: u8) -> TestResult {
     let arguments = [SMALL_BUFFERS, "--postgres-idle-timeout-seconds=1"];
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
-    let sql = format!("CREATE UNLOGGED {CREATE_TABLE}; {INSERT_ROWS}");
+    let sql = format!("CREATE {CREATE_TABLE}; {INSERT_ROWS}");
     run_query(&fixture.connect(0, "main").await, &sql).await;
     let has_stopped = async || fixture.read_metric("instances").await == 0.0;
     wait_until(has_stopped, TEST_TIMEOUT).await;

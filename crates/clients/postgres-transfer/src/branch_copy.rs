@@ -7,14 +7,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use async_compression::{Level, tokio::write::ZstdEncoder};
 use pagefork_sqlite_transfer::BranchCopy;
 use tokio::{fs::File, io::AsyncWriteExt};
 use tokio_postgres::Client;
 
 use crate::{
-    export::{ExportSource, export_script, list_unlogged_relations, select_database},
+    export::{ExportSource, export_script, select_database},
     import::{PostgresImportOptions, import_dump},
     name_resolution::{ReferenceKind, decode_pairs, list_references},
     properties::{connect_for_catalog_queries, list_role_settings, quote_identifier},
@@ -40,7 +40,6 @@ const LIST_EXTENSION_VERSIONS: &str = "SELECT extname::text, extversion
 /// `copy.source` must be a temporary fork, because this allows connections to all its databases.
 pub async fn copy_postgres_branch(
     copy: &BranchCopy<'_>,
-    skips_unlogged_rows: bool,
     report_progress: impl Fn(&str),
 ) -> Result<()> {
     let source = connect_for_catalog_queries(copy.client, &copy.source.url).await?;
@@ -58,10 +57,6 @@ pub async fn copy_postgres_branch(
 
     let connect_to_target = || connect_for_catalog_queries(copy.client, &copy.target.url);
     run_statements(source, opening_statements).await?;
-    for database in databases.iter().filter(|_| !copy.is_schema_only && !skips_unlogged_rows) {
-        (refuse_unlogged_relations(copy, database).await)
-            .with_context(|| format!("cannot copy database {database:?}"))?;
-    }
     run_statements(connect_to_target().await?, statements).await?;
     for database in &databases {
         (copy_database(copy, database, &report_progress).await)
@@ -75,19 +70,6 @@ pub async fn copy_postgres_branch(
             .with_context(|| format!("cannot copy database {database:?}"))?;
     }
     run_statements(connect_to_target().await?, final_statements).await
-}
-
-/// They are empty in the temporary fork, so it is unknown whether its parent has rows.
-async fn refuse_unlogged_relations(copy: &BranchCopy<'_>, database: &str) -> Result<()> {
-    let url = select_database(&copy.source.url, Some(database));
-    let connection = connect_for_catalog_queries(copy.client, &url).await?;
-    if let Some(names) = list_unlogged_relations(&connection).await? {
-        bail!(
-            "a copy reads a fork, which lacks the contents of unlogged tables and sequences: {names:.500}\n\
-             hint: pass --skip-unlogged-rows to leave them empty, or run ALTER TABLE ... SET LOGGED"
-        );
-    }
-    Ok(())
 }
 
 /// Closes `client`, because an import that changes the locale needs the database without sessions.
@@ -123,7 +105,6 @@ async fn copy_database(
     report_progress(&format!("Exporting database {database}"));
     let source = ExportSource {
         url: &source.url,
-        is_temporary_fork: false,
         is_schema_only,
         skips_invalid_indexes: false,
         omits_role_settings: true,

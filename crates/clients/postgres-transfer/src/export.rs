@@ -35,9 +35,6 @@ const MAX_ATTEMPT_COUNT: usize = 10;
 const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LIST_OTHER_DATABASES: &str = "SELECT string_agg(quote_ident(datname), ', ' ORDER BY datname)
     FROM pg_catalog.pg_database WHERE datname NOT IN ('postgres', 'template0', 'template1') AND datconnlimit <> -2";
-const LIST_UNLOGGED_RELATIONS: &str =
-    "SELECT convert_to(string_agg(oid::regclass::text, ', ' ORDER BY relname), getdatabaseencoding())
-    FROM pg_catalog.pg_class WHERE relpersistence = 'u' AND relkind IN ('r', 'S')";
 /// The result is `bytea`, because a name in a `SQL_ASCII` database need not be UTF-8.
 /// With `$1`, it has only the indexes that refuse conflicting rows.
 const LIST_INVALID_CONSTRAINT_INDEXES: &str = "SELECT convert_to(
@@ -59,7 +56,6 @@ const LIST_ADDED_EXTENSION_MEMBERS: &str = "WITH members AS (
 
 pub struct ExportSource<'a> {
     pub url: &'a str,
-    pub is_temporary_fork: bool,
     pub is_schema_only: bool,
     pub skips_invalid_indexes: bool,
     /// Set by a copy, which stores them itself.
@@ -143,11 +139,6 @@ pub(crate) async fn export_script(
     Ok(io::copy(&mut &dump.properties[..], output).await.map(drop)?)
 }
 
-pub(crate) async fn list_unlogged_relations(connection: &Client) -> Result<Option<String>> {
-    let names: Option<Vec<u8>> = connection.query_one_scalar(LIST_UNLOGGED_RELATIONS, &[]).await?;
-    Ok(names.map(|names| String::from_utf8_lossy(&names).into_owned()))
-}
-
 /// Fails if a dump would be incomplete.
 async fn connect_to_source(
     client: &ApiClient,
@@ -161,15 +152,6 @@ async fn connect_to_source(
         bail!(
             "a dump holds one database, and besides postgres the branch has {names:.500}; export \
              each with --database"
-        );
-    }
-    if source.is_temporary_fork
-        && let Some(names) = list_unlogged_relations(&connection).await?
-    {
-        bail!(
-            "the contents of unlogged tables and sequences are not kept for a past position: \
-             {names:.500}; export without --lsn and --timestamp, or export a fork at the position, \
-             in which they are empty"
         );
     }
     let names =

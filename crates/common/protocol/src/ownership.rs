@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     define_request, define_tenant_request,
     lookup::SnapshotInfo,
-    record::{AppendRecord, AppendResponse, Record},
+    record::{AppendRecord, AppendResponse},
     tenant::Principal,
 };
 
@@ -38,17 +38,6 @@ pub struct FindOwner {
     pub branch: String,
 }
 define_tenant_request!(270, FindOwner => OwnerInfo);
-
-/// Returns whether `record` would now end an ownership of a timeline that stays restorable. It changes nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckRemoval {
-    pub tenant_id: TenantId,
-    pub principal: Principal,
-    /// That of the record's `IdempotencyKey`.
-    pub key_hash: Option<u128>,
-    pub record: Box<Record>,
-}
-define_tenant_request!(274, CheckRemoval => bool);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OwnerInfo {

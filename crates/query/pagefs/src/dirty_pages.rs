@@ -63,8 +63,6 @@ pub struct DirtyPages {
     pages: BTreeMap<PageNumber, Location>,
     memory_page_count: usize,
     excess_page_numbers: BTreeSet<PageNumber>,
-    /// One of the pages is the init fork of an unlogged sequence.
-    pub(crate) has_sequence_init_fork: bool,
     /// The end of each range by its start. No two ranges overlap or touch.
     discards: BTreeMap<PageNumber, PageNumber>,
     spill_file: Option<Arc<SpillFile>>,
@@ -80,7 +78,6 @@ impl DirtyPages {
             pages: BTreeMap::new(),
             memory_page_count: 0,
             excess_page_numbers: BTreeSet::new(),
-            has_sequence_init_fork: false,
             discards: BTreeMap::new(),
             spill_file: None,
             has_spill_failed: false,

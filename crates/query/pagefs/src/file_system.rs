@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pagefork_types::PageNumber;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::{
     ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, SpillBatch,
@@ -38,8 +38,6 @@ pub struct FileSystem {
     /// The last whole content of each page that is partly overwritten.
     pub(crate) torn_pages: FxHashMap<PageNumber, Bytes>,
     pub(crate) reference_counts: FxHashMap<InodeId, u64>,
-    /// The init forks that have been created since [`Self::open`].
-    pub(crate) init_fork_ids: FxHashSet<InodeId>,
     pub(crate) control: ControlState,
     pub(crate) written_wal: Option<Range<u64>>,
     pub(crate) is_new: bool,
@@ -67,7 +65,6 @@ impl FileSystem {
             added_page_count: 0,
             torn_pages: FxHashMap::default(),
             reference_counts: FxHashMap::default(),
-            init_fork_ids: FxHashSet::default(),
             control: ControlState::default(),
             written_wal: None,
             is_new: false,
@@ -104,14 +101,6 @@ impl FileSystem {
     /// Returns whether a write to `domain` must wait for a commit, because no space is left for its pages.
     pub fn requires_commit(&self, domain: Domain) -> bool {
         self.layers[domain as usize].active.is_full()
-    }
-
-    /// Returns whether the init fork of a sequence is uncommitted. Some minor releases copy that file after
-    /// recovery before they have written the page of the sequence's own WAL record.
-    pub fn has_sequence_init_fork(&self) -> bool {
-        let Layers { active, frozen } = &self.layers[Domain::Data as usize];
-        active.has_sequence_init_fork
-            || frozen.as_ref().is_some_and(|pages| pages.has_sequence_init_fork)
     }
 
     /// Returns whether pages beyond the memory budget wait for [`Self::begin_spill`]. Check it after each write.

@@ -96,12 +96,6 @@ impl Transaction<'_> {
 
         if inode.role == Role::Control && end == PAGE_BYTES {
             self.file_system.control = ControlState::decode(&self.read_file_page(&inode, 0)?);
-        } else if end == PAGE_BYTES
-            && self.file_system.control.is_in_production
-            && self.file_system.init_fork_ids.contains(&id)
-            && self.read_file_page(&inode, 0)?.ends_with(&postgres::SEQUENCE_PAGE_SUFFIX)
-        {
-            self.file_system.layers[Domain::Data as usize].active.has_sequence_init_fork = true;
         } else if id.domain == Domain::Wal
             && let Some(positions) = postgres::find_wal_positions(offset, data)
         {

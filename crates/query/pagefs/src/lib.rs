@@ -15,12 +15,12 @@ mod error;
 mod file_system;
 mod files;
 mod format;
+mod init_forks;
 mod namespace;
 mod postgres;
 mod spill_file;
 mod startup;
 mod transaction;
-mod unlogged;
 
 pub use directories::DirectoryEntry;
 pub use dirty_pages::{DirtyPages, MemoryBudget};

@@ -166,13 +166,7 @@ impl Transaction<'_> {
             }
         };
         self.insert_entry(container, name, inode_id, is_directory)?;
-        let metadata = self.get_metadata(inode_id)?;
-        if name.ends_with(postgres::INIT_FORK_SUFFIX) {
-            self.file_system.init_fork_ids.insert(inode_id);
-        } else {
-            self.file_system.init_fork_ids.remove(&inode_id);
-        }
-        Ok(metadata)
+        self.get_metadata(inode_id)
     }
 
     pub fn remove_file(

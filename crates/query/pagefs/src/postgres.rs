@@ -8,10 +8,8 @@ use crate::format::{PAGE_BYTES, PAGE_SIZE, Role};
 
 pub(crate) const WAL_DIRECTORY: &[u8] = b"pg_wal";
 pub(crate) const NOTIFY_DIRECTORY: &[u8] = b"pg_notify";
-pub(crate) const INIT_FORK_SUFFIX: &[u8] = b"_init";
-/// `SEQ_MAGIC` and its padding.
-pub(crate) const SEQUENCE_PAGE_SUFFIX: [u8; 8] = 0x1717u64.to_le_bytes();
 pub(crate) const CONTROL_PATH: [&[u8]; 2] = [b"global", b"pg_control"];
+pub(crate) const STATISTICS_PATH: [&[u8]; 2] = [b"pg_stat", b"pgstat.stat"];
 
 /// These files and directory contents are also left out of a base backup.
 const LOCAL_NAME_PREFIXES: [&[u8]; 2] = [b"postmaster.", b"pg_internal.init"];
@@ -29,6 +27,7 @@ pub(crate) const CONTROL_IDENTIFIER_OFFSET: usize = 0;
 pub(crate) const WAL_IDENTIFIER_OFFSET: u64 = 24;
 const CONTROL_STATE_OFFSET: usize = 16;
 const CONTROL_REDO_OFFSET: usize = 40;
+pub(crate) const CONTROL_UNLOGGED_LSN_OFFSET: usize = 128;
 const WAL_PAGE_ADDRESS_OFFSET: usize = 8;
 /// `PG_CONTROL_MAX_SAFE_SIZE`
 const MAX_CONTROL_BYTES: usize = 512;
@@ -67,11 +66,6 @@ pub(crate) fn find_wal_positions(offset: u64, data: &[u8]) -> Option<Range<u64>>
     let start = data.get(WAL_PAGE_ADDRESS_OFFSET..).filter(|_| is_aligned)?.get_u64_le();
     let word_count = data.as_chunks().0.iter().rposition(|word| *word != [0; 8])? + 1;
     (start != 0).then(|| start..start.saturating_add(word_count as u64 * 8))
-}
-
-/// Returns `pg_control` as a running server has it, or `None` if its checksum is invalid.
-pub(crate) fn set_in_production(page: &[u8]) -> Option<Vec<u8>> {
-    set_control_field(page, CONTROL_STATE_OFFSET, &DB_IN_PRODUCTION.to_le_bytes())
 }
 
 /// Returns `None` if the checksum of `page`, which is `pg_control`, is invalid.

@@ -1,7 +1,6 @@
 //! The operations that precede PostgreSQL's start: loading the domains, and access to `pg_control`.
 
 use bytes::Bytes;
-use pagefork_types::PageNumber;
 
 use crate::{
     ControlState, Domain, FileError, FileResult, InodeId, Transaction, format::PAGE_BYTES, postgres,
@@ -34,7 +33,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn read_control_file(&self) -> FileResult<Option<(InodeId, Bytes)>> {
+    pub(crate) fn read_control_file(&self) -> FileResult<Option<(InodeId, Bytes)>> {
         let [directory_name, control_name] = postgres::CONTROL_PATH;
         if let Some(directory) = self.find_file(InodeId::ROOT, directory_name)?
             && let Some(file) = self.find_file(directory.inode_id, control_name)?
@@ -43,12 +42,6 @@ impl Transaction<'_> {
             return Ok(Some((file.inode_id, page)));
         }
         Ok(None)
-    }
-
-    /// Returns the page number and content of `pg_control`.
-    pub fn find_control_page(&self) -> FileResult<Option<(PageNumber, Bytes)>> {
-        let Some((id, page)) = self.read_control_file()? else { return Ok(None) };
-        Ok(self.read_inode(id)?.find_page(0).map(|page_number| (page_number, page)))
     }
 
     /// Gives a copy of `initdb`'s output its own system identifier, which `pg_control` and each WAL
@@ -80,13 +73,13 @@ impl Transaction<'_> {
         self.write_file(control_id, 0, &control_page)
     }
 
-    /// Makes PostgreSQL's next start a crash recovery, although it was shut down cleanly. PostgreSQL
-    /// itself reports a `pg_control` that is missing or invalid.
-    pub fn force_recovery(&mut self) -> FileResult<()> {
-        if let Some((id, page)) = self.read_control_file()?
-            && let Some(page) = postgres::set_in_production(&page)
+    /// Removes the statistics counters that a clean shutdown has stored, as a recovery does.
+    pub fn remove_statistics(&mut self) -> FileResult<()> {
+        let [directory_name, name] = postgres::STATISTICS_PATH;
+        if let Some(directory) = self.find_file(InodeId::ROOT, directory_name)?
+            && self.find_file(directory.inode_id, name)?.is_some()
         {
-            self.write_file(id, 0, &page)?;
+            self.remove_file(directory.inode_id, name, false)?;
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use std::{
 
 use crate::bindings::*;
 
+pub const SUCCESSFUL_COMPLETION: c_int = encode_sqlstate(b"00000");
 pub const FEATURE_NOT_SUPPORTED: c_int = encode_sqlstate(b"0A000");
 pub const READ_ONLY_SQL_TRANSACTION: c_int = encode_sqlstate(b"25006");
 pub const NO_ACTIVE_SQL_TRANSACTION: c_int = encode_sqlstate(b"25P01");
@@ -30,15 +31,22 @@ pub const fn encode_sqlstate(characters: &[u8]) -> c_int {
 /// `ereport(ERROR, ...)`
 #[track_caller]
 pub unsafe fn raise_error(sqlstate: c_int, message: impl fmt::Display + Copy) -> ! {
+    report_message(ERROR, sqlstate, message);
+    unreachable!("errfinish returned at level ERROR")
+}
+
+/// `ereport(level, ...)`
+#[track_caller]
+pub unsafe fn report_message(level: u32, sqlstate: c_int, message: impl fmt::Display + Copy) {
     let mut buffer = [0u8; MAX_MESSAGE_BYTES + 1];
     // A longer message is truncated.
     let _ = write!(&mut buffer[..MAX_MESSAGE_BYTES], "{message}");
-    let location = Location::caller();
-    errstart(ERROR as c_int, ptr::null());
-    errcode(sqlstate);
-    errmsg_internal(c"%s".as_ptr(), buffer.as_ptr());
-    errfinish(location.file_as_c_str().as_ptr(), location.line() as c_int, c"pagefork".as_ptr());
-    unreachable!("errfinish returned at level ERROR")
+    let (file, line) = (Location::caller().file_as_c_str(), Location::caller().line());
+    if errstart(level as c_int, ptr::null()) {
+        errcode(sqlstate);
+        errmsg_internal(c"%s".as_ptr(), buffer.as_ptr());
+        errfinish(file.as_ptr(), line as c_int, c"pagefork".as_ptr());
+    }
 }
 
 /// `PG_TRY` with a `PG_CATCH` block that runs `handle_error` and raises the error again.
@@ -92,8 +100,13 @@ pub unsafe fn run_superuser_sql(sql: *const c_char) {
 
 /// `list` is null or contains pointers to `T`.
 pub unsafe fn iterate_list<'a, T: 'a>(list: *const List) -> impl Iterator<Item = &'a T> {
+    iterate_pointers(list).map(|pointer| &*pointer)
+}
+
+/// Like [`iterate_list`], for a caller that changes the elements.
+pub unsafe fn iterate_pointers<T>(list: *const List) -> impl Iterator<Item = *mut T> {
     let length = list.as_ref().map_or(0, |list| list.length as usize);
-    (0..length).map(move |index| &*(*(*list).elements.add(index)).ptr_value.cast())
+    (0..length).map(move |index| (*(*list).elements.add(index)).ptr_value.cast())
 }
 
 /// Displays a name of the server without allocating.

@@ -1,5 +1,5 @@
 //! Limits the sum of the sessions' memory by failing allocations, which the server reports as `out of memory`.
-//! The kernel could only kill a process, and with it the instance and its unlogged tables.
+//! The kernel could only kill a process, and with it the instance.
 //!
 //! The sum consists of the heaps of the processes that run transactions, and of `/tmp`, which holds the shared
 //! memory of parallel queries. Each process adds its heap in whole units, so one below a unit never fails.

@@ -14,16 +14,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pagefork_types::{Result, error};
 
-use crate::server::{Role, Server, encode_hex};
+use crate::{
+    databases::{list_databases, run_with_open_databases},
+    server::{Role, Server, encode_hex},
+};
 
 /// The preloaded library prints it, followed by the versions.
 pub const VERSIONS_LINE_PREFIX: &str = "collation libraries: ";
 pub const VERSIONS_FILE_NAME: &str = "pagefork.collations";
 /// It is followed by the versions with which the last session ran.
 const MIXED_VERSIONS_PREFIX: &str = "an unfinished rebuild from ";
-/// A `datconnlimit` of -2 marks an interrupted `DROP DATABASE`. `template0` has no index on text.
-const LIST_DATABASES: &str =
-    "SELECT datname FROM pg_database WHERE datname <> 'template0' AND datconnlimit <> -2";
 /// PostgreSQL has recorded ICU's version when the tenant was created, but none for `C.UTF-8`.
 const FIND_OUTDATED_COLLATION: &str = "SELECT collname FROM pg_collation
     WHERE collname = 'und-x-icu' AND collversion <> pg_collation_actual_version(oid)";
@@ -70,7 +70,7 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
             }
             volume.persist_within_stop_limit().await?;
             let deadline = Instant::now() + VERIFICATION_TIMEOUT;
-            for database in server.run_admin_sql(LIST_DATABASES).await? {
+            for database in list_databases(server).await? {
                 if let Err(error) = rebuild_stale_indexes(server, &database, deadline).await {
                     tracing::warn!(?database, ?error, "cannot verify a database's indexes on text");
                 }
@@ -89,16 +89,20 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     volume.persist_files().await?;
     server.run_admin_sql(DROP_CHECKER_ROLE).await?;
     server.run_admin_sql(include_str!("../assets/create_checker_role.sql")).await?;
-    for database in server.run_admin_sql(LIST_DATABASES).await? {
-        update_database(server, &database, must_check).await.map_err(|cause| {
-            error!(
-                Unavailable,
-                "database {database:?} was ordered by {previous_versions}, and cannot be used with \
-                 this query node's {versions}; correct it on a node with the former versions: {}",
-                cause.message
-            )
-        })?;
-    }
+    let update_databases = async {
+        for database in list_databases(server).await? {
+            rebuild_and_check(server, &database, must_check).await.map_err(|cause| {
+                error!(
+                    Unavailable,
+                    "database {database:?} was ordered by {previous_versions}, and cannot be used with \
+                     this query node's {versions}; correct it on a node with the former versions: {}",
+                    cause.message
+                )
+            })?;
+        }
+        Ok(())
+    };
+    run_with_open_databases(server, update_databases).await?;
     server.run_admin_sql(DROP_CHECKER_ROLE).await?;
     volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await?;
     volume.persist_files().await.map(drop)
@@ -127,23 +131,6 @@ async fn rebuild_stale_indexes(server: &Server, database: &Bytes, deadline: Inst
         server.run_sql(Role::Admin, database, sql).await?;
     }
     Ok(())
-}
-
-async fn update_database(server: &Server, database: &Bytes, must_check: bool) -> Result<()> {
-    let hex_name = encode_hex(database);
-    let set_allows_connections = async |is_allowed: bool| {
-        let sql = format!(
-            "UPDATE pg_database SET datallowconn = {is_allowed} WHERE datallowconn <> {is_allowed}
-                AND convert_to(datname, 'UTF8') = '\\x{hex_name}' RETURNING oid"
-        );
-        server.run_admin_sql(&sql).await.map(|rows| !rows.is_empty())
-    };
-    let was_closed = set_allows_connections(true).await?;
-    let result = rebuild_and_check(server, database, must_check).await;
-    if was_closed {
-        set_allows_connections(false).await?;
-    }
-    result
 }
 
 /// Returns an SQL expression for the value of `name` with which the tenant's sessions start.

@@ -34,9 +34,9 @@ use crate::{
     installation::Installation,
     pacing::pace_processes,
     registry::Instance,
-    removal::{hold_until_removal, stop_before_expiry},
     server::Server,
     tenant::Tenant,
+    unlogged_conversion::UnloggedConversion,
     zygotes::CloneRequest,
 };
 
@@ -46,8 +46,7 @@ const SOCKET_NAME: &str = ".s.PGSQL.5432";
 /// A start fails after this long without a file operation. An interrupted recovery begins anew, and a
 /// quota can slow it arbitrarily, so its total duration has no limit.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
-/// A new session waits for the stop. Killing the instance instead only costs it a recovery, unless it
-/// has unlogged data.
+/// A new session waits for the stop. Killing the instance instead only costs it a recovery.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const RESUME_INTERVAL: Duration = Duration::from_secs(1);
 /// Within a tenant, an unprotected branch gets a third of the CPU weight of a protected one.
@@ -118,6 +117,7 @@ async fn try_run_instance(
                 .copy_template(&*runtime.get_template(installation).await?, system_identifier)
                 .await?;
         }
+        let conversion = Box::pin(UnloggedConversion::prepare_files(&volume)).await?;
         let program = create_program(service, installation, &volume, info);
         let shared_files = Box::pin(volume.create_shared_files(sandbox.is_clone())).await?;
         let output = match sandbox.start_program(&program, cgroup, shared_files).await {
@@ -160,8 +160,12 @@ async fn try_run_instance(
         let run_server = async {
             extra_memory_bytes.store(0, Relaxed);
             sandbox.lower_memory_limit().await?;
+            let upgrade_databases = async {
+                Box::pin(conversion.update_catalogs(&server)).await?;
+                update_indexes(&server, &collation_versions).await
+            };
             tokio::select! {
-                result = update_indexes(&server, &collation_versions) => result?,
+                result = upgrade_databases => result?,
                 () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(None),
             }
             if !info.is_throwaway {
@@ -174,8 +178,6 @@ async fn try_run_instance(
             tokio::select! {
                 () = instance.wait_until_stopping_after_work(service.get_idle_timeout(info), count_operations) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
-                never = Box::pin(stop_before_expiry(service, tenant.id, info)) => match never {},
-                never = keep_running_during_refusals(instance, &volume) => match never {},
             }
         };
         // A server that has started is shut down cleanly, even if it has accepted no session.
@@ -183,7 +185,7 @@ async fn try_run_instance(
             result = run_server => result.map_err(|error| instance.set_stop_reason(error)),
             () = log.forward_lines(record_line) => return Err(log.create_exit_error()),
         };
-        Ok(stop_server(&sandbox, &volume, &mut log).await)
+        Ok(stop_server(&sandbox, &mut log).await)
     };
     let pace = async {
         Some(pace_processes(service, tenant, paced_processes?, priority, &extra_memory_bytes).await)
@@ -204,26 +206,13 @@ async fn try_run_instance(
         );
     }
     sandbox.destroy().await;
-    if result == Ok(true) {
-        match volume.persist_after_stop().await {
-            Ok(()) => hold_until_removal(instance, &volume).await,
-            Err(error) => {
-                tracing::warn!(%error, "cannot persist a stopped branch; its unlogged tables will be empty")
-            }
-        }
+    if result == Ok(true)
+        && let Err(error) = volume.persist_after_stop().await
+    {
+        tracing::warn!(%error, "cannot persist a stopped branch; its next start is a recovery");
     }
     volume.detach().await;
     result.map(drop)
-}
-
-/// A stop cannot store unlogged rows on full disks, and would block the logins that could free space.
-async fn keep_running_during_refusals(instance: &Instance, volume: &Volume) -> Infallible {
-    loop {
-        volume.wait_for_refusal(true).await;
-        let has_unlogged_relation = volume.has_unlogged_relation().await == Ok(true);
-        let _reservation = has_unlogged_relation.then(|| instance.reserve_lease());
-        volume.wait_for_refusal(false).await;
-    }
 }
 
 /// The login starts another instance after this error.
@@ -279,19 +268,9 @@ fn create_program(
 }
 
 /// Performs a fast shutdown, and returns whether it completed.
-async fn stop_server(sandbox: &Sandbox, volume: &Volume, log: &mut ServerLog) -> bool {
+async fn stop_server(sandbox: &Sandbox, log: &mut ServerLog) -> bool {
     sandbox.send_signal(Signal::INT);
-    let wait_for_timeout = async {
-        time::sleep(STOP_TIMEOUT).await;
-        if volume.has_unlogged_relation().await == Ok(true) {
-            wait_until_stalled(|| volume.get_operation_count(), || volume.is_committing()).await;
-        }
-    };
-    let has_exited = tokio::select! {
-        biased;
-        () = log.forward_lines(|_| {}) => true,
-        () = wait_for_timeout => false,
-    };
+    let has_exited = time::timeout(STOP_TIMEOUT, log.forward_lines(|_| {})).await.is_ok();
     has_exited && log.last_lines.back().is_some_and(|line| line == CLEAN_STOP_LINE)
 }
 

@@ -15,6 +15,7 @@ mod branch_logs;
 mod cancellation;
 mod collations;
 mod commit_visibility;
+mod databases;
 mod descriptor_budget;
 mod extensions;
 mod fork_preparation;
@@ -34,7 +35,6 @@ mod protocol_state;
 mod registry;
 mod relay;
 mod remote_session;
-mod removal;
 mod role_login;
 mod runtime;
 mod server;
@@ -44,6 +44,7 @@ mod start_queue;
 mod templates;
 mod tenant;
 mod token_lease;
+mod unlogged_conversion;
 mod user_name;
 mod verifier_publication;
 mod wire;
@@ -57,7 +58,7 @@ use pagefork_membership::Cluster;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
     lookup::GetBranch,
-    ownership::{CheckRemoval, OwnerInfo},
+    ownership::OwnerInfo,
     record::{Fork, Record, RecordOutcome},
     tenant::{Engine, Position, Principal},
 };
@@ -204,11 +205,10 @@ impl PostgresService {
         commit_visibility::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
-        removal::add_routes(&service, router);
         Self(service)
     }
 
-    /// Stops the running instances cleanly, so that their unlogged tables keep their rows.
+    /// Stops the running instances cleanly, so that their next starts need no recovery.
     pub async fn stop_instances(&self) {
         self.0.client.disable_write_throttling();
         self.0.registry.stop_instances().await;
@@ -217,11 +217,6 @@ impl PostgresService {
     /// Waits until no other query node forwards a session to this one.
     pub async fn wait_for_forwarded_sessions(&self) {
         self.0.forwarded_sessions.wait_until_ended().await;
-    }
-
-    /// Waits for the stop of each instance that would lose unlogged rows if the node exited.
-    pub async fn wait_for_unlogged_data(&self) {
-        self.0.registry.wait_for_unlogged_data().await;
     }
 
     /// Serves a client until its connection ends. `has_tls` is whether `stream` is already encrypted.
@@ -311,29 +306,6 @@ impl PostgresService {
             let checkpoint = Box::pin(fork_preparation::prepare_fork(&self.0, &parent));
             checkpoint.count_as(Stage::Instance).await;
         }
-    }
-
-    /// Must precede every record from a client. Lets an undelete restore the unlogged rows of a branch that
-    /// the record deletes or resets. `key_hash` is that of the record's `IdempotencyKey`.
-    pub async fn stop_removed_branch(
-        &self,
-        (tenant_id, principal): (TenantId, Principal),
-        key_hash: Option<u128>,
-        record: &Record,
-    ) -> Result<()> {
-        match removal::find_removed_name(record) {
-            Some(name) if !self.0.sqlite_tenants.contains_key(&tenant_id) => {
-                let request =
-                    CheckRemoval { tenant_id, principal, key_hash, record: record.clone().into() };
-                removal::stop_branch(&self.0, name.clone(), request).boxed().await
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Like [`Self::stop_removed_branch`], for the authorized deletion of a tenant.
-    pub async fn stop_deleted_tenant(&self, tenant_id: TenantId) -> Result<()> {
-        removal::stop_tenant(&self.0, tenant_id).boxed().await
     }
 
     /// Must precede the response to every record from a client. Waits until the source of a fork or a

@@ -19,7 +19,7 @@ const SILENCE_DURATION: Duration = Duration::from_secs(5);
 pub struct SilentOwners(Mutex<FxHashMap<(String, Duration), Instant>>);
 
 /// Returns once a ping has failed.
-pub async fn wait_for_silence(service: &Service, address: &str, ping_timeout: Duration) {
+async fn wait_for_silence(service: &Service, address: &str, ping_timeout: Duration) {
     time::sleep(PING_INTERVAL).await;
     while service.cluster.get_rpc_client().call(address, &Ping, ping_timeout).await.is_ok() {
         time::sleep(PING_INTERVAL).await;

@@ -23,9 +23,10 @@ use crate::{
 /// A tenant can neither drop nor configure this database.
 const ADMIN_DATABASE: &str = "template1";
 /// These override a tenant's `ALTER DATABASE ... SET`.
-const ADMIN_SETTINGS: [(&str, &str); 14] = [
+const ADMIN_SETTINGS: [(&str, &str); 15] = [
     ("search_path", "pg_catalog"),
     ("role", "none"),
+    ("local_preload_libraries", ""),
     ("standard_conforming_strings", "on"),
     ("quote_all_identifiers", "off"),
     ("array_nulls", "on"),

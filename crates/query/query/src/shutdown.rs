@@ -1,7 +1,6 @@
 //! Stops a query node without failing the requests that it can finish soon.
 //!
-//! Nothing depends on it for safety: a node that is killed instead loses only its open transactions,
-//! and the rows of PostgreSQL's unlogged tables.
+//! Nothing depends on it for safety: a node that is killed instead loses only its open transactions.
 
 use std::time::Duration;
 
@@ -37,7 +36,7 @@ pub struct QueryNode {
 }
 
 impl QueryNode {
-    /// Returns when the process can exit, after at most about 55 s unless unlogged data remains to be stored.
+    /// Returns when the process can exit, after at most about 55 s.
     pub async fn finish_requests(self) {
         let ShutdownState { stopping, closing, connections, sql_work } = self.shutdown;
         stopping.cancel();
@@ -59,40 +58,11 @@ impl QueryNode {
                 (connections.len(), sql_work.get_work_count());
             tracing::warn!(connection_count, transaction_count, "stopping with work in progress");
         }
-        wait_for_instances(self.postgres.stop_instances(), self.postgres.wait_for_unlogged_data())
-            .await;
-        time::sleep(FLUSH_DELAY).await;
-    }
-}
-
-/// An exit would lose the unlogged data, so `unlogged_stops` has no timeout.
-async fn wait_for_instances(
-    all_stops: impl Future<Output = ()>,
-    unlogged_stops: impl Future<Output = ()>,
-) {
-    if time::timeout(INSTANCE_STOP_TIMEOUT, all_stops).await.is_err() {
-        tracing::warn!(
-            "waiting only for the PostgreSQL instances that have unlogged data; SIGKILL discards it"
-        );
-        unlogged_stops.await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn outlast_an_outage_only_for_unlogged_data() {
-        const OUTAGE_DURATION: Duration = Duration::from_secs(5000);
-        for (stop_duration, expected_duration) in
-            [(Duration::ZERO, INSTANCE_STOP_TIMEOUT), (OUTAGE_DURATION, OUTAGE_DURATION)]
-        {
-            let start_time = time::Instant::now();
-            wait_for_instances(future::pending(), time::sleep(stop_duration)).await;
-            assert_eq!(start_time.elapsed(), expected_duration);
+        if time::timeout(INSTANCE_STOP_TIMEOUT, self.postgres.stop_instances()).await.is_err() {
+            tracing::warn!(
+                "stopping with running PostgreSQL instances; their next starts are recoveries"
+            );
         }
+        time::sleep(FLUSH_DELAY).await;
     }
 }

@@ -13,7 +13,7 @@ use pagefork_pagefs::{
 };
 use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
 use pagefork_store_client::{Client, OwnerWriter, Snapshot, TenantQuota};
-use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, Timestamp, error};
+use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time;
@@ -36,8 +36,6 @@ pub(crate) struct Branch {
     pub quota: TenantQuota,
     pub cpu_meter: Arc<CpuMeter>,
     pub claim: OwnershipClaim,
-    /// Identifies the branch across a forced recovery, which replaces its timeline.
-    pub created_at: Timestamp,
     pub uid: u32,
     pub gid: u32,
     pub state: Mutex<BranchState>,
@@ -118,7 +116,6 @@ impl Branch {
             quota,
             client,
             claim,
-            created_at: info.branch_created_at,
             uid: user.0,
             gid: user.1,
             state: Mutex::new(state),
@@ -148,8 +145,8 @@ impl Branch {
         self.check_is_unfenced().expect_err("a fenced branch has a cause")
     }
 
-    /// Repeats `attempt` while its error is transient. Any final error fences the branch. PostgreSQL then
-    /// recovers as after a crash, which empties its unlogged tables, so an outage has no timeout.
+    /// Repeats `attempt` while its error is transient. Any final error fences the branch. That ends
+    /// all its sessions, so an outage has no timeout.
     pub async fn retry_or_fence<T, F: Future<Output = Result<T>>>(
         &self,
         attempt: impl FnMut() -> F,

@@ -15,7 +15,7 @@ const MAX_DEFERRED_WAL_BYTES: u64 = 16 << 20;
 /// A restarted throwaway stops once a recovery would replay this much, or else many short runs would lengthen
 /// it without a limit. That WAL includes the parent's, with an image of each page that the parent has changed.
 const MAX_DEFERRED_REDO_BYTES: u64 = 64 << 20;
-/// Either also stops once it has extended relations by this much. Unlogged tables write no WAL, and the
+/// Either also stops once it has extended relations by this much. Their WAL can be much smaller, and the
 /// storage quota counts only what is committed.
 const MAX_DEFERRED_ADDED_BYTES: u64 = 32 << 20;
 /// Dirty pages of this size are persisted without waiting for a checkpoint.
@@ -106,8 +106,6 @@ impl PersistPolicy {
         let dirty_bytes = file_system.get_dirty_pages(Domain::Data).get_size_bytes();
         if self.phase != Phase::Initializing && file_system.requires_commit(Domain::Data) {
             Urgency::Blocking
-        } else if self.phase != Phase::Initializing && file_system.has_sequence_init_fork() {
-            Urgency::Throttling
         } else if self.phase != Phase::Persisting || self.is_recovering {
             Urgency::NotDue
         } else if dirty_bytes >= MAX_DIRTY_BYTES {

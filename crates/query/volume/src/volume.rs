@@ -11,11 +11,7 @@ use pagefork_pagefs::Domain;
 use pagefork_types::{Error, Lsn, Result};
 use tokio::{sync::OnceCell, time};
 
-use crate::{
-    ClientBackend, CommitAuthorizer, Mount, Template,
-    branch::{Branch, convert_file_error},
-    policy::Phase,
-};
+use crate::{ClientBackend, CommitAuthorizer, Mount, Template, branch::Branch, policy::Phase};
 
 const VISIBILITY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -89,6 +85,28 @@ impl Volume {
         self.0.branch.commit_domain(Domain::Data).await
     }
 
+    /// Like [`Self::persist_files`], but fails with `StorageFull` once full disks refuse it.
+    pub async fn try_persist_files(&self) -> Result<()> {
+        self.0.branch.state.lock().policy.phase = Phase::Persisting;
+        self.0.branch.try_commit_data().await
+    }
+
+    /// Returns whether `pg_control` records a clean shutdown, so that a start replays no WAL.
+    pub fn is_shut_down(&self) -> bool {
+        self.0.branch.state.lock().file_system.get_control_state().is_shut_down
+    }
+
+    /// Returns whether a recovery would empty a relation.
+    pub async fn has_init_forks(&self) -> Result<bool> {
+        Ok(!self.0.branch.list_init_forks().await?.is_empty())
+    }
+
+    /// Keeps every later recovery from emptying a relation. Call it after a clean shutdown, before any process
+    /// has accessed the volume. Returns an upper bound of the page LSNs of the relations that had an init fork.
+    pub async fn remove_init_forks(&self) -> Result<Option<u64>> {
+        self.0.branch.remove_init_forks().await
+    }
+
     /// Commits every file once, unless that would copy a parent's changes. A new fork keeps deferring.
     pub async fn persist_within_stop_limit(&self) -> Result<()> {
         if self.is_within_stop_limit().await {
@@ -111,17 +129,6 @@ impl Volume {
     pub fn is_committing(&self) -> bool {
         let commits = &self.0.branch.commits;
         commits.wal.has_pending_commit() || commits.data.has_pending_commit()
-    }
-
-    /// Returns whether full disks refuse the pending persist.
-    pub fn is_persist_refused(&self) -> bool {
-        *self.0.branch.commits.is_data_refused.borrow()
-    }
-
-    /// Returns once full disks refuse a persist, or with `is_refused` false once they do not.
-    pub async fn wait_for_refusal(&self, is_refused: bool) {
-        let mut receiver = self.0.branch.commits.is_data_refused.subscribe();
-        drop(receiver.wait_for(|&value| value == is_refused).await);
     }
 
     /// Returns the WAL position of the last checkpoint, whether or not it is persisted.
@@ -193,18 +200,6 @@ impl Volume {
         detachment.get_or_init(|| mount.detach_branch(*volume_id, branch)).await;
     }
 
-    /// Returns whether a running server may have data that a recovery would lose.
-    pub async fn has_unlogged_relation(&self) -> Result<bool> {
-        let search = self.0.branch.run_transaction(|files| files.has_unlogged_relation());
-        search.await?.map_err(convert_file_error)
-    }
-
-    /// Returns whether a recovery would lose data.
-    pub async fn has_unlogged_data(&self) -> Result<bool> {
-        let search = self.0.branch.run_transaction(|files| files.has_unlogged_data());
-        search.await?.map_err(convert_file_error)
-    }
-
     /// Returns whether the dirty pages are few enough for a deferring fork to commit them.
     async fn is_within_stop_limit(&self) -> bool {
         let branch = &self.0.branch;
@@ -218,18 +213,11 @@ impl Volume {
         }
     }
 
-    /// Follows a clean stop. It persists the files, unless that would only copy a parent's changes and the
-    /// next recovery loses nothing.
+    /// Follows a clean stop. It persists the files, unless that would only copy a parent's changes.
     pub async fn persist_after_stop(&self) -> Result<()> {
-        self.0.branch.record_shutdown().await?;
-        let is_within_limit = self.is_within_stop_limit().await;
-        if is_within_limit {
-            self.0.branch.state.lock().policy.phase = Phase::Persisting;
-        }
-        // Full disks would delay the next start without a limit, whereas a recovery needs no space.
-        let is_persisted = is_within_limit && self.0.branch.try_commit_data().await.is_ok();
-        if !is_persisted && self.has_unlogged_data().await? {
-            self.persist_files().await?;
+        if self.is_within_stop_limit().await {
+            // Full disks would delay the next start without a limit, whereas a recovery needs no space.
+            let _ = self.try_persist_files().await;
         }
         self.0.branch.commit_domain(Domain::Wal).await.map(drop)
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     ownership::{
-        CheckRemoval, FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
-        OwnershipClaim, OwnershipCursor, RenewNodeLease, TakeOwnership,
+        FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo, OwnershipClaim,
+        OwnershipCursor, RenewNodeLease, TakeOwnership,
     },
     record::{AppendResponse, Record},
     routing::Routed,
@@ -23,7 +23,6 @@ use crate::{
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     add_tenant_route(node, router, Consistency::Linearizable, find_owner);
-    router.add_route(node.clone(), check_removal);
     router.add_route(node.clone(), renew_node_lease);
     router.add_route(node.clone(), take_ownership);
 }
@@ -38,18 +37,6 @@ fn find_owner(
         info.owner_lease = partition.locks.node_leases.get_lease_state(&owner.address);
     }
     Ok(info)
-}
-
-async fn check_removal(
-    node: Arc<LogNode>,
-    Routed { partition_id, request }: Routed<CheckRemoval>,
-) -> Result<bool> {
-    let partition = node.confirm_partition(partition_id).await?;
-    // A reset's timestamp can follow the last entry.
-    let now = partition.group.wait_for_current_time().await?;
-    let state = partition.machine.0.read();
-    state.catalog.check_residence(request.tenant_id)?;
-    state.catalog.check_removal(request, now)
 }
 
 async fn renew_node_lease(
@@ -69,7 +56,7 @@ async fn renew_node_lease(
     partition.group.check_leadership()?;
     let leases = &partition.locks.node_leases;
     let suspected_replica_ids = leases.record_replica_report(&replicas);
-    // If no query node reaches the segment, a takeover would only empty the owner's unlogged tables.
+    // If no query node reaches the segment, a takeover would only end the owner's sessions.
     if !leases.is_any_replica_reached(&replicas.silent_ids) {
         leases.renew_lease(&address, condition);
     }

@@ -77,7 +77,6 @@ WITH schemas AS (
                 WHERE toast.oid = relations.reltoastrelid)::text,
             (SELECT concat('SERVER ', srvname, ' ', ftoptions) FROM pg_foreign_table JOIN pg_foreign_server AS server ON server.oid = ftserver WHERE ftrelid = relations.oid),
             'REPLICA IDENTITY ' || CASE WHEN relkind IN ('r', 'p') THEN CASE relreplident WHEN 'n' THEN 'NOTHING' WHEN 'f' THEN 'FULL' END END,
-            CASE WHEN relpersistence = 'u' THEN 'UNLOGGED' END,
             CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END,
             CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END),
         CASE WHEN relkind IN ('r', 'm') AND relispopulated THEN
@@ -89,7 +88,7 @@ WITH schemas AS (
     WHERE reloptions IS NOT NULL OR indisclustered OR indisreplident OR oid NOT IN (SELECT conindid FROM pg_constraint WHERE contype <> 'f')
     UNION ALL SELECT 'pg_class'::regclass, oid, 'sequence', name, concat(
         format('AS %s START %s INCREMENT %s MINVALUE %s MAXVALUE %s', seqtypid::regtype, seqstart, seqincrement, seqmin, seqmax),
-        CASE WHEN seqcycle THEN ' CYCLE' END, ' CACHE ' || nullif(seqcache, 1), CASE WHEN relpersistence = 'u' THEN ' UNLOGGED' END,
+        CASE WHEN seqcycle THEN ' CYCLE' END, ' CACHE ' || nullif(seqcache, 1),
         (SELECT ' OWNED BY ' || (pg_identify_object(refclassid, refobjid, refobjsubid)).identity FROM pg_depend
             WHERE (classid, objid) = ('pg_class'::regclass, seqrelid) AND refobjsubid > 0)), NULL
     FROM relations JOIN pg_sequence ON seqrelid = oid

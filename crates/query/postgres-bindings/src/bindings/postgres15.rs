@@ -530,6 +530,7 @@ pub const NAMEDATALEN: u32 = 64;
 pub const FUNC_MAX_ARGS: u32 = 100;
 pub const FMGR_ABI_EXTRA: &::core::ffi::CStr = c"PostgreSQL";
 pub const INDEX_MAX_KEYS: u32 = 32;
+pub const NOTICE: u32 = 18;
 pub const ERROR: u32 = 21;
 pub const FirstGenbkiObjectId: u32 = 10000;
 pub const FirstNormalObjectId: u32 = 16384;
@@ -556,10 +557,11 @@ pub const CHECKPOINT_CAUSE_XLOG: u32 = 128;
 pub const CHECKPOINT_CAUSE_TIME: u32 = 256;
 pub const RelationRelationId: u32 = 1259;
 pub const RELKIND_RELATION: u8 = 114u8;
-pub const RELKIND_INDEX: u8 = 105u8;
 pub const RELKIND_SEQUENCE: u8 = 83u8;
 pub const RELKIND_MATVIEW: u8 = 109u8;
 pub const RELKIND_PARTITIONED_TABLE: u8 = 112u8;
+pub const RELKIND_PARTITIONED_INDEX: u8 = 73u8;
+pub const RELPERSISTENCE_PERMANENT: u8 = 112u8;
 pub const RELPERSISTENCE_UNLOGGED: u8 = 117u8;
 pub const ACL_INSERT: u32 = 1;
 pub const ACL_UPDATE: u32 = 4;
@@ -613,6 +615,7 @@ pub type Size = usize;
 pub type Index = ::core::ffi::c_uint;
 pub type float4 = f32;
 pub type regproc = Oid;
+pub type RegProcedure = regproc;
 pub type TransactionId = uint32;
 pub type SubTransactionId = uint32;
 pub type MultiXactId = TransactionId;
@@ -623,6 +626,7 @@ pub struct varlena {
     pub vl_len_: [::core::ffi::c_char; 4usize],
     pub vl_dat: __IncompleteArrayField<::core::ffi::c_char>,
 }
+pub type bytea = varlena;
 pub type text = varlena;
 #[repr(C)]
 pub struct oidvector {
@@ -1396,11 +1400,41 @@ pub struct Bitmapset {
 pub struct Alias {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 24usize]>,
 }
+pub const ONCOMMIT_NOOP: OnCommitAction = 0;
+pub const ONCOMMIT_PRESERVE_ROWS: OnCommitAction = 1;
+pub const ONCOMMIT_DELETE_ROWS: OnCommitAction = 2;
+pub const ONCOMMIT_DROP: OnCommitAction = 3;
+pub type OnCommitAction = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct RangeVar {
+    pub type_: NodeTag,
+    pub catalogname: *mut ::core::ffi::c_char,
+    pub schemaname: *mut ::core::ffi::c_char,
+    pub relname: *mut ::core::ffi::c_char,
+    pub inh: bool,
+    pub relpersistence: ::core::ffi::c_char,
+    pub alias: *mut Alias,
+    pub location: ::core::ffi::c_int,
+}
 #[repr(C)]
 #[repr(align(8))]
 #[derive(Copy, Clone)]
 pub struct TableFunc {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 104usize]>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct IntoClause {
+    pub type_: NodeTag,
+    pub rel: *mut RangeVar,
+    pub colNames: *mut List,
+    pub accessMethod: *mut ::core::ffi::c_char,
+    pub options: *mut List,
+    pub onCommit: OnCommitAction,
+    pub tableSpaceName: *mut ::core::ffi::c_char,
+    pub viewQuery: *mut Node,
+    pub skipData: bool,
 }
 #[repr(C)]
 #[repr(align(8))]
@@ -1793,6 +1827,7 @@ pub struct FormData_pg_class {
     pub relfrozenxid: TransactionId,
     pub relminmxid: TransactionId,
 }
+pub type Form_pg_class = *mut FormData_pg_class;
 pub type fmNodePtr = *mut Node;
 pub type FunctionCallInfo = *mut FunctionCallInfoBaseData;
 pub type PGFunction =
@@ -1844,6 +1879,18 @@ pub type object_access_hook_type = ::core::option::Option<
         arg: *mut ::core::ffi::c_void,
     ),
 >;
+#[repr(C)]
+#[derive(Debug)]
+pub struct PartitionKeyData {
+    _unused: [u8; 0],
+}
+pub type PartitionKey = *mut PartitionKeyData;
+#[repr(C)]
+#[derive(Debug)]
+pub struct PartitionDescData {
+    _unused: [u8; 0],
+}
+pub type PartitionDesc = *mut PartitionDescData;
 pub const OVERRIDING_NOT_SET: OverridingKind = 0;
 pub const OVERRIDING_USER_VALUE: OverridingKind = 1;
 pub const OVERRIDING_SYSTEM_VALUE: OverridingKind = 2;
@@ -1941,6 +1988,27 @@ pub struct DefElem {
     pub defname: *mut ::core::ffi::c_char,
     pub arg: *mut Node,
     pub defaction: DefElemAction,
+    pub location: ::core::ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PartitionSpec {
+    pub type_: NodeTag,
+    pub strategy: *mut ::core::ffi::c_char,
+    pub partParams: *mut List,
+    pub location: ::core::ffi::c_int,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PartitionBoundSpec {
+    pub type_: NodeTag,
+    pub strategy: ::core::ffi::c_char,
+    pub is_default: bool,
+    pub modulus: ::core::ffi::c_int,
+    pub remainder: ::core::ffi::c_int,
+    pub listdatums: *mut List,
+    pub lowerdatums: *mut List,
+    pub upperdatums: *mut List,
     pub location: ::core::ffi::c_int,
 }
 pub const RTE_RELATION: RTEKind = 0;
@@ -2054,6 +2122,103 @@ pub const OBJECT_TYPE: ObjectType = 49;
 pub const OBJECT_USER_MAPPING: ObjectType = 50;
 pub const OBJECT_VIEW: ObjectType = 51;
 pub type ObjectType = ::core::ffi::c_uint;
+pub const DROP_RESTRICT: DropBehavior = 0;
+pub const DROP_CASCADE: DropBehavior = 1;
+pub type DropBehavior = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterTableStmt {
+    pub type_: NodeTag,
+    pub relation: *mut RangeVar,
+    pub cmds: *mut List,
+    pub objtype: ObjectType,
+    pub missing_ok: bool,
+}
+pub const AT_AddColumn: AlterTableType = 0;
+pub const AT_AddColumnRecurse: AlterTableType = 1;
+pub const AT_AddColumnToView: AlterTableType = 2;
+pub const AT_ColumnDefault: AlterTableType = 3;
+pub const AT_CookedColumnDefault: AlterTableType = 4;
+pub const AT_DropNotNull: AlterTableType = 5;
+pub const AT_SetNotNull: AlterTableType = 6;
+pub const AT_DropExpression: AlterTableType = 7;
+pub const AT_CheckNotNull: AlterTableType = 8;
+pub const AT_SetStatistics: AlterTableType = 9;
+pub const AT_SetOptions: AlterTableType = 10;
+pub const AT_ResetOptions: AlterTableType = 11;
+pub const AT_SetStorage: AlterTableType = 12;
+pub const AT_SetCompression: AlterTableType = 13;
+pub const AT_DropColumn: AlterTableType = 14;
+pub const AT_DropColumnRecurse: AlterTableType = 15;
+pub const AT_AddIndex: AlterTableType = 16;
+pub const AT_ReAddIndex: AlterTableType = 17;
+pub const AT_AddConstraint: AlterTableType = 18;
+pub const AT_AddConstraintRecurse: AlterTableType = 19;
+pub const AT_ReAddConstraint: AlterTableType = 20;
+pub const AT_ReAddDomainConstraint: AlterTableType = 21;
+pub const AT_AlterConstraint: AlterTableType = 22;
+pub const AT_ValidateConstraint: AlterTableType = 23;
+pub const AT_ValidateConstraintRecurse: AlterTableType = 24;
+pub const AT_AddIndexConstraint: AlterTableType = 25;
+pub const AT_DropConstraint: AlterTableType = 26;
+pub const AT_DropConstraintRecurse: AlterTableType = 27;
+pub const AT_ReAddComment: AlterTableType = 28;
+pub const AT_AlterColumnType: AlterTableType = 29;
+pub const AT_AlterColumnGenericOptions: AlterTableType = 30;
+pub const AT_ChangeOwner: AlterTableType = 31;
+pub const AT_ClusterOn: AlterTableType = 32;
+pub const AT_DropCluster: AlterTableType = 33;
+pub const AT_SetLogged: AlterTableType = 34;
+pub const AT_SetUnLogged: AlterTableType = 35;
+pub const AT_DropOids: AlterTableType = 36;
+pub const AT_SetAccessMethod: AlterTableType = 37;
+pub const AT_SetTableSpace: AlterTableType = 38;
+pub const AT_SetRelOptions: AlterTableType = 39;
+pub const AT_ResetRelOptions: AlterTableType = 40;
+pub const AT_ReplaceRelOptions: AlterTableType = 41;
+pub const AT_EnableTrig: AlterTableType = 42;
+pub const AT_EnableAlwaysTrig: AlterTableType = 43;
+pub const AT_EnableReplicaTrig: AlterTableType = 44;
+pub const AT_DisableTrig: AlterTableType = 45;
+pub const AT_EnableTrigAll: AlterTableType = 46;
+pub const AT_DisableTrigAll: AlterTableType = 47;
+pub const AT_EnableTrigUser: AlterTableType = 48;
+pub const AT_DisableTrigUser: AlterTableType = 49;
+pub const AT_EnableRule: AlterTableType = 50;
+pub const AT_EnableAlwaysRule: AlterTableType = 51;
+pub const AT_EnableReplicaRule: AlterTableType = 52;
+pub const AT_DisableRule: AlterTableType = 53;
+pub const AT_AddInherit: AlterTableType = 54;
+pub const AT_DropInherit: AlterTableType = 55;
+pub const AT_AddOf: AlterTableType = 56;
+pub const AT_DropOf: AlterTableType = 57;
+pub const AT_ReplicaIdentity: AlterTableType = 58;
+pub const AT_EnableRowSecurity: AlterTableType = 59;
+pub const AT_DisableRowSecurity: AlterTableType = 60;
+pub const AT_ForceRowSecurity: AlterTableType = 61;
+pub const AT_NoForceRowSecurity: AlterTableType = 62;
+pub const AT_GenericOptions: AlterTableType = 63;
+pub const AT_AttachPartition: AlterTableType = 64;
+pub const AT_DetachPartition: AlterTableType = 65;
+pub const AT_DetachPartitionFinalize: AlterTableType = 66;
+pub const AT_AddIdentity: AlterTableType = 67;
+pub const AT_SetIdentity: AlterTableType = 68;
+pub const AT_DropIdentity: AlterTableType = 69;
+pub const AT_ReAddStatistics: AlterTableType = 70;
+pub type AlterTableType = ::core::ffi::c_uint;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterTableCmd {
+    pub type_: NodeTag,
+    pub subtype: AlterTableType,
+    pub name: *mut ::core::ffi::c_char,
+    pub num: int16,
+    pub newowner: *mut RoleSpec,
+    pub def: *mut Node,
+    pub behavior: DropBehavior,
+    pub missing_ok: bool,
+    pub recurse: bool,
+}
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ObjectWithArgs {
@@ -2081,6 +2246,23 @@ pub struct VariableSetStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct CreateStmt {
+    pub type_: NodeTag,
+    pub relation: *mut RangeVar,
+    pub tableElts: *mut List,
+    pub inhRelations: *mut List,
+    pub partbound: *mut PartitionBoundSpec,
+    pub partspec: *mut PartitionSpec,
+    pub ofTypename: *mut TypeName,
+    pub constraints: *mut List,
+    pub options: *mut List,
+    pub oncommit: OnCommitAction,
+    pub tablespacename: *mut ::core::ffi::c_char,
+    pub accessMethod: *mut ::core::ffi::c_char,
+    pub if_not_exists: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct CreateExtensionStmt {
     pub type_: NodeTag,
     pub extname: *mut ::core::ffi::c_char,
@@ -2101,6 +2283,16 @@ pub struct AlterRoleSetStmt {
     pub role: *mut RoleSpec,
     pub database: *mut ::core::ffi::c_char,
     pub setstmt: *mut VariableSetStmt,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateSeqStmt {
+    pub type_: NodeTag,
+    pub sequence: *mut RangeVar,
+    pub options: *mut List,
+    pub ownerId: Oid,
+    pub for_identity: bool,
+    pub if_not_exists: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -2144,6 +2336,16 @@ pub struct VacuumStmt {
     pub options: *mut List,
     pub rels: *mut List,
     pub is_vacuumcmd: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct CreateTableAsStmt {
+    pub type_: NodeTag,
+    pub query: *mut Node,
+    pub into: *mut IntoClause,
+    pub objtype: ObjectType,
+    pub is_select_into: bool,
+    pub if_not_exists: bool,
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
@@ -2502,10 +2704,110 @@ pub const GUC_ACTION_LOCAL: GucAction = 1;
 pub const GUC_ACTION_SAVE: GucAction = 2;
 pub type GucAction = ::core::ffi::c_uint;
 #[repr(C)]
+#[repr(align(4))]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_index {
+    pub _bindgen_opaque_blob: [u32; 12usize],
+}
+pub type Form_pg_index = *mut FormData_pg_index;
+#[repr(C)]
+#[repr(align(1))]
+#[derive(Copy, Clone)]
+pub struct PublicationDesc {
+    pub _bindgen_opaque_blob: [u8; 8usize],
+}
+#[repr(C)]
 #[repr(align(8))]
 #[derive(Copy, Clone)]
+pub struct RuleLock {
+    pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 16usize]>,
+}
+#[repr(C)]
+#[repr(align(8))]
+#[derive(Copy, Clone)]
+pub struct TriggerDesc {
+    pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 40usize]>,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct LockRelId {
+    pub relId: Oid,
+    pub dbId: Oid,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct LockInfoData {
+    pub lockRelId: LockRelId,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct RelationData {
-    pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 464usize]>,
+    pub rd_node: RelFileNode,
+    pub rd_smgr: SMgrRelation,
+    pub rd_refcnt: ::core::ffi::c_int,
+    pub rd_backend: BackendId,
+    pub rd_islocaltemp: bool,
+    pub rd_isnailed: bool,
+    pub rd_isvalid: bool,
+    pub rd_indexvalid: bool,
+    pub rd_statvalid: bool,
+    pub rd_createSubid: SubTransactionId,
+    pub rd_newRelfilenodeSubid: SubTransactionId,
+    pub rd_firstRelfilenodeSubid: SubTransactionId,
+    pub rd_droppedSubid: SubTransactionId,
+    pub rd_rel: Form_pg_class,
+    pub rd_att: TupleDesc,
+    pub rd_id: Oid,
+    pub rd_lockInfo: LockInfoData,
+    pub rd_rules: *mut RuleLock,
+    pub rd_rulescxt: MemoryContext,
+    pub trigdesc: *mut TriggerDesc,
+    pub rd_rsdesc: *mut RowSecurityDesc,
+    pub rd_fkeylist: *mut List,
+    pub rd_fkeyvalid: bool,
+    pub rd_partkey: PartitionKey,
+    pub rd_partkeycxt: MemoryContext,
+    pub rd_partdesc: PartitionDesc,
+    pub rd_pdcxt: MemoryContext,
+    pub rd_partdesc_nodetached: PartitionDesc,
+    pub rd_pddcxt: MemoryContext,
+    pub rd_partdesc_nodetached_xmin: TransactionId,
+    pub rd_partcheck: *mut List,
+    pub rd_partcheckvalid: bool,
+    pub rd_partcheckcxt: MemoryContext,
+    pub rd_indexlist: *mut List,
+    pub rd_pkindex: Oid,
+    pub rd_replidindex: Oid,
+    pub rd_statlist: *mut List,
+    pub rd_indexattr: *mut Bitmapset,
+    pub rd_keyattr: *mut Bitmapset,
+    pub rd_pkattr: *mut Bitmapset,
+    pub rd_idattr: *mut Bitmapset,
+    pub rd_pubdesc: *mut PublicationDesc,
+    pub rd_options: *mut bytea,
+    pub rd_amhandler: Oid,
+    pub rd_tableam: *const TableAmRoutine,
+    pub rd_index: Form_pg_index,
+    pub rd_indextuple: *mut HeapTupleData,
+    pub rd_indexcxt: MemoryContext,
+    pub rd_indam: *mut IndexAmRoutine,
+    pub rd_opfamily: *mut Oid,
+    pub rd_opcintype: *mut Oid,
+    pub rd_support: *mut RegProcedure,
+    pub rd_supportinfo: *mut FmgrInfo,
+    pub rd_indoption: *mut int16,
+    pub rd_indexprs: *mut List,
+    pub rd_indpred: *mut List,
+    pub rd_exclops: *mut Oid,
+    pub rd_exclprocs: *mut Oid,
+    pub rd_exclstrats: *mut uint16,
+    pub rd_indcollation: *mut Oid,
+    pub rd_opcoptions: *mut *mut bytea,
+    pub rd_amcache: *mut ::core::ffi::c_void,
+    pub rd_fdwroutine: *mut FdwRoutine,
+    pub rd_toastoid: Oid,
+    pub pgstat_enabled: bool,
+    pub pgstat_info: *mut PgStat_TableStatus,
 }
 pub type Snapshot = *mut SnapshotData;
 #[repr(C)]
@@ -2513,6 +2815,12 @@ pub type Snapshot = *mut SnapshotData;
 #[derive(Copy, Clone)]
 pub struct SnapshotData {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 120usize]>,
+}
+#[repr(C)]
+#[repr(align(8))]
+#[derive(Copy, Clone)]
+pub struct TableAmRoutine {
+    pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 368usize]>,
 }
 pub type ParamListInfo = *mut ParamListInfoData;
 #[repr(C)]
@@ -2654,6 +2962,20 @@ pub struct PQcommMethods {
         ),
     >,
 }
+pub const B_INVALID: BackendType = 0;
+pub const B_AUTOVAC_LAUNCHER: BackendType = 1;
+pub const B_AUTOVAC_WORKER: BackendType = 2;
+pub const B_BACKEND: BackendType = 3;
+pub const B_BG_WORKER: BackendType = 4;
+pub const B_BG_WRITER: BackendType = 5;
+pub const B_CHECKPOINTER: BackendType = 6;
+pub const B_STARTUP: BackendType = 7;
+pub const B_WAL_RECEIVER: BackendType = 8;
+pub const B_WAL_SENDER: BackendType = 9;
+pub const B_WAL_WRITER: BackendType = 10;
+pub const B_ARCHIVER: BackendType = 11;
+pub const B_LOGGER: BackendType = 12;
+pub type BackendType = ::core::ffi::c_uint;
 pub type shmem_request_hook_type = ::core::option::Option<unsafe extern "C" fn()>;
 #[repr(C)]
 #[repr(align(8))]
@@ -3012,9 +3334,37 @@ pub struct xl_smgr_truncate {
     pub rnode: RelFileNode,
     pub flags: ::core::ffi::c_int,
 }
+pub type planner_hook_type = ::core::option::Option<
+    unsafe extern "C" fn(
+        parse: *mut Query,
+        query_string: *const ::core::ffi::c_char,
+        cursorOptions: ::core::ffi::c_int,
+        boundParams: ParamListInfo,
+    ) -> *mut PlannedStmt,
+>;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ResourceOwnerData {
+    pub _address: u8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct RowSecurityDesc {
+    pub _address: u8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct IndexAmRoutine {
+    pub _address: u8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FdwRoutine {
+    pub _address: u8,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct PgStat_TableStatus {
     pub _address: u8,
 }
 #[repr(C)]
@@ -3041,6 +3391,7 @@ unsafe extern "C" {
     pub static mut CurrentMemoryContext: MemoryContext;
     pub fn pfree(pointer: *mut ::core::ffi::c_void);
     pub fn psprintf(fmt: *const ::core::ffi::c_char, ...) -> *mut ::core::ffi::c_char;
+    pub fn copyObjectImpl(obj: *const ::core::ffi::c_void) -> *mut ::core::ffi::c_void;
     pub fn lappend_oid(list: *mut List, datum: Oid) -> *mut List;
     pub fn list_member_oid(list: *const List, datum: Oid) -> bool;
     pub fn heap_attisnull(tup: HeapTuple, attnum: ::core::ffi::c_int, tupleDesc: TupleDesc)
@@ -3119,7 +3470,6 @@ unsafe extern "C" {
     pub fn get_object_namespace(address: *const ObjectAddress) -> Oid;
     pub fn AtEOXact_Enum();
     pub fn smgropen(rnode: RelFileNode, backend: BackendId) -> SMgrRelation;
-    pub fn smgrexists(reln: SMgrRelation, forknum: ForkNumber) -> bool;
     pub fn smgrnblocks(reln: SMgrRelation, forknum: ForkNumber) -> BlockNumber;
     pub fn smgrGetPendingDeletes(forCommit: bool, ptr: *mut *mut RelFileNode)
     -> ::core::ffi::c_int;
@@ -3201,6 +3551,7 @@ unsafe extern "C" {
     pub static mut MyProcPid: ::core::ffi::c_int;
     pub static mut pkglib_path: [::core::ffi::c_char; 0usize];
     pub static mut MyDatabaseId: Oid;
+    pub static mut MyBackendType: BackendType;
     pub fn GetUserNameFromId(roleid: Oid, noerr: bool) -> *mut ::core::ffi::c_char;
     pub fn GetUserId() -> Oid;
     pub fn GetSessionUserId() -> Oid;
@@ -3247,7 +3598,6 @@ unsafe extern "C" {
     pub fn get_rel_name(relid: Oid) -> *mut ::core::ffi::c_char;
     pub fn get_rel_namespace(relid: Oid) -> Oid;
     pub fn get_rel_relkind(relid: Oid) -> ::core::ffi::c_char;
-    pub fn get_rel_persistence(relid: Oid) -> ::core::ffi::c_char;
     pub fn get_typtype(typid: Oid) -> ::core::ffi::c_char;
     pub fn type_is_enum(typid: Oid) -> bool;
     pub fn get_attavgwidth(relid: Oid, attnum: AttrNumber) -> int32;
@@ -3328,4 +3678,11 @@ unsafe extern "C" {
         nprepared: *mut ::core::ffi::c_int,
     ) -> bool;
     pub fn TerminateOtherDBBackends(databaseId: Oid);
+    pub static mut planner_hook: planner_hook_type;
+    pub fn standard_planner(
+        parse: *mut Query,
+        query_string: *const ::core::ffi::c_char,
+        cursorOptions: ::core::ffi::c_int,
+        boundParams: ParamListInfo,
+    ) -> *mut PlannedStmt;
 }

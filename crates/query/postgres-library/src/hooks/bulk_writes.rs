@@ -6,9 +6,8 @@
 //! Invariant: if a checkpoint begins during such a command, the files are persisted before its commit.
 //! If full disks refuse that, `TRUNCATE` logs its few pages again, because it must free space.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_int};
 
-use super::init_forks::log_fork;
 use crate::{
     bindings::*,
     global::Global,
@@ -32,6 +31,9 @@ const EXEMPT_COMMANDS: &[&CStr] = &[
     c"FETCH",
     c"LOCK TABLE",
 ];
+
+/// Selects the files of a relation that is not temporary.
+const NO_BACKEND_NUMBER: c_int = -1;
 
 /// During a command: the redo position at its start, or at its last persist.
 static REDO_POSITION: Global<Option<XLogRecPtr>> = Global::new(None);
@@ -74,11 +76,25 @@ unsafe fn log_created_files() {
     inspect_created_files(|files| {
         for &file in files {
             // A later statement of the subtransaction may have replaced the file.
-            let relation_id = find_relation_id(&file);
-            if relation_id != 0 && get_rel_persistence(relation_id) as u8 != RELPERSISTENCE_UNLOGGED
-            {
-                log_fork(file, MAIN_FORKNUM);
+            if find_relation_id(&file) != 0 {
+                let page_count = smgrnblocks(smgropen(file, NO_BACKEND_NUMBER), MAIN_FORKNUM);
+                let relation = CreateFakeRelcacheEntry(file);
+                log_newpage_range(relation, MAIN_FORKNUM, 0, page_count, false);
+                FreeFakeRelcacheEntry(relation);
             }
         }
     });
+}
+
+/// `SET pagefork.debug_persist_files = on` returns once the files are persisted, and takes no checkpoint. It
+/// chooses the state from which a later recovery begins. Returns whether `statement` is that command.
+pub unsafe fn handle_persist_request(statement: *mut Node) -> bool {
+    let is_request = (*statement).type_ == T_VariableSetStmt && {
+        let name = (*statement.cast::<VariableSetStmt>()).name;
+        !name.is_null() && CStr::from_ptr(name) == c"pagefork.debug_persist_files"
+    };
+    if is_request {
+        persist_files();
+    }
+    is_request
 }

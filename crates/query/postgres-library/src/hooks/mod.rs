@@ -13,7 +13,6 @@ mod early_cancellation;
 mod error_log;
 mod extensions;
 mod import_commands;
-mod init_forks;
 mod message_boundaries;
 mod page_pruning;
 mod password_origins;
@@ -23,6 +22,7 @@ mod relation_access;
 mod schema_changes;
 mod storage_quota;
 mod token_roles;
+mod unlogged_relations;
 mod vacuum_warnings;
 mod verifier_access;
 
@@ -70,7 +70,7 @@ unsafe extern "C" fn raise_recovery_memory_limit() {
 unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) {
     match event {
         XACT_EVENT_PRE_COMMIT | XACT_EVENT_PRE_PREPARE => {
-            init_forks::log_new_init_forks();
+            unlogged_relations::stop_early_autovacuum();
             bulk_writes::persist_after_checkpoint();
             passwords::prepare_commit();
             commits::prepare_commit();
@@ -95,6 +95,7 @@ unsafe extern "C" fn handle_analyzed_query(
     early_cancellation::check_cancellation();
     error_log::record_statement();
     read_only::check_query(query);
+    unlogged_relations::rewrite_query(query);
     extensions::configure_statement_tracking();
 }
 
@@ -138,6 +139,7 @@ unsafe extern "C" fn process_utility(
     receiver: *mut DestReceiver,
     completion: *mut QueryCompletion,
 ) {
+    let statement = unlogged_relations::rewrite_command(statement);
     let execute = || {
         standard_ProcessUtility(
             statement,
@@ -156,7 +158,9 @@ unsafe extern "C" fn process_utility(
     if read_only::is_read_only() {
         return read_only::run_command(command, execute);
     }
-    if import_commands::handle_command(command, text, context) {
+    if import_commands::handle_command(command, text, context)
+        || bulk_writes::handle_persist_request((*statement).utilityStmt)
+    {
         return;
     }
     if context != PROCESS_UTILITY_SUBCOMMAND {

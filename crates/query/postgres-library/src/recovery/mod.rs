@@ -18,6 +18,8 @@ unsafe fn get_resource_manager(manager_id: RmgrIds) -> *mut RmgrData {
     (&raw mut RmgrTable).cast::<RmgrData>().add(manager_id as usize)
 }
 
+/// Only a position of an earlier release has unlogged relations.
+///
 /// Follows the replay, and precedes the copy of each init fork, which fails if its main fork exists. The
 /// server removes only the main forks whose init fork existed before the replay, but the files can have
 /// been persisted between the creation of the two.

@@ -1,4 +1,4 @@
-//! Identifies a file of a permanent or unlogged relation.
+//! Identifies a file of a relation that is not temporary.
 
 use std::{
     ffi::{CStr, CString},
@@ -44,10 +44,6 @@ impl FileKey {
             path += &format!(".{}", self.segment_number);
         }
         CString::new(path).expect("the path has no zero byte")
-    }
-
-    pub fn is_init_fork(self) -> bool {
-        FORK_SUFFIXES[self.fork_number as usize] == "_init"
     }
 
     /// Never returns 0.

@@ -160,10 +160,10 @@ fn invalidate_range(descriptor: RawFd, offset: u64, length: usize) {
     }
 }
 
-/// Returns false if the caller must write `data` itself. The node must see an init fork at once.
+/// Returns false if the caller must write `data` itself.
 unsafe fn defer_write(descriptor: RawFd, data: &[u8], offset: u64) -> bool {
     let is_page = data.len() as u64 == BLOCK_BYTES && offset.is_multiple_of(BLOCK_BYTES);
-    find_file_key(descriptor).filter(|key| is_page && !key.is_init_fork()).is_some_and(|key| {
+    find_file_key(descriptor).filter(|_| is_page).is_some_and(|key| {
         let is_zero = data == [0; BLOCK_BYTES as usize];
         let previous_end =
             WRITE_ENDS[usize::from(is_zero)].replace(Some((key, offset + BLOCK_BYTES)));

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_types::{Error, Result, error};
+use pagefork_types::{Error, error};
 use tokio::{sync::watch, time::Instant};
 
 use crate::server::Server;
@@ -23,10 +23,6 @@ pub(super) struct InstanceState {
     pub(super) idle_since: Instant,
     /// Present once it accepts no more sessions.
     pub(super) stop_reason: Option<Error>,
-    /// It has stopped cleanly, and a later start would keep its unlogged rows.
-    pub(super) is_persisted: bool,
-    /// How long it keeps its branch after a clean stop. Present if a removal is pending, whatever `stop_reason` is.
-    hold_duration: Option<Duration>,
     pub(super) is_removed: bool,
 }
 
@@ -65,14 +61,12 @@ impl Instance {
             lease_count: 0,
             idle_since: Instant::now(),
             stop_reason: None,
-            is_persisted: false,
-            hold_duration: None,
             is_removed: false,
         }))
     }
 
     /// Returns `None` if it is stopping.
-    pub fn reserve_lease(&self) -> Option<Reservation> {
+    pub(super) fn reserve_lease(&self) -> Option<Reservation> {
         let mut is_reserved = false;
         self.0.send_if_modified(|state| {
             is_reserved = state.stop_reason.is_none();
@@ -91,46 +85,13 @@ impl Instance {
     }
 
     /// Returns `None` if it did not start.
-    pub async fn wait_for_server(&self) -> Option<Arc<Server>> {
+    pub(super) async fn wait_for_server(&self) -> Option<Arc<Server>> {
         self.wait_until(|state| state.server.is_some() || state.is_removed).await;
         self.0.borrow().server.clone()
     }
 
-    pub fn set_persisted(&self) {
-        self.0.send_modify(|state| state.is_persisted = true);
-    }
-
-    pub fn get_hold_duration(&self) -> Option<Duration> {
-        self.0.borrow().hold_duration
-    }
-
-    /// Keeps a longer duration.
-    pub fn extend_hold(&self, duration: Duration) {
-        self.0.send_modify(|state| state.hold_duration = state.hold_duration.max(Some(duration)));
-    }
-
-    /// Fails if full disks keep its stop from storing its unlogged rows.
-    pub(super) async fn wait_until_removed(&self) -> Result<()> {
-        let server = self.0.borrow().server.clone();
-        let wait_for_refusal = async {
-            let volume = &server.as_ref()?.volume;
-            volume.wait_for_refusal(true).await;
-            volume.has_unlogged_data().await.ok().filter(|&has_data| has_data)
-        };
-        tokio::select! {
-            biased;
-            () = self.wait_until(|state| state.is_removed) => Ok(()),
-            Some(_) = wait_for_refusal => Err(error!(
-                StorageFull,
-                "the branch's instance is stopping, and the disks have no space for its unlogged tables; \
-                 add space or purge a branch"
-            )),
-        }
-    }
-
-    /// Also returns if its stop has failed.
-    pub async fn wait_until_persisted(&self) {
-        self.wait_until(|state| state.is_persisted || state.is_removed).await;
+    pub(super) async fn wait_until_removed(&self) {
+        self.wait_until(|state| state.is_removed).await;
     }
 
     pub fn get_stop_reason(&self) -> Option<Error> {

@@ -11,7 +11,6 @@ mod handle;
 
 use std::{sync::Arc, time::Duration};
 
-use futures_util::future::join_all;
 use pagefork_protocol::ownership::OwnerInfo;
 use pagefork_types::{Error, Result, TenantId, TimelineId, ensure, error};
 use parking_lot::Mutex;
@@ -24,8 +23,6 @@ use crate::{Service, instance::run_instance, server::Server, tenant::Tenant};
 
 /// A quota or an outage can delay a stop without a limit, so a login then evicts another instance.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// The search for unlogged relations can need storage nodes, which may have stopped before this node.
-const UNLOGGED_SEARCH_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub type InstanceKey = (TenantId, TimelineId);
 
@@ -67,10 +64,9 @@ pub async fn acquire_instance(
     let (reservation, is_new) = loop {
         match admit_session(service, key, &info)? {
             Admission::Reserved { reservation, is_new } => break (reservation, is_new),
-            Admission::Blocked(instance) => instance.wait_until_removed().await?,
+            Admission::Blocked(instance) => instance.wait_until_removed().await,
             Admission::Evicting(instance) => {
-                let removal = instance.wait_until(|state| state.is_removed);
-                let _ = time::timeout(EVICTION_TIMEOUT, removal).await;
+                let _ = time::timeout(EVICTION_TIMEOUT, instance.wait_until_removed()).await;
             }
         }
     };
@@ -162,23 +158,6 @@ impl Registry {
         self.0.lock().instances.get(&key)?.0.borrow().server.clone()
     }
 
-    /// Without `timeline_id`, it returns all instances of the tenant.
-    pub fn list_instances(
-        &self,
-        tenant_id: TenantId,
-        timeline_id: Option<TimelineId>,
-    ) -> Vec<Instance> {
-        let is_match =
-            |key: &InstanceKey| key.0 == tenant_id && timeline_id.is_none_or(|id| id == key.1);
-        let registry = self.0.lock();
-        registry
-            .instances
-            .iter()
-            .filter(|(key, _)| is_match(key))
-            .map(|(_, it)| it.clone())
-            .collect()
-    }
-
     /// Stops every instance with a fast shutdown, and waits until each has been removed.
     pub async fn stop_instances(&self) {
         self.0.lock().is_stopping.send_replace(true);
@@ -187,19 +166,8 @@ impl Registry {
             instance.set_stop_reason(create_stopping_error());
         }
         for instance in instances {
-            instance.wait_until(|state| state.is_removed).await;
+            instance.wait_until_removed().await;
         }
-    }
-
-    /// Waits until each instance that has an unlogged relation has been removed.
-    pub async fn wait_for_unlogged_data(&self) {
-        let instances: Vec<_> = self.0.lock().instances.values().cloned().collect();
-        let wait_for_instance = async |instance: Instance| {
-            let Some(server) = instance.0.borrow().server.clone() else { return };
-            let removal = instance.wait_until(|state| state.is_removed);
-            wait_for_unlogged_stop(server.volume.has_unlogged_relation(), removal).await;
-        };
-        join_all(instances.into_iter().map(wait_for_instance)).await;
     }
 
     pub async fn wait_until_stopping(&self) {
@@ -216,27 +184,4 @@ impl Registry {
             registry.tenants.remove(&key.0);
         }
     }
-}
-
-async fn wait_for_unlogged_stop(
-    has_unlogged_relation: impl Future<Output = Result<bool>>,
-    removal: impl Future<Output = ()>,
-) {
-    if time::timeout(UNLOGGED_SEARCH_TIMEOUT, has_unlogged_relation).await == Ok(Ok(true)) {
-        removal.await;
-    }
-}
-
-#[cfg(test)]
-#[tokio::test(start_paused = true)]
-async fn limit_only_the_search_for_unlogged_relations() {
-    let (start_time, outage_duration) = (time::Instant::now(), 10 * UNLOGGED_SEARCH_TIMEOUT);
-    let search = async {
-        time::sleep(outage_duration).await;
-        Ok(false)
-    };
-    wait_for_unlogged_stop(search, async {}).await;
-    assert_eq!(start_time.elapsed(), UNLOGGED_SEARCH_TIMEOUT);
-    wait_for_unlogged_stop(async { Ok(true) }, time::sleep(outage_duration)).await;
-    assert_eq!(start_time.elapsed(), UNLOGGED_SEARCH_TIMEOUT + outage_duration);
 }

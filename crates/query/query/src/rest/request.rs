@@ -475,9 +475,6 @@ impl RequestContext {
         let (state, record) = (&self.state, &record);
         self.run_with_key(tenant, key, |access| async move {
             state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
-            let (caller, key_hash) =
-                ((access.tenant_id, access.principal), key.map(|it| it.key_hash));
-            state.postgres.stop_removed_branch(caller, key_hash, record).await?;
             let outcome = idempotency::append_record_once(state, access, record, key).await?;
             state.postgres.complete_record(record.strip_precondition(), &outcome).await?;
             Ok(outcome)

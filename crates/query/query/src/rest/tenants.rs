@@ -9,8 +9,8 @@ use pagefork_api::{
 use pagefork_auth::Access;
 use pagefork_protocol::{
     directory::{
-        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, IsRequestKeyUsed,
-        ListTenants, PurgeTenant, RestoreTenant,
+        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, ListTenants, PurgeTenant,
+        RestoreTenant,
     },
     lookup::{GetBranch, GetTenant},
     quota::Quota,
@@ -221,17 +221,6 @@ pub(super) async fn delete_tenant(
             }
         };
     let cluster = &context.state.cluster;
-    if !query.purge
-        && query.id.is_none()
-        && let Ok(tenant_id) =
-            context.state.authenticator.run_with_tenant_id(&name, async |id| Ok(id)).await
-        && expected_id.is_none_or(|id| id == tenant_id)
-        // A repetition returns the stored outcome, and the name may belong to another tenant by now.
-        && !(context.headers.contains_key(IDEMPOTENCY_KEY_HEADER)
-            && cluster.query_controller(&IsRequestKeyUsed { request_key }).await?)
-    {
-        context.state.postgres.stop_deleted_tenant(tenant_id).await?;
-    }
     match (query.purge, query.id.map(TenantId), expected_id) {
         (purge, None, Some(tenant_id)) => {
             cluster

@@ -11,7 +11,7 @@ use pagefork_types::{Result, TenantId};
 use super::{Mount, MountState};
 use crate::{
     Volume,
-    branch::{Branch, open_file_system},
+    branch::{Branch, convert_file_error, open_file_system},
     branch_state::{BranchState, Head},
     policy::{BranchHistory, PersistPolicy},
 };
@@ -62,7 +62,11 @@ impl Mount {
         table.insert_branch(volume_id, branch.clone());
         let volume = Volume::new(self.clone(), volume_id, branch.clone());
         branch.clone().watch_ownership(node_lease);
-        branch.discard_inherited_shutdown().await?;
+        // With its parent's counters, autovacuum would copy the parent's tables into the fork.
+        if history == BranchHistory::NewFork && volume.is_shut_down() {
+            let removal = branch.run_transaction(|files| files.remove_statistics());
+            removal.await?.map_err(convert_file_error)?;
+        }
         branch.start_commit_tasks();
         Ok(volume)
     }

@@ -7,17 +7,15 @@ use std::collections::BTreeSet;
 use pagefork_protocol::{
     lookup::OpenSnapshot,
     ownership::{
-        BranchOwner, CheckRemoval, EndedOwnership, FindOwner, NodeLeaseState, OwnerInfo,
-        OwnershipClaim,
+        BranchOwner, EndedOwnership, FindOwner, NodeLeaseState, OwnerInfo, OwnershipClaim,
     },
     record::{Commit, RecordOutcome},
     tenant::{Position, Principal},
 };
-use pagefork_types::{Lsn, PageBatch, Result, TimelineId, Timestamp, ensure};
+use pagefork_types::{Lsn, PageBatch, Result, TimelineId, ensure};
 
 use crate::{
-    Catalog, Effects, Tenant, access::require_admin, branches::timeline::Timeline,
-    tenant::ApplyContext,
+    Catalog, Tenant, access::require_admin, branches::timeline::Timeline, tenant::ApplyContext,
 };
 
 impl Tenant {
@@ -137,24 +135,6 @@ impl Catalog {
                 false => self.get_time(),
             },
         })
-    }
-
-    /// Applies the record to a copy of its tenant. `now` is the time that a new entry would have.
-    pub fn check_removal(&self, request: CheckRemoval, now: Timestamp) -> Result<bool> {
-        let CheckRemoval { tenant_id, principal, key_hash, record } = request;
-        let mut tenant = Tenant::clone(self.find_tenant(tenant_id, principal)?);
-        if let Some(key_hash) = key_hash
-            && self.outcomes.find_outcome(tenant_id, principal, key_hash)?.is_some()
-        {
-            return Ok(false);
-        }
-        let (now, rules_version, settings) =
-            (now.max(self.get_time()), self.rules_version, &self.settings);
-        let effects = &mut Effects::default();
-        let context = &mut ApplyContext { now, rules_version, settings, effects };
-        let is_accepted = tenant.dispatch_record(principal, *record, context).is_ok();
-        let mut timeline_ids = effects.ended_ownerships.iter().filter_map(|it| it.timeline_id);
-        Ok(is_accepted && timeline_ids.any(|id| !tenant.is_timeline_purged(id)))
     }
 
     /// Returns the address of the timeline's owner, if that has the epoch of `claim`.

@@ -125,15 +125,6 @@ impl Snapshot {
         &self.0.info
     }
 
-    /// Returns the timeline as of its `fork_lsn`, which is retained as long as the branch exists. The
-    /// attributes remain those of `self`.
-    pub fn get_fork_point(&self) -> Self {
-        let SnapshotState { client, tenant_id, view, info } = &*self.0;
-        let info = SnapshotInfo { lsn: info.timeline.fork_lsn, is_writable: false, ..*info };
-        let (client, view) = (client.clone(), view.clone());
-        Self::new(SnapshotState { client, tenant_id: *tenant_id, view, info })
-    }
-
     pub(crate) fn get_quota(&self) -> TenantQuota {
         self.0.client.get_tenant_quota(self.0.tenant_id)
     }

@@ -102,9 +102,6 @@ pub enum SingleBranchCommand {
         /// Like --detach, but copy no rows.
         #[arg(long, conflicts_with = "if_not_exists")]
         schema_only: bool,
-        /// PostgreSQL: leave unlogged tables and sequences empty instead of failing.
-        #[arg(long, requires = "detach")]
-        skip_unlogged_rows: bool,
     },
     /// List a tenant's branches.
     List {
@@ -195,7 +192,6 @@ impl SingleBranchCommand {
                 if_not_exists,
                 detach,
                 schema_only,
-                skip_unlogged_rows,
             } => {
                 let request = CreateBranchRequest {
                     name: branch,
@@ -207,16 +203,7 @@ impl SingleBranchCommand {
                     ..CreateBranchRequest::default()
                 };
                 match detach || schema_only {
-                    true => {
-                        create_detached_branch(
-                            client,
-                            &tenant,
-                            request,
-                            schema_only,
-                            skip_unlogged_rows,
-                        )
-                        .await?
-                    }
+                    true => create_detached_branch(client, &tenant, request, schema_only).await?,
                     false => client.create_branch(&tenant, &request).await?,
                 }
             }

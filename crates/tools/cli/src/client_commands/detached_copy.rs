@@ -23,7 +23,6 @@ pub async fn create_detached_branch(
     tenant: &str,
     request: CreateBranchRequest,
     is_schema_only: bool,
-    skips_unlogged_rows: bool,
 ) -> Result<Branch> {
     let CreateBranchRequest { name, parent, lsn, timestamp, ttl_seconds, .. } = request;
     // The server refuses these too, but only after the copy.
@@ -38,7 +37,6 @@ pub async fn create_detached_branch(
         let fill_target = async |target: &Branch| {
             copy_branch(
                 signals,
-                skips_unlogged_rows,
                 BranchCopy {
                     client,
                     source_tenant: tenant,
@@ -74,7 +72,6 @@ pub async fn create_tenant_from_template(
     client: &ApiClient,
     mut request: CreateTenantRequest,
     template_name: &str,
-    skips_unlogged_rows: bool,
 ) -> Result<CreatedTenant> {
     let template = client.get_tenant(template_name).await?;
     ensure!(
@@ -99,7 +96,6 @@ pub async fn create_tenant_from_template(
             let target = &client.get_branch(target_tenant, STAGING_BRANCH).await?;
             copy_branch(
                 signals,
-                skips_unlogged_rows,
                 BranchCopy {
                     client,
                     source_tenant,
@@ -139,21 +135,11 @@ async fn create_main_branch(
     Ok(client.update_tenant(tenant, final_update).await?)
 }
 
-async fn copy_branch(
-    mut signals: SignalListener,
-    skips_unlogged_rows: bool,
-    copy: BranchCopy<'_>,
-) -> Result<()> {
+async fn copy_branch(mut signals: SignalListener, copy: BranchCopy<'_>) -> Result<()> {
     let print_progress = |message: &str| eprintln!("{}", escape_text(message));
     match is_postgres_url(&copy.source.url) {
         true => {
-            signals
-                .run_until_signal(Box::pin(copy_postgres_branch(
-                    &copy,
-                    skips_unlogged_rows,
-                    print_progress,
-                )))
-                .await
+            signals.run_until_signal(Box::pin(copy_postgres_branch(&copy, print_progress))).await
         }
         false => signals.run_until_signal(Box::pin(copy_sqlite_branch(&copy))).await,
     }

@@ -101,9 +101,6 @@ pub enum TenantCommand {
         /// Start `main` as a detached copy of this tenant's `main`.
         #[arg(long, value_name = "TENANT")]
         template: Option<String>,
-        /// PostgreSQL: leave unlogged tables and sequences empty instead of failing.
-        #[arg(long, requires = "template")]
-        skip_unlogged_rows: bool,
         /// PostgreSQL's major version [default: that of the query node's first installation].
         #[arg(long, value_name = "N")]
         postgres_version: Option<u8>,
@@ -214,7 +211,6 @@ impl TenantCommand {
                 tenant,
                 engine,
                 template,
-                skip_unlogged_rows,
                 postgres_version,
                 retention,
                 default_ttl,
@@ -232,8 +228,7 @@ impl TenantCommand {
                 let fields = [TENANT_FIELDS, &["token_id", "token"]].concat();
                 let tenant = match template {
                     Some(template) => {
-                        create_tenant_from_template(client, request, &template, skip_unlogged_rows)
-                            .await?
+                        create_tenant_from_template(client, request, &template).await?
                     }
                     None => client.create_tenant(&request).await?,
                 };

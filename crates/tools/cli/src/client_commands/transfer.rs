@@ -185,10 +185,8 @@ impl ExportCommand {
             let path = (!is_standard_stream(&file)).then_some(file.as_path());
             let print_warning = |message: &str| eprintln!("warning: {}", escape_text(message));
             let export = async |source: &Branch| {
-                let is_temporary_fork = source.id != description.id;
                 let source = ExportSource {
                     url: &source.url,
-                    is_temporary_fork,
                     is_schema_only: false,
                     skips_invalid_indexes: skip_invalid_indexes,
                     omits_role_settings: false,
