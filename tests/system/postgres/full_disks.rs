@@ -110,6 +110,28 @@ pub async fn drop_a_table_whose_load_has_filled_the_disk(major_version: u8) -> T
     Ok(())
 }
 
+/// The WAL of the pruned pages would be refused, and the deletion would wait behind it.
+pub async fn prune_no_rows_during_a_scan(major_version: u8) -> TestResult {
+    const QUERY_POSITION: &str = "SELECT pg_current_wal_insert_lsn() - '0/0'";
+    const CREATE_TABLE: &str = "CREATE TABLE items WITH (autovacuum_enabled = off)
+        AS SELECT id, sha512(int4send(id)) FROM generate_series(1, 50000) AS id";
+    let fixture = Fixture::start(major_version).await?;
+    let disk = SmallDisk::mount_disk(&fixture).await?;
+    let session = fixture.connect(0, "main").await;
+    for sql in [CREATE_TABLE, "DELETE FROM items WHERE id % 10 = 0", "CHECKPOINT"] {
+        run_query(&session, sql).await;
+    }
+    let _filler = disk.create_filler_file();
+    wait_until_refused(&session).await;
+    let reader = fixture.connect(0, "main").await;
+    let position = run_query(&reader, QUERY_POSITION).await;
+    assert_eq!(run_query(&reader, "SELECT count(sha512) FROM items").await, "45000");
+    let wal_bytes = run_query(&reader, &format!("{QUERY_POSITION} - {position}")).await;
+    assert!(wal_bytes.parse::<u64>().unwrap() < 100_000, "wal_bytes={wal_bytes}");
+    run_query(&session, "DROP TABLE items").await;
+    Ok(())
+}
+
 /// The second node recovers the load's pages, which the disk cannot store.
 pub async fn recover_and_truncate_after_a_load_has_filled_the_disk(
     major_version: u8,

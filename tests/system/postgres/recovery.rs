@@ -160,10 +160,21 @@ pub async fn write_no_wal_for_a_scan_in_a_new_fork(major_version: u8) -> TestRes
     const COMMIT_REPEATEDLY: &str = "DO $$ BEGIN FOR index IN 1..100 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$";
     let (fixture, session) = start_fork(major_version).await?;
     let schema = "CREATE TABLE items WITH (autovacuum_enabled = off)
-        AS SELECT id, sha512(int4send(id)) FROM generate_series(1, 10000) AS id";
+        AS SELECT id, sha512(int4send(id)) FROM generate_series(1, 10000) AS id;
+        -- The end of a subtransaction makes the function's next snapshot a new one.
+        CREATE FUNCTION abort_subtransaction() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN
+            BEGIN INSERT INTO items VALUES (-1); RAISE division_by_zero; EXCEPTION WHEN OTHERS THEN END;
+            RETURN (SELECT 1 FROM pg_am LIMIT 1); END $$";
     run_queries(&session, &[schema, "DELETE FROM items WHERE id % 10 = 0", "CHECKPOINT"]).await;
+    // The session's first table belongs to its own transaction.
+    let session = fixture.connect(0, "dev").await;
+    let migration = "BEGIN; CREATE TABLE settings (); INSERT INTO settings DEFAULT VALUES; COMMIT";
+    run_query(&session, migration).await;
     for (sql, is_pruning) in [
         ("SELECT count(*) FROM items", false),
+        ("SELECT count(abort_subtransaction()) FROM items WHERE id % 5000 = 1", false),
+        ("ALTER TABLE items ADD CHECK (id <> 0)", false),
+        ("CREATE INDEX ON items (id) WHERE id < 0", false),
         ("COPY items TO STDOUT", false),
         ("INSERT INTO items SELECT max(id) FROM items", false),
         (DELETE_NO_ROW, false),

@@ -6,7 +6,7 @@ use pagefork_protocol::quota::StorageState;
 use pagefork_types::{Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::branch::Branch;
+use crate::{branch::Branch, policy::Phase};
 
 /// A backend that writes this much WAL after the reserve is used up has its statement cancelled.
 const MAX_EXCESS_WAL_BYTES: u64 = 64 << 20;
@@ -18,6 +18,12 @@ impl Branch {
             return StorageState::ReserveExhausted;
         }
         self.quota.get_storage_state()
+    }
+
+    /// Returns whether the WAL of a scan that prunes dead rows would copy a parent's pages, or lack space.
+    pub fn is_pruning_harmful(&self) -> bool {
+        self.state.lock().policy.phase == Phase::Deferring
+            || self.get_storage_state() != StorageState::WithinQuota
     }
 
     /// Precedes the copy of a template, whose commits the log would not refuse for the quota.

@@ -558,7 +558,6 @@ pub const CHECKPOINT_CAUSE_TIME: u32 = 256;
 pub const RelationRelationId: u32 = 1259;
 pub const RELKIND_RELATION: u8 = 114u8;
 pub const RELKIND_SEQUENCE: u8 = 83u8;
-pub const RELKIND_MATVIEW: u8 = 109u8;
 pub const RELKIND_PARTITIONED_TABLE: u8 = 112u8;
 pub const RELKIND_PARTITIONED_INDEX: u8 = 73u8;
 pub const RELPERSISTENCE_PERMANENT: u8 = 112u8;

@@ -27,6 +27,7 @@ mod vacuum_warnings;
 mod verifier_access;
 
 use std::{
+    cell::Cell,
     ffi::{c_char, c_int, c_void},
     ptr,
 };
@@ -45,6 +46,7 @@ pub unsafe fn install_hooks() {
     emit_log_hook = Some(error_log::hide_parameters);
     needs_fmgr_hook = Some(extensions::check_function_lookup);
     ExecutorCheckPerms_hook = Some(relation_access::check_relations);
+    planner_hook = Some(plan_query);
     ExecutorStart_hook = Some(start_executor);
     ExecutorRun_hook = Some(run_executor);
     ExecutorFinish_hook = Some(finish_executor);
@@ -99,6 +101,20 @@ unsafe extern "C" fn handle_analyzed_query(
     extensions::configure_statement_tracking();
 }
 
+/// The planner reads the first and last rows of an index to estimate a range.
+unsafe extern "C" fn plan_query(
+    query: *mut Query,
+    text: *const c_char,
+    options: c_int,
+    parameters: ParamListInfo,
+) -> *mut PlannedStmt {
+    let plan = Cell::new(ptr::null_mut());
+    page_pruning::run_query((*query).commandType, || {
+        plan.set(standard_planner(query, text, options, parameters))
+    });
+    plan.get()
+}
+
 unsafe extern "C" fn start_executor(query: *mut QueryDesc, flags: c_int) {
     read_only::enforce_access_mode();
     standard_ExecutorStart(query, flags);
@@ -121,12 +137,18 @@ unsafe extern "C" fn run_executor(
             runs_once,
         )
     };
-    storage_quota::run_query(|| page_pruning::run_query(query, execute));
+    storage_quota::run_query(|| page_pruning::run_query(get_operation(query), execute));
 }
 
 /// Runs AFTER triggers and the rest of each data-modifying WITH query.
 unsafe extern "C" fn finish_executor(query: *mut QueryDesc) {
-    storage_quota::run_query(|| standard_ExecutorFinish(query));
+    let execute = || standard_ExecutorFinish(query);
+    storage_quota::run_query(|| page_pruning::run_query(get_operation(query), execute));
+}
+
+/// It is the first field of a `QueryDesc`.
+unsafe fn get_operation(query: *mut QueryDesc) -> CmdType {
+    *query.cast()
 }
 
 unsafe extern "C" fn process_utility(
@@ -154,7 +176,7 @@ unsafe extern "C" fn process_utility(
     };
     early_cancellation::check_cancellation();
     let command = get_command_name(statement);
-    page_pruning::IS_COPY_STARTING.set(command == c"COPY");
+    let execute = || page_pruning::run_command(command, execute);
     if read_only::is_read_only() {
         return read_only::run_command(command, execute);
     }

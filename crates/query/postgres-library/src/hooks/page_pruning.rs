@@ -1,89 +1,82 @@
-//! Keeps the scans of a new fork from pruning dead rows. The WAL record of a pruned page has its
-//! image, so a scan would copy the parent's table. `VACUUM`, `ALTER TABLE` and index builds
-//! compute a new horizon, and prune as usual.
+//! Keeps scans from pruning dead rows where their WAL does harm. The record of a pruned page has its image. In
+//! a new fork that would copy the parent's table, and on full disks every later commit would wait behind it.
 //!
-//! Invariant: the horizon is only ever lowered, and a query restores it, also if it fails. After `COPY`,
-//! the next new snapshot does.
+//! A scan asks `procarray.c` whether a row's 32-bit transaction ID precedes the process's horizon. The server takes
+//! that ID's epoch from `definitely_needed`, so with [`EPOCH_OFFSET`] in that field, no row is removable. New snapshots
+//! only raise the field, and so keep the offset. `maybe_needed` stays exact, and with it each test of a 64-bit ID.
+//!
+//! Invariant: a statement leaves the offset as it found it, also if it fails. `VACUUM` never has it.
 
-use std::ffi::c_int;
+use std::{ffi::CStr, mem};
 
 use crate::{
     bindings::*,
     global::Global,
     node_calls::{CALL_SUCCEEDED, call_node},
-    server::{is_temporary_relation, iterate_list, run_with_error_handler},
+    server::{matches_any_pattern, run_with_error_handler},
     system::read_monotonic_nanos,
 };
 
-/// `GlobalVisState` of `procarray.c`: the lower and upper bound of the oldest transaction ID whose
-/// deleted rows are still needed.
-type Horizon = [u64; 2];
+/// `GlobalVisState` of `procarray.c`.
+#[repr(C)]
+struct Horizon {
+    definitely_needed: u64,
+    maybe_needed: u64,
+}
 
-/// `FirstNormalFullTransactionId`, so every deleted row is needed.
-const MIN_HORIZON: Horizon = [3; 2];
-const DEFERRAL_STATE_TTL_NANOS: u64 = 1_000_000_000;
+/// No server reaches such an epoch.
+const EPOCH_OFFSET: u64 = 1 << 62;
+const NODE_STATE_TTL_NANOS: u64 = 1_000_000_000;
 /// After this many commits, a session's writes prune again, or each update of one row would take longer.
 const MAX_UNPRUNED_COMMIT_COUNT: u64 = 100;
+/// These scan tables without the executor.
+const SCANNING_COMMANDS: &[&CStr] =
+    &[c"ALTER DOMAIN", c"ALTER TABLE", c"COPY", c"CREATE INDEX", c"CREATE TABLE", c"REINDEX"];
 
-/// A `COPY` has begun, and not yet checked its table. It scans without the executor.
-pub static IS_COPY_STARTING: Global<bool> = Global::new(false);
 /// This process's commits with a transaction ID.
 pub static COMMIT_COUNT: Global<u64> = Global::new(0);
-/// This process's horizon for all ordinary tables.
-static HORIZON: Global<Option<*mut Horizon>> = Global::new(None);
 
-/// Follows a statement's permission check. The server returns the horizon's address only for an open table.
-pub unsafe fn prepare_scans(range_table: *mut List) {
-    let is_ordinary_table = |entry: &&RangeTblEntry| {
-        entry.rtekind == RTE_RELATION
-            && entry.relid >= FirstNormalObjectId
-            && [RELKIND_RELATION, RELKIND_MATVIEW].contains(&(entry.relkind as u8))
-            && !is_temporary_relation(entry.relid)
-    };
-    if HORIZON.get().is_none()
-        && let Some(entry) = iterate_list(range_table).find(is_ordinary_table)
-    {
-        let relation = relation_open(entry.relid, AccessShareLock as c_int);
-        HORIZON.set(Some(GlobalVisTestFor(relation).cast()));
-        relation_close(relation, AccessShareLock as c_int);
-    }
-    if IS_COPY_STARTING.take()
-        && let Some(horizon) = find_deferring_horizon()
-    {
-        horizon.write(MIN_HORIZON);
-    }
+/// Returns this process's horizon for all ordinary tables. The server selects it by the fields of a relation.
+unsafe fn get_horizon() -> *mut Horizon {
+    let (mut class, mut relation): (FormData_pg_class, RelationData) = mem::zeroed();
+    class.relkind = RELKIND_RELATION as _;
+    (relation.rd_id, relation.rd_rel) = (FirstNormalObjectId, &raw mut class);
+    GlobalVisTestFor(&raw mut relation).cast()
 }
 
-unsafe fn find_deferring_horizon() -> Option<*mut Horizon> {
-    HORIZON.get().filter(|_| is_persist_deferred())
-}
-
-pub unsafe fn run_query(query: *mut QueryDesc, execute: impl Fn() + Copy) {
-    // The first field of a `QueryDesc` is its operation.
-    let is_select = *query.cast::<CmdType>() == CMD_SELECT;
-    if is_select || COMMIT_COUNT.get() < MAX_UNPRUNED_COMMIT_COUNT {
-        run_without_pruning(execute)
+pub unsafe fn run_query(operation: CmdType, execute: impl Fn() + Copy) {
+    if operation == CMD_SELECT || COMMIT_COUNT.get() < MAX_UNPRUNED_COMMIT_COUNT {
+        run_scans(execute)
     } else {
         execute()
     }
 }
 
-unsafe fn run_without_pruning(execute: impl Fn() + Copy) {
-    let Some(horizon) = find_deferring_horizon() else {
-        return execute();
-    };
-    let outer_horizon = horizon.replace(MIN_HORIZON);
-    run_with_error_handler(execute, || horizon.write(outer_horizon));
-    horizon.write(outer_horizon);
+pub unsafe fn run_command(command: &CStr, execute: impl Fn() + Copy) {
+    if matches_any_pattern(command, SCANNING_COMMANDS) { run_scans(execute) } else { execute() }
 }
 
-/// An instance that has stopped deferring never defers again.
-unsafe fn is_persist_deferred() -> bool {
-    static IS_DEFERRED: Global<bool> = Global::new(true);
-    static EXPIRY_NANOS: Global<u64> = Global::new(0);
-    if IS_DEFERRED.get() && read_monotonic_nanos() >= EXPIRY_NANOS.get() {
-        IS_DEFERRED.set(call_node("check_is_deferring") == CALL_SUCCEEDED);
-        EXPIRY_NANOS.set(read_monotonic_nanos() + DEFERRAL_STATE_TTL_NANOS);
+unsafe fn run_scans(execute: impl Fn() + Copy) {
+    if !is_pruning_harmful() {
+        return execute();
     }
-    IS_DEFERRED.get()
+    let horizon = get_horizon();
+    let outer_offset = (*horizon).definitely_needed & EPOCH_OFFSET;
+    let restore_horizon = move || {
+        let bound = ((*horizon).definitely_needed & !EPOCH_OFFSET).max((*horizon).maybe_needed);
+        (*horizon).definitely_needed = bound | outer_offset;
+    };
+    (*horizon).definitely_needed |= EPOCH_OFFSET;
+    run_with_error_handler(execute, restore_horizon);
+    restore_horizon();
+}
+
+unsafe fn is_pruning_harmful() -> bool {
+    static IS_HARMFUL: Global<bool> = Global::new(false);
+    static EXPIRY_NANOS: Global<u64> = Global::new(0);
+    if read_monotonic_nanos() >= EXPIRY_NANOS.get() {
+        IS_HARMFUL.set(call_node("check_is_pruning_harmful") == CALL_SUCCEEDED);
+        EXPIRY_NANOS.set(read_monotonic_nanos() + NODE_STATE_TTL_NANOS);
+    }
+    IS_HARMFUL.get()
 }

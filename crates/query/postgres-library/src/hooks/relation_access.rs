@@ -5,7 +5,7 @@ use std::ffi::CStr;
 
 use super::{
     commits::{HAS_CALLED_NEXTVAL, HAS_CHANGED_DATA},
-    extensions, page_pruning, storage_quota,
+    extensions, storage_quota,
     verifier_access::find_refusal,
 };
 use crate::{
@@ -46,7 +46,6 @@ pub unsafe extern "C" fn check_relations(
         }
         return false;
     }
-    page_pruning::prepare_scans(range_table);
     check_catalog_access(range_table, must_raise)
 }
 

@@ -11,10 +11,7 @@ use pagefork_protocol::quota::StorageState;
 use pagefork_types::{ErrorCode, Lsn};
 
 use super::node_id::{Node, complete_lsn, encode_node};
-use crate::{
-    branch::{Branch, OperationResult},
-    policy::Phase,
-};
+use crate::branch::{Branch, OperationResult};
 
 /// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
 /// is the resulting LSN in decimal.
@@ -147,9 +144,9 @@ impl Target {
                 Err(error) if error.code == ErrorCode::StorageFull => Errno::ENOSPC,
                 Err(_) => Errno::EIO,
             },
-            b"check_is_deferring" => match self.branch.state.lock().policy.phase {
-                Phase::Deferring => CALL_SUCCEEDED,
-                _ => Errno::EALREADY,
+            b"check_is_pruning_harmful" => match self.branch.is_pruning_harmful() {
+                true => CALL_SUCCEEDED,
+                false => Errno::EALREADY,
             },
             b"begin_write" | b"begin_freeing" => {
                 match self.branch.begin_backend_write(pid, method == b"begin_freeing") {
