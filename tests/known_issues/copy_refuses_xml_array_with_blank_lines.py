@@ -5,4 +5,4 @@ from harness import IS_CONTROL, run_script
 
 PREFIX = "" if IS_CONTROL else "\n\n"
 
-run_script(lambda: check_detached_copy(f"CREATE TABLE documents AS SELECT ARRAY['{PREFIX}<a/>'::xml]", "other rows"))
+run_script(lambda: check_detached_copy(f"CREATE TABLE documents AS SELECT ARRAY['{PREFIX}<a/>'::xml]", "other values"))

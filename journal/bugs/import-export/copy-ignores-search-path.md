@@ -35,5 +35,5 @@ Leaving out the schemas that other roles can write to would exclude `public` in 
 A copy scans each table once more on both sides. That was not timed. It is refused if a stored generated column no longer has the value of its expression,
 or if one object joins with both the built-in `=` and another one of the same types. A copy and an import are also refused if one statement needs a path, and uses a built-in name that has an overload on it. `psql` and `pg_restore` still restore an export as they do any dump.
 
-**Still open.** A model tester of the operator's tools found that an export and its import compute an outdated generated column again, without an error (`import_recomputes_outdated_generated_column.py`).
-`pg_dump` omits such a column, and PostgreSQL accepts no value for it, so no dump can restore it. A refusal needs one more scan of those tables in each export, and was not built.
+An export and its import now [check generated columns too](import-changes-derived-columns.md).
+`pg_dump` omits such a column, and PostgreSQL accepts no value for it, so no dump can restore it.

@@ -67,7 +67,7 @@ pub async fn resolve_names_like_the_source(major_version: u8) -> TestResult {
     let sql = "CREATE OR REPLACE FUNCTION is_owner(citext) RETURNS boolean IMMUTABLE RETURN false";
     run_query(&main, sql).await;
     let result = run_pagefork(&fixture, &directory, "branch create acme copy --detach").await;
-    assert_contains(&result.unwrap_err(), "other rows: public.users");
+    assert_contains(&result.unwrap_err(), "source: public.users.is_admin");
     let sql = "SET LOCAL search_path = '';
         CREATE POLICY exact ON public.secrets USING (EXISTS (SELECT FROM public.users JOIN public.bans USING (name)))";
     run_query(&main, sql).await;
@@ -382,6 +382,58 @@ pub async fn copy_the_leading_newlines_of_xml(major_version: u8) -> TestResult {
             (E'\t', E'\n<c/>', '\n'), ('n', NULL, E'd\n')"#;
     let query = r#"SELECT string_agg(concat_ws('|', title, "a, b", body), ';' ORDER BY ctid) FROM "Web ""pages""""#;
     check_every_copy(major_version, setup, query, "\n|\n\n<a/>|\nb;\t|<c/>|\\n;n|d\n").await
+}
+
+/// `flags` has the same values in other rows, and `rate` reads a table that an import loads later.
+pub async fn name_each_column_that_would_change(major_version: u8) -> TestResult {
+    const SETUP: &str = r"CREATE FUNCTION get_tax(integer) RETURNS integer IMMUTABLE RETURN $1 / 10;
+        CREATE FUNCTION is_small(integer) RETURNS boolean IMMUTABLE RETURN $1 < 150;
+        CREATE TABLE rates AS SELECT 7 AS value;
+        CREATE FUNCTION get_rate(integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (TABLE public.rates); END';
+        CREATE TABLE orders (price integer, tax integer GENERATED ALWAYS AS (get_tax(price)) STORED,
+            flags boolean GENERATED ALWAYS AS (is_small(price)) STORED,
+            rate integer GENERATED ALWAYS AS (get_rate(price)) STORED,
+            doubled integer GENERATED ALWAYS AS (price * 2) STORED);
+        INSERT INTO orders VALUES (100), (200);
+        CREATE OR REPLACE FUNCTION get_tax(integer) RETURNS integer IMMUTABLE RETURN $1 / 5;
+        CREATE OR REPLACE FUNCTION is_small(integer) RETURNS boolean IMMUTABLE RETURN $1 > 150;
+        CREATE DOMAIN page AS xml; CREATE TYPE chapter AS (pages page[]);
+        CREATE TABLE books (pages xml[], chapters chapter[], plain xml[]);
+        INSERT INTO books VALUES (ARRAY[E'\n\n<a/>'::xml], ARRAY[ROW(ARRAY[E'\n\nb'])::chapter], '{<c/>}')";
+    const EXPECTED_NAMES: &str = "source: public.books.chapters, public.books.pages, \
+        public.orders.flags, public.orders.rate, public.orders.tax\n";
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    let run = async |arguments: &str| run_pagefork(&fixture, &directory, arguments).await;
+    for name in ["dump.sql", "dump"] {
+        fixture.fork_branch("main", name, None).await;
+    }
+    run_query(&fixture.connect(0, "main").await, SETUP).await;
+    assert_contains(&run("branch create acme copy --detach").await.unwrap_err(), EXPECTED_NAMES);
+    for name in ["dump.sql", "dump"] {
+        run(&format!("export acme main {name}")).await.unwrap();
+        let import = format!("import acme {name} {name}");
+        assert_contains(&run(&import).await.unwrap_err(), EXPECTED_NAMES);
+        let session = fixture.connect(0, name).await;
+        assert_eq!(run_query(&session, "SELECT to_regclass('orders') IS NULL").await, "t");
+        run(&format!("{import} --skip-row-check")).await.unwrap();
+        assert_eq!(run_query(&session, "SELECT sum(tax) FROM orders").await, "60");
+    }
+    Ok(())
+}
+
+/// The hashes depend on no setting of a session, and their query on no name of a column.
+pub async fn accept_derived_columns_under_other_settings(major_version: u8) -> TestResult {
+    let setup = r#"CREATE TABLE events (row_hash integer, hashes timestamptz, source interval, "a %s'" float8,
+            data bytea, "é %I" text GENERATED ALWAYS AS (row_hash || 'é') STORED) PARTITION BY LIST (row_hash);
+        CREATE TABLE all_events PARTITION OF events DEFAULT;
+        INSERT INTO events VALUES (1, now(), '1 day 2 s', 0.1::float8 + 0.2, 'a'), (NULL, NULL, NULL, NULL, NULL);
+        CREATE TABLE constants (value integer GENERATED ALWAYS AS (1) STORED); CREATE TABLE empty (body xml);
+        INSERT INTO constants DEFAULT VALUES;
+        ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'; ALTER DATABASE postgres SET datestyle = 'German';
+        ALTER DATABASE postgres SET intervalstyle = iso_8601; ALTER DATABASE postgres SET bytea_output = escape;
+        ALTER DATABASE postgres SET extra_float_digits = -3; ALTER DATABASE postgres SET quote_all_identifiers = on"#;
+    check_every_copy(major_version, setup, r#"SELECT max("é %I") FROM events"#, "1é").await
 }
 
 pub async fn copy_text_that_the_client_encoding_changes(major_version: u8) -> TestResult {

@@ -177,6 +177,8 @@ fn main() -> ExitCode {
         copies::export_during_a_migration: [15, 18],
         copies::keep_the_operators_of_row_comparisons: [15, 18],
         copies::copy_literals_that_run_a_domain_check: [15, 18],
+        copies::name_each_column_that_would_change: [15, 18],
+        copies::accept_derived_columns_under_other_settings: [15, 18],
         copies::copy_the_leading_newlines_of_xml: [15, 18],
         copies::copy_a_privilege_that_the_owner_has_revoked: [15, 18],
         copies::copy_a_revocation_beside_a_grant_option: [15, 18],

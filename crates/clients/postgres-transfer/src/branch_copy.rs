@@ -16,8 +16,9 @@ use tokio_postgres::Client;
 use crate::{
     export::{ExportSource, export_script, select_database},
     import::{PostgresImportOptions, import_dump},
-    name_resolution::{ReferenceKind, decode_pairs, list_references},
+    name_resolution::{ReferenceKind, list_differing_keys, list_references},
     properties::{connect_for_catalog_queries, list_role_settings, quote_identifier},
+    row_hashes::{Scope, SourceSettings, compare_hashes},
     session::{convert_error, enable_writes},
 };
 
@@ -107,7 +108,7 @@ async fn copy_database(
         url: &source.url,
         is_schema_only,
         skips_invalid_indexes: false,
-        omits_role_settings: true,
+        is_for_copy: true,
     };
     let report_warning = |message: &str| report_progress(&format!("warning: {message}"));
     export_script(client, source, Some(database), &mut output, report_warning).await?;
@@ -124,39 +125,25 @@ async fn copy_database(
 }
 
 async fn compare_databases(copy: &BranchCopy<'_>, database: &str) -> Result<()> {
-    let describe_database = async |branch_url: &str| -> Result<_> {
-        let url = select_database(branch_url, Some(database));
-        let client = connect_for_catalog_queries(copy.client, &url).await?;
-        let rows = match copy.is_schema_only {
-            true => Vec::new(),
-            false => {
-                client.query(include_str!("hash_tables.sql"), &[]).await.map_err(convert_error)?
-            }
-        };
-        Ok((list_references(&client, ReferenceKind::Any).await?, decode_pairs(&rows)?))
+    let connect = async |branch_url: &str| {
+        connect_for_catalog_queries(copy.client, &select_database(branch_url, Some(database))).await
+    };
+    let (source, target) = tokio::try_join!(connect(&copy.source.url), connect(&copy.target.url))?;
+    let settings = SourceSettings::read_current(&source).await?;
+    let describe_database = async |client: Client| -> Result<_> {
+        let references = list_references(&client, ReferenceKind::Any).await?;
+        if copy.is_schema_only {
+            return Ok((references, BTreeMap::new()));
+        }
+        client.batch_execute("BEGIN").await.map_err(convert_error)?;
+        Ok((references, settings.hash_tables(&client, Scope::All).await?))
     };
     let ((expected_references, expected_hashes), (references, hashes)) =
-        tokio::try_join!(describe_database(&copy.source.url), describe_database(&copy.target.url))?;
+        tokio::try_join!(describe_database(source), describe_database(target))?;
     let names = list_differing_keys(&references, &expected_references);
     ensure!(
         names.is_empty(),
         "the definitions of these objects would use other operators or functions: {names:.500}"
     );
-    let names = list_differing_keys(&hashes, &expected_hashes);
-    ensure!(
-        names.is_empty(),
-        "these tables would have other rows: {names:.500}\n\
-         hint: a copy computes generated columns again, with the database's settings; to update the stored \
-         values, run UPDATE ... SET column = DEFAULT"
-    );
-    Ok(())
-}
-
-fn list_differing_keys(
-    left: &BTreeMap<String, String>,
-    right: &BTreeMap<String, String>,
-) -> String {
-    let keys = left.keys().chain(right.keys().filter(|&key| !left.contains_key(key)));
-    Vec::from_iter(keys.filter(|&key| left.get(key) != right.get(key)).map(String::as_str))
-        .join(", ")
+    compare_hashes(&hashes, &expected_hashes, "")
 }

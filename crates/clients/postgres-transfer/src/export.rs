@@ -28,6 +28,7 @@ use crate::{
         connect_for_catalog_queries, dump_properties, dump_script_header, list_inherited_settings,
         mark_archive,
     },
+    row_hashes::dump_row_hashes,
     xml_columns::dump_xml_columns,
 };
 
@@ -58,8 +59,8 @@ pub struct ExportSource<'a> {
     pub url: &'a str,
     pub is_schema_only: bool,
     pub skips_invalid_indexes: bool,
-    /// Set by a copy, which stores them itself.
-    pub omits_role_settings: bool,
+    /// A copy stores the roles' settings and compares the rows itself.
+    pub is_for_copy: bool,
 }
 
 /// Returns a branch's `url` for another of its databases.
@@ -237,7 +238,13 @@ async fn start_dump(
             directives += &dump_extension_rows(&connection).await?;
             directives += &dump_xml_columns(&connection).await?;
         }
-        let settings = match source.omits_role_settings {
+        // A failure can come from a concurrent change of a table, after which the export starts again.
+        let hashes = match source.is_schema_only || source.is_for_copy {
+            true => Ok(String::new()),
+            false => dump_row_hashes(&connection).await,
+        };
+        directives += hashes.as_deref().unwrap_or_default();
+        let settings = match source.is_for_copy {
             true => String::new(),
             false => list_inherited_settings(&connection).await?,
         };
@@ -253,9 +260,9 @@ async fn start_dump(
         command.args(snapshot.as_ref().map(|snapshot| format!("--snapshot={}", snapshot.id)));
         let child = command.spawn().context("cannot run pg_dump; install postgresql-client")?;
         let mut dump = RunningDump { child, prefix, properties, enum_labels };
-        let Some(snapshot) = snapshot else { return Ok(dump) };
+        let Some(snapshot) = snapshot else { return hashes.and(Ok(dump)) };
         dump.wait_for_output(archive).await?;
-        let Some(name) = snapshot.find_changed_table().await? else { return Ok(dump) };
+        let Some(name) = snapshot.find_changed_table().await? else { return hashes.and(Ok(dump)) };
         dump.child.kill().await?;
         attempt_count += 1;
         ensure!(

@@ -7,6 +7,7 @@ mod extension_tables;
 mod import;
 mod name_resolution;
 mod properties;
+mod row_hashes;
 mod session;
 mod splitter;
 mod xml_columns;

@@ -57,6 +57,9 @@ pub struct PostgresImportOptions {
     /// PostgreSQL: do not apply this database setting of an archive of pg_dump. Can be repeated.
     #[arg(long = "skip-setting", value_name = "NAME", conflicts_with = "directory")]
     skipped_settings: Vec<String>,
+    /// PostgreSQL: accept generated columns and xml values that differ from those of the export.
+    #[arg(long, conflicts_with = "directory")]
+    skip_row_check: bool,
     /// By name. `pg_dump` names no version, so any other extension gets its default one.
     #[arg(skip)]
     extension_versions: BTreeMap<String, String>,
@@ -90,6 +93,7 @@ pub async fn import_dump(
         let mut transaction =
             signals.run_until_signal(ImportTransaction::begin(&connection)).await?;
         transaction.extension_versions = options.extension_versions.clone();
+        transaction.skips_row_check = options.skip_row_check;
         signals.run_until_signal(load_dump(&mut transaction, source, &target, options)).await?;
         let lsn = transaction.commit().await?;
         if let Err(error) = signals.run_until_signal(analyze_tables(&connection.client)).await {
@@ -248,6 +252,7 @@ async fn run_archive(
         transaction.name_resolution.parse_line(line)?;
         transaction.extension_tables.parse_line(line)?;
         transaction.xml_columns.parse_line(line)?;
+        transaction.row_hashes.parse_line(line)?;
     }
 
     let mut command = create_tool_command("pg_restore", None);

@@ -90,6 +90,7 @@ pub async fn run_adapted_script(
                 }
                 text if transaction.extension_tables.parse_line(text)? => line = b"\n".into(),
                 text if transaction.xml_columns.parse_line(text)? => {}
+                text if transaction.row_hashes.parse_line(text)? => {}
                 text => transaction.name_resolution.parse_line(text)?,
             }
         }

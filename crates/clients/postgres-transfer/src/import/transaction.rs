@@ -19,6 +19,7 @@ use super::{
 use crate::{
     extension_tables::ExtensionTables,
     name_resolution::{NameResolution, set_local_setting},
+    row_hashes::RowHashes,
     session::convert_error,
     splitter::{list_tokens, split_keywords},
     xml_columns::XmlColumns,
@@ -67,6 +68,8 @@ pub struct ImportTransaction<'a> {
     pub name_resolution: NameResolution,
     pub extension_tables: ExtensionTables,
     pub xml_columns: XmlColumns,
+    pub row_hashes: RowHashes,
+    pub skips_row_check: bool,
     /// See `PostgresImportOptions::extension_versions`.
     pub extension_versions: BTreeMap<String, String>,
 }
@@ -101,6 +104,8 @@ impl<'a> ImportTransaction<'a> {
             obstacles: None,
             extension_tables: ExtensionTables::default(),
             xml_columns: XmlColumns::default(),
+            row_hashes: RowHashes::default(),
+            skips_row_check: false,
             name_resolution: NameResolution::default(),
             extension_versions: BTreeMap::new(),
         })
@@ -166,6 +171,11 @@ impl<'a> ImportTransaction<'a> {
         let name_resolution = std::mem::take(&mut self.name_resolution);
         if name_resolution.has_objects() {
             name_resolution.check_references(self.client).await?;
+            self.finish_statement("").await?;
+        }
+        let row_hashes = std::mem::take(&mut self.row_hashes);
+        if !row_hashes.is_empty() && !self.skips_rows && !self.skips_row_check {
+            row_hashes.check_rows(self.client).await?;
             self.finish_statement("").await?;
         }
         Ok(())

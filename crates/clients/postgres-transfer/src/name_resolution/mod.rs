@@ -143,6 +143,15 @@ pub fn decode_pairs(rows: &[tokio_postgres::Row]) -> Result<BTreeMap<String, Str
         .collect()
 }
 
+pub fn list_differing_keys(
+    left: &BTreeMap<String, String>,
+    right: &BTreeMap<String, String>,
+) -> String {
+    let keys = left.keys().chain(right.keys().filter(|&key| !left.contains_key(key)));
+    Vec::from_iter(keys.filter(|&key| left.get(key) != right.get(key)).map(String::as_str))
+        .join(", ")
+}
+
 impl NameResolution {
     /// Ignores a `line` that is no directive.
     pub fn parse_line(&mut self, line: &[u8]) -> Result<()> {

@@ -189,7 +189,7 @@ impl ExportCommand {
                     url: &source.url,
                     is_schema_only: false,
                     skips_invalid_indexes: skip_invalid_indexes,
-                    omits_role_settings: false,
+                    is_for_copy: false,
                 };
                 run_until_signal(export_dump(
                     client,
