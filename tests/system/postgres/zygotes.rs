@@ -97,9 +97,10 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
     assert_ne!(read_program_address(third), address);
     assert_eq!(run_query(&third_session, "SELECT count(*) FROM items").await, "1");
 
-    // An unresponsive zygote only delays a start.
+    // An unresponsive zygote only delays a start. A replacement would add work to a slow node.
     fixture.list_zygotes().into_iter().for_each(|pid| kill_process(pid, Signal::STOP).unwrap());
-    let (fourth_session, _) = start_fork(&fixture, "fourth").await;
+    let (fourth_session, fourth) = start_fork(&fixture, "fourth").await;
+    assert_eq!(read_program_address(fourth), read_program_address(third));
     assert_eq!(run_query(&fourth_session, "SELECT count(*) FROM items").await, "1");
     Ok(())
 }

@@ -4,7 +4,6 @@
 
 use std::{
     collections::VecDeque,
-    convert::Infallible,
     ffi::OsString,
     io::ErrorKind::{BrokenPipe, ConnectionReset},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -48,7 +47,6 @@ const SOCKET_NAME: &str = ".s.PGSQL.5432";
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 /// A new session waits for the stop. Killing the instance instead only costs it a recovery.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
-const RESUME_INTERVAL: Duration = Duration::from_secs(1);
 /// Within a tenant, an unprotected branch gets a third of the CPU weight of a protected one.
 const UNPROTECTED_NICE_INCREMENT: i32 = 5;
 const MAX_LINE_BYTES: u64 = 2000;
@@ -85,22 +83,23 @@ async fn try_run_instance(
     let major_version = get_major_version(info.snapshot.engine)?;
     let installation = runtime.get_installation(Some(major_version)).await?;
     let priority = Priority::from_protection(info.snapshot.is_protected);
-    let acquire_permit = async {
+    let create_sandbox = async {
         Box::pin(wait_before_start(service, tenant.id, info)).await?;
-        service.start_queue.acquire_permit(tenant.id, priority).await
+        let start_permit = service.start_queue.acquire_permit(tenant.id, priority).await?;
+        let cgroup = tenant.get_cgroup(service, runtime).await?;
+        let command = create_command(service, installation, info);
+        let request =
+            CloneRequest { tenant_id: tenant.id, cgroup: cgroup.clone(), installation, command };
+        let pool = runtime.get_sandbox_pool().await?;
+        let sandbox = match runtime.zygotes.create_clone(pool, request).await {
+            Some(sandbox) => sandbox,
+            None => runtime.take_sandbox().await?,
+        };
+        Ok::<_, Error>((start_permit, cgroup, sandbox))
     };
-    let start_permit = tokio::select! {
-        permit = acquire_permit => permit?,
+    let (start_permit, cgroup, mut sandbox) = tokio::select! {
+        result = Box::pin(create_sandbox) => result?,
         () = instance.wait_until_stopping(Duration::ZERO) => return Ok(()),
-    };
-    let cgroup = tenant.get_cgroup(service, runtime).await?;
-    let command = create_command(service, installation, info);
-    let request =
-        CloneRequest { tenant_id: tenant.id, cgroup: cgroup.clone(), installation, command };
-    let pool = runtime.get_sandbox_pool().await?;
-    let mut sandbox = match Box::pin(runtime.zygotes.create_clone(pool, request)).await {
-        Some(sandbox) => sandbox,
-        None => runtime.take_sandbox().await?,
     };
     let paced_processes =
         runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
@@ -128,10 +127,7 @@ async fn try_run_instance(
         };
         let mut log = ServerLog::new(output);
         let read_start = async {
-            let versions = tokio::select! {
-                versions = log.read_until(VERSIONS_LINE_PREFIX) => versions?,
-                never = resume_periodically(&sandbox) => match never {},
-            };
+            let versions = sandbox.resume_during(log.read_until(VERSIONS_LINE_PREFIX)).await?;
             log.read_until(READY_LINE).await.and(Some(add_char_signedness(versions)))
         };
         let collation_versions = tokio::select! {
@@ -218,14 +214,6 @@ async fn try_run_instance(
 /// The login starts another instance after this error.
 pub fn create_killed_error() -> Error {
     error!(Unavailable, "PostgreSQL did not start, because its process was killed")
-}
-
-/// Nothing else would resume a process that was paused while it waited for its program.
-async fn resume_periodically(sandbox: &Sandbox) -> Infallible {
-    loop {
-        time::sleep(RESUME_INTERVAL).await;
-        sandbox.send_signal(Signal::CONT);
-    }
 }
 
 /// Returns once the count has not changed for [`START_TIMEOUT`]. A commit waits for the log without a

@@ -4,19 +4,19 @@
 
 use std::{
     ffi::OsString,
-    io,
     sync::{Arc, Weak},
     time::Duration,
 };
 
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
 use pagefork_sandbox::{Program, Sandbox, SandboxPool, TenantCgroup, Zygote};
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::{
-    sync::OnceCell,
-    time::{self, Instant},
-};
+use tokio::time::{self, Instant};
 
 use crate::installation::{FileVersions, Installation};
 
@@ -25,8 +25,9 @@ use crate::installation::{FileVersions, Installation};
 const VERIFIED_MAJOR_VERSIONS: [u8; 4] = [15, 16, 17, 18];
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
-/// After this time without a clone, the instance starts in the ordinary way.
-const CLONE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A start then begins in the ordinary way. That needs more CPU time in the same cgroup, so it helps only
+/// if the zygote hangs, and not if it is slow.
+const CLONE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A zygote takes about as much memory as an idle instance, and is not counted as one.
 const INSTANCES_PER_ZYGOTE: usize = 4;
 
@@ -38,10 +39,12 @@ struct ZygoteKey {
     file_versions: FileVersions,
 }
 
+/// Yields `None` if the zygote did not start.
+type ZygoteStart = Shared<BoxFuture<'static, Option<Arc<Zygote>>>>;
+
 struct Entry {
-    /// Contains `None` if the zygote did not start.
-    zygote: Arc<OnceCell<Option<Zygote>>>,
-    /// A failed start is not repeated before this time.
+    start: ZygoteStart,
+    /// Each clone postpones it. A failed start is not repeated before this time.
     expiry_time: Instant,
 }
 
@@ -78,50 +81,64 @@ impl Zygotes {
         }
         let key =
             ZygoteKey { tenant_id, command, file_versions: installation.read_file_versions() };
-        let cell = self.get_or_insert_cell(&key)?;
-        let start_zygote = async || {
+        let start_zygote = || {
             let program = Program {
                 volume_name: Default::default(),
                 command: key.command.clone(),
                 environment: installation.create_zygote_environment(),
                 nice_increment: 0,
             };
-            let report_error = |error: &io::Error| {
-                tracing::warn!(%error, "PostgreSQL instances start without a zygote");
-            };
-            Zygote::start(pool, &program, cgroup).await.inspect_err(report_error).ok()
+            spawn_zygote_start(pool, program, cgroup)
         };
-        let create_clone =
-            async { Some(cell.get_or_init(start_zygote).await.as_ref()?.create_clone().await) };
+        let start = self.get_or_insert_start(&key, start_zygote)?;
+        let create_clone = async { Some(start.await?.create_clone().await) };
         let result = time::timeout(CLONE_TIMEOUT, create_clone).await;
-        match result.unwrap_or_else(|timeout| Some(Err(timeout.into())))? {
-            Ok(sandbox) => Some(sandbox),
-            Err(error) => {
-                tracing::warn!(%error, "cannot clone a PostgreSQL instance");
-                self.entries.lock().remove(&key);
-                None
-            }
+        let sandbox = (result.unwrap_or_else(|timeout| Some(Err(timeout.into())))?)
+            .inspect_err(|error| tracing::warn!(%error, "cannot clone a PostgreSQL instance"))
+            .ok()?;
+        if let Some(entry) = self.entries.lock().get_mut(&key) {
+            entry.expiry_time = Instant::now() + IDLE_TIMEOUT;
         }
+        Some(sandbox)
     }
 
-    fn get_or_insert_cell(&self, key: &ZygoteKey) -> Option<Arc<OnceCell<Option<Zygote>>>> {
-        let (mut entries, expiry_time) = (self.entries.lock(), Instant::now() + IDLE_TIMEOUT);
-        if let Some(entry) = entries.get_mut(key) {
-            match entry.zygote.get() {
-                Some(None) => return None,
-                Some(Some(zygote)) if !zygote.is_running() => {}
-                _ => {
-                    entry.expiry_time = expiry_time;
-                    return Some(entry.zygote.clone());
-                }
-            }
-        } else if entries.len() >= self.max_count {
-            return None;
+    /// Replaces a zygote only once its process has ended.
+    fn get_or_insert_start(
+        &self,
+        key: &ZygoteKey,
+        start_zygote: impl FnOnce() -> ZygoteStart,
+    ) -> Option<ZygoteStart> {
+        let mut entries = self.entries.lock();
+        match entries.get(key).map(|entry| (&entry.start, entry.start.peek())) {
+            Some((_, Some(Some(zygote)))) if !zygote.is_running() => {}
+            Some((start, _)) => return Some(start.clone()),
+            None if entries.len() >= self.max_count => return None,
+            None => {}
         }
-        let zygote = Arc::new(OnceCell::new());
-        entries.insert(key.clone(), Entry { zygote: zygote.clone(), expiry_time });
-        Some(zygote)
+        let (start, expiry_time) = (start_zygote(), Instant::now() + IDLE_TIMEOUT);
+        entries.insert(key.clone(), Entry { start: start.clone(), expiry_time });
+        Some(start)
     }
+}
+
+/// The start continues if the instances that wait for it are abandoned.
+fn spawn_zygote_start(
+    pool: Arc<SandboxPool>,
+    program: Program,
+    cgroup: Option<Arc<TenantCgroup>>,
+) -> ZygoteStart {
+    let start_zygote = async move {
+        let result = time::timeout(CLONE_TIMEOUT, Zygote::start(pool, &program, cgroup)).await;
+        (result.unwrap_or_else(|timeout| Err(timeout.into())))
+            .inspect_err(
+                |error| tracing::warn!(%error, "PostgreSQL instances start without a zygote"),
+            )
+            .map(Arc::new)
+            .ok()
+    };
+    let start = start_zygote.boxed().shared();
+    tokio::spawn(start.clone());
+    start
 }
 
 async fn remove_expired_entries(entries: Weak<Entries>) {

@@ -170,12 +170,9 @@ impl Cgroup {
     }
 
     pub fn create_tenant(&self, id: TenantId) -> io::Result<TenantCgroup> {
-        // Separates the cgroup from an earlier one of the tenant that is still being removed.
-        static SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
-        let sequence_number = SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed);
         self.set_up_root()?;
         let tenant =
-            TenantCgroup(self.create_child(&format!("tenant-{}-{sequence_number}", id.0))?);
+            TenantCgroup(self.create_child(&create_unique_name(&format!("tenant-{}", id.0)))?);
         // Swap would extend an instance's memory limit. The file is absent if the kernel has no swap.
         let name = if self.is_version_2 { "memory.swap.max" } else { "memory.swappiness" };
         if tenant.0.memory_directory.join(name).exists() {
@@ -218,12 +215,11 @@ impl TenantCgroup {
     /// Also returns the files to which a single-threaded process writes `0` to join.
     pub fn create_instance(
         self: Arc<Self>,
-        slot_index: u32,
         memory_limit_bytes: u64,
     ) -> io::Result<(InstanceCgroup, Vec<File>)> {
         let Cgroup { is_version_2, cpu_directory, accounting_directory, memory_directory } =
             &self.0;
-        let directory = memory_directory.join(format!("instance-{slot_index}"));
+        let directory = memory_directory.join(create_unique_name("instance"));
         let member_paths = if *is_version_2 {
             write_value(memory_directory, "cgroup.subtree_control", "+memory")?;
             vec![directory.join("cgroup.procs")]
@@ -258,6 +254,12 @@ impl Drop for InstanceCgroup {
     fn drop(&mut self) {
         let _ = fs::remove_dir(&self.directory);
     }
+}
+
+/// A name is never used again, because a cancelled start can remove its cgroup at any later time.
+fn create_unique_name(prefix: &str) -> String {
+    static SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
+    format!("{prefix}-{}", SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed))
 }
 
 fn format_root_name(node_pid: u32) -> String {

@@ -17,8 +17,10 @@ mod zygote;
 use std::{
     io,
     os::fd::{AsFd, OwnedFd},
+    pin::pin,
     process::Stdio,
     sync::Arc,
+    time::Duration,
 };
 
 use futures_util::FutureExt;
@@ -32,6 +34,7 @@ use tokio::{
     io::unix::AsyncFd,
     net::unix::pipe,
     process::{Child, Command},
+    time,
 };
 
 use self::{
@@ -54,6 +57,7 @@ pub const SPAWNER_SUBCOMMAND: &str = "sandbox-spawner";
 pub const EXTRA_RECOVERY_BYTES: u64 = 2 << 30;
 /// A program refuses its own allocations at the memory limit, and is killed only at this multiple of it.
 pub const KILL_MEMORY_FACTOR: u64 = 2;
+const RESUME_INTERVAL: Duration = Duration::from_secs(1);
 const PREPARED_SANDBOX_COUNT: usize = 8;
 /// Above the ranges of login users, `subuid` and systemd's containers.
 const FIRST_USER_ID: u32 = 0x7000_0000;
@@ -248,9 +252,8 @@ impl Sandbox {
         let (channel, _) = self.launcher.as_ref().expect("a sandbox runs one program");
         let mut member_files = Vec::new();
         if let Some(parent) = tenant_cgroup {
-            let (slot_index, limit_bytes) =
-                (self.slot.index, self.get_kill_bytes().saturating_add(EXTRA_RECOVERY_BYTES));
-            let create_cgroup = move || parent.create_instance(slot_index, limit_bytes);
+            let limit_bytes = self.get_kill_bytes().saturating_add(EXTRA_RECOVERY_BYTES);
+            let create_cgroup = move || parent.create_instance(limit_bytes);
             let cgroup;
             (cgroup, member_files) = tokio::task::spawn_blocking(create_cgroup).await??;
             self.cgroup = Some(cgroup);
@@ -307,6 +310,17 @@ impl Sandbox {
     pub fn send_signal(&self, signal: Signal) {
         // The only possible error is that the program has exited.
         let _ = process::pidfd_send_signal(self.pidfd.get_ref(), signal);
+    }
+
+    /// Runs `future`, which waits for the program. Nothing else would resume a program that was paused.
+    pub async fn resume_during<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        loop {
+            match time::timeout(RESUME_INTERVAL, &mut future).await {
+                Ok(output) => return output,
+                Err(_) => self.send_signal(Signal::CONT),
+            }
+        }
     }
 
     pub async fn wait_for_exit(&self) {

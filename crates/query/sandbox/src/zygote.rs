@@ -45,8 +45,9 @@ impl Zygote {
             map_sandbox_users(process)?;
         }
         process.send_program(program, tenant_cgroup, Vec::new()).await?;
-        let (channel, output) = process.launcher.as_mut().expect("a zygote keeps its channel");
-        if let Err(cause) = channel.receive_status().await {
+        let (channel, _) = process.launcher.as_ref().expect("a zygote keeps its channel");
+        if let Err(cause) = process.resume_during(channel.receive_status()).await {
+            let (_, output) = process.launcher.as_mut().expect("a zygote keeps its channel");
             let mut text = String::new();
             output.read_to_string(&mut text).await?;
             return Err(io::Error::other(format!("the zygote did not start ({cause}): {text}")));
@@ -68,9 +69,10 @@ impl Zygote {
         let (user_id, group_id) = slot.get_owner_ids();
         let mut request = [user_id, group_id].map(u32::to_le_bytes).concat();
         request.extend(self.pool.memory_limit_bytes.to_le_bytes());
-        let (channel, _) =
-            self.get_process().launcher.as_ref().expect("a zygote keeps its channel");
-        let sandbox = self.pool.request_sandbox(channel, &request, slot).await?;
+        let process = self.get_process();
+        let (channel, _) = process.launcher.as_ref().expect("a zygote keeps its channel");
+        let sandbox =
+            process.resume_during(self.pool.request_sandbox(channel, &request, slot)).await?;
         Ok(Sandbox { is_clone: true, ..sandbox })
     }
 }
