@@ -157,14 +157,19 @@ impl Service {
 }
 
 impl PostgresService {
-    /// Returns the number of instances that wait for their start, for each core.
+    /// Returns the unfinished starts for each core, beyond those that can run at once.
     pub fn measure_load(&self) -> f64 {
-        self.0.start_queue.count_waiting_starts() as f64 / self.0.core_count as f64
+        self.0.start_queue.measure_load()
     }
 
-    /// Returns whether the tenant's instances wait so long for their start that its forks must be refused.
-    pub fn is_overloaded_for(&self, tenant_id: TenantId) -> bool {
-        self.0.start_queue.is_overloaded_for(tenant_id)
+    pub fn may_refuse_forks(&self) -> bool {
+        self.0.start_queue.may_refuse_forks()
+    }
+
+    /// Returns false if a new instance of the tenant would wait too long for its start.
+    pub fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
+        self.0.sqlite_tenants.contains_key(&tenant_id)
+            || self.0.start_queue.try_admit_fork(tenant_id)
     }
 
     pub fn new(

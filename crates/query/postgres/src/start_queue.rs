@@ -1,10 +1,17 @@
-//! Limits concurrent starts, and orders the waiting ones fairly between tenants.
+//! Limits concurrent starts, and orders the waiting ones fairly between tenants. It also refuses forks
+//! while instances start more slowly than they are requested, so that the admitted jobs finish.
+//!
+//! Invariants:
+//! - A start counts in the backlog from its request until the server is ready or the start has failed.
+//! - Forks that nobody connects to cause no overload.
+//! - The starts of one tenant cause no refusal for a tenant that has none.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use pagefork_scheduler::{FairSemaphore, Isolation, PermitRequest, Priority, SemaphoreConfig};
 use pagefork_types::{Result, TenantId};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::{
     sync::oneshot,
     time::{self, Instant},
@@ -17,28 +24,81 @@ const MAX_PERMIT_DURATION: Duration = Duration::from_millis(500);
 /// A tenant that is at most this many starts ahead of its share can use the reserved permits.
 const MAX_LIGHT_START_COUNT: u64 = 2;
 
-/// With more waiting starts than this, the node refuses the forks of each tenant whose oldest start has
-/// waited for [`MAX_QUEUE_DELAY`]. Otherwise the queue would grow until every client times out.
-const MAX_WAITING_STARTS_PER_CORE: u64 = 4;
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// The backlog is saturated with one start for each core, but at least this many.
+const MIN_BACKLOG_LIMIT: u64 = 4;
+/// A burst that saturates the backlog for less than this causes no refusal, unless it exceeds the next limit.
+const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
+/// The jobs of this many starts need about a second of CPU time.
+const MAX_BURST_STARTS_PER_CORE: u64 = 4;
+/// Refusals shorten the backlog. For this long after one, a saturation does not count as a new burst.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(4);
+/// An admitted fork counts as a start for this long, unless its tenant requests one.
+const LOGIN_DELAY: Duration = Duration::from_secs(2);
 
 pub struct StartQueue {
     semaphore: FairSemaphore,
     core_count: u64,
-    /// Each waiting start, with its arrival time and a distinguishing number.
-    waiters: Mutex<BTreeSet<(TenantId, Instant, u64)>>,
+    backlog_limit: u64,
+    backlog: Mutex<Backlog>,
 }
 
-struct Waiter<'a>(&'a StartQueue, (TenantId, Instant, u64));
+#[derive(Default)]
+struct Backlog {
+    /// The waiting and the running starts.
+    start_count: u64,
+    /// The latest forks whose starts are expected, oldest first.
+    admitted_forks: VecDeque<(TenantId, Instant)>,
+    /// Each tenant's starts and `admitted_forks`.
+    tenant_counts: FxHashMap<TenantId, u64>,
+    /// Since when `start_count` has been at least the limit.
+    saturation_time: Option<Instant>,
+    /// The last refusal during a saturation.
+    refusal_time: Option<Instant>,
+}
 
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        self.0.waiters.lock().remove(&self.1);
+impl Backlog {
+    fn is_overloaded(&self, max_burst_count: u64) -> bool {
+        let is_large = self.start_count + self.admitted_forks.len() as u64 > max_burst_count;
+        self.saturation_time.is_some_and(|time| is_large || time.elapsed() >= MAX_BURST_DURATION)
+            || self.refusal_time.is_some_and(|time| time.elapsed() < OVERLOAD_DURATION)
+    }
+
+    /// Returns how many starts would precede the tenant's next one if the tenants took turns.
+    fn count_preceding_starts(&self, id: TenantId) -> u64 {
+        let round_count = self.tenant_counts.get(&id).unwrap_or(&0) + 1;
+        self.tenant_counts.values().map(|&count| count.min(round_count)).sum()
+    }
+
+    fn decrement_count(&mut self, id: TenantId) {
+        if let Some(count @ 2..) = self.tenant_counts.remove(&id) {
+            self.tenant_counts.insert(id, count - 1);
+        }
+    }
+
+    fn remove_old_forks(&mut self, max_count: u64) {
+        while let Some(&(id, time)) = self.admitted_forks.front()
+            && (time.elapsed() >= LOGIN_DELAY || self.admitted_forks.len() as u64 > max_count)
+        {
+            self.admitted_forks.pop_front();
+            self.decrement_count(id);
+        }
     }
 }
 
-/// Counts as a running start until it is dropped, or for [`MAX_PERMIT_DURATION`].
-pub struct StartPermit {
+struct BacklogEntry<'a>(&'a StartQueue, TenantId);
+
+impl Drop for BacklogEntry<'_> {
+    fn drop(&mut self) {
+        let backlog = &mut *self.0.backlog.lock();
+        backlog.decrement_count(self.1);
+        backlog.start_count -= 1;
+        backlog.saturation_time.take_if(|_| backlog.start_count < self.0.backlog_limit);
+    }
+}
+
+/// Counts in the backlog until it is dropped. It delays other starts for at most [`MAX_PERMIT_DURATION`].
+pub struct StartPermit<'a> {
+    _entry: BacklogEntry<'a>,
     _sender: oneshot::Sender<()>,
 }
 
@@ -49,30 +109,67 @@ impl StartQueue {
             max_light_cost: MAX_LIGHT_START_COUNT,
             ..SemaphoreConfig::new(isolation, STARTS_PER_CORE * core_count, max_instance_count)
         });
-        Self { semaphore, core_count, waiters: Mutex::default() }
+        let backlog_limit = core_count.max(MIN_BACKLOG_LIMIT);
+        Self { semaphore, core_count, backlog_limit, backlog: Mutex::default() }
     }
 
-    pub fn is_overloaded_for(&self, id: TenantId) -> bool {
-        let waiters = self.waiters.lock();
-        waiters.len() as u64 > MAX_WAITING_STARTS_PER_CORE * self.core_count
-            && (waiters.iter().find(|waiter| waiter.0 == id))
-                .is_some_and(|(_, time, _)| time.elapsed() >= MAX_QUEUE_DELAY)
+    fn get_max_burst_count(&self) -> u64 {
+        MAX_BURST_STARTS_PER_CORE * self.core_count
     }
 
-    pub fn count_waiting_starts(&self) -> usize {
-        self.semaphore.get_waiter_count()
+    pub fn may_refuse_forks(&self) -> bool {
+        self.backlog.lock().is_overloaded(self.get_max_burst_count())
     }
 
-    pub async fn acquire_permit(&self, id: TenantId, priority: Priority) -> Result<StartPermit> {
-        let waiter = Waiter(self, (id, Instant::now(), rand::random()));
-        self.waiters.lock().insert(waiter.1);
+    pub fn try_admit_fork(&self, id: TenantId) -> bool {
+        let (mut backlog, max_burst_count) = (self.backlog.lock(), self.get_max_burst_count());
+        backlog.remove_old_forks(max_burst_count);
+        if backlog.is_overloaded(max_burst_count)
+            && backlog.count_preceding_starts(id) >= self.backlog_limit
+        {
+            if backlog.saturation_time.is_some() {
+                backlog.refusal_time = Some(Instant::now());
+            }
+            return false;
+        }
+        backlog.admitted_forks.push_back((id, Instant::now()));
+        *backlog.tenant_counts.entry(id).or_default() += 1;
+        true
+    }
+
+    /// Returns the starts for each core beyond those that can run at once.
+    pub fn measure_load(&self) -> f64 {
+        let start_count = self.backlog.lock().start_count;
+        start_count.saturating_sub(STARTS_PER_CORE * self.core_count) as f64
+            / self.core_count as f64
+    }
+
+    fn add_to_backlog(&self, id: TenantId) -> BacklogEntry<'_> {
+        let mut backlog = self.backlog.lock();
+        match backlog.admitted_forks.iter().position(|fork| fork.0 == id) {
+            Some(index) => drop(backlog.admitted_forks.remove(index)),
+            None => *backlog.tenant_counts.entry(id).or_default() += 1,
+        }
+        backlog.start_count += 1;
+        if backlog.start_count == self.backlog_limit {
+            backlog.saturation_time = Some(Instant::now());
+        }
+        BacklogEntry(self, id)
+    }
+
+    pub async fn acquire_permit(
+        &self,
+        id: TenantId,
+        priority: Priority,
+    ) -> Result<StartPermit<'_>> {
+        let entry = self.add_to_backlog(id);
         let permit = self.semaphore.acquire_permit(PermitRequest::new(id, priority, 1)).await?;
         let (sender, receiver) = oneshot::channel();
         tokio::spawn(async move {
             let _ = time::timeout(MAX_PERMIT_DURATION, receiver).await;
             drop(permit);
         });
-        Ok(StartPermit { _sender: sender })
+        Ok(StartPermit { _entry: entry, _sender: sender })
     }
 }
 
@@ -83,19 +180,51 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn report_an_overload_only_to_the_tenant_that_waits() {
+    async fn refuse_only_the_tenants_whose_starts_are_unfinished() {
         let queue = StartQueue::new(Isolation::Enabled, 2, 1000);
-        let starts =
-            try_join_all((0..40).map(|_| queue.acquire_permit(TenantId(1), Priority::Low)));
-        let list_overloads = || [1, 2].map(|id| queue.is_overloaded_for(TenantId(id)));
-        let check_queue = async {
-            for expected_overloads in [[false, false], [true, false]] {
-                time::sleep(MAX_QUEUE_DELAY * 3 / 4).await;
-                assert_eq!(list_overloads(), expected_overloads);
-            }
-        };
-        tokio::join!(starts, check_queue).0.unwrap();
-        assert_eq!(list_overloads(), [false, false]);
+        let starts = (0..40).map(|index| queue.acquire_permit(TenantId(index % 2), Priority::Low));
+        // No start waits for a permit any more.
+        let permits = try_join_all(starts).await.unwrap();
+        let list_admissions = || [0, 1, 2].map(|id| queue.try_admit_fork(TenantId(id)));
+        assert_eq!(list_admissions(), [false, false, true]);
+        drop(permits);
+        assert_eq!(list_admissions(), [true; 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn admit_a_small_burst_unless_it_follows_a_refusal() {
+        let queue = StartQueue::new(Isolation::Enabled, 16, 1000);
+        let add_starts = || Vec::from_iter((0..20).map(|id| queue.add_to_backlog(TenantId(id))));
+        let try_admit_fork = || queue.try_admit_fork(TenantId(99));
+        let starts = add_starts();
+        assert!(try_admit_fork());
+        time::advance(MAX_BURST_DURATION).await;
+        assert!(!try_admit_fork());
+        drop(starts);
+        assert!(try_admit_fork() && queue.may_refuse_forks());
+
+        let starts = add_starts();
+        assert!(!try_admit_fork());
+        drop(starts);
+        time::advance(OVERLOAD_DURATION).await;
+        let _starts = add_starts();
+        assert!(try_admit_fork() && !queue.may_refuse_forks());
+        let _large_burst = [(); 3].map(|()| add_starts());
+        assert!(!try_admit_fork());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn count_admitted_forks_only_during_an_overload() {
+        let queue = StartQueue::new(Isolation::Enabled, 4, 1000);
+        let count_admissions = || (0..100).filter(|_| queue.try_admit_fork(TenantId(1))).count();
+        assert_eq!(count_admissions(), 100);
+        let starts = [2; 4].map(|id| queue.add_to_backlog(TenantId(id)));
+        assert_eq!(count_admissions(), 0);
+        drop(starts);
+        time::advance(LOGIN_DELAY).await;
+        assert_eq!(count_admissions(), 4);
+        time::advance(OVERLOAD_DURATION - LOGIN_DELAY).await;
+        assert_eq!(count_admissions(), 100);
     }
 
     #[tokio::test(start_paused = true)]
@@ -109,7 +238,7 @@ mod tests {
         let start_light_tenant = async {
             time::sleep(MAX_PERMIT_DURATION / 2).await;
             // The queue has four shared and two reserved permits.
-            assert!(queue.count_waiting_starts() >= 14);
+            assert!(queue.semaphore.get_waiter_count() >= 14);
             let _permit = acquire_permit(2).await.unwrap();
             start_time.elapsed()
         };

@@ -26,12 +26,12 @@ impl LocalNode for NodeLoadSource {
         let load = self.engine.measure_load();
         Some(QueryLoad {
             level: load.level.max(self.postgres.measure_load()) as f32,
-            may_refuse_forks: load.may_refuse_forks || self.postgres.measure_load() > 1.0,
+            may_refuse_forks: load.may_refuse_forks || self.postgres.may_refuse_forks(),
             has_reads: load.has_reads,
         })
     }
 
     fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
-        !self.postgres.is_overloaded_for(tenant_id) && self.engine.try_admit_fork(tenant_id)
+        self.postgres.try_admit_fork(tenant_id) && self.engine.try_admit_fork(tenant_id)
     }
 }

@@ -430,7 +430,7 @@ impl RequestContext {
         let find_home = |access @ Access { tenant_id, .. }| async move {
             let home = match reaches_peers {
                 true => state.homes.place_fork(tenant_id, &fork.parent, permanent_name).await,
-                false if state.postgres.is_overloaded_for(tenant_id) => None,
+                false if !state.postgres.try_admit_fork(tenant_id) => None,
                 false => state.engine.try_admit_fork(tenant_id).then_some(ForkHome::Local),
             };
             // A replay adds no load, so an overload neither refuses it nor moves it to a small cluster's peer.
