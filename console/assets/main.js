@@ -3,7 +3,7 @@
 //   #/tenants   #/top   #/cluster   #/tenants/T/branches[/B]   #/tenants/T/deleted   #/tenants/T/usage
 //   #/tenants/T/tables/B   #/tenants/T/diff/B   #/tenants/T/sql/B
 //
-// Invariant: leaving a view aborts its requests and closes its dialog.
+// Invariant: leaving a view aborts its requests and closes its dialog. Only a SQL script continues.
 
 import { hasToken, removeToken, sendRequest, storeToken, tokenEvents } from "./api.js";
 import { createDataNavigation, createDataView, DATA_TABS } from "./branch-page.js";
@@ -20,13 +20,14 @@ import {
 } from "./components.js";
 import { createDeletedView } from "./deleted-view.js";
 import { createBrand, createSignInView } from "./sign-in-view.js";
-import { drafts } from "./sql-view.js";
+import { clearEditors, hasRunningScript } from "./sql-view.js";
 import { createTenantsView } from "./tenants-view.js";
 import { createTopView, createUsageView } from "./usage-views.js";
 
 /** @typedef {import("./api.js").Identity} Identity */
 
 const TIME_UPDATE_MILLIS = 5000;
+const SIGN_OUT_QUESTION = "A SQL script is running. Sign out, and stop it where it is?";
 
 const ADMIN_VIEWS = [
   { id: "tenants", title: "Tenants", createView: createTenantsView },
@@ -83,6 +84,7 @@ function createNavigation(label, items, currentId, ...prefix) {
 /** @param {Identity} identity @param {string} currentId */
 function createTopBar({ access }, currentId) {
   const signOut = () => {
+    if (hasRunningScript() && !confirm(SIGN_OUT_QUESTION)) return;
     history.replaceState(null, "", location.pathname);
     showSignIn();
   };
@@ -150,7 +152,7 @@ function showRoute() {
 function showSignIn(error) {
   replaceViewSignal();
   removeToken();
-  drafts.clear();
+  clearEditors();
   currentIdentity = undefined;
   document.title = "Sign in · Pagefork";
   const submitToken = (/** @type {string} */ token) => {
@@ -181,6 +183,9 @@ function resumeSession() {
 
 window.setInterval(updateRelativeTimes, TIME_UPDATE_MILLIS);
 window.addEventListener("hashchange", showRoute);
+window.addEventListener("beforeunload", (event) => {
+  if (hasRunningScript()) event.preventDefault();
+});
 tokenEvents.addEventListener("rejected", (event) =>
   showSignIn(/** @type {CustomEvent} */ (event).detail),
 );

@@ -10,10 +10,33 @@ const MAX_SHOWN_ROW_COUNT = 1000;
 const UNKNOWN_OUTCOME_CODES = ["outcome_unknown", "08006", "57P01"];
 const UNKNOWN_OUTCOME_MESSAGE =
   "The changes up to the error may have been applied, including those of its transaction. Check the data before you repeat them.";
+const CANCELLATION_MESSAGE = "The run was cancelled. Its changes may have been applied.";
 const HINT = "Ctrl+Enter runs it. Each run has its own session.";
 
 /** @type {Map<string, string>} The text of each branch's editor, until the session ends. */
-export const drafts = new Map();
+const drafts = new Map();
+
+/**
+ * @typedef {object} ScriptRun
+ * @property {HTMLElement} output
+ * @property {AbortController} controller
+ * @property {Promise<void>} completion
+ * @property {boolean} isRunning
+ */
+
+/** @type {Map<string, ScriptRun>} The latest run on each branch. It outlasts the view, until the session ends. */
+const runs = new Map();
+
+export function hasRunningScript() {
+  return [...runs.values()].some((run) => run.isRunning);
+}
+
+/** Cancels each running script, and discards the drafts and results. */
+export function clearEditors() {
+  for (const run of runs.values()) run.controller.abort();
+  runs.clear();
+  drafts.clear();
+}
 
 /** @param {import("./sql-results.js").SqlResult} result */
 function describeResult(result) {
@@ -59,26 +82,44 @@ async function fetchResults(target, sql, signal) {
   ];
 }
 
-/** @param {import("./sql-results.js").SqlTarget} target @param {AbortSignal} viewSignal */
-export function createSqlView(target, viewSignal) {
-  const output = createOutput(viewSignal);
+/** @param {import("./sql-results.js").SqlTarget} target @param {string} sql */
+function startRun(target, sql) {
+  const controller = new AbortController();
+  // A cancelled run shows its error too.
+  const { element, loadContent } = createOutput(new AbortController().signal);
+  const completion = loadContent(() => fetchResults(target, sql, controller.signal)).finally(() => {
+    run.isRunning = false;
+  });
+  /** @type {ScriptRun} */
+  const run = { output: element, controller, completion, isRunning: true };
+  return run;
+}
+
+/** @param {import("./sql-results.js").SqlTarget} target */
+export function createSqlView(target) {
   const editor = createElement("textarea", { rows: 8, spellcheck: false, autocapitalize: "off" });
   const draftKey = `${target.tenant}/${target.branch.name}`;
+  const runKey = `${target.branch.tenant_id}/${target.branch.id}`;
   editor.value = drafts.get(draftKey) ?? "";
   editor.oninput = () => drafts.set(draftKey, editor.value);
-  let controller = new AbortController();
-  const runScript = async () => {
-    if (!cancelButton.disabled || !editor.value.trim()) return;
-    controller = new AbortController();
-    setRunning(true);
-    await output.loadContent((signal) =>
-      fetchResults(target, editor.value, AbortSignal.any([signal, controller.signal])),
-    );
+  /** @type {HTMLElement} */
+  let output = createElement("div", "sections output");
+  const showRun = async (/** @type {ScriptRun} */ run) => {
+    output.replaceWith(run.output);
+    output = run.output;
+    setRunning(run.isRunning);
+    await run.completion;
     setRunning(false);
+  };
+  const runScript = () => {
+    if (runs.get(runKey)?.isRunning || !editor.value.trim()) return;
+    const run = startRun(target, editor.value);
+    runs.set(runKey, run);
+    showRun(run);
   };
   const runButton = createButton("Run", runScript, "primary");
   const cancelButton = createButton("Cancel", () =>
-    controller.abort(new Error("The run was cancelled. Its changes may have been applied.")),
+    runs.get(runKey)?.controller.abort(new Error(CANCELLATION_MESSAGE)),
   );
   const setRunning = (/** @type {boolean} */ isRunning) => {
     runButton.ariaDisabled = String(isRunning);
@@ -90,5 +131,8 @@ export function createSqlView(target, viewSignal) {
   };
   const buttons = createElement("div", "controls", runButton, cancelButton);
   const field = createField("Statements", editor, HINT);
-  return createElement("div", "sections", field, buttons, output.element);
+  const view = createElement("div", "sections", field, buttons, output);
+  const latestRun = runs.get(runKey);
+  if (latestRun) showRun(latestRun);
+  return view;
 }

@@ -95,6 +95,45 @@ for (const [engine, separator] of [
   });
 }
 
+for (const [engine, wait] of [
+  ["sqlite", `${COUNTER} WHERE id < 20000000) SELECT count(*) FROM ids`],
+  ["postgres", "COMMIT; SELECT pg_sleep(5)"],
+]) {
+  declareBrowserTest(`finish a script after its view is left on ${engine}`, async (page) => {
+    await openEditor(page, engine);
+    await runScript(page, "CREATE TABLE orders (id integer)");
+    const script = `INSERT INTO orders VALUES (1); ${wait}; INSERT INTO orders VALUES (2);
+      SELECT 'total ' || sum(id) FROM orders`;
+    await page.getByLabel("Statements").fill(script);
+    await page.keyboard.press("Control+Enter");
+    await page.getByRole("link", { name: "Tables" }).click();
+    await page.getByLabel("Statements").waitFor({ state: "detached" });
+    await page.getByRole("link", { name: "SQL" }).click();
+    await page.getByLabel("Statements").waitFor();
+    await page.getByRole("button", { name: "Cancel", disabled: true }).waitFor();
+    assert.match(await page.locator(".output").last().innerText(), /total 3/);
+  });
+}
+
+declareBrowserTest("ask before a running script is stopped, and cancel it later", async (page) => {
+  await openEditor(page, "sqlite");
+  /** @type {string[]} */
+  const dialogTypes = [];
+  page.on("dialog", (dialog) => {
+    dialogTypes.push(dialog.type());
+    return dialog.dismiss();
+  });
+  await page.getByLabel("Statements").fill(`${COUNTER}) SELECT count(*) FROM ids`);
+  await page.getByRole("button", { name: "Run" }).click();
+  await page.getByRole("link", { name: "Details" }).click();
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await Promise.all([page.waitForEvent("dialog"), page.evaluate(() => location.reload())]);
+  assert.deepEqual(dialogTypes, ["confirm", "beforeunload"]);
+  await page.getByRole("link", { name: "SQL" }).click();
+  await page.getByRole("button", { name: "Cancel" }).click();
+  assert.match(await page.getByRole("alert").innerText(), /cancel|No SQL was sent/);
+});
+
 declareBrowserTest("split a SQLite script only between its statements", async (page) => {
   await openEditor(page, "sqlite");
   await runScript(
