@@ -10,6 +10,7 @@ mod fair_queue;
 mod fair_semaphore;
 mod fork_admission;
 mod memory_queue;
+mod stage_times;
 mod stage_totals;
 mod stages;
 mod tenant_cache;
@@ -21,8 +22,9 @@ pub use fork_admission::{ForkAdmission, ReadLoad};
 pub use memory_queue::{
     MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId,
 };
+pub use stage_times::{Stage, StageTimes};
 pub use stage_totals::{RequestKind, StageTotal, list_stage_totals, record_request};
-pub use stages::{Stage, StageFuture, StageFutureExt, StageMark, StageTimes, TimedRequest};
+pub use stages::{StageFuture, StageFutureExt, StageMark, TimedRequest};
 pub use tenant_cache::TenantCache;
 pub use token_bucket::TokenBucket;
 
