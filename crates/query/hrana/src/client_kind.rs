@@ -1,6 +1,6 @@
 //! What the stock `libsql` clients assume about a stream. See journal/decisions/hrana-session-urls.md.
 
-use axum::http::request::Parts;
+use axum::http::{HeaderValue, request::Parts};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,10 +23,36 @@ pub enum ClientKind {
     /// Wraps the Rust client, with one stream for each connection. `commit()` sends nothing if that result is
     /// true, and `Connection.executescript()` discards errors.
     Python,
-    /// Any other client of the `v2` endpoint, such as `@libsql/client`.
+    /// Any other client of the `v2` endpoint or of an older WebSocket subprotocol, such as `@libsql/client`.
     Hrana2,
     /// Sends the Rust client's header prefix, but to the `v2` endpoint.
     Go,
+}
+
+/// How a client differs from one that follows the specification of Hrana 3.
+#[derive(Clone, Copy, Default)]
+pub struct ClientBehavior {
+    /// It cannot tell whether a constraint has ended its transaction.
+    pub lacks_get_autocommit: bool,
+    /// It does not ask after a cursor, and would omit the `BEGIN` before its next write.
+    pub lacks_get_autocommit_after_cursor: bool,
+    /// After a lost response, it sends its next statement with the baton of the previous one.
+    pub repeats_baton_after_error: bool,
+    /// It sends `close` although its connection continues. See [`crate::session_url`].
+    pub needs_session_url: bool,
+    /// All statements of its connection use one stream, so a `close` discards none of their state.
+    pub has_single_stream: bool,
+    /// It may be the Rust client behind a proxy that removes the header.
+    pub may_lack_header: bool,
+}
+
+/// What a client means by a `close` over HTTP.
+#[derive(Clone, Copy)]
+pub enum CloseIntent {
+    EndSession,
+    KeepSession,
+    /// Either of them, because the client may lack its header.
+    Unknown,
 }
 
 impl ClientKind {
@@ -43,19 +69,46 @@ impl ClientKind {
         }
     }
 
-    /// After a lost response, such a client sends its next statement with the baton of the previous one.
-    pub fn repeats_baton_after_error(self) -> bool {
-        matches!(self, Self::Rust | Self::Python | Self::Go)
+    pub fn from_subprotocol(name: Option<&HeaderValue>) -> Self {
+        if name.is_some_and(|name| name == "hrana3") { Self::Other } else { Self::Hrana2 }
     }
 
-    pub fn needs_session_url(self) -> bool {
-        matches!(self, Self::Rust | Self::Python)
+    pub fn get_behavior(self) -> ClientBehavior {
+        let none = ClientBehavior::default();
+        let rust =
+            ClientBehavior { repeats_baton_after_error: true, needs_session_url: true, ..none };
+        match self {
+            Self::Other => ClientBehavior { may_lack_header: true, ..none },
+            Self::Rust => rust,
+            Self::Python => ClientBehavior {
+                lacks_get_autocommit_after_cursor: true,
+                has_single_stream: true,
+                ..rust
+            },
+            Self::Hrana2 => ClientBehavior { lacks_get_autocommit: true, ..none },
+            Self::Go => ClientBehavior {
+                lacks_get_autocommit: true,
+                repeats_baton_after_error: true,
+                ..none
+            },
+        }
+    }
+}
+
+impl ClientBehavior {
+    /// `requests` are the whole pipeline.
+    pub fn classify_close(self, has_session_url: bool, requests: &[Request<'_>]) -> CloseIntent {
+        match is_closing_pipeline(requests) {
+            true if has_session_url => CloseIntent::KeepSession,
+            true if self.may_lack_header => CloseIntent::Unknown,
+            _ => CloseIntent::EndSession,
+        }
     }
 }
 
 /// Returns whether `requests` are an operation after which the Rust client expects no transaction.
 /// Its connection continues. When the connection ends, it sends `close` alone.
-pub fn is_closing_pipeline(requests: &[Request<'_>]) -> bool {
+fn is_closing_pipeline(requests: &[Request<'_>]) -> bool {
     matches!(
         requests,
         [

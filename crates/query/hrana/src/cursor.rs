@@ -118,7 +118,7 @@ impl Cursor {
                 time::sleep(INTERRUPT_DELAY).await;
             }
         };
-        let interrupt = keeps_stream.then(|| stream.session.get_interrupt());
+        let interrupt = keeps_stream.then(|| stream.get_interrupt());
         let mut steps = pin!(writer.run_steps(stream, store, batch));
         tokio::select! {
             biased;
@@ -172,9 +172,7 @@ impl EntryWriter<'_, '_> {
                 let is_query = |step: &BatchStep<'_>| {
                     store.resolve_sql(&step.statement.source).is_ok_and(is_query)
                 };
-                if !stream.session.is_autocommit()
-                    && !batch.steps[step_index..].iter().all(is_query)
-                {
+                if stream.has_transaction() && !batch.steps[step_index..].iter().all(is_query) {
                     let reason = format!("its cursor was closed before step {step_index}");
                     Box::pin(stream.abort_transaction(reason)).await;
                 }

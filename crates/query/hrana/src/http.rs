@@ -112,7 +112,7 @@ async fn serve_endpoint(
         error = target.token.renew_until_invalid() => return Err(error.into()),
     };
     let client_kind = ClientKind::from_request(parts);
-    let session_url = match client_kind.needs_session_url() || url_baton.is_some() {
+    let session_url = match client_kind.get_behavior().needs_session_url || url_baton.is_some() {
         true => {
             let host = parts.headers.get(header::HOST).and_then(|host| host.to_str().ok());
             let origin = service.public_origin.resolve_origin(host.unwrap_or_default())?;

@@ -20,7 +20,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use crate::{
     Service, Target,
     baton::{Baton, StreamState},
-    client_kind::{ClientKind, is_closing_pipeline},
+    client_kind::CloseIntent,
     control_statements::{classify_single_statement, is_prerequisite},
     cursor::{ChunkReader, Cursor},
     forwarding,
@@ -133,24 +133,21 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     let PipelineBody { baton, requests } = parse_json(&request.body)?;
     let target = &request.target;
     let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
-    let is_rollback =
-        || request.client_kind.repeats_baton_after_error() && is_rollback_pipeline(&requests);
+    let client = request.client_kind.get_behavior();
+    let is_rollback = || client.repeats_baton_after_error && is_rollback_pipeline(&requests);
     let mut active = match resume_stream(service, request, baton, may_commit, is_rollback).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
     let mut output = create_output(service, target);
     let (mut is_closed, mut has_skipped_close) = (false, false);
-    active.stream.lacks_get_autocommit =
-        matches!(request.client_kind, ClientKind::Hrana2 | ClientKind::Go);
-    let may_lack_header = request.client_kind == ClientKind::Other
-        && request.session_url.is_none()
-        && is_closing_pipeline(&requests);
-    let keeps_session = request.session_url.is_some() && is_closing_pipeline(&requests);
-    if keeps_session || !requests.iter().any(|it| matches!(it.operation, Operation::Close)) {
+    active.stream.set_lacks_get_autocommit(client.lacks_get_autocommit);
+    let close_intent = client.classify_close(request.session_url.is_some(), &requests);
+    if matches!(close_intent, CloseIntent::KeepSession)
+        || !requests.iter().any(|it| matches!(it.operation, Operation::Close))
+    {
         active.admit_transaction(service)?;
     }
-    let has_single_stream = request.client_kind == ClientKind::Python;
     let was_autocommit = active.stream.is_autocommit();
     output.json.write_raw(r#"{"results":["#);
     for (index, Request { operation, .. }) in requests.iter().enumerate() {
@@ -163,8 +160,9 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
                 message: "an earlier request of this pipeline closed the stream".into(),
             }),
             Operation::Sql(operation) => {
-                let is_closing =
-                    async { !has_single_stream && closes_before_statement(&requests[index + 1..]) };
+                let is_closing = async {
+                    !client.has_single_stream && closes_before_statement(&requests[index + 1..])
+                };
                 active.stream.run_operation(operation, &active.store, &mut output, is_closing).await
             }
             Operation::StoreSql { sql_id, sql } => {
@@ -182,18 +180,10 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
                 active.store.remove_sql(*sql_id);
                 Ok(())
             }
-            Operation::Close if may_lack_header && !active.stream.is_autocommit() => {
-                Err(Box::pin(active.stream.refuse_close()).await)
-            }
             Operation::Close => {
                 output.json.write_raw(r#"{"type":"close"}"#);
-                is_closed = !keeps_session || active.stream.has_refused_state;
-                match is_closed {
-                    true => Ok(()),
-                    false => {
-                        active.stream.skip_close(was_autocommit).map(|()| has_skipped_close = true)
-                    }
-                }
+                let result = active.stream.run_close(close_intent, was_autocommit).await;
+                result.map(|has_ended| (is_closed, has_skipped_close) = (has_ended, !has_ended))
             }
             _ => Err(error!(InvalidArgument, "this request type requires a WebSocket").into()),
         };
@@ -206,7 +196,7 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     }
     active.stream.check_admission()?;
     output.charge_errors()?;
-    let lsn = active.stream.session.take_lsn();
+    let lsn = active.stream.take_lsn();
     let baton = (!is_closed).then(|| active.suspend_stream(service, target));
     let base_url = request.session_url.as_ref().and_then(|url| match &baton {
         Some(baton) if has_skipped_close => Some(url.format_with_baton(baton)),
@@ -251,8 +241,8 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
     active.admit_transaction(service)?;
-    // Python does not ask after a cursor, and would omit the `BEGIN` before its next write.
-    active.stream.lacks_get_autocommit = request.client_kind == ClientKind::Python;
+    let client = request.client_kind.get_behavior();
+    active.stream.set_lacks_get_autocommit(client.lacks_get_autocommit_after_cursor);
     let (cursor, reader) = Cursor::new(create_output(service, &request.target));
     let (baton_sender, baton_receiver) = oneshot::channel();
     // A task of its own, because the next request may need it to finish while nobody reads it.
@@ -414,7 +404,9 @@ async fn resume_stream(
     let abort =
         state.abort_reason.map(|reason| Abort { reason, is_outcome_unknown: !is_outcome_known });
     let mut stream = Stream::open(service, target, state.session, abort)?;
-    if is_aborted && (request.client_kind.repeats_baton_after_error() || may_commit(&store)) {
+    if is_aborted
+        && (request.client_kind.get_behavior().repeats_baton_after_error || may_commit(&store))
+    {
         stream.record_possible_commit();
     }
     if !is_aborted {
@@ -494,7 +486,7 @@ impl ActiveStream {
         let Self { mut stream, store, connection_permit, lease, transaction_token } = self;
         if let Some(lease) = lease {
             stream.finish_request();
-            let is_in_transaction = !stream.session.is_autocommit();
+            let is_in_transaction = stream.has_transaction();
             let transaction_token = transaction_token.filter(|_| is_in_transaction);
             lease.return_stream(
                 HttpStream { stream, store, connection_permit, is_ended, transaction_token },

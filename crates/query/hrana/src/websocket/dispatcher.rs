@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     Service, Target,
+    client_kind::ClientKind,
     cursor::Cursor,
     limits::{MAX_STREAMS_PER_SOCKET, REQUEST_OVERHEAD_BYTES},
     output::Output,
@@ -37,7 +38,7 @@ pub struct Dispatcher {
     streams: FxHashMap<i32, StreamHandle>,
     tasks: JoinSet<()>,
     round_trips: Arc<RoundTrips>,
-    lacks_get_autocommit: bool,
+    client_kind: ClientKind,
     /// Set when a text was refused for lack of memory. The socket must then close: `@libsql/client` would fail each
     /// later use of that text without a request, so a transaction could commit without its `ROLLBACK TO`.
     pub store_refusal: Option<Error>,
@@ -61,7 +62,7 @@ impl Dispatcher {
         service: Arc<Service>,
         target: Arc<Target>,
         round_trips: Arc<RoundTrips>,
-        lacks_get_autocommit: bool,
+        client_kind: ClientKind,
     ) -> Result<Self> {
         Ok(Self {
             _connection_permit: target.quota.acquire_connection().await?,
@@ -72,7 +73,7 @@ impl Dispatcher {
             streams: FxHashMap::default(),
             tasks: JoinSet::new(),
             round_trips,
-            lacks_get_autocommit,
+            client_kind,
             store_refusal: None,
         })
     }
@@ -199,7 +200,7 @@ impl Dispatcher {
             "a WebSocket can have at most {MAX_STREAMS_PER_SOCKET} open streams"
         );
         let mut stream = Stream::open(&self.service, &self.target, SessionState::default(), None)?;
-        stream.lacks_get_autocommit = self.lacks_get_autocommit;
+        stream.set_lacks_get_autocommit(self.client_kind.get_behavior().lacks_get_autocommit);
         let (jobs, receiver) = mpsc::unbounded_channel();
         let queue = JobQueue::new(receiver, self.round_trips.clone());
         self.tasks.spawn(run_stream_jobs(self.service.clone(), stream, queue));

@@ -51,8 +51,8 @@ use self::{
     transport::{InputAccount, WebSocket, accept_handshake, open_web_socket},
 };
 use crate::{
-    ConnectionOwner, ConnectionSlot, Service, Target, limits::MAX_REQUESTS_PER_SOCKET,
-    path::parse_database_path,
+    ConnectionOwner, ConnectionSlot, Service, Target, client_kind::ClientKind,
+    limits::MAX_REQUESTS_PER_SOCKET, path::parse_database_path,
 };
 
 /// In order of preference. Each version is a subset of the next, so all are served alike.
@@ -77,7 +77,7 @@ struct Socket {
     slot: Arc<ConnectionSlot>,
     input_account: Arc<InputAccount>,
     round_trips: Arc<RoundTrips>,
-    lacks_get_autocommit: bool,
+    client_kind: ClientKind,
 }
 
 pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResult<Response> {
@@ -96,7 +96,7 @@ pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResu
         slot: parts.extensions.remove().expect("the server adds the slot to an upgrade request"),
         input_account: Arc::default(),
         round_trips: Arc::default(),
-        lacks_get_autocommit: subprotocol.is_none_or(|name| name != "hrana3"),
+        client_kind: ClientKind::from_subprotocol(subprotocol),
     };
     tokio::spawn(RequestScope::new(async move {
         if let Ok(connection) = upgrade.await {
@@ -250,13 +250,7 @@ impl Socket {
                 self.slot.set_owner(ConnectionOwner::Tenant(tenant_id));
                 let (service, round_trips) = (self.service.clone(), self.round_trips.clone());
                 *dispatcher = Some(
-                    Dispatcher::new(
-                        service,
-                        target.clone(),
-                        round_trips,
-                        self.lacks_get_autocommit,
-                    )
-                    .await?,
+                    Dispatcher::new(service, target.clone(), round_trips, self.client_kind).await?,
                 );
                 self.input_account
                     .set_permit(self.service.memory_limiter.create_empty_permit(tenant_id));

@@ -83,7 +83,7 @@ impl JobQueue {
     /// Precedes the response to each request.
     async fn finish_job(&mut self, stream: &mut Stream) {
         self.has_finished_job = true;
-        if stream.prerequisite_error.is_some() && self.failure_ping_number.is_none() {
+        if stream.has_prerequisite_error() && self.failure_ping_number.is_none() {
             self.failure_ping_number = Some(Box::pin(self.round_trips.wait_for_pong()).await);
         }
     }
@@ -96,7 +96,7 @@ pub async fn run_stream_jobs(service: Arc<Service>, mut stream: Stream, mut queu
             return job.responder.send_acknowledgement("close_stream");
         }
         if queue.failure_ping_number.take_if(|number| *number <= job.pong_number).is_some() {
-            stream.prerequisite_error = None;
+            stream.acknowledge_prerequisite_error();
         }
         let target = job.target.clone();
         let refusal = match &job.action {
@@ -132,7 +132,7 @@ async fn run_job(
     stream.set_target(&target).await;
     stream.abort_if_terminated().await;
     let request: Request<'_> = parse_json(&request).expect("the request was parsed before");
-    let interrupt = stream.session.get_interrupt();
+    let interrupt = stream.get_interrupt();
     match (action, &request.operation) {
         (StreamAction::RunOperation, Operation::Sql(operation)) => {
             let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
@@ -217,7 +217,7 @@ async fn receive_job(
     if let Some(job) = next_job.take() {
         return Some(*job);
     }
-    if !stream.session.is_autocommit() {
+    if stream.has_transaction() {
         if let Ok(job) = time::timeout(LOCK_IDLE_TIMEOUT, jobs.recv()).await {
             return job;
         }

@@ -1,70 +1,45 @@
 //! One SQL connection, and the operations that are the same over HTTP and WebSocket.
 //!
-//! Invariants:
-//! - After the system ends a transaction, the stream is *aborted*. It still appears to be in the
-//!   transaction, and refuses every statement until the client sends ROLLBACK or COMMIT.
-//! - No statement runs as if a *prerequisite*, such as a savepoint, its rollback or a pragma, had succeeded
-//!   when the system failed it. That aborts a transaction. Outside one, it fails the statements that the
-//!   client has already sent, except for [`MIGRATION_EPILOGUE`].
+//! [`StreamMachine`] makes the decisions. This module performs them on the session.
+
+mod machine;
+mod results;
 
 use std::sync::Arc;
 
 use pagefork_executor::yield_after_slice;
 use pagefork_sqlite::{
-    Abort, Arguments, AttemptOutcome, Column, ControlStatement, ExecutionSummary, Row, RowVisitor,
-    Session, SessionState, SqlError, SqlResult, TransactionEvent, TransactionState,
-    classify_control_statement, is_repeatable_transaction, may_commit, split_first_statement,
+    Abort, Arguments, ExecutionSummary, Interrupt, RowVisitor, Session, SessionState, SqlError,
+    SqlResult, TransactionEvent, TransactionState, split_first_statement,
 };
-use pagefork_types::{Error, ErrorCode, Result, error};
-use tokio::time::Instant;
+use pagefork_types::{Error, Lsn, Result};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
+pub use self::machine::create_repeated_commit_error;
+use self::machine::{AbortTransaction, AbortedStatement, CloseAction, StopState, StreamMachine};
 use crate::{
-    Service, Target,
+    Service, Target, WorkTracker,
     activity::SessionMonitor,
-    client_kind::{MIGRATION_EPILOGUE, MIGRATION_PROLOGUE},
-    control_statements::{
-        classify_single_statement, is_constraint_error, is_expected_end, is_prerequisite,
-        is_system_error,
-    },
+    client_kind::CloseIntent,
     limits::{LOCK_IDLE_TIMEOUT, Permit},
-    output::{JsonBuffer, Output},
-    request::{Batch, SqlOperation, Statement, StepOutcome},
-    sql_store::{SqlSource, SqlStore},
+    output::Output,
+    request::{SqlOperation, Statement},
+    sql_store::SqlStore,
     supervision::AuthorizedVisitor,
 };
 
 pub struct Stream {
-    pub session: Session,
+    machine: StreamMachine,
+    session: Session,
     monitor: SessionMonitor,
     target: Arc<Target>,
     state_before_transaction: Option<SessionState>,
     /// Applies if `state_before_transaction` is `None`.
     settings_before_transaction: SessionState,
-    /// Set for a request that may repeat one which committed the transaction before it was lost.
-    may_repeat_commit: bool,
-    /// Set if the client cannot tell whether a constraint has ended its transaction, as in Hrana 1 and 2.
-    pub lacks_get_autocommit: bool,
-    admission: Admission,
-    /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
-    pub prerequisite_error: Option<SqlError>,
-    /// The first statement failure in the current HTTP request.
-    first_error: Option<SqlError>,
-    /// Set once a statement has failed because a `close` would discard its effect. That `close` must follow.
-    pub has_refused_state: bool,
-    work_tracker: crate::WorkTracker,
+    work_tracker: WorkTracker,
     /// Present during a statement or a transaction, so that a stopping node waits for it.
     work_token: Option<TaskTrackerToken>,
     _permit: Permit,
-}
-
-/// Lets an HTTP request whose first statement cannot reach the branch fail as a whole, with the
-/// status code of the cause.
-#[derive(Clone)]
-enum Admission {
-    Admitted,
-    Pending,
-    Refused(Error),
 }
 
 /// What a baton needs to know about a stream.
@@ -101,12 +76,7 @@ impl Stream {
             session,
             target: target.clone(),
             state_before_transaction: None,
-            may_repeat_commit: false,
-            lacks_get_autocommit: false,
-            admission: Admission::Admitted,
-            prerequisite_error: None,
-            first_error: None,
-            has_refused_state: false,
+            machine: StreamMachine::default(),
             work_tracker: service.work_tracker.clone(),
             work_token: None,
         })
@@ -126,42 +96,58 @@ impl Stream {
         }
     }
 
-    /// Makes the next statement decide the result of [`Self::check_admission`]. If it is refused,
-    /// no later statement runs.
-    pub fn require_admission(&mut self) {
-        self.admission = Admission::Pending;
+    /// See [`crate::client_kind::ClientBehavior::lacks_get_autocommit`].
+    pub fn set_lacks_get_autocommit(&mut self, lacks_get_autocommit: bool) {
+        self.machine.set_lacks_get_autocommit(lacks_get_autocommit);
     }
 
-    fn skip_admission(&mut self) {
-        self.admission = Admission::Admitted;
+    /// See [`StreamMachine::require_admission`].
+    pub fn require_admission(&mut self) {
+        self.machine.require_admission();
     }
 
     pub fn check_admission(&self) -> Result<()> {
-        match &self.admission {
-            Admission::Refused(error) => Err(error.clone()),
-            _ => Ok(()),
-        }
+        self.machine.check_admission()
     }
 
+    /// Returns whether statements fail until [`Self::acknowledge_prerequisite_error`].
+    pub fn has_prerequisite_error(&self) -> bool {
+        self.machine.has_prerequisite_error()
+    }
+
+    pub fn acknowledge_prerequisite_error(&mut self) {
+        self.machine.handle_error_delivery();
+    }
+
+    /// Returns the client's view, in which an aborted transaction is still open.
     pub fn is_autocommit(&self) -> bool {
         *self.session.get_transaction_state() == TransactionState::Autocommit
     }
 
-    fn get_abort(&self) -> Option<&Abort> {
-        self.session.get_transaction_state().get_abort()
+    /// Returns whether the session has a transaction that is not rolled back.
+    pub fn has_transaction(&self) -> bool {
+        !self.session.is_autocommit()
+    }
+
+    pub fn get_interrupt(&mut self) -> Interrupt {
+        self.session.get_interrupt()
+    }
+
+    /// See [`Session::take_lsn`].
+    pub fn take_lsn(&mut self) -> Option<Lsn> {
+        self.session.take_lsn()
     }
 
     /// Called before an HTTP request that contains a commit, or can follow one whose response was lost.
     pub fn record_possible_commit(&mut self) {
-        self.may_repeat_commit = self.get_abort().is_some_and(|abort| abort.is_outcome_unknown);
+        self.machine.handle_possible_commit(self.session.get_transaction_state());
     }
 
     /// Discards the state that applies to one HTTP request.
     pub fn finish_request(&mut self) {
-        self.skip_admission();
+        self.machine.handle_request_end();
         // A cursor reports no LSN, and the next pipeline must report only its own.
         self.session.take_lsn();
-        (self.may_repeat_commit, self.prerequisite_error, self.first_error) = (false, None, None);
     }
 
     pub fn create_checkpoint(&self) -> Checkpoint {
@@ -172,7 +158,8 @@ impl Stream {
             true => self.state_before_transaction.clone(),
             false => self.session.export_state(),
         };
-        Checkpoint { state, is_in_transaction, abort: self.get_abort().cloned() }
+        let abort = self.session.get_transaction_state().get_abort().cloned();
+        Checkpoint { state, is_in_transaction, abort }
     }
 
     pub fn is_terminated(&self) -> bool {
@@ -247,20 +234,23 @@ impl Stream {
 
     /// Called when the system has failed or refused a prerequisite.
     pub async fn fail_prerequisite(&mut self, error: &SqlError) {
-        if !self.session.is_autocommit() {
-            Box::pin(self.abort_transaction(format!("an earlier statement failed: {error}"))).await;
-        } else if self.get_abort().is_none() {
-            self.prerequisite_error.get_or_insert_with(|| error.clone());
+        let transaction = self.session.get_transaction_state();
+        let action = self.machine.handle_prerequisite_failure(error, transaction);
+        self.perform_abort(action).await;
+    }
+
+    async fn perform_abort(&mut self, action: Option<AbortTransaction>) {
+        if let Some(AbortTransaction(reason)) = action {
+            Box::pin(self.abort_transaction(reason)).await;
         }
     }
 
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
-        self.first_error.get_or_insert_with(|| error.clone());
         self.monitor.count_error(error);
         self.abort_if_terminated().await;
-        if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
-            self.fail_prerequisite(error).await;
-        }
+        let transaction = self.session.get_transaction_state();
+        let action = self.machine.handle_statement_failure(sql, error, transaction);
+        self.perform_abort(action).await;
     }
 
     /// Fails `statement` with `error` without running it.
@@ -275,31 +265,28 @@ impl Stream {
         error
     }
 
-    /// Answers a `close` after which the client's session continues. See [`crate::session_url`].
-    ///
-    /// After a success the client drops its baton and stores the result of `get_autocommit`. After an error it
-    /// keeps its baton and its previous result, which is `was_autocommit`.
-    pub fn skip_close(&mut self, was_autocommit: bool) -> SqlResult<()> {
-        if self.is_autocommit() {
-            return Ok(());
+    /// Answers a `close` over HTTP, and returns whether the stream ends. `was_autocommit` describes the start of the
+    /// request.
+    pub async fn run_close(
+        &mut self,
+        intent: CloseIntent,
+        was_autocommit: bool,
+    ) -> SqlResult<bool> {
+        let transaction = self.session.get_transaction_state();
+        match self.machine.handle_close(intent, was_autocommit, transaction) {
+            CloseAction::Close => Ok(true),
+            CloseAction::Continue { releases_lock } => {
+                if releases_lock {
+                    self.release_lock();
+                }
+                Ok(false)
+            }
+            CloseAction::Fail(error) => Err(error),
+            CloseAction::AbortAndFail(action, error) => {
+                self.perform_abort(Some(action)).await;
+                Err(error)
+            }
         }
-        // Without a baton, Rust's `Transaction::commit` returns success and sends no request.
-        if let Some(error) = self.first_error.take().filter(|_| !was_autocommit) {
-            return Err(error);
-        }
-        // Without a baton, the client does not report the end of its connection either.
-        self.release_lock();
-        Ok(())
-    }
-
-    /// Answers a `close` that the Rust client may have sent without its header. That client would not notice the
-    /// rollback, and would send the rest of its transaction to a new stream.
-    pub async fn refuse_close(&mut self) -> SqlError {
-        let reason = "the client closed its stream in the transaction, as the Rust and Python libsql \
-                      clients do if a proxy removes their header x-libsql-client-version";
-        self.abort_transaction(reason.into()).await;
-        let message = format!("the transaction was aborted and must be rolled back: {reason}");
-        SqlError::Sql { code: "TRANSACTION_ABORTED", message }
     }
 
     /// Writes the response object. After an error the output ends in a partial one.
@@ -423,7 +410,7 @@ impl Stream {
             return Ok(());
         }
         // Earlier statements of a sequence that fails may have committed.
-        self.skip_admission();
+        self.machine.skip_admission();
         while let Some((statement, remainder)) = split_first_statement(remaining_sql) {
             if self.session.may_commit_unused_object(statement)
                 && split_first_statement(remainder).is_none()
@@ -476,7 +463,7 @@ impl Stream {
             && let Some(is_closing) = is_closing.take()
             && is_closing.await
         {
-            self.has_refused_state = true;
+            self.machine.handle_refused_state();
             if !self.session.is_autocommit() {
                 Box::pin(self.session.execute_sequence("ROLLBACK")).await?;
                 self.end_work();
@@ -506,14 +493,10 @@ impl Stream {
     /// `request_sql` is all that the client's request executes.
     fn finish_call(&mut self, was_autocommit: bool, request_sql: &str, error: Option<&SqlError>) {
         self.end_work();
-        self.decide_admission(error);
-        if !was_autocommit
-            && let Some(error) = error
-            && self.session.is_autocommit()
-            && !is_expected_end(request_sql, error)
-            && (self.lacks_get_autocommit || !is_constraint_error(error))
+        let has_ended_transaction = !was_autocommit && self.session.is_autocommit();
+        if let Some(AbortTransaction(reason)) =
+            self.machine.handle_call_result(request_sql, error, has_ended_transaction)
         {
-            let reason = format!("an earlier statement failed: {error}");
             self.record_abort(Abort { reason, is_outcome_unknown: false });
         }
     }
@@ -525,243 +508,26 @@ impl Stream {
 
     /// Returns whether the session must run `sql`.
     async fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
-        self.check_admission()?;
         yield_after_slice().await;
-        let control_statement = classify_single_statement(sql);
-        if control_statement != Some(ControlStatement::Rollback) || !self.is_terminated() {
-            self.session.check_interrupt()?;
+        let stop_state = match self.session.check_interrupt() {
+            Ok(()) => StopState::Running,
+            Err(error) if self.is_terminated() => StopState::Terminated(error),
+            Err(error) => StopState::Interrupted(error),
+        };
+        let checks =
+            self.machine.handle_statement(sql, self.session.get_transaction_state(), stop_state)?;
+        if checks.restores_lock {
+            Box::pin(self.restore_lock()).await?;
         }
-        if sql != MIGRATION_EPILOGUE {
-            self.prerequisite_error.clone().map_or(Ok(()), Err)?;
-        }
-        // As in SQLite, a rollback needs no lock. It needs no token either, because it only discards.
-        if !matches!(
-            control_statement,
-            Some(ControlStatement::Rollback | ControlStatement::RollbackToSavepoint)
-        ) {
-            if matches!(self.session.get_transaction_state(), TransactionState::Unlocked(_)) {
-                Box::pin(self.restore_lock()).await?;
-            }
+        if checks.checks_token {
             self.target.token.check_key_and_expiry().await?;
         }
-        if let Some(&Abort { ref reason, is_outcome_unknown }) = self.get_abort() {
-            let mut message =
-                format!("the transaction was aborted and must be rolled back: {reason}");
-            if is_outcome_unknown {
-                message.push_str("; a commit that was sent before that may have been applied");
+        match self.machine.handle_checked_statement(sql, self.session.get_transaction_state()) {
+            Some(AbortedStatement { event, result }) => {
+                event.into_iter().for_each(|event| self.session.apply_event(event));
+                result.map(|()| self.has_transaction())
             }
-            let may_repeat_commit = self.may_repeat_commit || is_outcome_unknown && may_commit(sql);
-            if control_statement == Some(ControlStatement::Rollback) {
-                self.session.apply_event(TransactionEvent::ClientRollback);
-                return Ok(!self.session.is_autocommit());
-            }
-            if control_statement == Some(ControlStatement::Commit) {
-                self.session.apply_event(TransactionEvent::ClientCommit);
-            }
-            return Err(match may_repeat_commit {
-                true => create_repeated_commit_error(),
-                false => SqlError::Sql { code: "TRANSACTION_ABORTED", message },
-            });
+            None => Ok(true),
         }
-        self.save_session();
-        Ok(true)
-    }
-
-    fn decide_admission(&mut self, error: Option<&SqlError>) {
-        use ErrorCode::*;
-        self.admission = match (&self.admission, error) {
-            (Admission::Pending, Some(SqlError::Store(error)))
-                if matches!(
-                    error.code,
-                    Unauthenticated
-                        | PermissionDenied
-                        | TenantNotFound
-                        | BranchNotFound
-                        | PositionNotRetained
-                        | InvalidArgument
-                        | QuotaExceeded
-                        | Unavailable
-                ) =>
-            {
-                Admission::Refused(error.clone())
-            }
-            _ => Admission::Admitted,
-        };
-    }
-
-    async fn write_statement_result(
-        &mut self,
-        statement: &Statement<'_>,
-        store: &SqlStore,
-        output: &mut Output,
-    ) -> SqlResult<()> {
-        let start_time = Instant::now();
-        let mut writer = ResultWriter {
-            start_length: output.get_length(),
-            output,
-            returns_rows: statement.returns_rows,
-            row_count: 0,
-        };
-        let summary = self.execute_statement(statement, store, &mut writer).await?;
-        let json = &mut writer.output.json;
-        json.write_raw("],");
-        json.write_summary(summary);
-        json.write_raw(r#","rows_read":"#);
-        json.write_json(&writer.row_count);
-        json.write_raw(r#","rows_written":"#);
-        json.write_json(&summary.affected_row_count);
-        json.write_raw(r#","query_duration_ms":"#);
-        json.write_json(&(start_time.elapsed().as_micros() as f64 / 1000.0));
-        json.write_raw("}");
-        Ok(())
-    }
-
-    /// A batch that is one whole transaction can join a group commit, because its output can be discarded.
-    /// It then fails as a whole if no step's result is final.
-    async fn write_batch_result(
-        &mut self,
-        batch: &Batch<'_>,
-        store: &SqlStore,
-        output: &mut Output,
-        is_closing: &mut Option<impl Future<Output = bool>>,
-    ) -> SqlResult<()> {
-        let statements = (batch.steps.iter())
-            .map(|step| store.resolve_sql(&step.statement.source).unwrap_or_default());
-        let mut speculation = is_repeatable_transaction(statements)
-            .then(|| self.session.begin_speculation())
-            .flatten();
-        let start_length = output.get_length();
-        let request_state =
-            (self.admission.clone(), self.prerequisite_error.clone(), self.first_error.clone());
-        loop {
-            self.monitor.begin_attempt();
-            self.write_step_results(batch, store, output, is_closing).await;
-            let outcome = match &mut speculation {
-                Some(speculation) => self.session.validate_speculation(speculation).await,
-                None => AttemptOutcome::Final,
-            };
-            let is_final = matches!(outcome, AttemptOutcome::Final);
-            self.monitor.finish_attempt(is_final);
-            if is_final {
-                return Ok(());
-            }
-            self.end_work();
-            output.truncate_to(start_length);
-            (self.admission, self.prerequisite_error, self.first_error) = request_state.clone();
-            if let AttemptOutcome::Error(error) = outcome {
-                self.decide_admission(Some(&error));
-                self.monitor.count_error(&error);
-                self.first_error.get_or_insert_with(|| error.clone());
-                return Err(error);
-            }
-        }
-    }
-
-    async fn write_step_results(
-        &mut self,
-        batch: &Batch<'_>,
-        store: &SqlStore,
-        output: &mut Output,
-        is_closing: &mut Option<impl Future<Output = bool>>,
-    ) {
-        let is_setting = |source: &SqlSource<'_>| {
-            let sql = store.resolve_sql(source).unwrap_or_default();
-            classify_control_statement(sql) == Some(ControlStatement::Setting)
-        };
-        let mut outcomes = Vec::with_capacity(batch.steps.len());
-        let mut errors = JsonBuffer::default();
-        errors.write_raw(r#"],"step_errors":["#);
-        output.json.write_raw(r#"{"step_results":["#);
-        for step in &batch.steps {
-            output.json.write_separator();
-            errors.write_separator();
-            if !step.is_enabled(&outcomes, self.is_autocommit()) {
-                output.json.write_raw("null");
-                errors.write_raw("null");
-                outcomes.push(StepOutcome::Skipped);
-                continue;
-            }
-            let start_length = output.get_length();
-            let sql = store.resolve_sql(&step.statement.source).unwrap_or_default();
-            let mut result = Ok(());
-            // `migrate()` restores `foreign_keys` after its commit.
-            if self.session.may_commit_unused_object(sql)
-                && batch.ends_after_success(&mut outcomes, true, is_setting)
-            {
-                result = self.refuse_final_commit(sql, is_closing).await;
-            }
-            if result.is_ok() {
-                result = match output.reserve_bytes(errors.0.len()) {
-                    Ok(()) => self.write_statement_result(&step.statement, store, output).await,
-                    Err(error) => Err(self.refuse_statement(&step.statement, store, error).await),
-                };
-            }
-            if result.is_ok()
-                && batch.ends_after_success(&mut outcomes, self.is_autocommit(), |_| false)
-            {
-                result = self.refuse_unused_state(is_closing).await;
-            }
-            if let Err(error) = result {
-                output.truncate_to(start_length);
-                output.json.write_raw("null");
-                // A terminated session runs no later statement, which could miss these settings.
-                if [MIGRATION_PROLOGUE, MIGRATION_EPILOGUE].contains(&sql) && self.is_terminated() {
-                    errors.write_raw("null");
-                    outcomes.push(StepOutcome::Skipped);
-                    continue;
-                }
-                errors.write_error(&error);
-                outcomes.push(StepOutcome::Failed);
-            } else {
-                errors.write_raw("null");
-                outcomes.push(StepOutcome::Succeeded);
-            }
-        }
-        output.json.0.append(&mut errors.0);
-        output.json.write_raw("]}");
-    }
-}
-
-pub fn create_repeated_commit_error() -> SqlError {
-    let message = "the transaction's stream was lost, as when its query node fails. It was rolled \
-                   back, unless an earlier request committed it; send ROLLBACK, and then read the outcome";
-    error!(OutcomeUnknown, "{message}").into()
-}
-
-struct ResultWriter<'a> {
-    output: &'a mut Output,
-    /// The length of `output` before the result.
-    start_length: usize,
-    returns_rows: bool,
-    row_count: u64,
-}
-
-impl RowVisitor for ResultWriter<'_> {
-    fn can_discard_result(&self) -> bool {
-        true
-    }
-
-    fn discard_result(&mut self) {
-        self.output.truncate_to(self.start_length);
-        self.row_count = 0;
-    }
-
-    fn reserve_columns(&mut self, columns: &[Column]) -> SqlResult<()> {
-        Ok(self.output.reserve_columns(columns)?)
-    }
-
-    fn visit_columns(&mut self, columns: &[Column]) {
-        self.output.json.write_raw("{");
-        self.output.json.write_columns(columns);
-        self.output.json.write_raw(r#","rows":["#);
-    }
-
-    async fn visit_row(&mut self, mut row: Row<'_>) -> SqlResult<()> {
-        self.row_count += 1;
-        if self.returns_rows {
-            self.output.json.write_separator();
-            self.output.write_row(&mut row)?;
-        }
-        Ok(())
     }
 }
