@@ -26,14 +26,18 @@ use pagefork_scheduler::{Isolation, RequestKind, StageFutureExt};
 use pagefork_store_client::TenantQuota;
 use pagefork_types::{Result, TenantId};
 
-pub use self::time_slice::{
-    check_expiry, reach_sql_thread, request_background, set_task_priority, yield_after_slice,
-};
 use self::{
     executor::{BACKGROUND, Executor, FOREGROUND},
-    task_owner::{TaskOwner, ThreadKind},
+    task_owner::{CancellationGuard, TaskOwner, ThreadKind},
     thread_id::ThreadId,
     time_slice::run_slice,
+};
+pub use self::{
+    task_owner::TaskHandle,
+    time_slice::{
+        check_expiry, get_current_task, reach_sql_thread, request_background, set_task_priority,
+        yield_after_slice,
+    },
 };
 
 /// A task that has used this much CPU time moves to the background when its slice expires. A typical migration
@@ -83,7 +87,10 @@ impl Scheduler {
         let owner = TaskOwner::new(tenant_id);
         let thread_kind = if is_small { ThreadKind::Caller } else { ThreadKind::Foreground };
         let future = run_slices(owner.clone(), quota.clone(), thread_kind, task);
-        self.0.spawn_task(owner, thread_kind, future.time_request(RequestKind::Sqlite)).await
+        let (guard, future) = (CancellationGuard(&owner), future.time_request(RequestKind::Sqlite));
+        let output = self.0.spawn_task(owner.clone(), thread_kind, future).await;
+        guard.disarm();
+        output
     }
 }
 
@@ -113,7 +120,7 @@ async fn run_slices<F: Future>(
             (Instant::now(), (is_in_background || has_used_slice).then(read_cpu_time));
         let deadline = start + if is_in_background { BACKGROUND.slice } else { FOREGROUND.slice };
         let slice = poll_fn(|context| {
-            Poll::Ready(run_slice(deadline, thread_kind, || task.as_mut().poll(context)))
+            Poll::Ready(run_slice(&owner, deadline, thread_kind, || task.as_mut().poll(context)))
         })
         .await;
         let duration =

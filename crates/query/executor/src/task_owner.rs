@@ -23,12 +23,43 @@ pub(crate) struct TaskOwner {
     pub tenant_id: TenantId,
     has_high_priority: AtomicBool,
     is_in_background: AtomicBool,
+    is_cancelled: AtomicBool,
+}
+
+/// Refers to the task that was running when it was created, if there was one.
+pub struct TaskHandle(pub(crate) Option<Arc<TaskOwner>>);
+
+impl TaskHandle {
+    /// Returns whether the caller has dropped the task, whose running poll may continue for long.
+    pub fn is_cancelled(&self) -> bool {
+        self.0.as_ref().is_some_and(|owner| owner.is_cancelled.load(Relaxed))
+    }
+}
+
+/// Marks its task as cancelled if it is dropped before [`Self::disarm`].
+pub(crate) struct CancellationGuard<'a>(pub &'a TaskOwner);
+
+impl CancellationGuard<'_> {
+    pub fn disarm(self) {
+        std::mem::forget(self);
+    }
+}
+
+impl Drop for CancellationGuard<'_> {
+    fn drop(&mut self) {
+        self.0.is_cancelled.store(true, Relaxed);
+    }
 }
 
 impl TaskOwner {
     /// Whether the task's branch is protected is known only after its lookup.
     pub fn new(tenant_id: TenantId) -> Arc<Self> {
-        Arc::new(Self { tenant_id, has_high_priority: true.into(), is_in_background: false.into() })
+        Arc::new(Self {
+            tenant_id,
+            has_high_priority: true.into(),
+            is_in_background: false.into(),
+            is_cancelled: false.into(),
+        })
     }
 
     pub fn get_priority(&self) -> Priority {

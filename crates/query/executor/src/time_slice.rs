@@ -2,12 +2,21 @@
 //!
 //! A SQLite call may resume on another thread, so no function that it calls here is inlined.
 
-use std::{cell::Cell, future::poll_fn, task::Poll, time::Instant};
+use std::{
+    cell::{Cell, RefCell},
+    future::poll_fn,
+    sync::Arc,
+    task::Poll,
+    time::Instant,
+};
 
 use pagefork_scheduler::Priority;
 use tokio::task;
 
-use crate::{executor::FOREGROUND, task_owner::ThreadKind};
+use crate::{
+    executor::FOREGROUND,
+    task_owner::{TaskHandle, TaskOwner, ThreadKind},
+};
 
 #[derive(Clone, Copy)]
 struct SliceState {
@@ -29,6 +38,7 @@ const NO_SLICE: SliceState = SliceState {
 
 thread_local! {
     static SLICE: Cell<SliceState> = const { Cell::new(NO_SLICE) };
+    static OWNER: RefCell<Option<Arc<TaskOwner>>> = const { RefCell::new(None) };
 }
 
 pub(crate) struct SliceResult<T> {
@@ -42,14 +52,22 @@ pub(crate) struct SliceResult<T> {
 }
 
 pub(crate) fn run_slice<T>(
+    owner: &Arc<TaskOwner>,
     deadline: Instant,
     thread_kind: ThreadKind,
     poll_task: impl FnOnce() -> T,
 ) -> SliceResult<T> {
     SLICE.set(SliceState { deadline: Some(deadline), thread_kind: Some(thread_kind), ..NO_SLICE });
+    let previous_owner = OWNER.replace(Some(owner.clone()));
     let output = poll_task();
+    OWNER.set(previous_owner);
     let SliceState { has_yielded, needs_background, priority, .. } = SLICE.replace(NO_SLICE);
     SliceResult { output, has_yielded, needs_background, priority }
+}
+
+#[inline(never)]
+pub fn get_current_task() -> TaskHandle {
+    TaskHandle(OWNER.with_borrow(Clone::clone))
 }
 
 /// Sets the order of the task's later slices among those of its tenant.

@@ -15,6 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use pagefork_executor::get_current_task;
 use pagefork_protocol::{
     lookup::SnapshotInfo, record::MAX_RECORD_PAGE_BYTES, tenant::TimelineAttributes,
 };
@@ -29,7 +30,6 @@ use crate::{
     Interrupt, SqlError, SqlResult, coroutine,
     dirty_pages::DirtyPages,
     engine_tag::{generate_import_tag, generate_tag},
-    interrupt::get_task_cancellation,
     read_ahead::ReadAhead,
     spill_file::ScratchSpace,
 };
@@ -145,9 +145,9 @@ impl Transaction {
 
     /// The check succeeds while a storage read stalls, and once `interrupt` or the calling task is stopped.
     pub fn create_stall_check(&self, interrupt: Interrupt) -> impl Fn() -> bool + use<> {
-        let (snapshot, interrupts) = (self.snapshot.clone(), [interrupt, get_task_cancellation()]);
+        let (snapshot, task) = (self.snapshot.clone(), get_current_task());
         move || {
-            snapshot.has_stalled_read() || interrupts.iter().any(|it| it.check_request().is_err())
+            snapshot.has_stalled_read() || interrupt.check_request().is_err() || task.is_cancelled()
         }
     }
 

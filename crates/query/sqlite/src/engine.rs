@@ -14,8 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Interrupt, coroutine::StackPool, interrupt::TASK_CANCELLATION, memory::MemoryBudget,
-    pool::ConnectionPool, spill_file::ScratchSpace, vfs,
+    coroutine::StackPool, memory::MemoryBudget, pool::ConnectionPool, spill_file::ScratchSpace, vfs,
 };
 
 #[derive(Clone, Debug)]
@@ -135,8 +134,6 @@ impl SqliteEngine {
         task: Pin<Box<F>>,
     ) -> impl Future<Output = F::Output> {
         const MAX_SMALL_REQUEST_BYTES: usize = 4 << 10;
-        let (cancellation, guard) = Interrupt::create_with_guard();
-        let task = TASK_CANCELLATION.scope(cancellation, task);
         // A panic resumes in the caller, so it unwinds no frame of the scheduler.
         let task = AssertUnwindSafe(RequestScope::new(task)).catch_unwind();
         (self.0.scheduler.run_task(
@@ -145,10 +142,7 @@ impl SqliteEngine {
             request_bytes <= MAX_SMALL_REQUEST_BYTES,
             task,
         ))
-        .map(|result| {
-            guard.disarm();
-            result.unwrap_or_else(|payload| resume_unwind(payload))
-        })
+        .map(|result| result.unwrap_or_else(|payload| resume_unwind(payload)))
     }
 
     /// Returns the memory that idle connections use.

@@ -1,7 +1,10 @@
 //! Stops a statement with an error that SQLite recovers from. Dropping the statement's future instead
 //! fails every later callback, including those that roll back a temporary database.
 
-use tokio_util::sync::{CancellationToken, DropGuard};
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll};
+
+use futures_util::FutureExt;
+use tokio::sync::SetOnce;
 
 use crate::{SqlError, SqlResult};
 
@@ -9,47 +12,35 @@ use crate::{SqlError, SqlResult};
 /// for a lookup, the lock, the write quota or its visitor. A write whose commit has been sent completes.
 /// The default is never requested.
 #[derive(Clone, Default)]
-pub struct Interrupt(Option<CancellationToken>);
-
-tokio::task_local! {
-    /// Requested when the caller has dropped the task, whose running poll may continue for long.
-    pub(crate) static TASK_CANCELLATION: Interrupt;
-}
-
-// Never inlined: it uses thread-local storage.
-#[inline(never)]
-pub(crate) fn get_task_cancellation() -> Interrupt {
-    TASK_CANCELLATION.try_with(Interrupt::clone).unwrap_or_default()
-}
+pub struct Interrupt(Option<Arc<SetOnce<()>>>);
 
 impl Interrupt {
-    /// Returns an interrupt that is requested when the guard is dropped.
-    pub(crate) fn create_with_guard() -> (Self, DropGuard) {
-        let token = CancellationToken::new();
-        (Self(Some(token.clone())), token.drop_guard())
-    }
-
     pub fn create_handle(&mut self) -> Self {
         Self(Some(self.0.get_or_insert_default().clone()))
     }
 
     pub fn request_stop(&self) {
-        self.0.iter().for_each(CancellationToken::cancel);
+        self.0.iter().for_each(|request| _ = request.set(()));
     }
 
     pub(crate) fn check_request(&self) -> SqlResult<()> {
-        match self.0.as_ref().is_some_and(CancellationToken::is_cancelled) {
+        match self.0.as_ref().is_some_and(|request| request.initialized()) {
             true => Err(SqlError::create_cancellation()),
             false => Ok(()),
         }
     }
 
+    /// Does not poll `future` if the interrupt is already requested.
     pub async fn run_until_requested<F: Future>(&self, future: F) -> SqlResult<F::Output> {
-        match &self.0 {
-            Some(token) => {
-                token.run_until_cancelled(future).await.ok_or_else(SqlError::create_cancellation)
+        self.check_request()?;
+        let Some(request) = &self.0 else { return Ok(future.await) };
+        let (mut future, mut wait_for_request) = (pin!(future), pin!(request.wait()));
+        poll_fn(|context| match future.poll_unpin(context) {
+            Poll::Ready(output) => Poll::Ready(Ok(output)),
+            Poll::Pending => {
+                wait_for_request.poll_unpin(context).map(|()| Err(SqlError::create_cancellation()))
             }
-            None => Ok(future.await),
-        }
+        })
+        .await
     }
 }
