@@ -79,9 +79,10 @@ impl ReadAhead {
         if let Some(page) = self.read_from_window(snapshot, page_number)? {
             return Ok(page);
         }
-        if let Some(page) = snapshot.get_cached_page(page_number) {
-            return Ok(page);
-        }
+        let miss = match snapshot.find_cached_page(page_number) {
+            Ok(page) => return Ok(page),
+            Err(miss) => miss,
+        };
         let run = self.record_miss(page_number);
         if run.miss_count >= MISSES_BEFORE_PREFETCH {
             self.windows.clear();
@@ -94,7 +95,7 @@ impl ReadAhead {
             };
             self.add_window(snapshot, start..page_number.saturating_add(MIN_WINDOW_PAGES + 1));
         }
-        Ok(coroutine::block_on(snapshot.read_page(page_number))??)
+        Ok(coroutine::block_on(snapshot.read_missing_page(miss))??)
     }
 
     /// Returns the run that the miss extends or starts.

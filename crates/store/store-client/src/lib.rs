@@ -26,7 +26,7 @@ mod tenant_view;
 
 pub use client::lock::BranchLock;
 pub use client::node_lease::NodeLease;
-pub use client::snapshot::Snapshot;
+pub use client::snapshot::{PageMiss, Snapshot};
 pub use client::{BranchAddress, Client};
 pub use commit::CommitBuilder;
 pub use owner_writer::OwnerWriter;

@@ -41,6 +41,9 @@ pub struct Snapshot(
     Option<Arc<ChainPosition>>,
 );
 
+/// A page that is not in the cache. It belongs to the snapshot that has returned it.
+pub struct PageMiss(Resolution);
+
 /// Of the requests to storage nodes.
 #[derive(Default)]
 struct ReadProgress {
@@ -148,19 +151,38 @@ impl Snapshot {
         self.look_up_page(page_number).ok()
     }
 
+    /// Like [`Self::get_cached_page`]. The error saves [`Self::read_missing_page`] a second search.
+    pub fn find_cached_page(&self, page_number: PageNumber) -> Result<Bytes, PageMiss> {
+        self.look_up_page(page_number).map_err(PageMiss)
+    }
+
+    pub async fn read_page(&self, page_number: PageNumber) -> Result<Bytes> {
+        match self.find_cached_page(page_number) {
+            Ok(page) => Ok(page),
+            Err(miss) => self.read_missing_page(miss).await,
+        }
+    }
+
     /// If the page is one of a small fork's own, its neighbours among them are read with it: a node that has not
     /// written one of them probably lacks them all, and a request costs more than a page.
-    pub async fn read_page(&self, page_number: PageNumber) -> Result<Bytes> {
+    pub async fn read_missing_page(&self, PageMiss(miss): PageMiss) -> Result<Bytes> {
         let SnapshotState { view, info, .. } = &*self.0;
-        let fork_pages = view.read().changes.list_fork_pages(info.timeline.id, MAX_FORK_PAGE_COUNT);
-        if let Some(page_numbers) = fork_pages
+        let PagePosition { timeline_id, page_number, .. } = miss.position;
+        let list_fork_pages =
+            || view.read().changes.list_fork_pages(timeline_id, MAX_FORK_PAGE_COUNT);
+        if timeline_id == info.timeline.id
+            && let Some(page_numbers) = list_fork_pages()
             && let Ok(index) = page_numbers.binary_search(&page_number)
         {
             let start = index.min(page_numbers.len().saturating_sub(MAX_PAGES_PER_SMALL_READ));
             let page_numbers = page_numbers.into_iter().skip(start).take(MAX_PAGES_PER_SMALL_READ);
-            return Ok(self.read_pages(page_numbers).await?.swap_remove(index - start));
+            return Ok(Box::pin(self.read_pages(page_numbers)).await?.swap_remove(index - start));
         }
-        Ok(self.read_pages([page_number]).await?.remove(0))
+        if miss.needs_written_pages {
+            return Ok(Box::pin(self.read_pages([page_number])).await?.remove(0));
+        }
+        self.admit_read(1).await?;
+        Ok(self.read_into_cache(&[miss.position]).count_as(Stage::PageRead).await?.remove(0))
     }
 
     /// Returns the pages in the order of `page_numbers`, and adds them to the cache. The missing
@@ -169,7 +191,7 @@ impl Snapshot {
         &self,
         page_numbers: impl IntoIterator<Item = PageNumber>,
     ) -> Result<Vec<Bytes>> {
-        let (mut pages, mut missing_indexes, mut missing_keys) =
+        let (mut pages, mut missing_indexes, mut missing_positions) =
             (Vec::new(), Vec::new(), Vec::new());
         let mut has_fetched = false;
         for page_number in page_numbers {
@@ -187,23 +209,16 @@ impl Snapshot {
             }
             let page = lookup.unwrap_or_else(|miss| {
                 missing_indexes.push(pages.len());
-                missing_keys.push((self.0.tenant_id, miss.position));
+                missing_positions.push(miss.position);
                 Bytes::new()
             });
             pages.push(page);
         }
-        if !missing_keys.is_empty() {
-            let max_delay = match self.0.info.engine.get_policy().tolerates_io_errors {
-                true => MAX_READ_QUOTA_DELAY,
-                false => Duration::MAX,
-            };
-            let (quota, page_count) = (self.get_quota(), missing_keys.len() as u64);
-            quota
-                .admit_work_within(Rate::ReadPages, page_count, self.get_priority(), max_delay)
-                .await?;
+        if missing_positions.is_empty() {
+            return Ok(pages);
         }
-        let snapshot = self.clone();
-        let read = Box::pin(async move { snapshot.read_into_cache(missing_keys).await });
+        self.admit_read(missing_positions.len()).await?;
+        let read = Box::pin(self.clone().read_in_requests(missing_positions));
         let read = self.0.client.run_read(missing_indexes.len(), read);
         let read_pages = read.count_as(Stage::PageRead).await?;
         for (index, page) in missing_indexes.into_iter().zip(read_pages) {
@@ -212,34 +227,43 @@ impl Snapshot {
         Ok(pages)
     }
 
-    /// Returns the pages in the order of `missing_keys`.
-    async fn read_into_cache(
-        &self,
-        missing_keys: Vec<(TenantId, PagePosition)>,
-    ) -> Result<Vec<Bytes>> {
+    async fn admit_read(&self, page_count: usize) -> Result<()> {
+        let max_delay = match self.0.info.engine.get_policy().tolerates_io_errors {
+            true => MAX_READ_QUOTA_DELAY,
+            false => Duration::MAX,
+        };
+        let (quota, priority) = (self.get_quota(), self.get_priority());
+        quota.admit_work_within(Rate::ReadPages, page_count as u64, priority, max_delay).await
+    }
+
+    /// Returns the pages in the order of `positions`.
+    async fn read_in_requests(self, positions: Vec<PagePosition>) -> Result<Vec<Bytes>> {
         let layout = self.0.info.layout;
-        let mut reads: SmallVec<[_; 1]> = missing_keys
-            .chunk_by(|(_, left), (_, right)| {
+        let chunks: SmallVec<[_; 1]> = positions
+            .chunk_by(|left, right| {
                 left.page_number < right.page_number
                     && layout.get_segment_index(left.page_number)
                         == layout.get_segment_index(right.page_number)
             })
-            .flat_map(|keys| keys.chunks(MAX_PAGES_PER_READ))
-            .map(|keys| {
-                let last_change_lsn =
-                    keys.iter().map(|(_, position)| position.lsn).max().unwrap_or_default();
-                (keys.iter().map(|(_, position)| position.page_number).collect(), last_change_lsn)
-            })
+            .flat_map(|positions| positions.chunks(MAX_PAGES_PER_READ))
             .collect();
-        let read = |(page_numbers, lsn)| self.read_from_storage(page_numbers, lsn, true);
-        let read_pages = match reads.len() {
-            1 => read(reads.remove(0)).await?,
-            _ => try_join_all(reads.into_iter().map(read)).await?.into_iter().flatten().collect(),
-        };
-        for (key, page) in missing_keys.into_iter().zip(&read_pages) {
-            self.0.client.0.cache.insert(key, page.clone());
+        if let [chunk] = chunks[..] {
+            return self.read_into_cache(chunk).await;
         }
-        Ok(read_pages)
+        let reads = Vec::from_iter(chunks.into_iter().map(|chunk| self.read_into_cache(chunk)));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    /// `positions` must fit one request: their page numbers ascend within one segment.
+    async fn read_into_cache(&self, positions: &[PagePosition]) -> Result<Vec<Bytes>> {
+        let page_numbers = positions.iter().map(|position| position.page_number).collect();
+        let last_change_lsn =
+            positions.iter().map(|position| position.lsn).max().unwrap_or_default();
+        let pages = self.read_from_storage(page_numbers, last_change_lsn, true).await?;
+        for (&position, page) in positions.iter().zip(&pages) {
+            self.0.client.0.cache.insert((self.0.tenant_id, position), page.clone());
+        }
+        Ok(pages)
     }
 
     /// Reads the page from a storage node, bypassing the cache. Only a page in a segment that has
