@@ -1,7 +1,7 @@
 //! What this node's streams are doing: statement metrics, open sessions and recent slow statements.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -22,10 +22,14 @@ use prometheus_client::{
     registry::Registry,
 };
 use serde::{Deserialize, Serialize};
+use slab::Slab;
+use smallvec::SmallVec;
 
 use crate::output::get_primary_code;
 
 const MAX_SQL_BYTES: usize = 512;
+/// A statement up to this length needs no allocation of its own.
+const INLINE_SQL_BYTES: usize = 256;
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 const SHARD_COUNT: usize = 61;
 const MAX_SLOW_STATEMENTS_PER_SHARD: usize = 100;
@@ -87,9 +91,16 @@ pub struct Activity {
 
 #[derive(Default)]
 struct Shard {
-    sessions: BTreeMap<(TenantId, u64), Arc<Mutex<SessionEntry>>>,
+    sessions: Slab<ListedSession>,
     /// Oldest first, each with its end time.
     slow_statements: VecDeque<(TenantId, StatementReport, Instant)>,
+}
+
+struct ListedSession {
+    tenant_id: TenantId,
+    /// Assigned when the session first appears in a list. Nearly all sessions end before that.
+    id: Option<u64>,
+    entry: Arc<Mutex<SessionEntry>>,
 }
 
 struct SessionEntry {
@@ -97,7 +108,8 @@ struct SessionEntry {
     phase: SessionPhase,
     phase_start_time: Instant,
     statement_start: Option<StageMark>,
-    sql: String,
+    /// UTF-8.
+    sql: SmallVec<[u8; INLINE_SQL_BYTES]>,
     holds_lock: Arc<AtomicBool>,
     interrupt: Interrupt,
     is_terminated: bool,
@@ -106,7 +118,9 @@ struct SessionEntry {
 /// Lists a session until it is dropped.
 pub(crate) struct SessionMonitor {
     activity: Arc<Activity>,
-    key: (TenantId, u64),
+    tenant_id: TenantId,
+    /// The session's key in its tenant's shard.
+    key: usize,
     entry: Arc<Mutex<SessionEntry>>,
     /// The error codes of an attempt that may be discarded.
     withheld_codes: Option<Vec<&'static str>>,
@@ -117,7 +131,7 @@ impl SessionEntry {
         StatementReport {
             branch: self.branch.name.clone(),
             principal: self.branch.principal,
-            sql: self.sql.clone(),
+            sql: String::from_utf8_lossy(&self.sql).into_owned(),
             duration: self.phase_start_time.elapsed(),
             stage_times: None,
         }
@@ -157,9 +171,13 @@ impl Activity {
     }
 
     fn list_activity(&self, tenant_id: TenantId) -> TenantActivity {
-        let shard = self.get_shard(tenant_id).lock();
-        let entries = shard.sessions.range((tenant_id, 0)..=(tenant_id, u64::MAX));
-        let entries = Vec::from_iter(entries.map(|(&(_, id), entry)| (id, entry.clone())));
+        let mut shard = self.get_shard(tenant_id).lock();
+        let entries: Vec<_> = (shard.sessions.iter_mut())
+            .filter(|(_, session)| session.tenant_id == tenant_id)
+            .map(|(_, session)| {
+                (*session.id.get_or_insert_with(rand::random), session.entry.clone())
+            })
+            .collect();
         let slow_statements = (shard.slow_statements.iter().filter(|(id, ..)| *id == tenant_id))
             .map(|(_, report, end_time)| (report.clone(), end_time.elapsed()))
             .collect();
@@ -176,8 +194,9 @@ impl Activity {
         &self,
         TerminateSession { tenant_id, session_id }: TerminateSession,
     ) -> bool {
-        let entry =
-            self.get_shard(tenant_id).lock().sessions.get(&(tenant_id, session_id)).cloned();
+        let entry = (self.get_shard(tenant_id).lock().sessions.iter())
+            .find(|(_, session)| (session.tenant_id, session.id) == (tenant_id, Some(session_id)))
+            .map(|(_, session)| session.entry.clone());
         let Some(mut entry) = entry.as_deref().map(Mutex::lock) else { return false };
         entry.is_terminated = true;
         entry.interrupt.request_stop();
@@ -209,19 +228,20 @@ impl SessionMonitor {
         holds_lock: Arc<AtomicBool>,
         interrupt: Interrupt,
     ) -> Self {
-        let key = (branch.tenant_id, rand::random());
+        let tenant_id = branch.tenant_id;
         let entry = Arc::new(Mutex::new(SessionEntry {
             branch,
             phase: SessionPhase::Idle,
             phase_start_time: Instant::now(),
             statement_start: None,
-            sql: String::new(),
+            sql: SmallVec::new(),
             holds_lock,
             interrupt,
             is_terminated: false,
         }));
-        activity.get_shard(key.0).lock().sessions.insert(key, entry.clone());
-        Self { activity: activity.clone(), key, entry, withheld_codes: None }
+        let session = ListedSession { tenant_id, id: None, entry: entry.clone() };
+        let key = activity.get_shard(tenant_id).lock().sessions.insert(session);
+        Self { activity: activity.clone(), tenant_id, key, entry, withheld_codes: None }
     }
 
     pub fn is_terminated(&self) -> bool {
@@ -242,7 +262,8 @@ impl SessionMonitor {
         (entry.phase, entry.phase_start_time) = (SessionPhase::Active, Instant::now());
         entry.statement_start = StageMark::get_current();
         entry.branch = session.get_branch().clone();
-        sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].clone_into(&mut entry.sql);
+        entry.sql.clear();
+        entry.sql.extend_from_slice(&sql.as_bytes()[..sql.floor_char_boundary(MAX_SQL_BYTES)]);
     }
 
     /// Follows each request of a session whose statements run in the client.
@@ -267,7 +288,7 @@ impl SessionMonitor {
             if is_in_transaction { SessionPhase::IdleInTransaction } else { SessionPhase::Idle };
         drop(entry);
         if let Some(report) = slow_statement {
-            self.activity.add_slow_statement(self.key.0, report);
+            self.activity.add_slow_statement(self.tenant_id, report);
         }
     }
 
@@ -297,6 +318,6 @@ impl Drop for SessionMonitor {
     /// A statement whose client has left counts too.
     fn drop(&mut self) {
         self.mark_idle(false);
-        self.activity.get_shard(self.key.0).lock().sessions.remove(&self.key);
+        self.activity.get_shard(self.tenant_id).lock().sessions.remove(self.key);
     }
 }
