@@ -40,6 +40,8 @@ const LSN_HEADER: HeaderName = HeaderName::from_static("pagefork-lsn");
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request without memory has this long to send the beginning of its body, which has its baton.
 const PREFIX_TIMEOUT: Duration = Duration::from_secs(2);
+/// A body up to this size is copied out of the connection's buffer.
+const MAX_COPIED_BODY_BYTES: usize = 4096;
 
 pub async fn handle_request(service: &Arc<Service>, request: Request) -> Response {
     let (mut parts, body) = request.into_parts();
@@ -186,7 +188,7 @@ struct RequestBody {
     is_complete: bool,
 }
 
-/// Does not copy a body that arrives in one piece.
+/// Does not copy a long body that arrives in one piece.
 async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<RequestBody> {
     // The inner error is a refusal for lack of memory.
     let mut reserve_bytes = |length: usize| -> Result<Option<Error>> {
@@ -219,6 +221,10 @@ async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<Req
         if refusal.is_some() {
             bytes.truncate(MAX_UNCHARGED_BYTES + 1);
         } else if buffer.is_empty() && body.is_end_stream() {
+            // hyper has already replaced the 8 KiB buffer. Freed now, it serves this thread's next request.
+            if bytes.len() <= MAX_COPIED_BODY_BYTES {
+                bytes = Bytes::copy_from_slice(&bytes);
+            }
             return Ok(RequestBody { bytes, refusal, is_complete: true });
         }
         buffer.extend_from_slice(&bytes);

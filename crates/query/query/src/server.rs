@@ -66,15 +66,18 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const CLOSE_DELAY: Duration = Duration::from_millis(500);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub(crate) struct HttpMetrics {
     responses: Family<[(&'static str, u16); 1], Counter>,
+    /// The series of status 200 in `responses`, which saves most responses a search.
+    ok_responses: Counter,
     connections: Gauge,
 }
 
 impl HttpMetrics {
     pub fn register(registry: &mut Registry) -> Arc<Self> {
-        let metrics = Self::default();
+        let responses = Family::<_, Counter>::default();
+        let ok_responses = responses.get_or_create(&[("status", StatusCode::OK.as_u16())]).clone();
+        let metrics = Self { responses, ok_responses, connections: Gauge::default() };
         registry.register("pagefork_http_responses", "HTTP responses", metrics.responses.clone());
         registry.register(
             "pagefork_http_connections",
@@ -82,6 +85,13 @@ impl HttpMetrics {
             metrics.connections.clone(),
         );
         Arc::new(metrics)
+    }
+
+    fn count_response(&self, status: StatusCode) {
+        match status {
+            StatusCode::OK => self.ok_responses.inc(),
+            _ => self.responses.get_or_create(&[("status", status.as_u16())]).inc(),
+        };
     }
 }
 
@@ -243,7 +253,7 @@ async fn serve_connection(
                 let headers = response.headers_mut();
                 headers.entry(header::CONNECTION).or_insert(HeaderValue::from_static("close"));
             }
-            server.metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
+            server.metrics.count_response(response.status());
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 allowance.begin_header();
             }
