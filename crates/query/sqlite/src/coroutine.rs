@@ -1,20 +1,20 @@
 //! Runs a SQLite call on its own stack, so that its callbacks can wait for a future.
 //!
 //! A suspended call may resume on another thread. That is sound under these invariants:
-//! - Only SQLite and this crate's callbacks run on the stack. The futures that they wait for are
-//!   polled on the task's own stack, and so is every row visitor.
+//! - Only SQLite, this crate's callbacks and row visitors run on the stack. The futures that they wait for are
+//!   polled on the task's own stack. A visitor never suspends the call: it returns `Pending`.
 //! - SQLite has no thread-local state, and holds no mutex during a callback that suspends. For the
 //!   allocator this requires a build without memory statistics and `SQLITE_ENABLE_MEMORY_MANAGEMENT`.
 //! - A callback holds no lock across a suspension, and reaches thread-local storage only through
 //!   functions that are never inlined, so that the compiler cannot reuse another thread's address.
-//! - The stack is never unwound: a cancelled call is resumed, and every wait then fails at once.
+//! - No frame of SQLite is unwound: a cancelled call is resumed, and every wait then fails at once.
 
 use std::{
     cell::Cell,
     ffi::c_void,
     pin::{Pin, pin},
     ptr,
-    task::Poll,
+    task::{Poll, Waker},
 };
 
 use corosensei::{
@@ -216,6 +216,15 @@ fn get_active_frame<'a>() -> Option<&'a Frame> {
     unsafe { ACTIVE_FRAME.get().as_ref() }
 }
 
+/// Restores the previous frame, also if a visitor panics.
+struct FrameGuard(*const Frame);
+
+impl Drop for FrameGuard {
+    fn drop(&mut self) {
+        replace_active_frame(self.0);
+    }
+}
+
 struct Call<'a, T> {
     frame: &'a Frame,
     coroutine: Coroutine<(), AwaitedFuture, T, &'a mut DefaultStack>,
@@ -226,12 +235,11 @@ unsafe impl<T: Send> Send for Call<'_, T> {}
 
 impl<T> Call<'_, T> {
     fn resume(&mut self) -> CoroutineResult<AwaitedFuture, T> {
-        let previous_frame = replace_active_frame(self.frame);
+        let _frame_guard = FrameGuard(replace_active_frame(self.frame));
         // SAFETY: the runner is borrowed for as long as the frame exists, and no callback runs during this access.
         let start_time =
             unsafe { &*self.frame.memory }.as_ref().and_then(StatementMemory::start_cpu_timer);
         let result = self.coroutine.resume(());
-        replace_active_frame(previous_frame);
         // SAFETY: as above.
         if let (Some(start_time), Some(memory)) = (start_time, unsafe { &mut *self.frame.memory }) {
             memory.charge_cpu_time(start_time);
@@ -338,11 +346,33 @@ pub(crate) fn block_until_interrupted<T: Send>(
     block_on(async move { charge_wait(unsafe { &mut *frame.memory }.as_mut(), future).await })?
 }
 
-/// Fails like [`block_on`].
-fn yield_if(is_due: impl FnOnce() -> bool) -> SqlResult<()> {
-    if get_active_frame().is_none_or(|frame| frame.is_cancelled.get()) {
-        return Err(SqlError::create_cancellation());
+/// Like [`block_until_interrupted`], but does not suspend the call for a `future` that is ready at its first poll.
+pub(crate) fn poll_or_block<T: Send>(future: impl Future<Output = T> + Send) -> SqlResult<T> {
+    // Never inlined: the future may use thread-local storage.
+    #[inline(never)]
+    fn poll_once<F: Future>(future: Pin<&mut F>) -> Poll<F::Output> {
+        future.poll(&mut std::task::Context::from_waker(Waker::noop()))
     }
+
+    check_cancellation()?;
+    check_interrupt()?;
+    let mut future = pin!(future);
+    match poll_once(future.as_mut()) {
+        Poll::Ready(output) => Ok(output),
+        Poll::Pending => block_until_interrupted(future),
+    }
+}
+
+/// Fails like [`block_on`].
+fn check_cancellation() -> SqlResult<()> {
+    match get_active_frame().is_none_or(|frame| frame.is_cancelled.get()) {
+        true => Err(SqlError::create_cancellation()),
+        false => Ok(()),
+    }
+}
+
+fn yield_if(is_due: impl FnOnce() -> bool) -> SqlResult<()> {
+    check_cancellation()?;
     if is_due() { block_on(tokio::task::yield_now()) } else { Ok(()) }
 }
 

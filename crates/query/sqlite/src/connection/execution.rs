@@ -2,20 +2,17 @@
 
 use std::{
     ffi::{CString, c_int},
-    pin::pin,
     ptr::{self, NonNull},
 };
 
-use pagefork_executor::yield_after_slice;
 use pagefork_types::error;
 use rusqlite::ffi;
 
 use super::{Connection, DatabaseHandle};
 use crate::{
-    Arguments, Row, RowVisitor, SqlError, SqlResult, Value,
+    Arguments, Column, Row, RowVisitor, SqlError, SqlResult, Value,
     authorizer_state::SqlSource,
-    coroutine::Runner,
-    memory::charge_wait,
+    coroutine::{self, Runner},
     sql_text::contains_statement,
     statement::{Statement, StatementHandle, copy_string},
 };
@@ -106,40 +103,23 @@ impl Connection {
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<()> {
         let was_writing = self.has_write_transaction();
-        let mut code = self.step_statement(runner, statement.handle).await;
-        self.has_called_visitor = matches!(code, ffi::SQLITE_ROW | ffi::SQLITE_DONE);
-        if self.has_called_visitor {
-            let columns = statement.get_columns();
-            let result = if columns.is_empty() { Ok(()) } else { visitor.reserve_columns(columns) };
-            let result = result.map(|()| visitor.visit_columns(columns));
-            statement.release_large_columns();
-            if let Err(mut error) = result {
-                if code == ffi::SQLITE_DONE && !statement.is_read_only() && self.is_autocommit() {
-                    let message = "the write succeeded, but its columns were not sent";
-                    error = error!(OutcomeUnknown, "{message}: {error}").into();
-                }
-                self.get_context().record_error(error);
-            }
-        }
-        while code == ffi::SQLITE_ROW {
-            // An integrity check reports a failed read as a row that describes corruption.
-            let error = self.get_context().error.borrow().clone();
-            let result = match error {
-                Some(error) => Err(error),
-                None => {
-                    let visit = visitor.visit_row(Row(statement, self.context));
-                    let visit = pin!(runner.interrupt.run_until_requested(visit));
-                    charge_wait(runner.memory.as_mut(), visit).await.and_then(|result| result)
-                }
-            };
-            if let Err(error) = result {
-                self.abandon_statement(runner, statement).await;
+        let (database, context) = (self.database, self.context);
+        let row = Row(statement, context);
+        let step_rows = move || {
+            // SAFETY: the statement belongs to this connection, which is open.
+            unsafe { step_through_rows(database, row, visitor) }
+        };
+        // SAFETY: as above. The visitor runs only in functions that are never inlined and never suspend the call.
+        let (result, has_called_visitor) = unsafe { runner.run_call(context, step_rows) }.await;
+        self.has_called_visitor = has_called_visitor;
+        let code = match result {
+            Ok(code) => code,
+            Err(error) => {
+                Box::pin(self.abandon_statement(runner, statement)).await;
                 self.take_callback_error();
                 return Err(error);
             }
-            yield_after_slice().await;
-            code = self.step_statement(runner, statement.handle).await;
-        }
+        };
         let is_done = code == ffi::SQLITE_DONE;
         let must_roll_back = if is_done {
             // SQLite ignored the error of a callback, and kept the statement's changes.
@@ -174,32 +154,19 @@ impl Connection {
     }
 
     async fn abandon_statement(&mut self, runner: &mut Runner<'_>, statement: &mut Statement) {
-        let handle = statement.handle;
-        if statement.is_read_only() {
-            // An interrupt would stay pending while an R-Tree of the transaction has a blob open.
-            // SAFETY: the statement belongs to this connection.
-            unsafe { runner.run_call(self.context, move || ffi::sqlite3_reset(handle.as_ptr())) }
-                .await;
-        } else {
-            // A reset would keep the changes. An interrupt rolls back the transaction.
-            // SAFETY: the connection is open.
-            unsafe { ffi::sqlite3_interrupt(self.database.as_ptr()) };
-            while self.step_statement(runner, handle).await == ffi::SQLITE_ROW {}
-        }
-    }
-
-    /// Resets the statement unless the result is a row.
-    async fn step_statement(&mut self, runner: &mut Runner<'_>, handle: StatementHandle) -> c_int {
-        // SAFETY: the statement belongs to this connection.
+        let (database, handle, is_read_only) =
+            (self.database, statement.handle, statement.is_read_only());
+        // SAFETY: the statement belongs to this connection, which is open.
         unsafe {
             runner.run_call(self.context, move || {
-                let code = ffi::sqlite3_step(handle.as_ptr());
-                if code == ffi::SQLITE_ROW {
-                    materialize_values(handle);
-                } else {
+                if is_read_only {
+                    // An interrupt would stay pending while an R-Tree of the transaction has a blob open.
                     ffi::sqlite3_reset(handle.as_ptr());
+                } else {
+                    // A reset would keep the changes. An interrupt rolls back the transaction.
+                    ffi::sqlite3_interrupt(database.as_ptr());
+                    while step_statement(handle) == ffi::SQLITE_ROW {}
                 }
-                code
             })
         }
         .await
@@ -227,6 +194,76 @@ impl Connection {
             self.get_context().file.borrow_mut().pager_position = None;
         }
         Some(error)
+    }
+}
+
+/// Passes the columns and every row of a statement to `visitor`. Returns the code of the last step, or the error
+/// that has left the statement on a row. Also returns whether it has called `visitor`.
+///
+/// # Safety
+///
+/// It must run in a call of `database`, to which the statement belongs.
+unsafe fn step_through_rows(
+    database: DatabaseHandle,
+    Row(statement, context_pointer): Row<'_>,
+    visitor: &mut impl RowVisitor,
+) -> (SqlResult<c_int>, bool) {
+    // SAFETY: by this function's contract. A context lives as long as its connection.
+    let (mut code, context) =
+        unsafe { (step_statement(statement.handle), &*context_pointer.as_ptr()) };
+    if !matches!(code, ffi::SQLITE_ROW | ffi::SQLITE_DONE) {
+        return (Ok(code), false);
+    }
+    if let Err(mut error) = pass_columns(statement.get_columns(), visitor) {
+        // SAFETY: the connection is open.
+        let is_autocommit = unsafe { ffi::sqlite3_get_autocommit(database.as_ptr()) != 0 };
+        if code == ffi::SQLITE_DONE && !statement.is_read_only() && is_autocommit {
+            let message = "the write succeeded, but its columns were not sent";
+            error = error!(OutcomeUnknown, "{message}: {error}").into();
+        }
+        context.record_error(error);
+    }
+    statement.release_large_columns();
+    while code == ffi::SQLITE_ROW {
+        // An integrity check reports a failed read as a row that describes corruption.
+        let error = context.error.borrow().clone();
+        let result = error.map_or_else(|| pass_row(Row(statement, context_pointer), visitor), Err);
+        if let Err(error) = result.and_then(|()| coroutine::yield_if_due()) {
+            return (Err(error), true);
+        }
+        // SAFETY: by this function's contract.
+        code = unsafe { step_statement(statement.handle) };
+    }
+    (Ok(code), true)
+}
+
+// Never inlined: a visitor may use thread-local storage.
+#[inline(never)]
+fn pass_columns(columns: &[Column], visitor: &mut impl RowVisitor) -> SqlResult<()> {
+    if !columns.is_empty() {
+        visitor.reserve_columns(columns)?;
+    }
+    visitor.visit_columns(columns);
+    Ok(())
+}
+
+// Never inlined: a visitor may use thread-local storage.
+#[inline(never)]
+fn pass_row(row: Row<'_>, visitor: &mut impl RowVisitor) -> SqlResult<()> {
+    coroutine::poll_or_block(visitor.visit_row(row))?
+}
+
+/// Resets the statement unless the result is a row.
+unsafe fn step_statement(statement: StatementHandle) -> c_int {
+    // SAFETY: the caller runs in a call of the statement's connection.
+    unsafe {
+        let code = ffi::sqlite3_step(statement.as_ptr());
+        if code == ffi::SQLITE_ROW {
+            materialize_values(statement);
+        } else {
+            ffi::sqlite3_reset(statement.as_ptr());
+        }
+        code
     }
 }
 

@@ -113,6 +113,32 @@ async fn apply_nothing_when_the_visitor_fails() {
     }
 }
 
+struct PanickingVisitor;
+
+impl RowVisitor for PanickingVisitor {
+    fn visit_columns(&mut self, _columns: &[Column]) {}
+
+    async fn visit_row(&mut self, _row: Row<'_>) -> SqlResult<()> {
+        panic!("the visitor has a bug")
+    }
+}
+
+/// The runtime has one thread, which therefore runs the later statements too.
+#[tokio::test]
+async fn apply_nothing_when_the_visitor_panics() {
+    let store = TestStore::start().await;
+    let (mut session, mut other) = (store.open_session("main"), store.open_session("main"));
+    run_script(&mut other, "CREATE TABLE t(a); INSERT INTO t VALUES (1), (2)").await;
+    let task = tokio::spawn(async move {
+        session
+            .execute("DELETE FROM t RETURNING a", Arguments::default(), &mut PanickingVisitor)
+            .await
+    });
+    assert!(task.await.unwrap_err().is_panic());
+    run_script(&mut other, "INSERT INTO t VALUES (3)").await;
+    assert_eq!(query(&mut other, "SELECT count(*) FROM t").await, "3");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn roll_back_a_cancelled_statement() {
     let store = TestStore::start().await;
