@@ -14,6 +14,8 @@ A login refuses an inherited password if its branch was protected, or if a branc
 The first version followed today's parent names. A model tester found that a recreated or reset ancestor then disabled a password, and that a deleted one enabled a protected branch's.
 The login now looks up the origin's branch itself, and follows only parents with the recorded ID. A protected branch between the two is missed once a branch below it has been deleted.
 
+[Protection epochs](../../decisions/protection-epochs.md) have since replaced the walk of parents.
+
 Branch IDs lost against creation times, because a restore assigns new ones.
 
 ## Test

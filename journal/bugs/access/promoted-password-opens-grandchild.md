@@ -21,5 +21,5 @@ In a restored tenant every ancestor counts, because its IDs no longer give that 
 
 The check does not know a reset's source, and refuses in doubt. If a branch between the password's and the fork was reset from a protected branch that counts, the fork needs a new password.
 
-A deleted branch still hides the protected ones above it: `passwords::expect_failure_deleted_parent_hides_a_protected_ancestor`.
-The check follows current parents only, so a detached fork and a fork whose parent was reset accept the password too: `tests/known_issues/promoted_password_opens_detached_fork.py`.
+A deleted branch still hid the protected ones above it, and a detached fork and a fork whose parent was reset accepted the password too.
+[Protection epochs](../../decisions/protection-epochs.md) replaced this check, and fixed those. Their test is `passwords::refuse_a_promoted_password_after_removals_and_a_restore`.

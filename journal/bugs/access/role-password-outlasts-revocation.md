@@ -25,14 +25,23 @@ A role's session now waits during a log outage, as a token's does. In the first 
 A model tester found that this stopped applications during their outage, so `confirm_a_token_that_needs_no_admin_lease_without_a_controller` now tests the opposite.
 A rotation locks applications out until their passwords are set again. Errors name the role, but the revocation's response does not.
 
-A backup has no revocations, so a restore revives a disabled password (`tests/known_issues/restore_revives_revoked_password.py`). Passwords of earlier releases have no token.
+Passwords of earlier releases have no token.
 
-## Why a restore still revives one
+## A restore revived a disabled password
 
-A revocation changes no page, and `TenantDescription` has no token state. Two backups that differ only in a revocation therefore give a restore the same input, so it must accept both passwords or neither.
+A revocation changes no page, and a backup had no token state. Two backups that differed only in a revocation gave a restore the same input.
 
-| Option | Why it was not built |
+| Option | Result |
 |---|---|
-| Refuse every password that a token of the source set | Each restore locks all applications out, and the upgrade does so for tenants that are already restored. `keep_own_passwords_after_a_restore` tests the opposite promise |
+| Refuse every password that a token of the source set | Each restore would lock all applications out |
 | Ask the source tenant at each login | It is gone after a purge or the loss of its cluster, which are the reasons for a restore |
-| Back up the revoked IDs, the generation and the valid keys' IDs, and store them in the restored tenant | This is the exact fix for new backups. It changes the backup's format and the catalog's, and remains to be done |
+| Store the revocations of the restored backup | Not enough: a leaked token is typically revoked after the last good backup |
+| Store the newest known revocations in the restored tenant | Built |
+
+A manifest has the tenant's valid generations and revoked IDs, and its fingerprint covers them. The IDs and retirement times of the keys are in the root, because an
+unchanged tenant keeps its manifest. No salt is stored. A restore adds the revocations of the live source and of the newest backup of the same tenant, and passes on what that tenant has itself inherited.
+The first version let a newer source replace an older one. A model tester found that a forced recovery then revived a password, and that a new cluster's tenant with the source's ID hid the warning about an old backup.
+The backup also has the time that dates passwords without an origin. A restore used to reset it, which let such a password open the forks of a protected branch.
+
+The test is `passwords::keep_passwords_disabled_after_a_restore`. The revoked IDs are inline, at up to 10 bytes each, so a tenant at its limit of a million adds about 9 MB to each of its manifests.
+A revocation that only a lost cluster knew is still lost.

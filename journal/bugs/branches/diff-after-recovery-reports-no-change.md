@@ -10,5 +10,5 @@
 
 **Cost.** One more request in a PostgreSQL diff. A recovery under an earlier release left no mark, so its branches need `--base` without being told. `diff_misses_changes_before_earlier_recovery.py` shows it.
 
-**Still open.** A model tester of the operator's tools found that a restore loses the mark (`restore_forgets_lost_fork_point.py`). `BranchDescription` has no field for it, and in a backup such a timeline equals that of a reset to the branch's own head.
-The fix changes the backup's format, and how the catalog applies `CompleteTimelines`.
+**After a restore.** A model tester of the operator's tools found that a restore lost the mark: in a backup, such a timeline equalled that of a reset to the branch's own head.
+A pin now captures the marks, format 7 stores them, and `RestoreStep::ExtendTimelines` sets them. The test is `forced_recovery::refuse_the_diff_of_a_lost_fork_point_after_a_restore` in the backup tests.

@@ -481,3 +481,18 @@ pub async fn store_a_relisted_tenant_under_its_new_name() {
         assert_eq!(read_rows(client, &format!("{name}-copy"), "main").await, expected_rows);
     }
 }
+
+pub async fn refuse_the_diff_of_a_lost_fork_point_after_a_restore() {
+    let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
+    fork_branch(&cluster.client, "older", "fork", "main").await;
+    update_rows(&cluster.client, "older", "fork", "true").await;
+    lose_backed_up_changes(&cluster, &location, &[NodeRole::Log], async || {}).await;
+    fork_branch(&cluster.client, "older", "later", "main").await;
+    location.run_command(&cluster, "create").await;
+    location.run_command(&cluster, "restore --tenant older --as copy").await;
+    for (branch, expected_status) in [("fork", 410), ("later", 200)] {
+        let path = format!("/v1/tenants/copy/branches/{branch}/diff");
+        let response = cluster.client.send_raw(Method::GET, &path, &[], "").await;
+        assert_eq!(response.unwrap().status, expected_status, "branch={branch}");
+    }
+}

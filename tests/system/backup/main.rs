@@ -64,6 +64,7 @@ fn main() -> ExitCode {
         create_trial!(failures::survive_killed_commands),
         create_trial!(forced_recovery::keep_the_last_backup_of_lost_commits),
         create_trial!(forced_recovery::keep_the_last_backup_of_a_tenant_that_the_directory_lost),
+        create_trial!(forced_recovery::refuse_the_diff_of_a_lost_fork_point_after_a_restore),
         create_trial!(forced_recovery::separate_the_histories_of_a_rolled_back_log),
         create_trial!(forced_recovery::refuse_to_omit_a_tenant_that_the_log_lost),
         create_trial!(forced_recovery::keep_the_last_backup_of_a_tenant_that_a_rollback_lost),

@@ -1,9 +1,10 @@
 //! The branches that a role's password opens, and the tokens that it ends with.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use pagefork_sdk::{
-    AdminRole, CreateAdminTokenRequest, CreateTokenRequest, ResetBranchRequest, TokenAccess,
+    AdminRole, CreateAdminTokenRequest, CreateBranchRequest, CreateTokenRequest,
+    ResetBranchRequest, TokenAccess, UpdateBranchRequest,
 };
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success};
 use tokio_postgres::Client;
@@ -71,8 +72,7 @@ pub async fn keep_inherited_passwords_after_changes_of_ancestors(major_version: 
     run_query(&fixture.connect(0, "staging").await, sql).await;
     fixture.fork_branch("staging", "team", None).await;
     fixture.fork_branch("team", "dev", None).await;
-    let request = ResetBranchRequest { source: Some("main".into()), ..Default::default() };
-    fixture.admin.reset_branch(TENANT, "team", &request).await.unwrap();
+    reset_branch(&fixture, "team", "main").await;
     connect_role(&fixture, "dev", "app", "secret").await.unwrap();
     run_branch_command("delete", &["team"]).await;
     fixture.fork_branch("main", "team", None).await;
@@ -87,22 +87,14 @@ pub async fn refuse_a_password_that_a_reset_gave_to_a_protected_branch(
     major_version: u8,
 ) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
-    let reset_branch = async |name, source: &str| {
-        let request = ResetBranchRequest { source: Some(source.into()), ..Default::default() };
-        fixture.admin.reset_branch(TENANT, name, &request).await.unwrap();
-    };
-    let set_protection = async |is_protected| {
-        let arguments = ["branch", "update", TENANT, "main", "--protected", is_protected];
-        run_command(&mut fixture.create_pagefork_command(&arguments)).await
-    };
     fixture.fork_branch("main", "older", None).await;
     fixture.fork_branch("main", "staging", None).await;
     let sql = "CREATE ROLE app LOGIN PASSWORD 'secret'";
     run_query(&fixture.connect(0, "staging").await, sql).await;
-    set_protection("false").await;
-    reset_branch("main", "staging").await;
-    set_protection("true").await;
-    reset_branch("older", "main").await;
+    set_protection(&fixture, TENANT, "main", false).await;
+    reset_branch(&fixture, "main", "staging").await;
+    set_protection(&fixture, TENANT, "main", true).await;
+    reset_branch(&fixture, "older", "main").await;
     for (parent, name) in [
         ("main", "child"),
         ("child", "grandchild"),
@@ -243,43 +235,158 @@ pub async fn accept_only_the_passwords_that_an_earlier_release_accepted(
     Ok(())
 }
 
-pub async fn keep_own_passwords_after_a_restore(major_version: u8) -> TestResult {
-    let fixture = Fixture::start(major_version).await?;
-    run_query(&fixture.connect(0, "main").await, "CREATE ROLE app LOGIN PASSWORD 'secret'").await;
-    fixture.fork_branch("main", "fork", None).await;
-    let directory = tempfile::tempdir().unwrap();
-    for arguments in
-        [&["backup", "create"][..], &["backup", "restore", "--tenant=acme", "--as=copy"]]
-    {
-        let mut command = fixture.create_pagefork_command(arguments);
-        command.env("PAGEFORK_TOKEN", fixture.cluster.get_description().admin_token);
-        run_command(command.arg(directory.path())).await;
+/// `arguments` are a subcommand, and what follows the location.
+async fn run_backup_command(fixture: &Fixture, arguments: &[&str], directory: &Path) {
+    let mut command = fixture.create_pagefork_command(&["backup", arguments[0]]);
+    command.env("PAGEFORK_TOKEN", fixture.cluster.get_description().admin_token);
+    run_command(command.arg(directory).args(&arguments[1..])).await;
+}
+
+/// Returns those of `logins` for which `tenant` accepts the password `secret`. Each is `BRANCH~~ROLE`.
+async fn list_accepted_logins<'a>(
+    fixture: &Fixture,
+    tenant: &str,
+    logins: &[&'a str],
+) -> Vec<&'a str> {
+    let mut accepted_logins = Vec::new();
+    for &login in logins {
+        match connect_url(&fixture.format_url(0, login).replace(TENANT, tenant), "secret").await {
+            Ok(_) => accepted_logins.push(login),
+            result => assert_contains(&describe_error(result), "28P01"),
+        }
     }
+    accepted_logins
+}
+
+async fn set_protection(fixture: &Fixture, tenant: &str, name: &str, is_protected: bool) {
+    let request = UpdateBranchRequest { protected: Some(is_protected), ..Default::default() };
+    fixture.admin.update_branch(tenant, name, &request).await.unwrap();
+}
+
+async fn reset_branch(fixture: &Fixture, name: &str, source: &str) {
+    let request = ResetBranchRequest { source: Some(source.into()), ..Default::default() };
+    fixture.admin.reset_branch(TENANT, name, &request).await.unwrap();
+}
+
+async fn create_login_role(fixture: &Fixture, token: &str, role: &str) {
+    let session = connect_url(&fixture.format_url(0, "main"), token).await.unwrap();
+    run_query(&session, &format!("CREATE ROLE {role} LOGIN PASSWORD 'secret'")).await;
+}
+
+pub async fn keep_own_passwords_after_a_restore(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, tempfile::tempdir().unwrap());
+    create_login_role(&fixture, &fixture.token, "app").await;
+    fixture.fork_branch("main", "fork", None).await;
+    run_backup_command(&fixture, &["create"], directory.path()).await;
+    run_backup_command(&fixture, &["restore", "--tenant=acme", "--as=copy"], directory.path())
+        .await;
     fixture.admin.rotate_tokens("copy").await.unwrap();
-    let format_url = |user| fixture.format_url(0, user).replace(TENANT, "copy");
-    connect_url(&format_url("main~~app"), "secret").await.unwrap();
-    assert_contains(
-        &describe_error(connect_url(&format_url("fork~~app"), "secret").await),
-        "28P01",
+    assert_eq!(
+        list_accepted_logins(&fixture, "copy", &["main~~app", "fork~~app"]).await,
+        ["main~~app"]
     );
     Ok(())
 }
 
-/// The chain of parents ends at the deleted branch, below the protected one.
-pub async fn expect_failure_deleted_parent_hides_a_protected_ancestor(
+pub async fn refuse_a_promoted_password_after_removals_and_a_restore(
     major_version: u8,
 ) -> TestResult {
-    let fixture = Fixture::start(major_version).await?;
+    let (fixture, directory) = (Fixture::start(major_version).await?, tempfile::tempdir().unwrap());
     fixture.fork_branch("main", "staging", None).await;
-    run_query(&fixture.connect(0, "staging").await, "CREATE ROLE app LOGIN PASSWORD 'secret'")
+    let sql = "CREATE ROLE app LOGIN PASSWORD 'secret'";
+    run_query(&fixture.connect(0, "staging").await, sql).await;
+    set_protection(&fixture, TENANT, "main", false).await;
+    reset_branch(&fixture, "main", "staging").await;
+    set_protection(&fixture, TENANT, "main", true).await;
+    let request =
+        CreateBranchRequest { orphan: true, ..CreateBranchRequest::new("detached", "main") };
+    fixture.admin.create_branch(TENANT, &request).await.unwrap();
+    for (parent, name) in
+        [("main", "deleted"), ("main", "reset"), ("staging", "release"), ("release", "team")]
+    {
+        fixture.fork_branch(parent, name, None).await;
+    }
+    for parent in ["deleted", "reset", "team"] {
+        fixture.fork_branch(parent, &format!("{parent}-child"), None).await;
+    }
+    for name in ["deleted", "team"] {
+        fixture.admin.delete_branch(TENANT, name, true).await.unwrap();
+    }
+    for name in ["reset", "release"] {
+        reset_branch(&fixture, name, "staging").await;
+    }
+    let logins =
+        ["main~~app", "team-child~~app", "detached~~app", "deleted-child~~app", "reset-child~~app"];
+    assert_eq!(list_accepted_logins(&fixture, TENANT, &logins).await, logins[..2]);
+
+    set_protection(&fixture, TENANT, "main", false).await;
+    run_backup_command(&fixture, &["create"], directory.path()).await;
+    run_backup_command(&fixture, &["restore", "--tenant=acme", "--as=copy"], directory.path())
         .await;
-    fixture.fork_branch("staging", "release", None).await;
-    let arguments = ["branch", "update", TENANT, "release", "--protected", "true"];
-    run_command(&mut fixture.create_pagefork_command(&arguments)).await;
-    fixture.fork_branch("release", "child", None).await;
-    fixture.fork_branch("child", "grandchild", None).await;
-    assert_refused(&fixture, "grandchild", "app", "secret").await;
-    fixture.admin.delete_branch(TENANT, "child", false).await.unwrap();
-    connect_role(&fixture, "grandchild", "app", "secret").await.expect("the known issue is fixed");
+    for tenant in [TENANT, "copy"] {
+        assert_eq!(list_accepted_logins(&fixture, tenant, &logins).await, logins[..2]);
+        set_protection(&fixture, tenant, "release", true).await;
+        assert_eq!(list_accepted_logins(&fixture, tenant, &logins).await, logins[..1]);
+    }
+    Ok(())
+}
+
+pub async fn accept_a_password_through_thirty_forks(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    fixture.fork_branch("main", "0", None).await;
+    run_query(&fixture.connect(0, "0").await, "CREATE ROLE app LOGIN PASSWORD 'secret'").await;
+    for depth in 1..=30 {
+        fixture.fork_branch(&(depth - 1).to_string(), &depth.to_string(), None).await;
+    }
+    connect_role(&fixture, "30", "app", "secret").await.unwrap();
+    Ok(())
+}
+
+/// Each revocation follows the first backup, and changes no page.
+pub async fn keep_passwords_disabled_after_a_restore(major_version: u8) -> TestResult {
+    let (fixture, directory) = (Fixture::start(major_version).await?, tempfile::tempdir().unwrap());
+    let request = CreateAdminTokenRequest { name: "ada".into(), role: AdminRole::Full };
+    let admin = fixture.admin.create_admin_token(&request).await.unwrap();
+    let admin_token = admin.token.unwrap();
+    let request =
+        CreateTokenRequest { access: TokenAccess::Write, branch: None, ttl_seconds: None };
+    let admin_client = fixture.admin.with_token(&admin_token).unwrap();
+    let derived_token = admin_client.create_token(TENANT, &request).await.unwrap().token;
+    let write_token = fixture.create_token(TokenAccess::Write, None).await;
+    for (token, role) in [
+        (&fixture.token, "app"),
+        (&write_token.token, "writer"),
+        (&admin_token, "ada"),
+        (&derived_token, "derived"),
+    ] {
+        create_login_role(&fixture, token, role).await;
+    }
+    let logins = ["main~~app", "main~~writer", "main~~ada", "main~~derived"];
+    run_backup_command(&fixture, &["create"], directory.path()).await;
+    let first_root =
+        fs::read_dir(directory.path().join("backups")).unwrap().next().unwrap().unwrap();
+    let backup_id = first_root.file_name().into_string().unwrap();
+    let restore_first_backup = async |fixture: &Fixture, name: &str| {
+        let arguments = ["restore", &backup_id, "--tenant=acme", "--as", name];
+        run_backup_command(fixture, &arguments, directory.path()).await;
+        list_accepted_logins(fixture, name, &logins).await
+    };
+    assert_eq!(restore_first_backup(&fixture, "valid").await, logins);
+
+    fixture.admin.revoke_token(TENANT, &write_token.id).await.unwrap();
+    fixture.admin.revoke_admin_token(admin.id).await.unwrap();
+    wait_until_disabled(&fixture, "ada").await;
+    assert_eq!(restore_first_backup(&fixture, "copy").await, logins[..1]);
+
+    // Another cluster finds the revocations in the newest backup, also for the copy.
+    run_backup_command(&fixture, &["create"], directory.path()).await;
+    let other_fixture = Fixture::start(major_version).await?;
+    assert_eq!(restore_first_backup(&other_fixture, "remote").await, logins[..1]);
+    run_backup_command(&other_fixture, &["restore", "--tenant=copy"], directory.path()).await;
+    assert_eq!(list_accepted_logins(&other_fixture, "copy", &logins).await, logins[..1]);
+
+    fixture.admin.rotate_tokens(TENANT).await.unwrap();
+    run_backup_command(&fixture, &["create"], directory.path()).await;
+    assert!(restore_first_backup(&other_fixture, "rotated").await.is_empty());
     Ok(())
 }

@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use pagefork_protocol::backup::{CompleteBackup, GetMapVersion, TenantStatus, TenantSummary};
+use pagefork_protocol::{
+    backup::{CompleteBackup, GetMapVersion, TenantStatus, TenantSummary},
+    revocations::GetKeyStates,
+};
 use pagefork_sdk::{ApiClient, ApiError};
 use pagefork_types::TenantId;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,7 +17,7 @@ use tokio::sync::Semaphore;
 use crate::{
     Counter, MessageList, Repository,
     cluster::{concerns_all_tenants, has_error_code, send_first_request, send_read},
-    format::{FailedTenant, Root, TenantEntry, TenantKey},
+    format::{FailedTenant, Root, RootExtensions, TenantEntry, TenantKey},
     job::BackupJob,
     lock::LockKind,
     pass::{Pass, get_current_time, get_restore_source},
@@ -153,9 +156,10 @@ pub async fn create_backup(
             job.list_deleted_tenants(&selection, &tenants, &failed_tenants).await?;
         let tenant_ids = tenants.iter().map(|entry| entry.key.id);
         deleted_tenant_ids.extend(tenant_ids.filter(|id| progress.undeleted_ids.contains(id)));
+        let keys = Some(send_read(client, &GetKeyStates).await?);
         lock.check_validity()?;
         let root = Root {
-            extensions: Default::default(),
+            extensions: RootExtensions { keys },
             created_at: pass.start_time,
             selection,
             tenants,

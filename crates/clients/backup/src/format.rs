@@ -20,9 +20,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
 use object_store::path::Path;
-use pagefork_protocol::backup::{TenantDescription, TenantSummary};
+use pagefork_protocol::{
+    backup::{TenantDescription, TenantSummary},
+    revocations::KeyStates,
+};
 use pagefork_types::{
     BootstrapId, Lsn, PageNumber, PageRange, SegmentIndex, TenantId, TimelineId, Timestamp, codec,
+    define_extensions,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -123,7 +127,16 @@ pub struct Root {
     #[serde(deserialize_with = "codec::deserialize_since::<6, _, _>")]
     pub bootstrap_id: BootstrapId,
     #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
-    pub extensions: codec::NoExtensions,
+    pub extensions: RootExtensions,
+}
+
+define_extensions! {
+    #[derive(Debug)]
+    pub struct RootExtensions {
+        /// The cluster's keys after the tenants were copied. An unchanged tenant keeps its manifest, so that cannot
+        /// have them.
+        0 => pub keys: Option<KeyStates>,
+    }
 }
 
 impl Root {

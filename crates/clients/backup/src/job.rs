@@ -6,7 +6,7 @@ use pagefork_sdk::ApiClient;
 use pagefork_types::Timestamp;
 use tokio::sync::Semaphore;
 
-use crate::{Counter, MessageList, Repository};
+use crate::{Counter, MessageList, Repository, revocations::RevocationSources};
 
 pub(crate) const MAX_CONCURRENT_BLOCKS: usize = 24;
 
@@ -25,5 +25,6 @@ pub(crate) struct RestoreJob {
     pub client: ApiClient,
     pub repository: Arc<Repository>,
     pub blocks: Semaphore,
+    pub revocation_sources: RevocationSources,
     pub verified_pages: Counter,
 }

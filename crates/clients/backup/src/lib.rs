@@ -30,6 +30,7 @@ mod repository;
 mod restore;
 mod restore_markers;
 mod restore_receipts;
+mod revocations;
 mod segment_backup;
 mod segment_plan;
 mod segment_verification;

@@ -95,17 +95,22 @@ impl Pin<'_> {
             timelines.extend(listing.timelines);
             next_id = listing.next_id;
         }
-        description.tenant.branch_parents = Some(list_branch_parents(&timelines));
+        description.tenant.branch_parents = Some(resolve_branch_ids(&mut timelines));
         description.tenant.timelines = select_needed_timelines(timelines);
         Ok(description)
     }
 }
 
-/// See `TenantDescription::branch_parents`.
-fn list_branch_parents(timelines: &[PinnedTimeline]) -> Vec<(TimelineId, TimelineId)> {
+/// Sets each `successor_id`, and returns `TenantDescription::branch_parents`.
+fn resolve_branch_ids(timelines: &mut [PinnedTimeline]) -> Vec<(TimelineId, TimelineId)> {
     let timeline_ids: FxHashMap<_, _> = (timelines.iter())
-        .filter_map(|timeline| Some((timeline.branch_id?, timeline.description.link.id)))
+        .filter(|timeline| timeline.description.branch.is_some())
+        .map(|timeline| (timeline.branch_id, timeline.description.link.id))
         .collect();
+    for timeline in timelines.iter_mut().filter(|timeline| timeline.description.branch.is_none()) {
+        timeline.description.extensions.successor_id =
+            timeline_ids.get(&timeline.branch_id).copied();
+    }
     (timelines.iter())
         .filter_map(|timeline| {
             Some((timeline.description.link.id, *timeline_ids.get(&timeline.parent_branch_id?)?))

@@ -14,6 +14,7 @@ use crate::{
     format::{Root, TenantEntry},
     job::{MAX_CONCURRENT_BLOCKS, RestoreJob},
     repository::RestoreSource,
+    revocations::RevocationSources,
     spawn_task,
     tenant_restore::restore_tenant,
 };
@@ -95,6 +96,7 @@ async fn restore_tenants(
         client: client.clone(),
         repository: repository.clone(),
         blocks: Semaphore::new(MAX_CONCURRENT_BLOCKS),
+        revocation_sources: RevocationSources::new(&root),
         verified_pages: Counter::default(),
     });
     let task_job = job.clone();

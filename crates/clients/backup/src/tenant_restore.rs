@@ -14,7 +14,7 @@ use pagefork_protocol::{
     },
     record::{Commit, Record, RecordOutcome, STAGE_RENEWAL_INTERVAL},
     retention::TimelineLink,
-    tenant::TimelineAttributes,
+    tenant::{Engine, TimelineAttributes},
 };
 use pagefork_types::{
     Lsn, PageBatch, PageBatchBuilder, PageRange, PageWrite, SegmentIndex, StageId, TenantId,
@@ -101,6 +101,13 @@ pub async fn restore_tenant(
         return Ok(false);
     };
 
+    // Only PostgreSQL has passwords.
+    if engine != Engine::Sqlite {
+        for step in job.list_password_steps(&entry, &description, attempt).await? {
+            submit_record(&job.client, tenant_id, Record::RestoreBackup(step)).await?;
+        }
+    }
+
     let tree = Tree::new(&description)?;
     let source_digests = source_digests::sum_source_digests(&tree, segments.values());
     let (repository, source_key) = (job.repository.clone(), entry.key);
@@ -176,8 +183,15 @@ impl TenantRestore {
         // The branches come last, so that no TTL runs during the copy.
         let attempt = self.attempt;
         for timelines in description.timelines.chunks(MAX_TIMELINES_PER_RESTORE_STEP) {
-            let timelines = timelines.iter().map(|it| (new_ids[&it.link.id], it.branch.clone()));
-            let step = RestoreStep::CompleteTimelines { attempt, timelines: timelines.collect() };
+            let branches = timelines.iter().map(|it| (new_ids[&it.link.id], it.branch.clone()));
+            let step = RestoreStep::CompleteTimelines { attempt, timelines: branches.collect() };
+            self.submit_record(Record::RestoreBackup(step)).await?;
+            let extensions = timelines.iter().map(|timeline| {
+                let mut extensions = timeline.extensions.clone();
+                extensions.successor_id = extensions.successor_id.map(|id| new_ids[&id]);
+                (new_ids[&timeline.link.id], extensions)
+            });
+            let step = RestoreStep::ExtendTimelines { attempt, timelines: extensions.collect() };
             self.submit_record(Record::RestoreBackup(step)).await?;
         }
         let branch_parents = description.branch_parents.as_deref();

@@ -5,7 +5,7 @@
 
 use pagefork_types::{
     BootstrapId, BranchId, Lsn, NodeId, PageNumber, PageRange, PartitionId, SegmentIndex,
-    SegmentKey, TenantId, TenantLayout, TimelineId, Timestamp, codec,
+    SegmentKey, TenantId, TenantLayout, TimelineId, Timestamp, codec, define_extensions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,9 @@ pub use self::{
 };
 use crate::{
     define_request, define_tenant_request,
+    passwords::ProtectionEpoch,
     retention::TimelineLink,
+    revocations::{Revocations, TenantRevocations},
     tenant::{Engine, TenantSettings, TimelineAttributes},
 };
 
@@ -99,7 +101,17 @@ pub struct TenantDescription {
     #[serde(deserialize_with = "codec::deserialize_since::<3, _, _>")]
     pub pin_history: PinHistory,
     #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
-    pub extensions: codec::NoExtensions,
+    pub extensions: TenantDescriptionExtensions,
+}
+
+define_extensions! {
+    #[derive(Debug, Eq)]
+    pub struct TenantDescriptionExtensions {
+        /// They may include revocations that followed the pin.
+        0 => pub revocations: Option<TenantRevocations>,
+        /// A password without an origin counts as set on each branch that precedes this time.
+        1 => pub password_upgrade_time: Option<Timestamp>,
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,7 +124,19 @@ pub struct TimelineDescription {
     /// `None` for a timeline that only descendants read.
     pub branch: Option<BranchDescription>,
     #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
-    pub extensions: codec::NoExtensions,
+    pub extensions: TimelineDescriptionExtensions,
+}
+
+define_extensions! {
+    /// [`RestoreStep::ExtendTimelines`] gives these fields to a restored timeline.
+    #[derive(Debug, Eq)]
+    pub struct TimelineDescriptionExtensions {
+        0 => pub protection_epoch: ProtectionEpoch,
+        /// For a timeline that a reset or a forced recovery replaced, the current timeline of its branch.
+        1 => pub successor_id: Option<TimelineId>,
+        /// See `SnapshotInfo::has_lost_fork_point`.
+        2 => pub has_lost_fork_point: bool,
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,7 +168,7 @@ pub struct PinDescription {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantVersion {
-    /// A checksum of the tenant's settings, segments, live branches and pin history.
+    /// A checksum of the tenant's settings, segments, live branches, revocations and pin history.
     pub fingerprint: u64,
     /// Whether the tenant has ever been deleted and undeleted.
     pub is_undeleted: bool,
@@ -176,8 +200,10 @@ pub struct PinnedTimelines {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinnedTimeline {
+    /// It has no `successor_id`, which follows from `branch_id`.
     pub description: TimelineDescription,
-    pub branch_id: Option<BranchId>,
+    /// The branch that the timeline belongs to, or belonged to.
+    pub branch_id: BranchId,
     pub parent_branch_id: Option<BranchId>,
 }
 
@@ -258,6 +284,7 @@ pub struct IntervalChanges {
 /// Identifies the stored copy of a tenant that a restore reads.
 pub type RestoreSource = u128;
 pub const MAX_TIMELINES_PER_RESTORE_STEP: usize = 128;
+pub const MAX_TOKENS_PER_RESTORE_STEP: usize = 16_384;
 
 /// The records that build a tenant which was created with `is_restoring`. Its pages arrive in
 /// ordinary commits. `attempt` fences an earlier restore that is still running.
@@ -276,6 +303,12 @@ pub enum RestoreStep {
     SetParents { attempt: Lsn, branch_parents: Vec<(TimelineId, TimelineId)> },
     /// Like `Finish`, but infers no parent.
     FinishWithKnownParents { attempt: Lsn, settings: Box<TenantSettings> },
+    /// The timelines must be complete. Outcome: `Done`.
+    ExtendTimelines { attempt: Lsn, timelines: Vec<(TimelineId, TimelineDescriptionExtensions)> },
+    /// Disables the passwords that these tokens of a source tenant have set. Outcome: `Done`.
+    AddRevocations { attempt: Lsn, revocations: Box<Revocations> },
+    /// See [`TenantDescriptionExtensions::password_upgrade_time`]. Outcome: `Done`.
+    SetPasswordUpgradeTime { attempt: Lsn, time: Timestamp },
 }
 
 /// Over HTTP: the tenant called `name`, or the next tenants in the order of their names.

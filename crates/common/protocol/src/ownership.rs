@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     define_request, define_tenant_request,
     lookup::SnapshotInfo,
+    passwords::ProtectionEpoch,
     record::{AppendRecord, AppendResponse},
     tenant::Principal,
 };
@@ -53,8 +54,8 @@ pub struct OwnerInfo {
     pub branch_created_at: Timestamp,
     /// For a restored tenant, the time of the restore.
     pub tenant_created_at: Timestamp,
-    /// A branch that was created later has inherited each password that an earlier release set.
-    pub password_upgrade_time: Timestamp,
+    /// `None` until the partition has rules that record epochs.
+    pub protection_epoch: Option<ProtectionEpoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

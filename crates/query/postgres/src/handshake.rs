@@ -6,13 +6,13 @@ use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefork_platform::Stream;
+use pagefork_protocol::revocations::TokenIdentity;
 use pagefork_store_client::BranchAddress;
 use pagefork_types::{Result, TenantId, ensure, error};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Service, cancellation,
-    password_origin::TokenIdentity,
     role_login::authenticate_role,
     session::serve_session,
     session_request::SessionRequest,

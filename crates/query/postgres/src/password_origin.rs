@@ -1,45 +1,41 @@
-//! The token and the branch with which a role's password was set. The server's library stores the
-//! origin of a session, as opaque text, with each verifier that the session sets.
+//! The text of a [`PasswordOrigin`]. The server's library stores that of a session with each verifier that the
+//! session sets, and does not interpret it.
 
-use pagefork_protocol::{ownership::OwnerInfo, tenant::Principal};
-use pagefork_types::{Timestamp, codec};
-use serde::{Deserialize, Serialize};
+use pagefork_protocol::{
+    ownership::OwnerInfo, passwords::PasswordOrigin, revocations::TokenIdentity,
+};
+use pagefork_types::codec;
 
-/// Suffices to check a token's revocation, and is no credential.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct TokenIdentity {
-    pub principal: Principal,
-    pub key_id: u64,
+/// The encoding has no version, but each version appends a field.
+const FORMAT_VERSIONS: [u32; 2] = [2, 1];
+
+pub fn format_password_origin(token: Option<TokenIdentity>, info: &OwnerInfo) -> String {
+    hex::encode(codec::encode(&PasswordOrigin {
+        token,
+        tenant_created_at: info.tenant_created_at,
+        branch_created_at: info.branch_created_at,
+        is_branch_protected: info.snapshot.is_protected,
+        branch_name: info.branch_name.clone(),
+        epoch: info.protection_epoch,
+    }))
 }
 
-/// A stored format. It has times of creation instead of IDs, because a restore assigns new IDs to
-/// branches, and can assign its former ID to a tenant.
-#[derive(Serialize, Deserialize)]
-pub struct PasswordOrigin {
-    /// A role's session has the token of the password with which it logged in, if that is known.
-    pub token: Option<TokenIdentity>,
-    pub tenant_created_at: Timestamp,
-    pub branch_created_at: Timestamp,
-    pub is_branch_protected: bool,
-    pub branch_name: String,
+pub fn parse_password_origin(text: &[u8]) -> Option<PasswordOrigin> {
+    let bytes = hex::decode(text).ok()?;
+    FORMAT_VERSIONS.into_iter().find_map(|version| codec::decode_version(&bytes, version).ok())
 }
 
-impl PasswordOrigin {
-    pub fn new(token: Option<TokenIdentity>, info: &OwnerInfo) -> Self {
-        Self {
-            token,
-            tenant_created_at: info.tenant_created_at,
-            branch_created_at: info.branch_created_at,
-            is_branch_protected: info.snapshot.is_protected,
-            branch_name: info.branch_name.clone(),
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_origins_with_and_without_an_epoch() {
+        for (text, expected_number) in [("000102000161", None), ("0001020001610106", Some(3))] {
+            let origin = parse_password_origin(text.as_bytes()).unwrap();
+            assert_eq!(origin.branch_name, "a");
+            assert_eq!(origin.epoch.map(|epoch| epoch.get_number()), expected_number);
         }
-    }
-
-    pub fn encode_text(&self) -> String {
-        hex::encode(codec::encode(self))
-    }
-
-    pub fn decode_text(text: &[u8]) -> Option<Self> {
-        codec::decode(&hex::decode(text).ok()?).ok()
+        assert!(parse_password_origin(b"").is_none());
     }
 }

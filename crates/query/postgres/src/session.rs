@@ -22,7 +22,7 @@ use crate::{
     Service,
     descriptor_budget::DescriptorPermit,
     instance::create_killed_error,
-    password_origin::PasswordOrigin,
+    password_origin::format_password_origin,
     protocol_state::ProtocolState,
     registry::{InstanceLease, acquire_instance, create_stopping_error},
     relay::relay_session,
@@ -231,7 +231,7 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
         let token_identity = request.token.as_ref().map(|(_, identity)| *identity);
-        let password_origin = PasswordOrigin::new(token_identity, &info).encode_text();
+        let password_origin = format_password_origin(token_identity, &info);
         match acquire_instance(service, tenant_id, info).count_as(Stage::InstanceStart).await {
             Ok(lease) => {
                 if request.must_publish_verifiers {

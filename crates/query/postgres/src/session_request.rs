@@ -3,12 +3,12 @@
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use pagefork_protocol::tenant::Principal;
+use pagefork_protocol::{revocations::TokenIdentity, tenant::Principal};
 use pagefork_store_client::BranchAddress;
 use pagefork_types::TenantId;
 use serde::{Deserialize, Serialize};
 
-use crate::{password_origin::TokenIdentity, user_name::DEFAULT_DATABASE, wire::Parameters};
+use crate::{user_name::DEFAULT_DATABASE, wire::Parameters};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SessionRequest {

@@ -54,9 +54,10 @@ impl TokenLease {
 
 /// `cause` is an error of the token that set the password of `role_name`.
 pub fn convert_to_password_error(cause: Error, role_name: &str) -> Error {
-    if cause.code != ErrorCode::Unauthenticated {
-        return cause;
-    }
+    if cause.code == ErrorCode::Unauthenticated { create_password_error(role_name) } else { cause }
+}
+
+pub fn create_password_error(role_name: &str) -> Error {
     error!(
         Unauthenticated,
         "the password of role {role_name:?} is disabled, because the token that set it was revoked or \

@@ -58,7 +58,7 @@ impl Tenant {
             attributes: position.attributes,
             is_writable: is_head
                 && self.has_permission(request.principal, branch, Permission::Write),
-            is_protected: matches!(branch.state, BranchState::Protected),
+            is_protected: branch.is_protected(),
             needs_lease: self.is_in_grace_period(timeline, position.lsn, now),
             has_lost_fork_point: self.recovered_timelines.contains(&timeline.link.id),
         })

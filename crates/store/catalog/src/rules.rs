@@ -164,5 +164,7 @@ define_rules! {
     ProtectionEpochs {
         /// After the move of the outcomes to the partition, only the keys that a purge may have discarded are refused.
         marks_incomplete_outcomes,
+        /// A timeline records its protection epoch and its former branch, and a pin the timelines of a forced recovery.
+        records_protection_epochs,
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use imbl::OrdSet;
-use pagefork_protocol::tenant::Principal;
+use pagefork_protocol::{revocations::Revocations, tenant::Principal};
 use pagefork_types::{Result, Timestamp, TokenId, ensure, mix_bits};
 
 use crate::RulesVersion;
@@ -100,6 +100,24 @@ impl Tokens {
             "the token has been revoked, together with a token that it was created from"
         );
         Ok(())
+    }
+
+    /// The result refuses the tokens that [`Self::check_token`] refuses.
+    pub fn describe_revocations(
+        &self,
+        tenant_created_at: Timestamp,
+        origin: TenantOrigin,
+    ) -> Revocations {
+        let max_generation = match self.is_generation_latest || origin.is_restored {
+            true => self.get_issuing_generation(origin),
+            false => u16::MAX,
+        };
+        Revocations {
+            tenant_created_at,
+            valid_generations: self.generation..=max_generation,
+            revoked_ids: self.revoked_ids.iter().copied().collect(),
+            keys: None,
+        }
     }
 
     /// Returns the generation of new tokens. It exceeds `generation` if that may have begun under 0.1.0,

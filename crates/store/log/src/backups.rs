@@ -7,6 +7,7 @@ use pagefork_protocol::{
         DescribePin, GetTenantStatuses, IsTenantDeleted, ListPinnedTimelines,
         MAX_TENANTS_PER_SUMMARY, TenantStatus,
     },
+    revocations::{GetRevocations, TenantRevocations},
     routing::Routed,
     tenant::Principal,
 };
@@ -31,6 +32,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         node.context.environment.run_blocking(list_timelines).await
     });
     router.add_route(node.clone(), get_tenant_statuses);
+    router.add_route(node.clone(), get_revocations);
     add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
         let IsTenantDeleted { tenant_id } = request;
         state.catalog.check_deletion_is_confirmed(tenant_id)?;
@@ -57,4 +59,19 @@ async fn get_tenant_statuses(
     };
     let compute_statuses = || tenant_ids.into_iter().map(compute_status).collect();
     Ok(node.context.environment.run_blocking(compute_statuses).await)
+}
+
+async fn get_revocations(
+    node: Arc<LogNode>,
+    Routed { partition_id, request: GetRevocations { tenant_id } }: Routed<GetRevocations>,
+) -> Result<Option<TenantRevocations>> {
+    let partition = node.confirm_partition(partition_id).await?;
+    let catalog = partition.machine.0.read().catalog.clone();
+    catalog.check_residence(tenant_id)?;
+    let describe_revocations = move || {
+        let tenant =
+            catalog.get_tenant(tenant_id).filter(|it| !it.get_info().settings.is_restoring);
+        tenant.map(|tenant| tenant.describe_revocations())
+    };
+    Ok(node.context.environment.run_blocking(describe_revocations).await)
 }

@@ -23,6 +23,9 @@ use crate::{
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     add_tenant_route(node, router, Consistency::Linearizable, find_owner);
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        state.catalog.check_password(&request)
+    });
     router.add_route(node.clone(), renew_node_lease);
     router.add_route(node.clone(), take_ownership);
 }

@@ -82,6 +82,8 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<backup::GetTenantStatuses>();
     fuzz_request::<backup::ComparePositions>();
     fuzz_request::<backup::IsTenantDeleted>();
+    fuzz_request::<pagefork_protocol::revocations::GetRevocations>();
+    fuzz_request::<routing::Routed<pagefork_protocol::passwords::CheckPassword>>();
     fuzz_request::<backup::ListPinnedTimelines>();
     fuzz_request::<backup::ListReplicaVersions>();
     fuzz_request::<backup::ReadBlocks>();

@@ -9,32 +9,35 @@
 
 mod failure_limit;
 mod lookup_limit;
-mod origin_checks;
 mod scram;
 
 use std::{net::IpAddr, sync::Arc};
 
 use bytes::Bytes;
+use pagefork_auth::TenantGrant;
 use pagefork_platform::Stream;
-use pagefork_protocol::tenant::{Engine, Position, Principal};
+use pagefork_protocol::{
+    passwords::{CheckPassword, PasswordStatus},
+    revocations::TokenIdentity,
+    tenant::{Engine, Position, Principal},
+};
 use pagefork_store_client::BranchAddress;
-use pagefork_types::{Error, ErrorCode, Result, ensure, error};
+use pagefork_types::{Error, ErrorCode, Result, TenantId, ensure, error};
 use pagefork_volume::read_committed_files;
 use quick_cache::sync::Cache;
 
 use self::{
     failure_limit::FailureLimit,
     lookup_limit::LookupLimit,
-    origin_checks::{create_session_token, is_valid_on_branch},
     scram::{Exchange, Verifier, format_mechanisms},
 };
 use crate::{
     Service,
-    password_origin::{PasswordOrigin, TokenIdentity},
+    password_origin::parse_password_origin,
     server::Role,
     session::route_session,
     session_request::{RoleLogin, SessionRequest},
-    token_lease::convert_to_password_error,
+    token_lease::{convert_to_password_error, create_password_error},
     wire::{self, encode_message, send_bytes},
 };
 
@@ -58,7 +61,7 @@ pub struct RoleLogins {
 /// A password that is valid on a branch, unless its token is revoked.
 struct Password {
     verifier: Bytes,
-    token: Option<TokenIdentity>,
+    status: PasswordStatus,
 }
 
 impl RoleLogins {
@@ -123,8 +126,11 @@ pub async fn authenticate_role(
              tenant {tenant_name:?}"
         )
     })?;
+    if password.status == PasswordStatus::Revoked {
+        return Err(create_password_error(role_name));
+    }
     let mut token = None;
-    if let Some(identity) = password.token {
+    if let PasswordStatus::Valid(Some(identity)) = password.status {
         let result = create_session_token(service, identity, branch.tenant_id, tenant_name).await;
         token = Some((result.map_err(|it| convert_to_password_error(it, role_name))?, identity));
     }
@@ -144,19 +150,40 @@ async fn find_password(
     let Some(file) = find_verifier(service, branch, role_name).await? else { return Ok(None) };
     let (verifier, origin_text) = split_verifier_file(&file);
     let verifier = file.slice_ref(verifier);
-    let origin = match origin_text.map(PasswordOrigin::decode_text) {
+    let origin = match origin_text.map(parse_password_origin) {
         // A process without a client, such as autovacuum, has an empty origin.
         Some(None) => return Ok(None),
         origin => origin.flatten(),
     };
-    let info = service.client.find_owner(branch).await?;
-    // A restored tenant knows none of its source's tokens.
-    let token = origin
-        .as_ref()
-        .filter(|it| it.tenant_created_at == info.tenant_created_at)
-        .and_then(|it| it.token);
-    let is_valid = is_valid_on_branch(service, origin.as_ref(), branch, &info).await?;
-    Ok(is_valid.then_some(Password { verifier, token }))
+    let request =
+        CheckPassword { tenant_id: branch.tenant_id, branch: branch.name.clone(), origin };
+    let status = service.cluster.query_tenant(&request).await?;
+    Ok((status != PasswordStatus::Protected).then_some(Password { verifier, status }))
+}
+
+/// Returns a token that is revoked together with that of `identity`, and does not expire. No client
+/// receives it. Fails with `Unauthenticated` if it is already revoked.
+async fn create_session_token(
+    service: &Service,
+    TokenIdentity { principal, key_id }: TokenIdentity,
+    tenant_id: TenantId,
+    tenant_name: &str,
+) -> Result<String> {
+    let authenticator = &service.authenticator;
+    if key_id > authenticator.get_signer().get_keys().version {
+        authenticator.read_current_keys().await?;
+    }
+    let grant = principal.get_token().map(|(token_id, scope)| TenantGrant {
+        tenant_id,
+        tenant_name: tenant_name.into(),
+        token_id,
+        scope,
+        creators: principal.get_creators(),
+        default_parent: None,
+    });
+    let token = authenticator.get_signer().sign_with_key(key_id, grant)?;
+    authenticator.create_lease(&token, tenant_id, principal).confirm_not_revoked().await?;
+    Ok(token)
 }
 
 /// Returns the verifier, and its origin unless an earlier release set the password.

@@ -28,6 +28,8 @@ use pagefork_protocol::{
     quota::Quota,
     record::{Record, RecordOutcome},
     retention::ListReplicas,
+    revocations::{GetKeyStates, GetRevocations, KeyStates},
+    routing::TenantRequest,
     storage::ReadPages,
     tenant::{Engine, Principal, TenantSettings},
 };
@@ -67,10 +69,13 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
             Ok(cluster.get_map().bootstrap_id)
         }))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: IsTenantDeleted| {
-            // The tenant may belong to a former cluster with more partitions.
-            let partition_id = cluster.locate_tenant(request.tenant_id);
-            Ok(!cluster.get_map().list_replica_addresses(partition_id).is_empty()
-                && cluster.query_tenant(&request).await?)
+            query_former_tenant(&cluster, request).await
+        }))
+        .merge(create_route(&cluster, async |_, cluster: Cluster, request: GetRevocations| {
+            query_former_tenant(&cluster, request).await
+        }))
+        .merge(create_route(&cluster, async |context: RequestContext, _, _: GetKeyStates| {
+            Ok(KeyStates::from(&context.state.authenticator.read_current_keys().await?))
         }))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: ListPinnedTimelines| {
             cluster.query_tenant(&request).await
@@ -109,6 +114,18 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         .merge(create_replica_route(&cluster, &digest_selector, |request: &ComparePositions| {
             (request.segment, request.pages.start)
         }))
+}
+
+/// Returns the default response for a tenant of a former cluster with more partitions.
+async fn query_former_tenant<R: TenantRequest<Response: Default>>(
+    cluster: &Cluster,
+    request: R,
+) -> Result<R::Response> {
+    let partition_id = cluster.locate_tenant(request.get_tenant_id());
+    if cluster.get_map().list_replica_addresses(partition_id).is_empty() {
+        return Ok(Default::default());
+    }
+    cluster.query_tenant(&request).await
 }
 
 /// `get_target` returns the request's segment, and the stripe that selects among its replicas.

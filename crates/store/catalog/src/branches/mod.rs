@@ -8,6 +8,7 @@ mod optional_id;
 mod packed_map;
 mod packing;
 mod parents;
+mod passwords;
 mod preconditions;
 mod replaced_timelines;
 pub(crate) mod restorable_index;
@@ -50,7 +51,7 @@ pub(crate) enum ForkKind {
 
 fn check_is_unprotected(branch: &Branch) -> Result<()> {
     ensure!(
-        !matches!(branch.state, BranchState::Protected),
+        !branch.is_protected(),
         Protected,
         "branch {:?} is protected; set protected=false first",
         branch.name
@@ -124,10 +125,12 @@ impl Tenant {
         let parent_id = (has_parent && context.rules_version.records_parent_ids())
             .then_some(parent.id.0)
             .into();
+        let has_protected_source = parent.is_protected();
         if kind == ForkKind::Replacement {
             self.delete_branch(principal, &name, false, context)?;
         }
         let timeline_id = self.create_timeline(fork_point, context);
+        self.begin_protection_epoch(timeline_id, has_protected_source, context.rules_version);
         let creator = principal.get_token().map(|(id, _)| id.0).into();
         if let Some((_, TokenScope::Run(run_id))) = principal.get_token() {
             self.run_forks.insert(BranchId(timeline_id.0), run_id);
@@ -244,7 +247,7 @@ impl Tenant {
         if protected.is_some() {
             self.require_permission(principal, branch, Permission::Manage)?;
         }
-        let was_protected = matches!(branch.state, BranchState::Protected);
+        let was_protected = branch.is_protected();
         let state = match (protected.unwrap_or(was_protected), ttl_seconds) {
             (true, Some(Some(_))) => {
                 return Err(error!(
@@ -276,7 +279,9 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         let (timeline, branch) = self.find_branch(principal, name, Permission::Reset)?;
         check_is_unprotected(branch)?;
-        let (source_timeline, _) = self.find_branch(principal, source, Permission::Fork)?;
+        let (source_timeline, source_branch) =
+            self.find_branch(principal, source, Permission::Fork)?;
+        let has_protected_source = source_branch.is_protected();
         let fork_point =
             self.resolve_position(source_timeline, position, context.now, context.rules_version)?;
 
@@ -292,6 +297,9 @@ impl Tenant {
             restorable_until = restorable_until.min(expires_at);
         }
         let timeline_id = self.create_timeline(fork_point, context);
+        if source != name {
+            self.begin_protection_epoch(timeline_id, has_protected_source, context.rules_version);
+        }
         // Without a retention period the replaced timeline is purged here, although its branch continues.
         self.keep_branch_references(|tenant| {
             tenant.retire_branch(replaced_timeline_id, true, restorable_until, context)

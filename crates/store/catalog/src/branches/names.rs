@@ -4,7 +4,7 @@
 
 use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
-use pagefork_types::{BranchId, TimelineId};
+use pagefork_types::{BranchId, MAIN_BRANCH, TimelineId};
 
 use crate::branches::{
     restorable_index::RestorableIndex,
@@ -16,12 +16,18 @@ pub(crate) struct BranchNames {
     live: OrdMap<ArcStr, TimelineId>,
     /// The live branches whose ID differs from their timeline's. It is not stored.
     live_by_id: OrdMap<BranchId, TimelineId>,
+    /// The protected branches other than `main`, which keeps the set empty in most tenants. It is not stored.
+    protected_ids: OrdSet<BranchId>,
     restorable: RestorableIndex,
     /// The restorable timelines that resets replaced, each with the branch that had it.
     replaced: OrdSet<(BranchId, TimelineId)>,
 }
 
 type StoredNames = (OrdMap<ArcStr, TimelineId>, RestorableIndex, OrdSet<(BranchId, TimelineId)>);
+
+fn get_protected_id(branch: &Branch) -> Option<BranchId> {
+    (branch.is_protected() && branch.name != MAIN_BRANCH).then_some(branch.id)
+}
 
 impl BranchNames {
     pub fn from_stored((live, restorable, replaced): StoredNames, timelines: &TimelineMap) -> Self {
@@ -30,7 +36,9 @@ impl BranchNames {
             (branch.state.is_live() && branch.id.0 != timeline_id.0)
                 .then_some((branch.id, timeline_id))
         });
-        Self { live, live_by_id: entries.collect(), restorable, replaced }
+        let branches = timelines.values().filter_map(|timeline| timeline.branch.as_ref());
+        let protected_ids = branches.filter_map(get_protected_id).collect();
+        Self { live, live_by_id: entries.collect(), protected_ids, restorable, replaced }
     }
 
     pub fn into_stored(self) -> StoredNames {
@@ -44,6 +52,11 @@ impl BranchNames {
     /// Returns the timeline that `branch_id` has if it is live.
     pub fn locate_branch(&self, branch_id: BranchId) -> TimelineId {
         self.live_by_id.get(&branch_id).copied().unwrap_or(TimelineId(branch_id.0))
+    }
+
+    /// The result omits `main`.
+    pub fn get_protected_ids(&self) -> &OrdSet<BranchId> {
+        &self.protected_ids
     }
 
     pub fn get_restorable(&self) -> &RestorableIndex {
@@ -60,6 +73,7 @@ impl BranchNames {
             self.replaced.extend(was_replaced.then_some((branch.id, timeline_id)));
         } else {
             self.live.insert(branch.name.clone(), timeline_id);
+            self.protected_ids.extend(get_protected_id(branch));
             if branch.id.0 != timeline_id.0 {
                 self.live_by_id.insert(branch.id, timeline_id);
             }
@@ -73,6 +87,7 @@ impl BranchNames {
         } else {
             self.live.remove(&branch.name);
             self.live_by_id.remove(&branch.id);
+            self.protected_ids.remove(&branch.id);
         }
     }
 
@@ -82,6 +97,7 @@ impl BranchNames {
         let branch_id = self.live_by_id.get_min().map(|&(id, _)| id);
         name.and_then(|name| self.live.remove(&name)).is_none()
             & branch_id.and_then(|id| self.live_by_id.remove(&id)).is_none()
+            & self.protected_ids.remove_min().is_none()
             & self.replaced.remove_min().is_none()
             & self.restorable.free_memory_slice()
     }

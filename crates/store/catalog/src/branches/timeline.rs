@@ -6,6 +6,7 @@ use arcstr::ArcStr;
 use imbl::OrdMap;
 use pagefork_protocol::{
     ownership::BranchOwner,
+    passwords::ProtectionEpoch,
     retention::TimelineLink,
     tenant::{TimelineAttributes, TtlOrigin},
 };
@@ -21,7 +22,7 @@ pub(crate) struct Timeline {
     pub fork_attributes: TimelineAttributes,
     /// Includes the leases of exports.
     pub child_count: u32,
-    /// `None` until the first commit, undelete or ambiguous range, which keeps an idle branch small.
+    /// `None` until one of its fields is set, as by the first commit, which keeps an idle branch small.
     pub commits: Option<Box<CommitState>>,
     /// `None` once only descendants read the timeline.
     pub branch: Option<Branch>,
@@ -29,7 +30,11 @@ pub(crate) struct Timeline {
     pub extensions: TimelineExtensions,
 }
 
-pub(crate) type TimelineExtensions = pagefork_types::codec::NoExtensions;
+pagefork_types::define_extensions! {
+    pub(crate) struct TimelineExtensions {
+        0 => pub epoch: ProtectionEpoch,
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CommitState {
@@ -51,9 +56,19 @@ pub(crate) struct CommitState {
     /// The tenant's `collected_bytes` at the first commit with pages.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub initial_collected_bytes: u64,
+    /// See [`Timeline::get_branch_id`]. Only a timeline without a branch has it.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
+    pub former_branch_id: OptionalId,
 }
 
 impl Timeline {
+    /// Returns the branch that the timeline belongs to, or belonged to. A branch's first timeline has the branch's
+    /// ID. For a later one that was purged before `RulesVersion::ProtectionEpochs`, the result names no branch.
+    pub fn get_branch_id(&self) -> BranchId {
+        let former_id = self.commits.as_ref().and_then(|it| it.former_branch_id.get_value());
+        self.branch.as_ref().map_or(BranchId(former_id.unwrap_or(self.link.id.0)), |it| it.id)
+    }
+
     pub fn get_head_lsn(&self) -> Lsn {
         self.commits.as_ref().map_or(self.link.fork_lsn, |commits| commits.head_lsn)
     }
@@ -100,6 +115,7 @@ impl Timeline {
                 ambiguous_ranges: Vec::new(),
                 transaction_lsn: None,
                 initial_collected_bytes: 0,
+                former_branch_id: OptionalId::default(),
             })
         })
     }
@@ -117,6 +133,12 @@ pub(crate) struct Branch {
     pub creator: OptionalId,
     pub created_at: Timestamp,
     pub state: BranchState,
+}
+
+impl Branch {
+    pub fn is_protected(&self) -> bool {
+        matches!(self.state, BranchState::Protected)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use pagefork_types::{BranchId, Lsn, Result, TimelineId, TokenId, ensure, error};
 use crate::{
     Tenant,
     access::Permission,
-    branches::timeline::{Branch, BranchState, ForkPoint, Timeline},
+    branches::timeline::{Branch, ForkPoint, Timeline, TimelineExtensions},
     quotas::storage_account::ReleasedCharge,
     tenant::{ApplyContext, Deadline},
 };
@@ -118,7 +118,7 @@ impl Tenant {
             logical_bytes: self.get_logical_bytes(timeline.get_head_attributes()),
             created_at: branch.created_at,
             expires_at: branch.state.get_purge_time().filter(|_| branch.state.is_live()),
-            protected: matches!(branch.state, BranchState::Protected),
+            protected: branch.is_protected(),
             parent_id: branch.parent_id.get_value().map(BranchId),
             is_deletion_denied: false,
             has_nested_name: false,
@@ -127,7 +127,7 @@ impl Tenant {
         }
     }
 
-    /// Creates a timeline at the next LSN. The caller attaches a branch to it.
+    /// Creates a timeline at the next LSN, in the protection epoch of its parent. The caller attaches a branch to it.
     pub(crate) fn create_timeline(
         &mut self,
         fork_point: ForkPoint,
@@ -140,8 +140,10 @@ impl Tenant {
             parent_id: fork_point.timeline_id,
             fork_lsn: fork_point.lsn,
         };
+        let parent = link.parent_id.map(|parent_id| &self.timelines.get_unpacked()[&parent_id]);
+        let epoch = parent.map(|parent| parent.extensions.epoch).unwrap_or_default();
         let timeline = Timeline {
-            extensions: Default::default(),
+            extensions: TimelineExtensions { epoch },
             link,
             created_at: context.now,
             fork_attributes: fork_point.attributes,
@@ -202,6 +204,7 @@ impl Tenant {
         self.unpack_timeline(timeline_id);
         self.record_name_release(timeline_id, context);
         let branch = self.detach_branch(timeline_id);
+        self.record_former_branch(timeline_id, branch.id, context.rules_version);
         if !branch.state.is_replaced() {
             self.run_forks.remove(&branch.id);
             self.restored_copies.remove(&branch.id);

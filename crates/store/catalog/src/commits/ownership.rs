@@ -130,10 +130,8 @@ impl Catalog {
             is_throwaway: branch.state.is_throwaway(),
             branch_created_at: branch.created_at,
             tenant_created_at: tenant.created_at,
-            password_upgrade_time: match self.rules_version.records_lsn_offset() {
-                true => tenant.created_at.max(tenant.upgraded_at),
-                false => self.get_time(),
-            },
+            protection_epoch: (self.rules_version.records_protection_epochs())
+                .then_some(timeline.extensions.epoch),
         })
     }
 

@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use arcstr::ArcStr;
 use pagefork_protocol::{
-    backup::{BranchDescription, MAX_TIMELINES_PER_RESTORE_STEP, RestoreSource, RestoreStep},
+    backup::{
+        BranchDescription, MAX_TIMELINES_PER_RESTORE_STEP, MAX_TOKENS_PER_RESTORE_STEP,
+        RestoreSource, RestoreStep, TimelineDescriptionExtensions,
+    },
     record::RecordOutcome,
     tenant::{Engine, TenantSettings, TtlOrigin},
 };
@@ -16,7 +19,7 @@ use pagefork_types::{
 };
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     branches::{
         timeline::{Branch, BranchState, ForkPoint, Timeline},
         ttl::create_unprotected_state,
@@ -61,7 +64,56 @@ impl Tenant {
                 self.check_restore_step(attempt, 0)?;
                 self.finish_restore(*settings, context)
             }
+            RestoreStep::ExtendTimelines { attempt, timelines } => {
+                self.check_restore_step(attempt, timelines.len())?;
+                self.extend_timelines(timelines, context.rules_version)
+            }
+            RestoreStep::AddRevocations { attempt, revocations } => {
+                self.check_restore_step(attempt, 0)?;
+                let ids = &revocations.revoked_ids;
+                ensure!(
+                    ids.len() <= MAX_TOKENS_PER_RESTORE_STEP && ids.is_sorted(),
+                    InvalidArgument,
+                    "revoked_ids must be ascending, and have at most {MAX_TOKENS_PER_RESTORE_STEP} entries"
+                );
+                self.extensions.inherited_revocations.push(revocations.into());
+                Ok(RecordOutcome::Done)
+            }
+            RestoreStep::SetPasswordUpgradeTime { attempt, time } => {
+                self.check_restore_step(attempt, 0)?;
+                self.extensions.password_upgrade_time = Some(time);
+                Ok(RecordOutcome::Done)
+            }
         }
+    }
+
+    fn extend_timelines(
+        &mut self,
+        timelines: Vec<(TimelineId, TimelineDescriptionExtensions)>,
+        rules_version: RulesVersion,
+    ) -> Result<RecordOutcome> {
+        for (timeline_id, extensions) in &timelines {
+            let timeline = self.timelines.get_unpacked().get(timeline_id);
+            ensure!(
+                timeline.is_some_and(|it| it.branch.is_none() || extensions.successor_id.is_none()),
+                InvalidArgument,
+                "timeline_id={timeline_id} does not exist, or has both a branch and a successor"
+            );
+        }
+        for (timeline_id, extensions) in timelines {
+            let TimelineDescriptionExtensions {
+                protection_epoch,
+                successor_id,
+                has_lost_fork_point,
+            } = extensions;
+            self.timelines.get_timeline_mut(timeline_id).extensions.epoch = protection_epoch;
+            self.recovered_timelines.extend(has_lost_fork_point.then_some(timeline_id));
+            if let Some(successor_id) = successor_id {
+                // A restored branch has the ID of its timeline.
+                self.record_former_branch(timeline_id, BranchId(successor_id.0), rules_version);
+            }
+        }
+        Ok(RecordOutcome::Done)
     }
 
     /// Returns `None` unless a restore has begun and is incomplete.
@@ -120,6 +172,8 @@ impl Tenant {
         for &timeline_id in self.names.get_live().clone().values() {
             self.purge_branch(timeline_id, context);
         }
+        self.extensions.inherited_revocations.clear();
+        self.extensions.password_upgrade_time = None;
         let attempt = self.allocate_lsn();
         self.last_restore = Some((source, attempt));
         Ok(RecordOutcome::RestoreBegun { attempt, layout: self.layout })

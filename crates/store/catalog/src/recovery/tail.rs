@@ -193,7 +193,11 @@ impl Tenant {
     ) -> TimelineId {
         let id =
             self.create_timeline(ForkPoint { timeline_id, lsn, ..Default::default() }, context);
-        self.timelines.get_timeline_mut(id).get_commits_mut().written_pages = None;
+        let original = self.timelines.get_unpacked()[&original_id].clone();
+        let copy = self.timelines.get_timeline_mut(id);
+        copy.get_commits_mut().written_pages = None;
+        copy.extensions = original.extensions.clone();
+        self.record_former_branch(id, original.get_branch_id(), context.rules_version);
         if timeline_id != Some(original_id) || !context.rules_version.keeps_charges_in_recovery() {
             let original = self.timelines.get_timeline_mut(original_id).get_commits_mut();
             let written_bytes = std::mem::take(&mut original.written_bytes);

@@ -6,8 +6,8 @@
 use pagefork_protocol::{
     backup::{
         BranchDescription, MAX_TIMELINES_PER_LISTING, PIN_DURATION, PinAction, PinDescription,
-        PinId, PinnedTimeline, PinnedTimelines, TenantDescription, TenantStatus, TenantVersion,
-        TimelineDescription,
+        PinId, PinnedTimeline, PinnedTimelines, TenantDescription, TenantDescriptionExtensions,
+        TenantStatus, TenantVersion, TimelineDescription, TimelineDescriptionExtensions,
     },
     record::RecordOutcome,
     retention::RetentionUpdate,
@@ -46,10 +46,15 @@ impl Timeline {
         self.branch.as_ref().is_some_and(|branch| branch.state.is_live())
     }
 
-    fn create_description(&self) -> PinnedTimeline {
+    fn create_description(&self, pin: &Pin) -> PinnedTimeline {
         let branch = self.branch.as_ref().filter(|branch| branch.state.is_live());
         let description = TimelineDescription {
-            extensions: Default::default(),
+            extensions: TimelineDescriptionExtensions {
+                protection_epoch: self.extensions.epoch,
+                successor_id: None,
+                has_lost_fork_point: branch.is_some()
+                    && pin.recovered_timelines.contains(&self.link.id),
+            },
             link: self.link,
             fork_attributes: self.fork_attributes,
             head_lsn: self.get_head_lsn(),
@@ -58,7 +63,7 @@ impl Timeline {
                 name: branch.name.to_string(),
                 parent_name: branch.parent_name.as_deref().map(str::to_owned),
                 created_at: branch.created_at,
-                is_protected: matches!(branch.state, BranchState::Protected),
+                is_protected: branch.is_protected(),
                 ttl_seconds: match branch.state {
                     BranchState::Expiring { ttl_seconds, .. } => Some(ttl_seconds),
                     _ => None,
@@ -67,7 +72,7 @@ impl Timeline {
         };
         PinnedTimeline {
             description,
-            branch_id: branch.map(|branch| branch.id),
+            branch_id: self.get_branch_id(),
             parent_branch_id: branch.and_then(|branch| branch.parent_id.get_value()).map(BranchId),
         }
     }
@@ -96,7 +101,11 @@ impl Tenant {
                 };
                 self.retention.pin_history.add_pin(term_nonce, self.last_lsn, max_term_count);
             }
-            self.create_pin()
+            let mut pin = self.create_pin();
+            if !context.rules_version.records_protection_epochs() {
+                pin.recovered_timelines.clear();
+            }
+            pin
         } else {
             self.find_pin(pin_id)?.clone()
         };
@@ -132,6 +141,7 @@ impl Tenant {
             settings: self.settings.clone(),
             segments: segments.map(|(&index, segment)| (index, segment.last_write_lsn)).collect(),
             timelines: self.timelines.get_unpacked().clone(),
+            recovered_timelines: self.recovered_timelines.clone(),
         }
     }
 
@@ -155,7 +165,7 @@ impl Tenant {
         let mut remaining_timelines = pin.timelines.range(start_id..).map(|(_, timeline)| timeline);
         let timelines = (remaining_timelines.by_ref().take(MAX_TIMELINES_PER_LISTING))
             .filter(|timeline| timeline.has_live_branch() || timeline.child_count > 0)
-            .map(|timeline| timeline.create_description())
+            .map(|timeline| timeline.create_description(pin))
             .collect();
         let next_id = remaining_timelines.next().map(|timeline| timeline.link.id);
         Ok(PinnedTimelines { lsn: pin.lsn, timelines, next_id })
@@ -174,7 +184,10 @@ impl Tenant {
 
     fn create_description(&self, pin: &Pin) -> PinDescription {
         let tenant = TenantDescription {
-            extensions: Default::default(),
+            extensions: TenantDescriptionExtensions {
+                revocations: Some(self.describe_revocations()),
+                password_upgrade_time: Some(self.get_password_upgrade_time()),
+            },
             engine: self.engine,
             layout: self.layout,
             settings: pin.settings.clone(),
@@ -185,7 +198,7 @@ impl Tenant {
         };
         // What a live timeline reads of its ancestors never changes.
         let live_timelines = (pin.timelines.values().filter(|timeline| timeline.has_live_branch()))
-            .map(|timeline| timeline.create_description());
+            .map(|timeline| timeline.create_description(pin));
         let version = TenantVersion {
             restore_source: self.last_restore.map(|(source, _)| source),
             fingerprint: tenant.compute_fingerprint(live_timelines),

@@ -79,6 +79,8 @@ pub(crate) struct Pin {
     pub(super) segments: Vec<(SegmentIndex, Lsn)>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(super) timelines: TimelineMap,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
+    pub(super) recovered_timelines: OrdSet<TimelineId>,
 }
 
 #[derive(Clone, Default)]

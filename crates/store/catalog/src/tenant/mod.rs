@@ -2,7 +2,7 @@
 
 mod stored;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
@@ -12,6 +12,7 @@ use pagefork_protocol::{
     policy::TenantPolicy,
     record::RecordOutcome,
     retention::LeaseId,
+    revocations::{Revocations, TenantRevocations},
     tenant::{Engine, TenantInfo, TenantSettings, TenantUsage},
 };
 use pagefork_types::{
@@ -74,7 +75,7 @@ pub struct Tenant {
     pub(crate) lsn_offset: u64,
     /// The LSN of the tenant's last undelete, or zero. It fences every earlier timeline and owner.
     pub(crate) undelete_lsn: Lsn,
-    /// When it got `RulesVersion::AcyclicParents`, or zero. See `OwnerInfo::password_upgrade_time`.
+    /// When it got `RulesVersion::AcyclicParents`, or zero. See `Tenant::get_password_upgrade_time`.
     pub(crate) upgraded_at: Timestamp,
 
     pub(crate) timelines: Timelines,
@@ -96,7 +97,14 @@ pub struct Tenant {
     pub(crate) extensions: TenantExtensions,
 }
 
-pub(crate) type TenantExtensions = pagefork_types::codec::NoExtensions;
+pagefork_types::define_extensions! {
+    pub(crate) struct TenantExtensions {
+        /// See `TenantRevocations::inherited`.
+        0 => pub inherited_revocations: Vec<Arc<Revocations>>,
+        /// That of the tenant from whose backup this one was restored. See `Tenant::get_password_upgrade_time`.
+        1 => pub password_upgrade_time: Option<Timestamp>,
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Lifecycle {
@@ -236,6 +244,15 @@ impl Tenant {
         TenantOrigin {
             is_legacy: self.creation_nonce.is_none(),
             is_restored: self.last_restore.is_some(),
+        }
+    }
+
+    /// Takes time proportional to the number of revoked tokens.
+    pub fn describe_revocations(&self) -> TenantRevocations {
+        let inherited = self.extensions.inherited_revocations.iter();
+        TenantRevocations {
+            own: self.tokens.describe_revocations(self.created_at, self.get_origin()),
+            inherited: inherited.map(|revocations| Revocations::clone(revocations)).collect(),
         }
     }
 

@@ -11,6 +11,7 @@ mod nested_names;
 mod nested_runs;
 mod ownership;
 mod parents;
+mod passwords;
 mod placement;
 mod quotas;
 mod random_records;

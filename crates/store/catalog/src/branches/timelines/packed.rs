@@ -177,6 +177,7 @@ fn decode_row(row: &Row<VALUE_COUNT>, cutoff_lsn: Lsn) -> (Timeline, Vec<HeadEnt
         ambiguous_ranges: payload.ambiguous_ranges,
         transaction_lsn: decode_option(transaction_lsn).map(Lsn),
         initial_collected_bytes,
+        former_branch_id: None.into(),
     };
     let deleted_at = Timestamp(created_at.wrapping_add(lifetime));
     let until = Timestamp(deleted_at.0.wrapping_add(retention_period));
