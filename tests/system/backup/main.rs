@@ -118,6 +118,7 @@ fn main() -> ExitCode {
         create_trial!(s3_faults::refuse_a_server_that_ignores_ranges),
         create_trial!(s3_faults::keep_the_lock_after_an_unconfirmed_root),
         create_trial!(s3::recover_from_bucket, needs "SeaweedFS"),
+        create_trial!(s3::report_the_versions_that_a_bucket_retains, needs "SeaweedFS"),
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

@@ -2,10 +2,17 @@
 
 use std::{env, fs, net::TcpListener, path::PathBuf, process::Stdio};
 
-use object_store::{ObjectStoreExt, aws::AmazonS3Builder};
+use futures_util::TryStreamExt;
+use object_store::{
+    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt,
+    aws::{AmazonS3, AmazonS3Builder},
+    client::{HttpConnector, HttpRequest, ReqwestConnector},
+    signer::{Method, SignedUrlOptions, Signer},
+};
 use pagefork_test_support::{TEST_TIMEOUT, assert_contains, retry_until_success};
 use serde_json::json;
-use tokio::process::Command;
+use tempfile::TempPath;
+use tokio::process::{Child, Command};
 
 use crate::{fixture::*, recovery::lose_cluster_and_restore};
 
@@ -19,7 +26,15 @@ fn find_server() -> Option<PathBuf> {
     directories.map(|directory| directory.join("weed")).find(|path| path.is_file())
 }
 
-pub async fn recover_from_bucket() {
+/// The server ends when this is dropped.
+struct Server {
+    _process: Child,
+    _socket_paths: [TempPath; 4],
+    bucket: AmazonS3,
+}
+
+/// The location's variables lack the secret key.
+async fn start_server() -> (Location, Server) {
     let mut location = Location::create_directory();
     let directory = location.directory.path();
     let credentials = json!([{"accessKey": "key", "secretKey": SECRET_KEY}]);
@@ -29,15 +44,14 @@ pub async fn recover_from_bucket() {
     let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
     let services = ["s3", "master", "volume", "filer"];
     // The server creates these whatever its options are.
-    let _socket_paths = [0, 1, 2, 3].map(|index| {
+    let socket_paths = [0, 1, 2, 3].map(|index| {
         let (service, port) = (services[index], ports[2 * index + 1]);
-        tempfile::TempPath::try_from_path(format!("/tmp/seaweedfs-{service}-grpc-{port}.sock"))
-            .unwrap()
+        TempPath::try_from_path(format!("/tmp/seaweedfs-{service}-grpc-{port}.sock")).unwrap()
     });
     let port_options = services
         .into_iter()
         .flat_map(|service| [format!("-{service}.port"), format!("-{service}.port.grpc")]);
-    let _server =
+    let process =
         Command::new(find_server().expect("weed is neither on PATH nor in /opt/seaweedfs/bin"))
             .args(["server", "-dir=.", &format!("-ip={HOST}"), "-master.telemetry=false"])
             .args(["-master.peers=none", "-master.volumeSizeLimitMB=64", "-volume.max=32"])
@@ -57,7 +71,8 @@ pub async fn recover_from_bucket() {
     let endpoint = format!("http://{HOST}:{}", ports[0]);
     let builder = AmazonS3Builder::new().with_endpoint(&endpoint).with_allow_http(true);
     let builder = builder.with_access_key_id("key").with_secret_access_key(SECRET_KEY);
-    location.store = Box::new(builder.with_bucket_name("bucket").build().unwrap());
+    let bucket = builder.with_bucket_name("bucket").build().unwrap();
+    location.store = Box::new(bucket.clone());
     // The first write also creates the bucket.
     let write_probe = async || location.store.put(&"probe".into(), "x".into()).await;
     retry_until_success(write_probe, TEST_TIMEOUT).await;
@@ -69,7 +84,11 @@ pub async fn recover_from_bucket() {
         ("AWS_ALLOW_HTTP", "true".into()),
         ("AWS_ACCESS_KEY_ID", "key".into()),
     ];
+    (location, Server { _process: process, _socket_paths: socket_paths, bucket })
+}
 
+pub async fn recover_from_bucket() {
+    let (mut location, _server) = start_server().await;
     let cluster = start_cluster("1MiB").await;
     let error = location.capture_error(&cluster, "list").await;
     assert_contains(&error, "AWS_SECRET_ACCESS_KEY is not set");
@@ -79,4 +98,52 @@ pub async fn recover_from_bucket() {
     drop(cluster);
     location.variables.push(("AWS_SECRET_ACCESS_KEY", SECRET_KEY.into()));
     lose_cluster_and_restore(&location).await;
+}
+
+async fn set_versioning(bucket: &AmazonS3, status: &str) {
+    let options = SignedUrlOptions::new().with_query([("versioning", "")]);
+    let url =
+        bucket.signed_url_opts(Method::PUT, &"".into(), TEST_TIMEOUT, &options).await.unwrap();
+    let body =
+        format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
+    let mut request = HttpRequest::new(body.into());
+    (*request.method_mut(), *request.uri_mut()) = (Method::PUT, url.as_str().parse().unwrap());
+    let client = ReqwestConnector::default().connect(&ClientOptions::new().with_allow_http(true));
+    assert_eq!(client.unwrap().execute(request).await.unwrap().status(), 200);
+}
+
+pub async fn report_the_versions_that_a_bucket_retains() {
+    let (cluster, (mut location, server)) = tokio::join!(start_cluster("1MiB"), start_server());
+    location.variables.push(("AWS_SECRET_ACCESS_KEY", SECRET_KEY.into()));
+    load_tenant(&cluster.client, "acme", 10).await;
+    let bucket = &server.bucket;
+    // The versioning's status during a backup's deletion. It also holds during the next backup's creation.
+    let cases = [
+        (None, false),
+        (Some("Enabled"), true),
+        (Some("Enabled"), true),
+        (Some("Suspended"), true),
+        (Some("Suspended"), false),
+    ];
+    for (prefix, (status, is_retained)) in cases.into_iter().enumerate() {
+        location.url = format!("s3://bucket/{prefix}");
+        let backup_id = get_id(&location.run_command(&cluster, "create").await);
+        let objects: Vec<_> =
+            bucket.list(Some(&format!("{prefix}/tenants").into())).try_collect().await.unwrap();
+        let path = &objects[0].location;
+        let version = bucket.head(path).await.unwrap().version.unwrap_or("null".into());
+        if let Some(status) = status {
+            set_versioning(bucket, status).await;
+        }
+        let report = location.run_command(&cluster, &format!("delete {backup_id} --yes")).await;
+        let read = bucket.get_opts(path, GetOptions::new().with_version(Some(version))).await;
+        assert_eq!(read.is_ok(), is_retained, "status={status:?}");
+        let size_bytes: u64 = objects.iter().map(|object| object.size).sum();
+        let expected_bytes = if is_retained { [0, size_bytes] } else { [size_bytes, 0] };
+        assert_eq!(
+            json!([report["freed_bytes"], report["retained_bytes"]]),
+            json!(expected_bytes),
+            "status={status:?}"
+        );
+    }
 }

@@ -14,19 +14,21 @@ use crate::{
     Repository,
     expiry::list_marked_ids,
     format::{ObjectId, TENANT_DIRECTORY, TenantKey},
-    lock::LockKind,
+    lock::{Lock, LockKind, is_version_id},
     object_sizes::ObjectSizes,
     restore_receipts::RECEIPT_PREFIX,
     staged_files::remove_staged_files,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
-const MAX_OBJECTS_PER_DELETION: usize = 1000;
+const MAX_CONCURRENT_DELETIONS: usize = 16;
 
 #[derive(Debug, Serialize)]
 pub struct DeleteReport {
     pub deleted_ids: Vec<String>,
     pub freed_bytes: u64,
+    /// The deleted objects that the bucket keeps as noncurrent versions. They are not part of `freed_bytes`.
+    pub retained_bytes: u64,
 }
 
 /// With `is_expiry`, the user has not named `ids`, and the deletion fails if a restore has begun to read one.
@@ -59,8 +61,9 @@ pub async fn delete_backups(
             }
         }
         // Oldest first, so that an interruption leaves no backup without the newer ones that date its grace period.
+        let mut has_retained_root = false;
         for id in deleted_ids.iter().rev() {
-            repository.store.delete(&Repository::format_root_path(id)).await?;
+            has_retained_root |= delete_object(repository, lock, &Repository::format_root_path(id)).await?;
         }
         let receipts = repository.list_backup_references(RECEIPT_PREFIX).await?;
         for (id, marker) in repository.list_restore_markers().await?.into_iter().chain(receipts) {
@@ -70,25 +73,44 @@ pub async fn delete_backups(
         }
 
         objects.retain(|(id, _)| !used.ids.contains(id));
-        let unused_objects: Vec<_> = objects.into_iter().map(|(_, object)| object).collect();
-        for objects in unused_objects.chunks(MAX_OBJECTS_PER_DELETION) {
-            lock.check_validity()?;
-            let paths: Vec<_> = objects.iter().map(|object| Ok(object.location.clone())).collect();
-            repository
-                .store
-                .delete_stream(stream::iter(paths).boxed())
-                .try_collect::<Vec<Path>>()
-                .await?;
+        let (mut freed_bytes, mut retained_bytes) = (0, 0);
+        let mut deletions = stream::iter(objects)
+            .map(async |(_, object)| anyhow::Ok((delete_object(repository, lock, &object.location).await?, object.size)))
+            .buffer_unordered(MAX_CONCURRENT_DELETIONS);
+        while let Some((is_retained, size_bytes)) = deletions.try_next().await? {
+            *(if is_retained { &mut retained_bytes } else { &mut freed_bytes }) += size_bytes;
         }
-        let mut freed_bytes = unused_objects.iter().map(|object| object.size).sum();
+        if has_retained_root || retained_bytes > 0 {
+            repository.warnings.add_message(format!(
+                "the bucket's versioning keeps deleted objects as noncurrent versions, with {retained_bytes} bytes of \
+                 tenants' data; they stay readable until a lifecycle rule of the bucket expires them"
+            ));
+        }
         if let Some(directory) = repository.directory.clone() {
             lock.check_validity()?;
             let removal = tokio::task::spawn_blocking(move || remove_staged_files(&directory));
             freed_bytes += removal.await?.context("cannot remove partially written objects")?;
         }
-        Ok(DeleteReport { deleted_ids, freed_bytes })
+        Ok(DeleteReport { deleted_ids, freed_bytes, retained_bytes })
     });
     deletion.await
+}
+
+/// Returns whether the store keeps the object as a noncurrent version. It does so with every object while the
+/// bucket's versioning is enabled. While that is suspended, it keeps those that were written when it was enabled.
+///
+/// The versions are not deleted, because they are what protects backups from a leaked key of the bucket.
+async fn delete_object(repository: &Repository, lock: &Lock, path: &Path) -> Result<bool> {
+    let mut is_retained = lock.is_versioned();
+    if !is_retained && repository.directory.is_none() {
+        is_retained = match repository.store.head(path).await {
+            Err(object_store::Error::NotFound { .. }) => false,
+            result => is_version_id(result?.version),
+        };
+    }
+    lock.check_validity()?;
+    repository.store.delete(path).await?;
+    Ok(is_retained)
 }
 
 /// The objects of the backups that remain, which are added newest first.

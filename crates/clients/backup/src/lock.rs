@@ -9,9 +9,9 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::{ObjectStoreExt, PutPayload, path::Path};
 
-use crate::Repository;
+use crate::{Repository, repository::WriteError};
 
 pub(crate) const LOCK_DIRECTORY: &str = "locks";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
@@ -30,6 +30,7 @@ pub struct Lock {
     /// The time from `start_time` to the start of the last successful write.
     renewal_seconds: AtomicU64,
     has_unconfirmed_write: AtomicBool,
+    is_versioned: AtomicBool,
 }
 
 impl Lock {
@@ -48,6 +49,11 @@ impl Lock {
         Ok(())
     }
 
+    /// Returns whether the bucket's versioning was enabled at the last renewal.
+    pub fn is_versioned(&self) -> bool {
+        self.is_versioned.load(Ordering::Relaxed)
+    }
+
     /// A server can complete `write` after it has failed here. The lock then stays until it expires.
     pub async fn run_write<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
         self.has_unconfirmed_write.store(true, Ordering::Relaxed);
@@ -56,7 +62,11 @@ impl Lock {
 
     async fn renew_lock(&self, repository: &Repository) -> Result<()> {
         let age_seconds = self.get_age_seconds();
-        repository.write_bytes(&self.path, Vec::new()).await?;
+        let result = repository.store.put(&self.path, PutPayload::new()).await;
+        let version = result
+            .map_err(|cause| WriteError { path: self.path.clone(), cause: cause.into() })?
+            .version;
+        self.is_versioned.store(is_version_id(version), Ordering::Relaxed);
         self.check_validity()?;
         self.renewal_seconds.store(age_seconds, Ordering::Relaxed);
         Ok(())
@@ -84,6 +94,11 @@ impl Lock {
     }
 }
 
+/// S3 reports no version, or `null`, for an object that was written while versioning was not enabled.
+pub(crate) fn is_version_id(version: Option<String>) -> bool {
+    version.is_some_and(|version| !matches!(version.as_str(), "" | "null"))
+}
+
 fn generate_lock_path(command: &str) -> Path {
     format!("{LOCK_DIRECTORY}/{command}-{:032x}", rand::random::<u128>()).into()
 }
@@ -104,6 +119,7 @@ impl Repository {
             start_time: SystemTime::now(),
             renewal_seconds: 0.into(),
             has_unconfirmed_write: false.into(),
+            is_versioned: false.into(),
         };
         lock.renew_lock(self).await?;
         let renewals = async {

@@ -42,8 +42,8 @@ pub(crate) struct MissingObject(pub Path);
 #[derive(Debug, thiserror::Error)]
 #[error("cannot write backup object {path}: {cause}")]
 pub(crate) struct WriteError {
-    path: Path,
-    cause: anyhow::Error,
+    pub path: Path,
+    pub cause: anyhow::Error,
 }
 
 pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
