@@ -1,4 +1,5 @@
-//! Runs the scripts in tests/known_issues. Each shows an open bug, and is expected to fail.
+//! Runs the scripts in tests/known_issues. Each shows an open bug, and is expected to fail. Those in its
+//! directory `fixed` need the same faults, and must pass.
 
 use std::{
     fs::{self, Permissions},
@@ -22,7 +23,11 @@ const MAX_ATTEMPT_COUNT: u32 = 3;
 const NAMESPACE_SCRIPT: &str = r#"shuf -i 1000-30000 -n 1 >/proc/sys/kernel/ns_last_pid &&
     ip link set lo up && mount -t tmpfs tmpfs /dev/shm && timeout -k 60 1200 "$@"; exit $?"#;
 
-fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion, Failed> {
+fn run_script(
+    script_path: &Path,
+    binary_directory: &Path,
+    is_fixed: bool,
+) -> Result<Completion, Failed> {
     let output = Command::new("unshare")
         .args(["--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c", NAMESPACE_SCRIPT])
         .args(["sh", PYTHON_PATH])
@@ -35,6 +40,8 @@ fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion,
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     let last_line = stdout.trim_end().lines().last().unwrap_or_default();
     match output.status.code() {
+        Some(0) if is_fixed => Ok(Completion::Completed),
+        Some(EXIT_CODE_VIOLATION) if is_fixed => Err(last_line.into()),
         Some(EXIT_CODE_VIOLATION) => Ok(Completion::Completed),
         Some(EXIT_CODE_INCONCLUSIVE) => {
             Ok(Completion::ignored_with(format!("inconclusive: {last_line}")))
@@ -47,7 +54,7 @@ fn run_script(script_path: &Path, binary_directory: &Path) -> Result<Completion,
 /// One run that shows a bug proves that it is open, whereas one that misses a race proves nothing.
 fn reproduce_bug(script_path: &Path, binary_directory: &Path) -> Result<Completion, Failed> {
     for _ in 1..MAX_ATTEMPT_COUNT {
-        match run_script(script_path, binary_directory) {
+        match run_script(script_path, binary_directory, false) {
             Ok(completion) => return Ok(completion),
             Err(error) => {
                 eprintln!(
@@ -58,7 +65,7 @@ fn reproduce_bug(script_path: &Path, binary_directory: &Path) -> Result<Completi
             }
         }
     }
-    run_script(script_path, binary_directory)
+    run_script(script_path, binary_directory, false)
 }
 
 fn main() -> std::io::Result<ExitCode> {
@@ -72,14 +79,20 @@ fn main() -> std::io::Result<ExitCode> {
     fs::set_permissions(&directory, Permissions::from_mode(0o755))?;
 
     let mut trials = Vec::new();
-    for entry in walkdir::WalkDir::new(SCRIPT_DIRECTORY).max_depth(1).sort_by_file_name() {
+    let entries =
+        walkdir::WalkDir::new(SCRIPT_DIRECTORY).min_depth(1).sort_by_file_name().into_iter();
+    for entry in entries.filter_entry(|it| !it.file_type().is_dir() || it.file_name() == "fixed") {
         let (entry, binary_directory) = (entry?, directory.path().to_owned());
         if let Some(name) = entry.file_name().to_string_lossy().strip_suffix(".py") {
             let script_path = entry.path().to_owned();
+            let is_fixed = entry.depth() > 1;
             trials.push(create_trial_with_requirements(
-                format!("expect_failure::{name}"),
+                format!("{}::{name}", if is_fixed { "fixed" } else { "expect_failure" }),
                 &["root", "tests/known_issues/install.sh"],
-                async move || reproduce_bug(&script_path, &binary_directory),
+                async move || match is_fixed {
+                    true => run_script(&script_path, &binary_directory, true),
+                    false => reproduce_bug(&script_path, &binary_directory),
+                },
             ));
         }
     }

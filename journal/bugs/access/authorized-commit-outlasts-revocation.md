@@ -20,7 +20,7 @@ normally arrives in time. Otherwise the WAL is held. Unless the backend ends its
 in `tests/system/postgres`.
 
 **Cost and limits.** One more FUSE request for each writing transaction. If a token ends while a pause or a log outage holds its commit, the
-branch's sessions end and its unlogged tables are emptied. A request that is already in a connection's send queue or in the network can still arrive late.
+branch's sessions end and its unlogged tables are emptied.
 
 ## What remains, and why
 
@@ -28,9 +28,8 @@ branch's sessions end and its unlogged tables are emptied. A request that is alr
 |---|---|
 | `commit_completes_after_token_expiry.py` | The commit began with a valid token, and its backend cannot abort. Discarding it means killing the instance, but unlogged rows are promised to survive an expiry and an outage. If the log failed after it had stored the commit, nothing can discard it |
 | `revocation_during_commit_empties_unlogged_table.py` | The reverse choice: a revoked token must stop writing within 5 s. A revocation cannot wait for an owner that is cut off, because it must work during faults |
-| `delayed_commit_applies_after_revocation.py` | No fix was built. The leader could refuse a commit after a deadline on its own clock, which each resend would have to renew. A leader whose queue exceeds that deadline would then refuse every client's commit |
 
-## Why the first two cannot both be fixed
+## Why these two cannot both be fixed
 
 Take a backend that has inserted its commit record, on an owner that cannot reach the log, and let its token end. The owner has three choices.
 
@@ -48,10 +47,24 @@ That part is a trade-off. Even the kill is not exact: the owner cannot tell whet
 
 ## The delayed commit
 
-Three designs were compared later, by reading. None was built.
+A request that was already in a send queue or in the network could arrive at any later time. A model tester showed that with dropped packets and a paused owner.
+The same held for a SQLite commit of a revoked admin token, because the catalog knows no keys.
 
 | Design | Assessment |
 |---|---|
+| The leader refuses a commit after a deadline on its own clock | A leader whose queue exceeds that deadline would refuse every client's commit |
 | The leader refuses a commit whose owner's node lease has expired | It covers the script's pause. A commit is late after 0.5 s in the network and a lease expires after 3 s, and a renewal can overtake a large commit on another connection, so the hole would stay |
 | The leader releases the ownership of a silent owner after a revocation | Any revocation would empty the unlogged tables of a paused owner's other sessions |
-| Each copy of a commit names a fence value, which the leader changes shortly before a revocation is 5 s old, and in each term. A refusal returns the new value, and the owner resends only with a valid token | It is exact for a tenant's tokens, and changes no stored format. It changes the request, the errors and the retry loop of every commit |
+| Each copy of a commit names a fence value, which the leader changes shortly before a revocation is 5 s old, and in each term. A refusal returns the new value, and the owner resends only with a valid token | It is exact for a tenant's tokens, but not for keys. If a tenant revokes tokens more often than a commit takes to pass the leader's queue, every copy names an outdated value, and valid commits starve |
+| The request names the tokens, and the leader refuses it if one has been revoked for 4.75 s | Built. It refuses no valid commit, and changes neither a stored format nor the retry loop |
+
+Naming the tokens had lost before, because the catalog would refuse at once. The leader can wait. Each replica keeps an O(1) copy of the tenant's tokens from before each revocation of the last 4.75 s,
+by the log's time, so a restart neither ends nor extends that period. Each node also keeps the keys that it knew 4.75 s ago. The owner stops sending after 4.5 s, so an ordinary revocation still ends no other session.
+
+The leader does not answer itself, because an earlier copy may have been applied. It replaces the record with one that stores the refusal, which the catalog deduplicates.
+The first idea was to invalidate `base_lsn`, as a failed lock does. But an owner takes `HeadMoved` after an unknown outcome as proof that its commit was applied, and would have acknowledged a lost commit.
+
+The tests are `revoked_commits` in the simulator's fault tests, and `tests/known_issues/fixed/refuse_delayed_commit_after_revocation.py`. A PostgreSQL commit's request grows by about 20 bytes for each token.
+
+Three cases remain. A SQLite commit does not name its signing key, so a delayed one can follow that key's retirement. A leader that is cut off from the controllers counts a key's 4.75 s from when it learns of the change.
+And a commit that the leader has proposed in time applies even if replication then stalls.

@@ -137,6 +137,15 @@ impl TokenKeys {
         revoked_keys.any(|key| key.get_creator_id() == Some(creator_id))
     }
 
+    /// Returns whether the key had ended at `time`. One that is newer than these keys has not.
+    pub fn has_key_ended(&self, key_id: u64, time: Timestamp) -> bool {
+        let is_active = |key: &TokenKey| {
+            key.kind != KeyKind::RevokedAdmin
+                && key.retires_at.is_none_or(|end_time| time < end_time)
+        };
+        key_id <= self.version && !self.keys.iter().any(|key| key.id == key_id && is_active(key))
+    }
+
     /// Returns the keys after `change`.
     pub fn apply_change(&self, change: &ChangeTokenKeys, now: Timestamp) -> Result<Self> {
         let (version, mut keys) = (self.version + 1, self.keys.clone());

@@ -16,6 +16,7 @@ use crate::{
     define_request, define_tenant_request,
     lookup::{LockOwner, TenantUpdate},
     retention::LeaseId,
+    revocations::TokenIdentity,
     tenant::{
         BranchInfo, Engine, Position, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate,
         TimelineAttributes, TokenScope,
@@ -129,6 +130,9 @@ pub struct AppendRecord {
     /// Requests a [`TenantUpdate`] since this LSN. That of a commit has only the commit's own event,
     /// because concurrent commits would each repeat the events of all others.
     pub known_lsn: Option<Lsn>,
+    /// The tokens whose transactions a `Commit` of a branch's owner can contain. It is rejected with
+    /// `Unauthenticated` if one of them has been revoked for longer than a token may still be used.
+    pub author_tokens: Vec<TokenIdentity>,
 }
 define_tenant_request!(200, AppendRecord => AppendResponse);
 

@@ -15,6 +15,7 @@ use std::{
 
 use futures_util::future::BoxFuture;
 use pagefork_auth::TokenLease;
+use pagefork_protocol::revocations::TokenIdentity;
 use pagefork_volume::{ClientBackend, CommitAuthorizer, Volume};
 use rustix::{
     net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, sockopt},
@@ -45,6 +46,7 @@ pub struct Backend {
 
 struct SessionAuthorizer {
     lease: Arc<TokenLease>,
+    token: TokenIdentity,
     is_terminated: watch::Receiver<bool>,
 }
 
@@ -73,6 +75,10 @@ impl CommitAuthorizer for SessionAuthorizer {
             }
         })
     }
+
+    fn get_token(&self) -> Option<TokenIdentity> {
+        Some(self.token)
+    }
 }
 
 /// A password whose token is unknown is checked only at the login.
@@ -85,6 +91,10 @@ impl CommitAuthorizer for PasswordAuthorizer {
 
     fn authorize_commit(&self) -> BoxFuture<'_, Option<time::Instant>> {
         self.confirm_token()
+    }
+
+    fn get_token(&self) -> Option<TokenIdentity> {
+        None
     }
 }
 
@@ -116,11 +126,17 @@ impl Backend {
     }
 
     /// Applies the storage quota, and makes each of the backend's commits wait for a confirmation of `lease`.
-    pub fn register_client(&mut self, volume: &Volume, lease: Option<Arc<TokenLease>>) {
+    pub fn register_client(
+        &mut self,
+        volume: &Volume,
+        lease: Option<(Arc<TokenLease>, TokenIdentity)>,
+    ) {
         let authorizer: Box<dyn CommitAuthorizer> = match lease {
-            Some(lease) => {
-                Box::new(SessionAuthorizer { lease, is_terminated: self.is_terminated.subscribe() })
-            }
+            Some((lease, token)) => Box::new(SessionAuthorizer {
+                lease,
+                token,
+                is_terminated: self.is_terminated.subscribe(),
+            }),
             None => Box::new(PasswordAuthorizer),
         };
         self.registration =

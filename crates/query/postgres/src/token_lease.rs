@@ -5,12 +5,13 @@
 
 use std::{future, sync::Arc};
 
+use pagefork_protocol::revocations::TokenIdentity;
 use pagefork_types::{Error, ErrorCode, Result, error};
 
 use crate::{Service, session_request::SessionRequest};
 
 pub struct TokenLease {
-    pub lease: Option<Arc<pagefork_auth::TokenLease>>,
+    pub lease: Option<(Arc<pagefork_auth::TokenLease>, TokenIdentity)>,
     role_name: Option<String>,
 }
 
@@ -23,7 +24,7 @@ impl TokenLease {
             if role_login.is_some() {
                 lease.waive_admin_lease();
             }
-            lease.into()
+            (lease.into(), *identity)
         });
         Self { lease, role_name: role_login.as_ref().map(|login| login.role_name.clone()) }
     }
@@ -37,7 +38,7 @@ impl TokenLease {
 
     /// Returns why the session must end.
     pub async fn renew_until_invalid(&self) -> Error {
-        let Some(lease) = &self.lease else { return future::pending().await };
+        let Some((lease, _)) = &self.lease else { return future::pending().await };
         // The node that forwarded the session may have a newer key.
         match self.confirm_token().await {
             Ok(()) => self.convert_error(lease.renew_until_invalid().await),
@@ -46,7 +47,7 @@ impl TokenLease {
     }
 
     pub async fn confirm_token(&self) -> Result<()> {
-        let Some(lease) = &self.lease else { return Ok(()) };
+        let Some((lease, _)) = &self.lease else { return Ok(()) };
         let result = wait_for_confirmation(|| lease.confirm_token()).await;
         result.map_err(|error| self.convert_error(error))
     }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: WAL that can contain a backend's commit record is sent to the log only before the deadline
 //! of a confirmation that the backend's token is not revoked. The token may expire once the commit has begun.
+//! The request also names that token, so that the log refuses a copy which is delayed after it was sent.
 
 use std::{
     future,
@@ -11,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use pagefork_protocol::revocations::TokenIdentity;
 use pagefork_types::{Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{self, Instant};
@@ -147,6 +149,15 @@ impl Branch {
                 }
             }
         }
+    }
+
+    /// Returns the tokens that the log checks when the WAL of `commit_number` arrives.
+    pub fn list_author_tokens(&self, commit_number: u64) -> Vec<TokenIdentity> {
+        let mut tokens = Vec::new();
+        for (backend, _) in self.list_committers(commit_number) {
+            tokens.extend(backend.authorizer.get_token().filter(|token| !tokens.contains(token)));
+        }
+        tokens
     }
 
     /// Returns each backend whose commit record can be in the WAL of `commit_number`, with its deadline.

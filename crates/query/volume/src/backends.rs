@@ -10,6 +10,7 @@ use std::{
     },
 };
 
+use pagefork_protocol::revocations::TokenIdentity;
 use pagefork_types::Lsn;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -23,6 +24,9 @@ pub trait CommitAuthorizer: Send + Sync {
 
     /// Like `confirm_token`, but also returns `None` once the token has expired or the session has ended.
     fn authorize_commit(&self) -> Pin<Box<dyn Future<Output = Option<Instant>> + Send + '_>>;
+
+    /// Returns `None` for a password whose token is unknown.
+    fn get_token(&self) -> Option<TokenIdentity>;
 }
 
 #[derive(Clone, Copy)]

@@ -163,7 +163,9 @@ impl Branch {
         mut attempt: impl FnMut() -> F,
         outage_codes: &[ErrorCode],
     ) -> Result<T> {
-        use ErrorCode::{HeadMoved, InvalidArgument, TenantNotFound, TimelineReplaced, TooLarge};
+        use ErrorCode::{
+            HeadMoved, InvalidArgument, TenantNotFound, TimelineReplaced, TooLarge, Unauthenticated,
+        };
         let mut deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             // A process cannot be killed while it waits for a reply, so fencing ends the wait.
@@ -174,7 +176,12 @@ impl Branch {
             };
             let is_final = matches!(
                 error.code,
-                HeadMoved | TimelineReplaced | TenantNotFound | InvalidArgument | TooLarge
+                HeadMoved
+                    | TimelineReplaced
+                    | TenantNotFound
+                    | InvalidArgument
+                    | TooLarge
+                    | Unauthenticated
             );
             if outage_codes.contains(&error.code) {
                 deadline = Instant::now() + RETRY_TIMEOUT;

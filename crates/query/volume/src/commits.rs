@@ -229,6 +229,10 @@ impl Branch {
         };
         let attributes = TimelineAttributes { page_count: PageNumber::MAX, engine_tag };
         builder.replace_base(base);
+        if domain == Domain::Wal {
+            let commit_number = self.commits.get_frozen_wal_count(&self.state.lock());
+            builder.set_author_tokens(self.list_author_tokens(commit_number));
+        }
         let start_time = Instant::now();
         let head = writer.commit_change(domain, builder, attributes).await?;
 

@@ -53,3 +53,4 @@ pub use moves::state::IncomingCopy;
 pub use placement::{PlannedChange, segment::Segment};
 pub use rules::RulesVersion;
 pub use tenant::Tenant;
+pub use tokens::TokenSnapshot;

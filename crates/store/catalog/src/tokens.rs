@@ -43,6 +43,15 @@ pub(crate) struct TenantOrigin {
     pub is_restored: bool,
 }
 
+/// The tokens that a tenant accepted at one position. It takes constant time to create.
+pub struct TokenSnapshot(pub(crate) Tokens, pub(crate) TenantOrigin);
+
+impl TokenSnapshot {
+    pub fn is_revoked(&self, principal: Principal) -> bool {
+        self.0.check_token(principal, self.1).is_err()
+    }
+}
+
 impl Tokens {
     pub fn new(rules_version: RulesVersion) -> Self {
         Self {

@@ -305,6 +305,7 @@ impl Controller {
             undelete_lsn: None,
             release_lock: None,
             known_lsn: None,
+            author_tokens: Vec::new(),
         };
         let predecessor_ids =
             self.state_machine.read_state().directory.list_predecessors(&operation.entry);

@@ -34,6 +34,7 @@ use crate::{
     change_feed::EventFilter,
     node::LogNode,
     partition::{Partition, PartitionState},
+    revocation_fence::fence_revoked_commits,
     tenant_routes::{Consistency, add_tenant_route},
 };
 
@@ -150,6 +151,7 @@ pub(crate) async fn admit_and_append(
         undelete_lsn,
         release_lock,
         known_lsn,
+        author_tokens,
     } = request;
 
     if let Record::ChangePin { action: action @ PinAction::Create, .. } = &mut record {
@@ -157,7 +159,7 @@ pub(crate) async fn admit_and_append(
         *action = PinAction::CreateInTerm { term_nonce };
     }
     let committed_timeline_id = record.list_commits().next().map(|commit| commit.timeline_id);
-    let command =
+    let mut command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
     let readiness = wait_until_writable(partition, &command);
     let permit = match mode {
@@ -169,6 +171,7 @@ pub(crate) async fn admit_and_append(
             .and_then(|()| partition.try_admit_record(&command))
             .ok_or_else(|| error!(Unavailable, "the record must wait for admission"))?,
     };
+    fence_revoked_commits(node, partition, &mut command, &author_tokens);
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
     partition.confirm_staged_commits(tenant_id).await?;

@@ -25,6 +25,7 @@ mod ownership;
 mod partition;
 mod quotas;
 mod replica_status;
+mod revocation_fence;
 mod snapshots;
 mod startup;
 mod tenant_loads;

@@ -29,6 +29,7 @@ use crate::{
     ended_ownerships::EndedOwnerships,
     locks::LockTable,
     quotas::Accounts,
+    revocation_fence::RecentRevocations,
     tenant_loads::TenantLoads,
 };
 
@@ -93,6 +94,7 @@ pub(crate) struct PartitionState {
     pub catalog: Catalog,
     /// Present while this replica leads. It changes atomically with the catalog.
     pub leader: Option<LeaderState>,
+    pub recent_revocations: RecentRevocations,
     /// See `LogConfig::checks_invariants`.
     pub checks_invariants: bool,
     /// Whether this node's files may hold pages of a purged tenant that no erasure covers yet.
@@ -204,7 +206,13 @@ impl StateMachine for PartitionMachine {
 
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {
         let PartitionState {
-            catalog, leader, needs_erasure, has_new_pages, checks_invariants, ..
+            catalog,
+            leader,
+            recent_revocations,
+            needs_erasure,
+            has_new_pages,
+            checks_invariants,
+            ..
         } = &mut *self.0.write();
         let (mut effects, mut arrived_ids) = (Effects::default(), Vec::new());
         let previous_catalog = checks_invariants.then(|| catalog.clone());
@@ -212,6 +220,7 @@ impl StateMachine for PartitionMachine {
         let outputs = commands
             .into_iter()
             .map(|command| {
+                recent_revocations.observe_command(catalog, &command);
                 let writer_id = get_writing_tenant(&command);
                 if let Command::MoveTenant(MoveStep::Activate { tenant_move, .. }) = &command {
                     arrived_ids.push(tenant_move.tenant_id);

@@ -32,7 +32,9 @@ use crate::{
     ownership,
     partition::{Partition, PartitionMachine},
     quotas::{self, Accounts},
-    replica_status, snapshots, token_keys,
+    replica_status,
+    revocation_fence::DelayedKeys,
+    snapshots, token_keys,
 };
 
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -91,6 +93,7 @@ pub async fn start_log_node(
         .worker_count
         .unwrap_or_else(|| tokio::runtime::Handle::current().metrics().num_workers());
     let node = Arc::new(LogNode {
+        delayed_keys: DelayedKeys::start(&context.cluster),
         context,
         max_new_timeline_count: config.max_new_timeline_count,
         batch_pacing: BatchPacing::new(&config, worker_count),

@@ -7,6 +7,7 @@ use pagefork_protocol::{
     lookup::SnapshotInfo,
     quota::Rate,
     record::{AppendRecord, Commit, IdempotencyKey, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
+    revocations::TokenIdentity,
     stage::create_missing_stage_error,
     tenant::{Principal, TimelineAttributes},
 };
@@ -41,6 +42,7 @@ const MAX_SPECULATIVE_QUOTA_DELAY: Duration = Duration::from_millis(25);
 pub struct CommitBuilder {
     base: Snapshot,
     principal: Principal,
+    author_tokens: Vec<TokenIdentity>,
     discards: Vec<PageRange>,
     min_page_number: PageNumber,
     /// The pages of the commit record itself, which may be deltas.
@@ -72,6 +74,7 @@ impl CommitBuilder {
             is_urgent: None,
             base,
             principal,
+            author_tokens: Vec::new(),
             discards,
             min_page_number: 0,
             inline_pages: PageBatchBuilder::default(),
@@ -87,6 +90,11 @@ impl CommitBuilder {
     /// Lets a change that deletes data exceed the tenant's storage quota. Precedes the first page.
     pub fn allow_storage_reserve(&mut self) {
         self.may_use_storage_reserve = true;
+    }
+
+    /// See [`AppendRecord::author_tokens`].
+    pub fn set_author_tokens(&mut self, tokens: Vec<TokenIdentity>) {
+        self.author_tokens = tokens;
     }
 
     /// While `is_urgent` is true, the write quota does not delay an admitted commit.
@@ -178,6 +186,7 @@ impl CommitBuilder {
             lock.as_mut().and_then(|lock| lock.1.take()).filter(|_| self.idempotency_key.is_none());
         let commit = EncodedCommit {
             base: base.clone(),
+            author_tokens: std::mem::take(&mut self.author_tokens),
             principal: self.principal,
             idempotency_key: self.idempotency_key,
             record,
@@ -302,6 +311,7 @@ impl Drop for CommitBuilder {
 /// A commit whose chunks are staged and whose quota is charged.
 pub(crate) struct EncodedCommit {
     pub base: Snapshot,
+    author_tokens: Vec<TokenIdentity>,
     pub principal: Principal,
     idempotency_key: Option<IdempotencyKey>,
     pub record: Commit,
@@ -365,6 +375,7 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
         undelete_lsn: info.undelete_lsn,
         release_lock: lock.as_ref().map(|lock| lock.0.owner),
         known_lsn: Some(view.read().segment_lsn),
+        author_tokens: commits.iter().flat_map(|it| &it.author_tokens).copied().collect(),
     };
     let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
     let response = client.send_append(request, deferred_lock, policy);
@@ -414,6 +425,7 @@ async fn append_stage_record(
         undelete_lsn: None,
         release_lock: None,
         known_lsn: None,
+        author_tokens: Vec::new(),
     };
     let response = client.send_append(request, None, RetryPolicy::Backpressure).await;
     response.map(|response| response.outcome).map_err(|error| match error.code {

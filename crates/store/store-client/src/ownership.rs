@@ -47,6 +47,7 @@ impl Client {
             undelete_lsn: info.snapshot.undelete_lsn,
             release_lock: None,
             known_lsn: Some(known_lsn),
+            author_tokens: Vec::new(),
         };
         let response = self.send_append(request, None, RetryPolicy::LeaderChange).await?;
         let (RecordOutcome::OwnershipAcquired { epoch, attributes }, Some(update)) =

@@ -179,6 +179,7 @@ pub async fn append_log_record(
         undelete_lsn: None,
         release_lock: None,
         known_lsn: None,
+        author_tokens: Vec::new(),
     };
     let request = Routed { partition_id: tenant_id.get_initial_partition_id(), request };
     let cluster = &fixture.cluster;

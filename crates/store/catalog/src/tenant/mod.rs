@@ -28,7 +28,7 @@ use crate::{
     quotas::storage_account::StorageAccount,
     retention::state::Retention,
     token_list::TokenList,
-    tokens::{TenantOrigin, Tokens},
+    tokens::{TenantOrigin, TokenSnapshot, Tokens},
 };
 
 /// The longest TTL and retention period: ten years.
@@ -245,6 +245,10 @@ impl Tenant {
             is_legacy: self.creation_nonce.is_none(),
             is_restored: self.last_restore.is_some(),
         }
+    }
+
+    pub fn capture_tokens(&self) -> TokenSnapshot {
+        TokenSnapshot(self.tokens.clone(), self.get_origin())
     }
 
     /// Takes time proportional to the number of revoked tokens.

@@ -284,6 +284,7 @@ impl Client {
             undelete_lsn: None,
             release_lock: None,
             known_lsn: None,
+            author_tokens: Vec::new(),
         };
         let append = self.send_append(request, None, RetryPolicy::LeaderChange);
         Ok(append.count_as(Stage::Append).await?.outcome)
@@ -305,6 +306,7 @@ impl Client {
             undelete_lsn: base.get_info().undelete_lsn,
             release_lock: None,
             known_lsn: None,
+            author_tokens: Vec::new(),
         };
         let append = self.send_append(request, None, RetryPolicy::LeaderChange);
         Ok(append.count_as(Stage::Append).await?.outcome)

@@ -178,6 +178,7 @@ impl Worker {
             undelete_lsn: None,
             release_lock: None,
             known_lsn: None,
+            author_tokens: Vec::new(),
         };
         let Self { workload, cluster, last_request_id, .. } = &*self;
         let append_to_partition = |partition_id| async move {

@@ -20,6 +20,7 @@ mod old_log_disks;
 mod partitions;
 mod quotas;
 mod revivals;
+mod revoked_commits;
 mod segment_replicas;
 mod tenant;
 mod tenant_moves;

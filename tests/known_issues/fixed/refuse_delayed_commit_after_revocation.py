@@ -1,4 +1,4 @@
-"""A commit that the network delays is applied over 5 s after its token's revocation.
+"""A commit that the network delays until 5 s after its token's revocation is refused.
 
 Needs root. A query node's packets are dropped, and the node is paused, so that its kernel retransmits the commit.
 With --control, those retransmissions are dropped too.
