@@ -9,6 +9,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Checking a backup against its source, at a cost that follows change](decisions/backup-digests.md)
 - [Backups](decisions/backup.md)
 - [Dividing a request's time between stages](decisions/stage-timings.md)
+- [Protection epochs decide which branches a password opens](decisions/protection-epochs.md)
 - [Storing unlogged tables as logged ones](decisions/unlogged-tables.md)
 - [Repairing many small segments](decisions/batched-repair.md)
 - [Batches and pacing](decisions/batches-and-pacing.md)
