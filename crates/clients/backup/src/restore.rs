@@ -96,7 +96,7 @@ async fn restore_tenants(
         client: client.clone(),
         repository: repository.clone(),
         blocks: Semaphore::new(MAX_CONCURRENT_BLOCKS),
-        revocation_sources: RevocationSources::new(&root),
+        revocation_sources: RevocationSources::new(client, repository, &root),
         verified_pages: Counter::default(),
     });
     let task_job = job.clone();

@@ -3,27 +3,30 @@
 //! A leaked token is often revoked after the backup that is restored. So the tenant's newest backup, and the tenant
 //! itself if the cluster still has it, add their revocations. They replace none, because a forced recovery can lose some.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use pagefork_protocol::{
     backup::{GetBootstrapId, MAX_TOKENS_PER_RESTORE_STEP, RestoreStep, TenantDescription},
     revocations::{GetKeyStates, GetRevocations, KeyStates, Revocations, TenantRevocations},
 };
+use pagefork_sdk::ApiClient;
 use pagefork_types::{BootstrapId, Lsn};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::OnceCell, time};
 
 use crate::{
+    Repository,
     cluster::send_read,
     format::{Root, TenantEntry, TenantKey},
-    job::RestoreJob,
 };
 
 /// The source's log partition may be lost, and be the reason for the restore.
 const SOURCE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct RevocationSources {
+    client: ApiClient,
+    repository: Arc<Repository>,
     tenant_keys: FxHashSet<TenantKey>,
     /// Those of the restored backup's cluster.
     bootstrap_id: BootstrapId,
@@ -47,17 +50,17 @@ struct NewestCopy {
 }
 
 impl RevocationSources {
-    pub fn new(root: &Root) -> Self {
+    pub fn new(client: &ApiClient, repository: &Arc<Repository>, root: &Root) -> Self {
         Self {
+            client: client.clone(),
+            repository: repository.clone(),
             tenant_keys: root.tenants.iter().map(|entry| entry.key).collect(),
             bootstrap_id: root.bootstrap_id,
             keys: root.extensions.keys.clone(),
             index: OnceCell::new(),
         }
     }
-}
 
-impl RestoreJob {
     /// Returns the steps that keep the passwords disabled which the source of `entry` has disabled.
     pub async fn list_password_steps(
         &self,
@@ -95,8 +98,7 @@ impl RestoreJob {
         entry: &TenantEntry,
         description: &TenantDescription,
     ) -> Result<Vec<Revocations>> {
-        let sources = &self.revocation_sources;
-        let index = sources.index.get_or_try_init(|| self.load_source_index()).await?;
+        let index = self.index.get_or_try_init(|| self.load_source_index()).await?;
         let copy = index
             .newest_copies
             .get(&entry.key)
@@ -126,7 +128,7 @@ impl RestoreJob {
         states.for_each(|later_state| own.add_tokens(later_state.own));
 
         let mut all_keys = Vec::from_iter(
-            (sources.keys.as_ref().filter(|_| is_source_cluster(sources.bootstrap_id)).into_iter())
+            (self.keys.as_ref().filter(|_| is_source_cluster(self.bootstrap_id)).into_iter())
                 .chain(&copy.keys)
                 .chain(is_source_cluster(index.bootstrap_id).then_some(&index.keys)),
         );
@@ -149,7 +151,7 @@ impl RestoreJob {
     }
 
     async fn load_source_index(&self) -> Result<SourceIndex> {
-        let mut missing_keys = self.revocation_sources.tenant_keys.clone();
+        let mut missing_keys = self.tenant_keys.clone();
         let (mut newest_copies, mut keys_by_cluster) = (FxHashMap::default(), Vec::new());
         for id in self.repository.list_backup_ids().await? {
             if missing_keys.is_empty() {

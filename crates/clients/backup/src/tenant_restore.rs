@@ -103,7 +103,9 @@ pub async fn restore_tenant(
 
     // Only PostgreSQL has passwords.
     if engine != Engine::Sqlite {
-        for step in job.list_password_steps(&entry, &description, attempt).await? {
+        for step in
+            job.revocation_sources.list_password_steps(&entry, &description, attempt).await?
+        {
             submit_record(&job.client, tenant_id, Record::RestoreBackup(step)).await?;
         }
     }

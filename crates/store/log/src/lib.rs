@@ -26,6 +26,7 @@ mod partition;
 mod quotas;
 mod replica_status;
 mod revocation_fence;
+mod revocation_history;
 mod snapshots;
 mod startup;
 mod tenant_loads;

@@ -11,7 +11,7 @@ use pagefork_types::{PartitionId, Result, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
-use crate::{batch_pacing::BatchPacing, partition::Partition, revocation_fence::DelayedKeys};
+use crate::{batch_pacing::BatchPacing, partition::Partition, revocation_history::DelayedKeys};
 
 pub(crate) struct LogNode {
     pub context: NodeContext,

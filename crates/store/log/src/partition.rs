@@ -29,7 +29,7 @@ use crate::{
     ended_ownerships::EndedOwnerships,
     locks::LockTable,
     quotas::Accounts,
-    revocation_fence::RecentRevocations,
+    revocation_history::RecentRevocations,
     tenant_loads::TenantLoads,
 };
 

@@ -33,7 +33,7 @@ use crate::{
     partition::{Partition, PartitionMachine},
     quotas::{self, Accounts},
     replica_status,
-    revocation_fence::DelayedKeys,
+    revocation_history::DelayedKeys,
     snapshots, token_keys,
 };
 
