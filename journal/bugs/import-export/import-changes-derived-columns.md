@@ -6,9 +6,13 @@
 
 **Fix.** The copy's hashes now have one entry for each such column, seeded with the rest of its row. An export writes those of the affected tables into comments, and the import compares them before its commit.
 
-**Rejected.** Comparing each column with its expression during the export would run the functions of any role with the exporter's privileges. It would also accept a function that reads a table which the import loads later.
+That first fix still lost a default declaration, as a model tester showed with a cast to `text`: the hashes went through `xml_out` too. Such values are common, so a failure would not do.
+The export's sessions now set `pagefork.raw_xml_types`, with which the library gives those types the output function of `text` in the process's catalog cache. That covers domains, arrays and records, and `psql` loads it exactly too.
+The hashes use it as well, and still cover `xml`, because a reset of that cache during a statement would end the replacement.
+
+**Rejected.** Rewriting `COPY` as a query with casts would miss nested values, and would plan index functions under the empty `search_path` of `pg_dump`. Comparing each column with its expression during the export would run the functions of any role with the exporter's privileges. It would also accept a function that reads a table which the import loads later.
 Loading the stored values needs a superuser's change of the catalog.
 
-**Test.** `copies::name_each_column_that_would_change` and `copies::accept_derived_columns_under_other_settings`.
+**Test.** `copies::name_each_column_that_would_change`, `copies::copy_the_stored_text_of_xml` and `copies::accept_derived_columns_under_other_settings`.
 
 **Cost.** One more scan of those tables in the export and in the import. The failure comes at the import, and the dump does not have the former values. An edited dump needs `--skip-row-check`.

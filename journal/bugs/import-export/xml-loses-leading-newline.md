@@ -13,4 +13,4 @@ an export and its import lost the newline silently.
 
 **Cost.** One query for each export, and one pass over the rows of tables with such a column.
 
-**Still open.** Within an array or a composite value, such a value is still refused by a copy and [by an import](import-changes-derived-columns.md) (`copy_refuses_xml_array_with_blank_lines.py`). As with `pg_dump`, a cast to `text` shows that the default declaration is gone.
+**Later fix.** Nested values and the default declaration were still changed. An export now [has the stored text](import-changes-derived-columns.md), and the added newline serves only earlier exports.

@@ -384,6 +384,34 @@ pub async fn copy_the_leading_newlines_of_xml(major_version: u8) -> TestResult {
     check_every_copy(major_version, setup, query, "\n|\n\n<a/>|\nb;\t|<c/>|\\n;n|d\n").await
 }
 
+pub async fn keep_the_xml_newline_of_an_earlier_export(major_version: u8) -> TestResult {
+    const SCRIPT: &str = "-- Pagefork XML column: [\"public.pages\",\"body\"]\n\
+        CREATE TABLE public.pages (body xml);\nCOPY public.pages (body) FROM stdin;\n\\n<a/>\n\\.\n";
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    std::fs::write(directory.path().join("dump.sql"), SCRIPT).unwrap();
+    run_pagefork(&fixture, &directory, "import acme main dump.sql").await.unwrap();
+    assert_eq!(run_query(&fixture.connect(0, "main").await, "TABLE pages").await, "\n<a/>");
+    Ok(())
+}
+
+/// A cast to `text` shows the stored value, whereas the ordinary output omits a declaration and a newline.
+pub async fn copy_the_stored_text_of_xml(major_version: u8) -> TestResult {
+    const TEXTS: [&str; 4] = [
+        "<?xml version=\"1.0\"?><a/>",
+        "<?xml version='1.0' encoding='ISO-8859-1'?>\n<!DOCTYPE b><b>é</b>",
+        "\n<c/>",
+        "\n\nd",
+    ];
+    let setup = format!(
+        "CREATE DOMAIN page AS xml; CREATE TYPE chapter AS (pages page[]);
+        CREATE TABLE books AS SELECT id, body, body::page AS page, ARRAY[body] AS pages, ROW(ARRAY[body])::chapter AS chapter
+        FROM unnest(ARRAY[$${}$$]::xml[]) WITH ORDINALITY AS texts (body, id)",
+        TEXTS.join("$$, $$")
+    );
+    let query = "SELECT string_agg(concat(body::text, page::text, pages[1]::text, (chapter).pages[1]::text), '' ORDER BY id) FROM books";
+    check_every_copy(major_version, &setup, query, &TEXTS.map(|text| text.repeat(4)).concat()).await
+}
+
 /// `flags` has the same values in other rows, and `rate` reads a table that an import loads later.
 pub async fn name_each_column_that_would_change(major_version: u8) -> TestResult {
     const SETUP: &str = r"CREATE FUNCTION get_tax(integer) RETURNS integer IMMUTABLE RETURN $1 / 10;
@@ -397,12 +425,9 @@ pub async fn name_each_column_that_would_change(major_version: u8) -> TestResult
             doubled integer GENERATED ALWAYS AS (price * 2) STORED);
         INSERT INTO orders VALUES (100), (200);
         CREATE OR REPLACE FUNCTION get_tax(integer) RETURNS integer IMMUTABLE RETURN $1 / 5;
-        CREATE OR REPLACE FUNCTION is_small(integer) RETURNS boolean IMMUTABLE RETURN $1 > 150;
-        CREATE DOMAIN page AS xml; CREATE TYPE chapter AS (pages page[]);
-        CREATE TABLE books (pages xml[], chapters chapter[], plain xml[]);
-        INSERT INTO books VALUES (ARRAY[E'\n\n<a/>'::xml], ARRAY[ROW(ARRAY[E'\n\nb'])::chapter], '{<c/>}')";
-    const EXPECTED_NAMES: &str = "source: public.books.chapters, public.books.pages, \
-        public.orders.flags, public.orders.rate, public.orders.tax\n";
+        CREATE OR REPLACE FUNCTION is_small(integer) RETURNS boolean IMMUTABLE RETURN $1 > 150";
+    const EXPECTED_NAMES: &str =
+        "source: public.orders.flags, public.orders.rate, public.orders.tax\n";
     let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
     let run = async |arguments: &str| run_pagefork(&fixture, &directory, arguments).await;
     for name in ["dump.sql", "dump"] {

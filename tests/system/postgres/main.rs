@@ -177,6 +177,8 @@ fn main() -> ExitCode {
         copies::export_during_a_migration: [15, 18],
         copies::keep_the_operators_of_row_comparisons: [15, 18],
         copies::copy_literals_that_run_a_domain_check: [15, 18],
+        copies::copy_the_stored_text_of_xml: [15, 18],
+        copies::keep_the_xml_newline_of_an_earlier_export: [18],
         copies::name_each_column_that_would_change: [15, 18],
         copies::accept_derived_columns_under_other_settings: [15, 18],
         copies::copy_the_leading_newlines_of_xml: [15, 18],

@@ -211,6 +211,7 @@ pub async fn convert_at_the_storage_quota(major_version: u8) -> TestResult {
     let reader = tenant.connect_to_database("main", "postgres", &token).await;
     assert_eq!(run_query(&reader, DESCRIBE_ROWS).await, STORED_ROWS);
     assert_eq!(run_query(&reader, COUNT_UNLOGGED).await, "0");
+    assert_contains(&describe_error(try_query(&reader, PERSIST_FILES).await), "25006");
     let result = try_query(&tenant.connect("main").await, INSERT_CARTS).await;
     assert_contains(&describe_error(result), "53100");
     Ok(())

@@ -29,7 +29,7 @@ use crate::{
         mark_archive,
     },
     row_hashes::dump_row_hashes,
-    xml_columns::dump_xml_columns,
+    xml_columns::{RAW_XML_SETTING, list_xml_types},
 };
 
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -230,13 +230,13 @@ async fn start_dump(
         // Only such a session can read the large objects of every role.
         let mut options = env::var_os("PGOPTIONS").unwrap_or_default();
         options.push(" -c pagefork.read_only=on");
+        options.push(format!(" -c {RAW_XML_SETTING}={}", list_xml_types(&connection).await?));
         command.env("PGOPTIONS", options);
         client.set_libpq_target(command.as_std_mut(), source.url);
         connection.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
         let mut directives = dump_directives(&connection).await?;
         if !source.is_schema_only {
             directives += &dump_extension_rows(&connection).await?;
-            directives += &dump_xml_columns(&connection).await?;
         }
         // A failure can come from a concurrent change of a table, after which the export starts again.
         let hashes = match source.is_schema_only || source.is_for_copy {

@@ -1,7 +1,8 @@
-//! The output function of `xml` drops a value's first newline, also after a declaration that it omits. A value that
-//! still begins with one would lose it in the imported table's output, so an import adds a newline to it.
+//! The output function of `xml` drops a default declaration, and a value's first newline. So an export has the server
+//! print the stored text instead; see `raw_xml.rs` of `pagefork-postgres-library`.
 //!
-//! An export names its `xml` columns in comments. Any other dump gives the result that `psql` gives.
+//! An earlier release's export has the ordinary output, and names its `xml` columns in comments. A value that still
+//! begins with a newline would lose it in the imported table's output, so an import adds one to it.
 
 use std::collections::BTreeMap;
 
@@ -12,21 +13,13 @@ use tokio_postgres::Client;
 use crate::{session::convert_error, splitter::list_tokens};
 
 const DIRECTIVE_PREFIX: &str = "-- Pagefork XML column: ";
-/// A domain has the output function of its base type. A name in a `SQL_ASCII` database need not be UTF-8.
-const LIST_COLUMNS: &str = "SELECT convert_to(format('%I.%I', nspname, relname), encoding), convert_to(quote_ident(attname), encoding)
-    FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid JOIN pg_class ON pg_class.oid = attrelid
-        JOIN pg_namespace ON pg_namespace.oid = relnamespace,
-        (SELECT CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END::name) AS names (encoding)
-    WHERE typoutput = 'xml_out'::regproc AND relkind IN ('r', 'p') AND relpersistence <> 't' ORDER BY 1, 2";
+pub const RAW_XML_SETTING: &str = "pagefork.raw_xml_types";
 
-/// `client` must come from [`crate::properties::connect_for_catalog_queries`].
-pub async fn dump_xml_columns(client: &Client) -> Result<String> {
-    let rows = client.query(LIST_COLUMNS, &[]).await.map_err(convert_error)?;
-    let format_line = |row: &tokio_postgres::Row| {
-        let names = [row.try_get(0)?, row.try_get(1)?].map(String::from_utf8_lossy);
-        Ok(format!("{DIRECTIVE_PREFIX}{}\n", serde_json::to_string(&names)?))
-    };
-    rows.iter().map(format_line).collect()
+/// Returns the value of [`RAW_XML_SETTING`]. The `search_path` of `client` must be `pg_catalog`.
+pub async fn list_xml_types(client: &Client) -> Result<String> {
+    // A domain has the output function of its base type.
+    let sql = "SELECT string_agg(oid::text, ',') FROM pg_type WHERE typoutput = 'xml_out'::regproc";
+    Ok(client.query_typed_one(sql, &[]).await.map_err(convert_error)?.try_get(0)?)
 }
 
 /// The directives of the dump that an import is reading: the quoted names of columns, by that of their table.

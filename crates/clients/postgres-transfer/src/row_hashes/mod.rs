@@ -1,8 +1,8 @@
 //! Verifies that a dump and its import have not changed a table's values.
 //!
 //! A dump has the text of each ordinary column, but two kinds of columns are *derived*. An import computes a stored
-//! generated column again, with today's functions and the rows that it has loaded so far. And it parses `xml`
-//! again, whose output drops a leading newline. An export has the hashes of the tables with such columns in a comment.
+//! generated column again, with today's functions and the rows that it has loaded so far. And the text of
+//! `xml` is exact only with [`RAW_XML_SETTING`]. An export has the hashes of the tables with such columns in a comment.
 //!
 //! Invariant: an import of an export fails unless each derived column has the exported values.
 
@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::{Client, types::Type};
 
 use crate::{
-    name_resolution::{decode_pairs, list_differing_keys},
+    name_resolution::{decode_pairs, list_differing_keys, set_local_setting},
     session::convert_error,
+    xml_columns::{RAW_XML_SETTING, list_xml_types},
 };
 
 const DIRECTIVE_PREFIX: &str = "-- Pagefork row hash: ";
@@ -65,6 +66,7 @@ impl SourceSettings {
         scope: Scope,
     ) -> Result<BTreeMap<String, String>> {
         client.batch_execute(SET_OUTPUT_FORMAT).await.map_err(convert_error)?;
+        set_local_setting(client, RAW_XML_SETTING, &list_xml_types(client).await?).await?;
         let scope = format!("{scope:?}");
         let parameters =
             [&scope, &self.search_path, &self.encoding].map(|it| (it as _, Type::TEXT));
@@ -83,8 +85,7 @@ pub fn compare_hashes(
     ensure!(
         names.is_empty(),
         "these tables or columns would have other values than their source: {names:.500}\n\
-         hint: a generated column is computed again, so run UPDATE ... SET column = DEFAULT in the source; an xml \
-         value in an array or a composite value loses a leading newline, so remove those{extra_hint}"
+         hint: a generated column is computed again, so run UPDATE ... SET column = DEFAULT in the source{extra_hint}"
     );
     Ok(())
 }

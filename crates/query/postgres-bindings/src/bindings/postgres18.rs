@@ -578,8 +578,10 @@ pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
 pub const SECURITY_LOCAL_USERID_CHANGE: u32 = 1;
 pub const GUC_NO_SHOW_ALL: u32 = 4;
+pub const F_TEXTOUT: u32 = 47;
 pub const F_PG_CLIENT_ENCODING: u32 = 810;
 pub const F_NEXTVAL: u32 = 1574;
+pub const F_XML_OUT: u32 = 2894;
 pub const PG_CONTROL_VERSION: u32 = 1800;
 pub const FLOATFORMAT_VALUE: f64 = 1234567.0;
 pub const AuthIdRelationId: u32 = 1260;
@@ -2478,6 +2480,39 @@ pub struct FormData_pg_proc {
     pub pronargdefaults: int16,
     pub prorettype: Oid,
     pub proargtypes: oidvector,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct FormData_pg_type {
+    pub oid: Oid,
+    pub typname: NameData,
+    pub typnamespace: Oid,
+    pub typowner: Oid,
+    pub typlen: int16,
+    pub typbyval: bool,
+    pub typtype: ::core::ffi::c_char,
+    pub typcategory: ::core::ffi::c_char,
+    pub typispreferred: bool,
+    pub typisdefined: bool,
+    pub typdelim: ::core::ffi::c_char,
+    pub typrelid: Oid,
+    pub typsubscript: regproc,
+    pub typelem: Oid,
+    pub typarray: Oid,
+    pub typinput: regproc,
+    pub typoutput: regproc,
+    pub typreceive: regproc,
+    pub typsend: regproc,
+    pub typmodin: regproc,
+    pub typmodout: regproc,
+    pub typanalyze: regproc,
+    pub typalign: ::core::ffi::c_char,
+    pub typstorage: ::core::ffi::c_char,
+    pub typnotnull: bool,
+    pub typbasetype: Oid,
+    pub typtypmod: int32,
+    pub typndims: int32,
+    pub typcollation: Oid,
 }
 #[repr(C)]
 #[repr(align(8))]

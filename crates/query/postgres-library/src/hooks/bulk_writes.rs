@@ -8,6 +8,7 @@
 
 use std::ffi::{CStr, c_int};
 
+use super::read_only;
 use crate::{
     bindings::*,
     global::Global,
@@ -93,7 +94,9 @@ pub unsafe fn handle_persist_request(statement: *mut Node) -> bool {
         let name = (*statement.cast::<VariableSetStmt>()).name;
         !name.is_null() && CStr::from_ptr(name) == c"pagefork.debug_persist_files"
     };
-    if is_request {
+    if is_request && read_only::is_read_only() {
+        read_only::refuse_write(c"a persist");
+    } else if is_request {
         persist_files();
     }
     is_request

@@ -17,6 +17,7 @@ mod message_boundaries;
 mod page_pruning;
 mod password_origins;
 mod passwords;
+mod raw_xml;
 mod read_only;
 mod relation_access;
 mod schema_changes;
@@ -56,6 +57,7 @@ pub unsafe fn install_hooks() {
     object_access_hook = Some(handle_object_access);
     shmem_request_hook = Some(import_commands::request_spare_shared_memory);
     message_boundaries::install_message_hook();
+    raw_xml::define_setting();
     read_only::define_setting();
     passwords::define_settings();
 }
@@ -137,6 +139,7 @@ unsafe extern "C" fn run_executor(
             runs_once,
         )
     };
+    let execute = || raw_xml::run_statement(execute);
     storage_quota::run_query(|| page_pruning::run_query(get_operation(query), execute));
 }
 
@@ -177,12 +180,14 @@ unsafe extern "C" fn process_utility(
     early_cancellation::check_cancellation();
     let command = get_command_name(statement);
     let execute = || page_pruning::run_command(command, execute);
+    let execute = || if command == c"COPY" { raw_xml::run_statement(execute) } else { execute() };
+    if bulk_writes::handle_persist_request((*statement).utilityStmt) {
+        return;
+    }
     if read_only::is_read_only() {
         return read_only::run_command(command, execute);
     }
-    if import_commands::handle_command(command, text, context)
-        || bulk_writes::handle_persist_request((*statement).utilityStmt)
-    {
+    if import_commands::handle_command(command, text, context) {
         return;
     }
     if context != PROCESS_UTILITY_SUBCOMMAND {
