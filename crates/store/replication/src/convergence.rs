@@ -64,7 +64,7 @@ struct Convergence<'a> {
     /// The last entry that was committed at the previous step.
     previous_committed: Option<LogId>,
     preferred_healthy_step_count: u32,
-    /// Since when each voter has responded without a gap.
+    /// Since when each voter has responded without a gap, and has not been much slower than this node.
     responsive_since: BTreeMap<ReplicaId, time::Instant>,
     /// The voters that should take over because this node is partly cut off.
     successor_ids: &'a Mutex<BTreeSet<ReplicaId>>,
@@ -173,8 +173,11 @@ impl Convergence<'_> {
             .chain([self.replica.id])
             .collect();
         let membership = metrics.membership_config.membership().clone();
-        self.responsive_since.retain(|id, _| has_responded(id));
-        for replica_id in membership.voter_ids().filter(has_responded) {
+        let is_responsive = |id: &ReplicaId| {
+            has_responded(id) && !self.replica.is_follower_slower(&membership, *id)
+        };
+        self.responsive_since.retain(|id, _| is_responsive(id));
+        for replica_id in membership.voter_ids().filter(is_responsive) {
             self.responsive_since.entry(replica_id).or_insert_with(time::Instant::now);
         }
         let mut members = self.group.list_members();
@@ -362,6 +365,10 @@ impl Convergence<'_> {
         let mut addresses: Vec<_> =
             view.members.iter().map(String::as_str).chain(other_addresses).collect();
         addresses.retain(|address| *address != self.group.node.config.address);
+        addresses.sort_by_cached_key(|address| {
+            let replica_id = view.find_id(view.membership.voter_ids(), address);
+            replica_id.is_some_and(|id| self.replica.is_follower_slower(&view.membership, id))
+        });
         for address in addresses {
             if let Some(replica_id) = self.find_successor(view, address).await {
                 return self.transfer_leadership(replica_id, address).await.map(|()| true);

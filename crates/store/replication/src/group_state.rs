@@ -123,11 +123,7 @@ impl GroupState {
             external_members: (self.node.member_source.read().as_ref())
                 .map_or_else(|| Ok(self.list_members()), |list_members| list_members()),
             is_leader: self.leadership.borrow().is_some(),
-            is_healthy: replica.get_raft().is_ok()
-                && self.node.wal.check_writable().is_ok()
-                && !self.node.wal.is_stalled()
-                && !self.node.is_space_low()
-                && !self.node.is_stopping.load(Ordering::Relaxed),
+            is_healthy: replica.get_raft().is_ok() && self.node.is_healthy(),
             has_stalled_recently: self.node.wal.has_stalled_recently(),
             is_override_pending: self.is_override_pending.load(Ordering::Relaxed),
             time: self.node.environment.clock.get_time(),

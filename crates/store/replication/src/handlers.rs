@@ -14,8 +14,8 @@ use crate::{
     group_status::DISK_PROBE_TIMEOUT,
     messages::{
         AppendEntries, AppendResponse, CheckRemoval, CountReachablePeers, GetReplicaStatus,
-        GetTerm, GetTime, ProbeDisk, RecordGeneration, ReplicaKey, RequestVote, ResetReplica,
-        SendSnapshotChunk, TransferLeadership, Trust,
+        GetTerm, GetTime, ProbeDisk, ProbeLatency, RecordGeneration, ReplicaKey, RequestVote,
+        ResetReplica, SendSnapshotChunk, TransferLeadership, Trust,
     },
     open_groups::OpenGroups,
     raft_types::{RaftTypes, ReplicaId},
@@ -48,6 +48,13 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
         (tokio::time::timeout(DISK_PROBE_TIMEOUT, wal.probe_disk()).await).map_err(|_| {
             error!(Unavailable, "the WAL was not synced within {DISK_PROBE_TIMEOUT:?}")
         })
+    });
+    router.add_route(groups.clone(), async |groups, ProbeLatency { group_ids }| {
+        let estimate_latency = |group_id| {
+            let replica = groups.get_group(group_id).ok()?.get_replica().ok()?;
+            Some((group_id, replica.estimate_leader_latency()?))
+        };
+        Ok(group_ids.into_iter().filter_map(estimate_latency).collect())
     });
     router.add_route(groups.clone(), async |groups, request: CountReachablePeers| {
         Ok(groups.get_group(request.group_id)?.node.count_reachable_peers(&request.addresses).await)

@@ -26,6 +26,7 @@ use crate::{
     identity::{Identity, Origin, read_identities},
     node::Node,
     open_groups::OpenGroups,
+    peer_latency,
     proposals::Proposer,
     scrubbing, snapshot_reserve,
     snapshot_store::{SNAPSHOT_PREFIX, get_snapshot_name, is_partial_snapshot},
@@ -95,6 +96,8 @@ impl<S: StateMachine> ReplicationHost<S> {
             ping_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),
             low_space_start_time: Mutex::default(),
+            peer_latencies: Default::default(),
+            slow_period: Default::default(),
             is_stopping: AtomicBool::new(false),
             max_voter_count: AtomicUsize::new(usize::MAX),
             member_source: RwLock::default(),
@@ -116,6 +119,7 @@ impl<S: StateMachine> ReplicationHost<S> {
         ));
         tokio::spawn(snapshot_reserve::maintain_reserve(node.clone(), open_groups.clone()));
         tokio::spawn(scrubbing::scrub_files(node.clone(), open_groups.clone()));
+        tokio::spawn(peer_latency::probe_peers(node.clone(), open_groups.clone()));
         let unopened_groups = Arc::new(Mutex::new(stored_groups));
         Ok(Self {
             node,

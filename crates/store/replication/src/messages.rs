@@ -1,6 +1,6 @@
 //! The requests between the replicas of a group.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use openraft::raft::{
@@ -148,6 +148,20 @@ define_request!(520, GetTime => Timestamp);
 pub(crate) struct ProbeDisk(pub ReplicaKey);
 define_request!(521, ProbeDisk => ());
 
+/// Returns what the receiver expects as leader, for those of the sender's groups that it could lead.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbeLatency {
+    pub group_ids: Vec<u32>,
+}
+define_request!(522, ProbeLatency => BTreeMap<u32, LeaderEstimate>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LeaderEstimate {
+    pub latency: Duration,
+    /// The node is in a `SlowPeriod`, and `latency` is at least the one that it had as leader.
+    pub was_slow_leader: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Trust {
     /// The replica remembers every vote and entry that it acknowledged.
@@ -175,7 +189,7 @@ pub(crate) struct ReplicaStatus {
     /// The members according to a source outside the group, or the reason why they are unknown.
     pub external_members: Result<Vec<String>, String>,
     pub is_leader: bool,
-    /// Raft is running, the WAL is writable and not stalled, the disk is not low on space, and the node is not stopping.
+    /// Raft is running, and `Node::is_healthy` holds.
     pub is_healthy: bool,
     /// The WAL may stall again with its next batch.
     pub has_stalled_recently: bool,
@@ -206,5 +220,6 @@ mod tests {
         fuzz_request::<RecordGeneration>();
         fuzz_request::<CountReachablePeers>();
         fuzz_request::<GetTime>();
+        fuzz_request::<ProbeLatency>();
     }
 }

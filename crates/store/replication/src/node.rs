@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -14,7 +14,7 @@ use pagefork_types::Result;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
-use crate::{ReplicationConfig, wal::Wal};
+use crate::{ReplicationConfig, peer_latency::PeerLatencies, slow_leader::SlowPeriod, wal::Wal};
 
 type MemberSource = Box<dyn Fn() -> Result<Vec<String>, String> + Send + Sync>;
 /// Takes a group ID. The error is the reason not to found that group yet.
@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub snapshot_build_lock: tokio::sync::Mutex<()>,
     /// Present while the disk is low on space.
     pub low_space_start_time: Mutex<Option<Instant>>,
+    pub peer_latencies: PeerLatencies,
+    pub slow_period: SlowPeriod,
     pub is_stopping: AtomicBool,
     pub max_voter_count: AtomicUsize,
     pub member_source: RwLock<Option<MemberSource>>,
@@ -44,6 +46,14 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// Returns whether the WAL is writable and not stalled, the disk is not low on space, and the node is not stopping.
+    pub fn is_healthy(&self) -> bool {
+        self.wal.check_writable().is_ok()
+            && !self.wal.is_stalled()
+            && !self.is_space_low()
+            && !self.is_stopping.load(Ordering::Relaxed)
+    }
+
     /// Returns the next multiple of `interval` since the start. Groups that wake together share their
     /// context switches and their writes to a peer.
     pub fn get_next_tick(&self, interval: Duration) -> Instant {

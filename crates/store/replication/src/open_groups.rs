@@ -34,6 +34,12 @@ impl OpenGroups {
         self.groups.read().values().cloned().collect()
     }
 
+    /// Returns the groups in which this node was elected and has not voted since, with or without a lease.
+    pub fn list_elected_ids(&self) -> Vec<u32> {
+        let replicas = self.list_replicas().into_iter();
+        replicas.filter(|it| it.is_elected_in(it.log.get_term())).map(|it| it.group_id).collect()
+    }
+
     /// Omits the replicas that are being loaded or restarted.
     pub fn list_replicas(&self) -> Vec<Arc<Replica>> {
         self.list_groups().iter().filter_map(|group| group.get_replica().ok()).collect()

@@ -59,6 +59,20 @@ impl GroupState {
         voter_count >= Some(own_count)
     }
 
+    /// Returns whether the node at `voter_address` reports that it reaches fewer required peers than this one.
+    pub async fn reaches_fewer_required_peers(&self, voter_address: &str) -> bool {
+        let addresses = self.required_peers.lock().addresses.clone();
+        if addresses.is_empty() {
+            return false;
+        }
+        match self.probe_from_voter(voter_address, &addresses).await {
+            Some(count) if count < addresses.len() => {
+                count < self.node.count_reachable_peers(&addresses).await
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether one of `addresses` reaches so many of the others that they are a majority of `voter_count`.
     pub async fn has_connected_majority(&self, addresses: &[String], voter_count: usize) -> bool {
         let probe_others = async |index: usize| {

@@ -24,6 +24,7 @@ use crate::{
     messages::{CheckRemoval, RemovalProof, Trust},
     raft_types::{Payload, SnapshotMeta, Vote},
     replica::{Raft, Replica, ReplicaStorage, convert_raft_error},
+    slow_leader,
     snapshot_store::SnapshotStore,
     state_machine::Application,
     wal::{LogContent, is_corrupt},
@@ -274,7 +275,11 @@ impl Supervisor {
             let take_part = async {
                 self.campaign_if_preferred(replica, &raft).await?;
                 raft.runtime_config().elect(true);
-                convergence::converge_on_members(group, replica, &raft).await
+                tokio::try_join!(
+                    biased;
+                    convergence::converge_on_members(group, replica, &raft),
+                    slow_leader::hand_over_while_slow(group, replica, &raft),
+                )
             };
             tokio::try_join!(biased; identity_write.map(Ok), take_part)
         };

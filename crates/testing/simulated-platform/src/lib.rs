@@ -18,6 +18,7 @@
 //! assert_eq!(byte.unwrap(), 42);
 //! ```
 
+mod cpu;
 mod disk;
 mod file_content;
 mod network;
@@ -25,6 +26,7 @@ mod panics;
 mod process;
 mod simulation;
 
+pub use cpu::CpuCosts;
 pub use disk::{DiskCopy, DiskOperation, SimulatedDisk};
 pub use simulation::host::Host;
 pub use simulation::{Simulation, get_current_elapsed_time, run_simulation};

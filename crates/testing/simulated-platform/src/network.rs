@@ -11,7 +11,7 @@ use std::{
     ops::RangeInclusive,
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
@@ -24,9 +24,10 @@ use rustc_hash::FxHasher;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::mpsc,
+    time::{self, Sleep},
 };
 
-use crate::{SeededRandom, process::Process};
+use crate::{SeededRandom, process::Process, simulation::MIN_STEP};
 
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 /// On a link with a rate limit, a larger write arrives in parts.
@@ -34,6 +35,39 @@ const MAX_RATE_LIMITED_SEGMENT_BYTES: usize = 64 << 10;
 /// Linux's first retransmission timeouts, which double with each attempt.
 const DATA_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const CONNECT_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+const PACKET_BYTES: usize = 1448;
+/// The packets of a larger segment cause no further timeouts, because the sender learns of their loss early.
+const MAX_DELAYING_PACKET_COUNT: usize = 8;
+const MAX_RETRANSMISSION_COUNT: usize = 8;
+
+/// The faults of a host's link, in both directions.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LinkQuality {
+    pub delay: Duration,
+    pub loss_probability: f64,
+}
+
+impl LinkQuality {
+    /// Returns the link's delay, and the retransmission timeouts until each packet of `segment` has passed.
+    fn generate_delay(self, segment: &Segment, random: &mut SeededRandom) -> Duration {
+        let mut packet_count = match segment {
+            Segment::Data(bytes) => {
+                bytes.len().div_ceil(PACKET_BYTES).min(MAX_DELAYING_PACKET_COUNT)
+            }
+            _ => 1,
+        };
+        let (mut delay, mut timeout) = (self.delay, segment.get_retransmission_timeout());
+        for _ in 0..MAX_RETRANSMISSION_COUNT {
+            packet_count =
+                (0..packet_count).filter(|_| random.random_bool(self.loss_probability)).count();
+            if packet_count == 0 {
+                break;
+            }
+            (delay, timeout) = (delay + timeout, timeout * 2);
+        }
+        delay
+    }
+}
 
 pub(crate) type SharedNetwork = Arc<Mutex<NetworkState>>;
 
@@ -49,6 +83,7 @@ pub(crate) struct NetworkState {
     pub max_sent_bytes: BTreeMap<Arc<str>, usize>,
     /// So does a longer write to such a host.
     pub max_received_bytes: BTreeMap<Arc<str>, usize>,
+    pub link_qualities: BTreeMap<Arc<str>, LinkQuality>,
     /// The names that resolve to a host of another name.
     pub dns_records: BTreeMap<String, Arc<str>>,
     listeners: BTreeMap<String, (Process, mpsc::UnboundedSender<Socket>)>,
@@ -66,6 +101,15 @@ enum Segment {
     Data(Bytes),
     End,
     Reset,
+}
+
+impl Segment {
+    fn get_retransmission_timeout(&self) -> Duration {
+        match self {
+            Self::Connect(_) | Self::Accept => CONNECT_RETRANSMISSION_TIMEOUT,
+            _ => DATA_RETRANSMISSION_TIMEOUT,
+        }
+    }
 }
 
 struct Endpoint {
@@ -130,6 +174,7 @@ impl NetworkState {
             blocked_clients: BTreeSet::new(),
             max_sent_bytes: BTreeMap::new(),
             max_received_bytes: BTreeMap::new(),
+            link_qualities: BTreeMap::new(),
             dns_records: BTreeMap::new(),
             listeners: BTreeMap::new(),
             endpoints: BTreeMap::new(),
@@ -153,8 +198,13 @@ impl NetworkState {
             if let (Segment::Data(bytes), Some(rate)) = (&segment, endpoint.bytes_per_second) {
                 endpoint.transmission_end_time += Duration::from_secs(bytes.len() as u64) / rate;
             }
-            let arrival_time =
+            let mut arrival_time =
                 endpoint.transmission_end_time + self.random.random_range(self.delay_range.clone());
+            for host_name in [&endpoint.peer_host_name, &endpoint.host_name] {
+                if let Some(quality) = self.link_qualities.get(host_name) {
+                    arrival_time += quality.generate_delay(&segment, &mut self.random);
+                }
+            }
             endpoint.incoming_segments.push_back((arrival_time + endpoint.added_delay, segment));
             self.endpoints_with_segments.insert(destination_id);
         }
@@ -230,10 +280,7 @@ impl NetworkState {
             if let Some((arrival_time, segment)) = endpoint.incoming_segments.front_mut()
                 && blocked_links.contains(&link)
             {
-                let mut timeout = match segment {
-                    Segment::Connect(_) | Segment::Accept => CONNECT_RETRANSMISSION_TIMEOUT,
-                    _ => DATA_RETRANSMISSION_TIMEOUT,
-                };
+                let mut timeout = segment.get_retransmission_timeout();
                 while *arrival_time < self.time {
                     *arrival_time += timeout;
                     timeout *= 2;
@@ -305,7 +352,7 @@ impl NetworkState {
         endpoint.process = Some(process.clone());
         endpoint.receive_segment(segment);
         self.send_segment(endpoint_id ^ 1, Segment::Accept);
-        Some((sender, Socket { network: network.clone(), process, endpoint_id }))
+        Some((sender, Socket::new(network.clone(), process, endpoint_id)))
     }
 }
 
@@ -344,7 +391,7 @@ impl Network for ProcessNetwork {
                 (endpoint_id ^ 1, Endpoint::new(&remote_name, local_name, None)),
             ]);
             state.send_segment(endpoint_id ^ 1, Segment::Connect(format!("{remote_name}:{port}")));
-            Socket { network: self.network.clone(), process, endpoint_id }
+            Socket::new(self.network.clone(), process, endpoint_id)
         };
         let poll_connection = |context: &mut Context| {
             socket.poll_endpoint(context, |endpoint| endpoint.is_established.then_some(()))
@@ -392,9 +439,45 @@ struct Socket {
     network: SharedNetwork,
     process: Process,
     endpoint_id: u64,
+    has_handshake: bool,
+    /// The received segments for which the CPU has been charged.
+    charged_segment_count: usize,
+    /// Ends when the CPU has processed those segments.
+    cpu_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl Socket {
+    fn new(network: SharedNetwork, process: Process, endpoint_id: u64) -> Self {
+        Self {
+            network,
+            process,
+            endpoint_id,
+            has_handshake: false,
+            charged_segment_count: 0,
+            cpu_timer: None,
+        }
+    }
+
+    /// Waits until the host's CPU has processed the first received segment, if there is one.
+    fn poll_cpu(&mut self, context: &mut Context) -> Poll<()> {
+        if self.charged_segment_count == 0 {
+            let state = self.network.lock();
+            let endpoint = state.endpoints.get(&self.endpoint_id);
+            self.charged_segment_count = endpoint.map_or(0, |it| it.received_data.len());
+            let mut delay = Duration::ZERO;
+            for _ in 0..self.charged_segment_count {
+                let is_handshake = !std::mem::replace(&mut self.has_handshake, true);
+                delay = self.process.cpu.lock().queue_segment(state.time, is_handshake);
+            }
+            self.cpu_timer = (delay >= MIN_STEP).then(|| Box::pin(time::sleep(delay)));
+        }
+        if let Some(timer) = &mut self.cpu_timer {
+            ready!(timer.as_mut().poll(context));
+            self.cpu_timer = None;
+        }
+        Poll::Ready(())
+    }
+
     /// Waits until `get_result` returns a value or the connection is reset.
     fn poll_endpoint<T>(
         &self,
@@ -439,20 +522,25 @@ impl Drop for Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.poll_endpoint(context, |endpoint| {
+        ready!(self.poll_cpu(context));
+        let mut is_segment_read = false;
+        let result = self.poll_endpoint(context, |endpoint| {
             let Some(bytes) = endpoint.received_data.front_mut() else {
                 return endpoint.is_at_end.then_some(());
             };
             let length = bytes.len().min(buffer.remaining());
             buffer.put_slice(&bytes[..length]);
             bytes.advance(length);
-            endpoint.received_data.pop_front_if(|bytes| bytes.is_empty());
+            is_segment_read =
+                endpoint.received_data.pop_front_if(|bytes| bytes.is_empty()).is_some();
             Some(())
-        })
+        });
+        self.charged_segment_count -= usize::from(is_segment_read);
+        result
     }
 }
 

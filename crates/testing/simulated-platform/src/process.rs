@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::SimulatedDisk;
+use parking_lot::Mutex;
+
+use crate::{SimulatedDisk, cpu::Cpu};
 
 /// The identity of one process. The disk defines its lifetime, so that a crash can happen in the
 /// middle of a blocking job.
@@ -10,6 +12,7 @@ use crate::SimulatedDisk;
 pub(crate) struct Process {
     pub host_name: Arc<str>,
     pub disk: SimulatedDisk,
+    pub cpu: Arc<Mutex<Cpu>>,
     pub process_id: u64,
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use pagefork_platform::Stream;
-use pagefork_simulated_platform::{DiskOperation, Host, Simulation, run_simulation};
+use pagefork_simulated_platform::{CpuCosts, DiskOperation, Host, Simulation, run_simulation};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{Instant, sleep, timeout},
@@ -45,6 +45,44 @@ fn hold_data_while_a_link_is_blocked() {
         assert_eq!(read_byte(&mut stream).await, Ok(7));
         simulation.reset_connections(&server);
         assert_eq!(read_byte(&mut stream).await, Err(ErrorKind::ConnectionReset));
+    });
+}
+
+async fn measure_round_trip(stream: &mut Box<dyn Stream>) -> Duration {
+    let start_time = Instant::now();
+    stream.write_u8(7).await.unwrap();
+    assert_eq!(stream.read_u8().await.unwrap(), 7);
+    start_time.elapsed()
+}
+
+#[test]
+fn delay_data_on_a_slow_or_lossy_link() {
+    run_simulation(1, async |simulation| {
+        let (server, _, mut stream) = connect_to_echo_server(&simulation).await;
+        simulation.slow_link(&server, SECOND);
+        assert_eq!(measure_round_trip(&mut stream).await.as_secs(), 2);
+        simulation.restore_link(&server);
+        simulation.drop_packets(&server, 0.1);
+        let mut late_count = 0;
+        for _ in 0..1000 {
+            late_count += u32::from(measure_round_trip(&mut stream).await >= SECOND / 5);
+        }
+        assert!((150..230).contains(&late_count), "late_count={late_count}, expected about 190");
+    });
+}
+
+#[test]
+fn delay_data_on_a_slow_cpu() {
+    run_simulation(1, async |simulation| {
+        let (server, _, mut stream) = connect_to_echo_server(&simulation).await;
+        server.set_cpu_costs(CpuCosts { message: SECOND, handshake: SECOND * 5 });
+        assert_eq!(measure_round_trip(&mut stream).await.as_secs(), 5);
+        assert_eq!(measure_round_trip(&mut stream).await.as_secs(), 1);
+        assert_eq!(server.count_handshakes(), 1);
+        server.set_cpu_costs(CpuCosts::default());
+        server.throttle_cpu(SECOND, SECOND * 10);
+        measure_round_trip(&mut stream).await;
+        assert_eq!(simulation.get_elapsed_time().as_secs(), 10);
     });
 }
 

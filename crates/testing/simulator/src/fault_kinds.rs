@@ -19,6 +19,11 @@ pub enum Fault {
     LinkCut,
     ConnectionReset,
     SlowNetwork,
+    /// Delays everything that one host sends or receives.
+    SlowLink,
+    PacketLoss,
+    /// Throttles one host, and charges it for messages and handshakes.
+    SlowCpu,
     SlowDisk,
     DiskErrors,
     FullDisk,
@@ -37,12 +42,18 @@ impl Fault {
         use Fault::*;
         matches!(
             self,
-            Isolation | Partition | OneWayPartition | LinkCut | SlowNetwork | StaleLeader
-        ) || (matches!(self, Pause | ConnectionReset) && role == NodeRole::Query)
+            Isolation
+                | Partition
+                | OneWayPartition
+                | LinkCut
+                | SlowNetwork
+                | PacketLoss
+                | StaleLeader
+        ) || (matches!(self, Pause | ConnectionReset | SlowCpu) && role == NodeRole::Query)
     }
 }
 
-pub const FAULT_WEIGHTS: [(Fault, u32); 22] = [
+pub const FAULT_WEIGHTS: [(Fault, u32); 25] = [
     (Fault::Crash, 4),
     (Fault::PowerLoss, 4),
     (Fault::PowerLossDuringWrite, 8),
@@ -56,6 +67,9 @@ pub const FAULT_WEIGHTS: [(Fault, u32); 22] = [
     (Fault::LinkCut, 3),
     (Fault::ConnectionReset, 6),
     (Fault::SlowNetwork, 1),
+    (Fault::SlowLink, 2),
+    (Fault::PacketLoss, 2),
+    (Fault::SlowCpu, 2),
     (Fault::SlowDisk, 3),
     (Fault::DiskErrors, 3),
     (Fault::FullDisk, 2),

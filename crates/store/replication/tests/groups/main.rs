@@ -13,3 +13,4 @@ mod rejoin;
 mod removal;
 mod scrubbing;
 mod slow_disks;
+mod slow_leaders;

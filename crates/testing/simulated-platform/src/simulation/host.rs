@@ -1,4 +1,4 @@
-//! A simulated machine: one disk, one wall clock and at most one process at a time.
+//! A simulated machine: one core, one disk, one wall clock and at most one process at a time.
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -8,7 +8,10 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use tokio::{runtime::Handle, task::JoinHandle};
 
-use crate::{SeededRandom, SimulatedDisk, Simulation, network::ProcessNetwork, process::Process};
+use crate::{
+    CpuCosts, SeededRandom, SimulatedDisk, Simulation, cpu::Cpu, network::ProcessNetwork,
+    process::Process,
+};
 
 /// Clones refer to the same host.
 #[derive(Clone)]
@@ -16,6 +19,7 @@ pub struct Host {
     pub(crate) name: Arc<str>,
     simulation: Simulation,
     disk: SimulatedDisk,
+    cpu: Arc<Mutex<Cpu>>,
     state: Arc<Mutex<HostState>>,
 }
 
@@ -31,7 +35,13 @@ impl Host {
         let mut random = SeededRandom::seed_from_u64(seed);
         let disk = SimulatedDisk::new(random.random());
         let state = HostState { random, process: None, is_paused: false, clock_offset_micros: 0 };
-        Self { name: name.into(), simulation, disk, state: Arc::new(Mutex::new(state)) }
+        Self {
+            name: name.into(),
+            simulation,
+            disk,
+            cpu: Arc::default(),
+            state: Arc::new(Mutex::new(state)),
+        }
     }
 
     pub fn get_name(&self) -> &str {
@@ -47,7 +57,12 @@ impl Host {
     pub fn start_process(&self) -> Environment {
         self.crash_process();
         let process_id = self.disk.get_process_id();
-        let process = Process { host_name: self.name.clone(), disk: self.disk.clone(), process_id };
+        let process = Process {
+            host_name: self.name.clone(),
+            disk: self.disk.clone(),
+            cpu: self.cpu.clone(),
+            process_id,
+        };
         let handle = self.simulation.add_process(self.clone(), process.clone());
         let mut state = self.state.lock();
         state.process = Some((process.clone(), handle.clone()));
@@ -100,6 +115,25 @@ impl Host {
 
     pub fn is_paused(&self) -> bool {
         self.state.lock().is_paused
+    }
+
+    /// Runs tasks only for `run_duration` in each `period`, as a CPU quota or a busy hypervisor does.
+    pub fn throttle_cpu(&self, run_duration: Duration, period: Duration) {
+        self.cpu.lock().quota = Some((run_duration, period));
+    }
+
+    pub fn end_cpu_throttling(&self) {
+        self.cpu.lock().quota = None;
+    }
+
+    /// Makes the reads of all connections wait in one queue, as the tasks of one thread do. Timers do not wait.
+    pub fn set_cpu_costs(&self, costs: CpuCosts) {
+        self.cpu.lock().costs = costs;
+    }
+
+    /// Returns how many connections the host's processes have begun to read.
+    pub fn count_handshakes(&self) -> u64 {
+        self.cpu.lock().handshake_count
     }
 
     /// Sets the wall clock's offset from the true time. `tokio::time` is not affected.

@@ -26,7 +26,7 @@ use crate::{
 /// 2030-01-01T00:00:00Z.
 const START_TIME: Timestamp = Timestamp(1_893_456_000_000_000);
 /// The resolution of tokio's timers, and the step while the network is active.
-const MIN_STEP: Duration = Duration::from_millis(1);
+pub(crate) const MIN_STEP: Duration = Duration::from_millis(1);
 /// The step doubles up to this while the network is idle, which delays the next message as much.
 const MAX_STEP: Duration = Duration::from_millis(8);
 
@@ -94,7 +94,8 @@ pub fn run_simulation<T>(seed: u64, test: impl AsyncFnOnce(Simulation) -> T) -> 
             return output;
         }
         for process in &processes {
-            if process.process.is_alive() && !process.host.is_paused() {
+            let is_throttled = process.process.cpu.lock().is_throttled(start_time);
+            if process.process.is_alive() && !process.host.is_paused() && !is_throttled {
                 process.run_step(start_time, end_time, std::future::pending::<()>());
             }
         }
@@ -175,6 +176,22 @@ impl Simulation {
     /// Sets the one-way delay of each segment. The default is 0 to 2 ms.
     pub fn set_network_delay(&self, delay_range: RangeInclusive<Duration>) {
         self.network.lock().delay_range = delay_range;
+    }
+
+    /// Adds `delay` to each segment that `host` sends or receives, until [`Self::restore_link`].
+    pub fn slow_link(&self, host: &Host, delay: Duration) {
+        self.network.lock().link_qualities.entry(host.name.clone()).or_default().delay = delay;
+    }
+
+    /// Drops each packet that `host` sends or receives with `probability`, until [`Self::restore_link`]. Its
+    /// stream waits for the retransmission.
+    pub fn drop_packets(&self, host: &Host, probability: f64) {
+        let mut network = self.network.lock();
+        network.link_qualities.entry(host.name.clone()).or_default().loss_probability = probability;
+    }
+
+    pub fn restore_link(&self, host: &Host) {
+        self.network.lock().link_qualities.remove(&host.name);
     }
 
     /// Holds what `source` sends to `destination` until [`Self::heal_network`].

@@ -10,7 +10,7 @@ use std::{cell::RefCell, slice, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_protocol::cluster::NodeRole;
-use pagefork_simulated_platform::{DiskOperation, Host, SeededRandom};
+use pagefork_simulated_platform::{CpuCosts, DiskOperation, Host, SeededRandom};
 use pagefork_types::Timestamp;
 use rand::{
     RngExt, SeedableRng,
@@ -27,8 +27,15 @@ const RESTART_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_WRITE_WAIT: Duration = Duration::from_secs(1);
 const LONGER_THAN_CLIENT_TIMEOUT: Duration = Duration::from_secs(13);
 const DEFAULT_MAX_DELAY: Duration = Duration::from_millis(2);
+const SLOW_CPU_COSTS: CpuCosts =
+    CpuCosts { message: Duration::from_micros(200), handshake: Duration::from_millis(10) };
 const SECOND_MICROS: i64 = 1_000_000;
 const YEAR_MICROS: i64 = 365 * 24 * 3600 * SECOND_MICROS;
+
+fn restore_cpu(host: &Host) {
+    host.end_cpu_throttling();
+    host.set_cpu_costs(CpuCosts::default());
+}
 
 pub struct FaultInjector<'a> {
     workload: &'a Workload,
@@ -117,6 +124,8 @@ impl<'a> FaultInjector<'a> {
         simulation.heal_network();
         simulation.set_network_delay(Duration::ZERO..=DEFAULT_MAX_DELAY);
         for Node { host, .. } in self.nodes {
+            simulation.restore_link(host);
+            restore_cpu(host);
             host.resume_process();
             host.set_clock_offset(0);
             host.set_job_delay(Duration::ZERO..=DEFAULT_MAX_DELAY);
@@ -132,7 +141,8 @@ impl<'a> FaultInjector<'a> {
         use Fault::*;
         let node = match fault {
             ClockJump | Wipe | Rollback | BitFlip => self.unreliable_nodes.choose(random).copied(),
-            Pause | Isolation | OneWayPartition | ConnectionReset => self.nodes.choose(random),
+            Pause | Isolation | OneWayPartition | ConnectionReset | SlowLink | PacketLoss
+            | SlowCpu => self.nodes.choose(random),
             _ => self.list_servers().choose(random),
         };
         node.expect("every role has a node")
@@ -264,6 +274,24 @@ impl<'a> FaultInjector<'a> {
                 simulation.set_network_delay(Duration::ZERO..=max_delay);
                 sleep(duration).await;
                 simulation.set_network_delay(Duration::ZERO..=DEFAULT_MAX_DELAY);
+            }
+            Fault::SlowLink => {
+                simulation
+                    .slow_link(host, Duration::from_millis(choose_value(&[30, 100, 160], random)));
+                sleep(duration).await;
+                simulation.restore_link(host);
+            }
+            Fault::PacketLoss => {
+                simulation.drop_packets(host, choose_value(&[0.03, 0.1, 0.25], random));
+                sleep(duration).await;
+                simulation.restore_link(host);
+            }
+            Fault::SlowCpu => {
+                let period = Duration::from_millis(choose_value(&[100, 300, 700], random));
+                host.throttle_cpu(period.mul_f64(random.random_range(0.1..0.5)), period);
+                host.set_cpu_costs(SLOW_CPU_COSTS);
+                sleep(duration).await;
+                restore_cpu(host);
             }
             Fault::SlowDisk => {
                 let max_delay = Duration::from_millis(choose_value(&[20, 200, 2000], random));

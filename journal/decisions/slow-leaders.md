@@ -1,0 +1,56 @@
+# A slow leader hands over
+
+## The problem
+
+A degraded log leader cost more than a dead one. On 484 machines, one whose host withheld 60% of its time lost and regained its lease seven times in one term, and
+failed 14 of 16 loaders. A model tester's audit measured gaps of 4 to 10 s at 25% packet loss, and a median commit of 547 ms instead of 15 at +100 ms, against 0.7 s for a kill.
+`openraft`'s leader never steps down, and its followers campaign only after 475 ms without any message.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Sum the time without a lease, and transfer above a limit | Reasoned. It misses +100 ms, where the lease never lapses, and cannot tell a slow leader from slow followers or a slow network |
+| The followers depose the leader | Reasoned. A follower that overrides the others' leases needs the longest log, while the leader keeps appending. The leader's entries in flight would end as unknown outcomes |
+| Measure the followers' links only on suspicion | Reasoned. It saves 11 small requests a second for each peer, but adds round trips over the bad link, and the return of the preferred member needs the same measurements |
+| **Every voter probes every other, and the leader compares** | Chosen. A leader that receives responses has current reports. One that receives none sends no heartbeats either, because `openraft` keeps one in flight, so its followers elect |
+
+The transfer need not arrive. It stops the leader's heartbeats, and the leader starts no election for 2 s, so the followers elect one of themselves within 0.6 s.
+
+A sample runs from its scheduled tick, not from the probe's sending. Otherwise a throttled node would measure only while it runs.
+
+## What failed
+
+| First attempt | Result | Change |
+|---|---|---|
+| The median of 15 samples | A leader at 25% loss was still leading after 2 s in the first seed tried | 6 of 15. A single stall must then last 500 ms, which is an election anyway |
+| A former slow leader only reports its remembered latency, in periods that grow threefold | With a load that slows each leader, 16 and then 6 transfers in 150 s. The preferred member got the lead back, because its successor was as slow | The report also says that the latency is remembered, and the periods grow fourfold. The test allows 12 and then 3 |
+| The successor's links to storage are ignored, and a group is handed over at most three times a period | A model tester cut both followers from storage, in real processes. The lead moved 8 times in 90 s, and each time a read stalled for 5 to 6.5 s | The leader first asks the successor, which adds a round trip to the times below |
+
+## Results
+
+Virtual milliseconds until another node leads, in 40 seeds each, with three voters and a proposal every 20 ms.
+
+| Fault of the leader | Median | 90% | Longest |
+|---|---|---|---|
+| +50 ms each way | 680 | 740 | 760 |
+| +100 ms | 720 | 780 | 820 |
+| +160 ms | 780 | 840 | 860 |
+| 25% loss each way | 1,220 | 1,860 | 2,060 |
+| 15% loss | 1,260 | 1,740 | 2,180 |
+| 10% loss | 1,340 | 2,040 | 2,920 |
+| 5% loss | 1,740 | 4,520 | 6,700 |
+| Runs for 10 of 100 ms | 740 | 820 | 880 |
+| Runs for 100 of 250 ms | 1,220 | 1,360 | 1,400 |
+| Runs for 200 of 500 ms | 1,140 | 1,440 | 1,720 |
+
+The simulator answers every loss with a retransmission timeout. Linux often retransmits sooner, so a real lossy leader is less slow, and is found later.
+The probes cost a simulated test 12% more CPU time, and raise an idle controller or log node from 1.3% to 2.0% of a core (development builds, one pair of runs each).
+With real processes, a leader that was stopped for 120 of every 150 ms handed over once. The clients' longest gap was 0.18 s, and their median returned to 14 ms.
+
+## What stands in the way
+
+- With loss, the 2 s are missed in about one run of ten: detection takes 0.6 s or more, and the transfer itself is often lost.
+- With one of three voters down, the other two cannot tell which of them is slow.
+- A fault only between the leader and its clients is invisible to the voters. Clients would have to report their latencies.
+- A transfer drops the advisory write locks, like any change of leader, so a SQLite transaction that is open then can be overtaken.
