@@ -241,15 +241,22 @@ impl Convergence<'_> {
             view.find_id(view.membership.voter_ids(), address).is_none()
                 && view.find_id(view.current_ids.iter().copied(), address).is_some()
         });
-        if addresses.is_empty() || self.find_successor(view, outgoing_address).await.is_none() {
+        let outgoing_id = view.find_id(view.membership.voter_ids(), outgoing_address);
+        if addresses.is_empty() || outgoing_id.is_none() {
             return;
         }
-        let statuses = self.group.collect_statuses(addresses.clone()).await;
+        let all_addresses = addresses.iter().chain([outgoing_address]).cloned();
+        let statuses = self.group.collect_statuses(all_addresses).await;
+        let find_healthy_id = |address: &String| {
+            let status = statuses.get(address)?;
+            (status.trust == Trust::Verified && status.is_healthy).then_some(status.replica_id)
+        };
+        // The outgoing voter need not be current: any voter lags for a moment, as after an election.
+        if find_healthy_id(outgoing_address) != outgoing_id {
+            return;
+        }
         for address in addresses {
-            if !statuses
-                .get(&address)
-                .is_some_and(|it| it.trust == Trust::Verified && it.is_healthy)
-            {
+            if find_healthy_id(&address).is_none() {
                 view.current_ids.retain(|id| get_address(&view.membership, *id) != Some(&address));
             }
         }

@@ -131,11 +131,15 @@ fn send_a_large_record_to_no_follower_while_the_leader_holds_it() {
         // The followers become mock servers, which count records. The leader commits nothing without them.
         let record_count = Arc::new(AtomicUsize::new(0));
         let partition_id = tenant.get_main_address().tenant_id.get_initial_partition_id();
+        let mut followers = Vec::new();
         for node in &cluster.log_nodes {
             let (address, request) =
                 (&node.config.descriptor.address, GetPartitionStatus { partition_id });
             let response = cluster.cluster.get_rpc_client().send_request(address, &request);
-            let Err(refusal) = response.await else { continue };
+            followers.extend(response.await.err().map(|refusal| (node, address, refusal)));
+        }
+        assert_eq!(followers.len(), 2);
+        for (node, address, refusal) in followers {
             let mut router = Router::default();
             router.add_route(refusal.clone(), async |error, _: GetSessionGeneration| Err(error));
             let state = (refusal, record_count.clone());

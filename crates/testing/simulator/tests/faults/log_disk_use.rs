@@ -312,7 +312,12 @@ fn check_deletions_on_full_disks(get_capacity_bytes: fn(&SimulatedDisk) -> u64) 
 #[test]
 #[should_panic(expected = "the full follower does not complete the quorum")]
 fn expect_failure_follower_fills_its_disk_reserve() {
-    run_simulation(0, async |simulation| {
+    // It depends on the timing of the snapshots, so the first seed that shows it ends the test.
+    (0..6).for_each(check_quorum_of_a_full_follower);
+}
+
+fn check_quorum_of_a_full_follower(seed: u64) {
+    run_simulation(seed, async |simulation| {
         let cluster = start_with_large_backlog_limit(&simulation).await;
         let disk = cluster.log_nodes[0].host.get_disk();
         disk.set_capacity(200 << 20);
