@@ -8,6 +8,7 @@ mod cluster;
 mod health;
 mod heartbeat;
 mod homes;
+mod inbound_check;
 mod leader_route;
 mod peer_map;
 mod query_routes;

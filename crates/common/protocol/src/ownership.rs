@@ -90,12 +90,25 @@ pub struct RenewNodeLease {
     pub condition: NodeCondition,
     pub replicas: ReplicaReport,
     pub watched_addresses: Vec<String>,
+    /// The owners to which this node has failed to forward a login since its previous renewal.
+    pub unreachable_addresses: Vec<String>,
     /// From the previous response.
     pub cursor: Option<OwnershipCursor>,
     /// Fills a whole packet, so that a link that drops the packets of commits also drops renewals.
     pub padding: String,
 }
 define_request!(272, RenewNodeLease => NodeLeaseResponse);
+
+/// Tells the leader that a follower has received a [`RenewNodeLease`]. A query node sends copies to the followers
+/// while the leader is late, so its lease depends on no single connection. It expires no other lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForwardRenewal {
+    pub partition_id: PartitionId,
+    pub address: String,
+    /// From the renewal's [`ReplicaReport`].
+    pub silent_replica_ids: Vec<NodeId>,
+}
+define_request!(279, ForwardRenewal => ());
 
 /// The results of a query node's last pings to single storage nodes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -113,6 +126,8 @@ pub struct NodeLeaseResponse {
     pub expired_addresses: Vec<String>,
     /// The storage nodes that a query node has recently reported as silent.
     pub suspected_replica_ids: Vec<NodeId>,
+    /// Whether the sender has recently been in another node's `unreachable_addresses`.
+    pub is_reported_unreachable: bool,
     /// What has ended since the request's `cursor`. With `None` the leader does not know, and any ownership
     /// may have ended.
     pub ended_ownerships: Option<Vec<EndedOwnership>>,
@@ -136,8 +151,8 @@ pub struct OwnershipCursor {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeCondition {
-    /// The lease is not renewed.
-    StorageUnreachable,
+    /// The node reaches no storage, or accepts no connections. The lease is not renewed.
+    CannotServe,
     /// The node has recently reached the log or storage again. Other nodes may still be reconnecting, so
     /// this renewal expires no lease.
     Recovering,

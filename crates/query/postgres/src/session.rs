@@ -217,6 +217,7 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
                     Unavailable,
                     "the query node that runs the branch has accepted no login within {FORWARDING_TIMEOUT:?}"
                 );
+                node_lease.report_unreachable_peer(&owner.address);
                 failure_count += 1;
                 time::sleep(FORWARDING_RETRY_DELAY).await;
                 continue;

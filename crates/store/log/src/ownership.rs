@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     ownership::{
-        FindOwner, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo, OwnershipClaim,
-        OwnershipCursor, RenewNodeLease, TakeOwnership,
+        FindOwner, ForwardRenewal, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
+        OwnershipClaim, OwnershipCursor, RenewNodeLease, TakeOwnership,
     },
     record::{AppendResponse, Record},
     routing::Routed,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{ErrorCode, Result, ensure, error};
 
 use crate::{
     admission::AdmissionMode,
@@ -28,6 +28,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     });
     router.add_route(node.clone(), renew_node_lease);
     router.add_route(node.clone(), take_ownership);
+    router.add_route(node.clone(), receive_forwarded_renewal);
 }
 
 fn find_owner(
@@ -53,16 +54,24 @@ async fn renew_node_lease(
         condition,
         replicas,
         mut watched_addresses,
+        unreachable_addresses,
         cursor,
     } = request;
     let partition = node.find_partition(partition_id)?;
-    partition.group.check_leadership()?;
+    if let Err(error) = partition.group.check_leadership() {
+        if let ErrorCode::NotLeader { leader_address: Some(leader_address) } = &error.code
+            && condition != NodeCondition::CannotServe
+        {
+            let request =
+                ForwardRenewal { partition_id, address, silent_replica_ids: replicas.silent_ids };
+            // The request is queued at once, and nothing depends on its response.
+            drop(node.context.cluster.get_rpc_client().send_request(leader_address, &request));
+        }
+        return Err(error);
+    }
     let leases = &partition.locks.node_leases;
     let suspected_replica_ids = leases.record_replica_report(&replicas);
-    // If no query node reaches the segment, a takeover would only end the owner's sessions.
-    if !leases.is_any_replica_reached(&replicas.silent_ids) {
-        leases.renew_lease(&address, condition);
-    }
+    leases.renew_unless_cut_off(&address, condition, &replicas.silent_ids);
     watched_addresses.retain(|address| leases.get_lease_state(address) == NodeLeaseState::Expired);
     let state = partition.machine.0.read();
     let leader = state.leader.as_ref();
@@ -72,10 +81,20 @@ async fn renew_node_lease(
     Ok(NodeLeaseResponse {
         expired_addresses: watched_addresses,
         suspected_replica_ids,
+        is_reported_unreachable: leases.record_unreachable_owners(&address, unreachable_addresses),
         ended_ownerships: (cursor.filter(|cursor| cursor.term_nonce == term_nonce))
             .and_then(|cursor| leader.ended_ownerships.list_entries(cursor.ended_count)),
         cursor: OwnershipCursor { term_nonce, ended_count },
     })
+}
+
+async fn receive_forwarded_renewal(node: Arc<LogNode>, request: ForwardRenewal) -> Result<()> {
+    let ForwardRenewal { partition_id, address, silent_replica_ids } = request;
+    let partition = node.find_partition(partition_id)?;
+    partition.group.check_leadership()?;
+    let leases = &partition.locks.node_leases;
+    leases.renew_unless_cut_off(&address, NodeCondition::Recovering, &silent_replica_ids);
+    Ok(())
 }
 
 /// A refusal can follow an earlier attempt that is still applied. The caller's next lookup then names it as the owner.

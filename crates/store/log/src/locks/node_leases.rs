@@ -4,7 +4,7 @@
 //! `NODE_LEASE_DURATION` since that lease's last renewal. An outage of the log or of storage interrupts every
 //! node's renewals, so it expires none. A new leader needs no state from its predecessor for the same reason.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use pagefork_protocol::ownership::{
     MAX_RENEWAL_GAP, NODE_LEASE_DURATION, NodeCondition, NodeLeaseState, ReplicaReport,
@@ -13,6 +13,9 @@ use pagefork_types::NodeId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
+
+/// Exceeds the time between two failed attempts of a login.
+const UNREACHABLE_REPORT_TTL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct NodeLeaseTable(Mutex<NodeLeases>);
@@ -26,6 +29,8 @@ struct NodeLeases {
     silent_replicas: BTreeMap<NodeId, Instant>,
     /// When each storage node was last in a report's `reached_ids`.
     reached_replicas: BTreeMap<NodeId, Instant>,
+    /// When each query node was last in a renewal's `unreachable_addresses`.
+    unreachable_owners: BTreeMap<String, Instant>,
 }
 
 /// A node's latest sequence of renewals without a gap.
@@ -36,7 +41,7 @@ struct RenewalPeriod {
 
 impl NodeLeaseTable {
     pub fn renew_lease(&self, address: &str, condition: NodeCondition) {
-        if condition == NodeCondition::StorageUnreachable {
+        if condition == NodeCondition::CannotServe {
             return;
         }
         let (leases, now) = (&mut *self.0.lock(), Instant::now());
@@ -64,8 +69,25 @@ impl NodeLeaseTable {
         leases.silent_replicas.keys().copied().collect()
     }
 
-    pub fn is_any_replica_reached(&self, node_ids: &[NodeId]) -> bool {
-        node_ids.iter().any(|node_id| self.0.lock().reached_replicas.contains_key(node_id))
+    /// Renews the lease unless another query node reaches one of `silent_replica_ids`. If none does, a
+    /// takeover would not help.
+    pub fn renew_unless_cut_off(
+        &self,
+        address: &str,
+        condition: NodeCondition,
+        silent_replica_ids: &[NodeId],
+    ) {
+        if !silent_replica_ids.iter().any(|id| self.0.lock().reached_replicas.contains_key(id)) {
+            self.renew_lease(address, condition);
+        }
+    }
+
+    /// Returns whether `sender_address` has itself been reported within `UNREACHABLE_REPORT_TTL`.
+    pub fn record_unreachable_owners(&self, sender_address: &str, addresses: Vec<String>) -> bool {
+        let (report_times, now) = (&mut self.0.lock().unreachable_owners, Instant::now());
+        report_times.retain(|_, time| now - *time < UNREACHABLE_REPORT_TTL);
+        report_times.extend(addresses.into_iter().map(|address| (address, now)));
+        report_times.contains_key(sender_address)
     }
 
     pub fn get_lease_state(&self, address: &str) -> NodeLeaseState {

@@ -4,7 +4,7 @@ use std::{slice, thread, time::Duration};
 
 use pagefork_protocol::{
     cluster::NodeRole,
-    ownership::{NODE_LEASE_DURATION, NodeLeaseState, OwnershipClaim},
+    ownership::{NODE_LEASE_DURATION, NODE_LEASE_RENEWAL_INTERVAL, NodeLeaseState, OwnershipClaim},
     record::{MIN_GENERATION_DURATION, Record},
     tenant::Principal,
 };
@@ -202,6 +202,72 @@ fn report_a_deletion_to_the_owner_even_across_a_leader_change() {
             }
             owner.host.resume_process();
             time::timeout(NODE_LEASE_DURATION, watch).await.unwrap().unwrap();
+        });
+    });
+}
+
+#[test]
+fn keep_the_owners_while_log_nodes_lose_packets() {
+    run_seeds(|seed| {
+        run_simulation(seed, async |simulation| {
+            let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+            let _ownership = owner.take_ownership(&branch).await.unwrap();
+            let takeover = other_node.take_ownership(&branch);
+            // One lossy leader hands over. With two lossy nodes, no other is faster.
+            for index in 0..6 {
+                let hosts = list_hosts(&cluster.log_nodes);
+                let hosts = Vec::from_iter(hosts.iter().cycle().skip(index).take(1 + index / 3));
+                hosts.iter().for_each(|host| simulation.drop_packets(host, 0.08));
+                time::sleep(SETTLING_TIME).await;
+                hosts.iter().for_each(|host| simulation.restore_link(host));
+                assert!(!takeover.is_finished(), "seed={seed}, index={index}");
+            }
+        });
+    });
+}
+
+/// After a few losses of one packet, TCP waits for seconds, while new connections and pings work.
+#[test]
+fn keep_an_owner_whose_connection_to_the_leader_stalls() {
+    run_simulation(1, async |simulation| {
+        let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+        let _ownership = owner.take_ownership(&branch).await.unwrap();
+        let takeover = other_node.take_ownership(&branch);
+        for node in &cluster.log_nodes {
+            time::sleep(SETTLING_TIME).await;
+            simulation.delay_requests(&owner.host, &node.host, 2 * NODE_LEASE_DURATION);
+            time::sleep(NODE_LEASE_RENEWAL_INTERVAL).await;
+            simulation.delay_requests(&owner.host, &node.host, Duration::ZERO);
+        }
+        time::sleep(SETTLING_TIME).await;
+        assert!(!takeover.is_finished());
+    });
+}
+
+#[test]
+fn replace_a_reported_owner_only_if_no_log_node_can_connect_to_it() {
+    run_seeds(|seed| {
+        run_simulation(seed, async |simulation| {
+            let (cluster, branch, [owner, other_node]) = start_cluster(&simulation).await;
+            let _ownership = owner.take_ownership(&branch).await.unwrap();
+            let takeover = other_node.take_ownership(&branch);
+            let (client, address) = (other_node.client.clone(), other_node.address.clone());
+            let owner_address = owner.address.clone();
+            other_node.host.spawn_task(async move {
+                let lease = client.hold_node_lease(branch.tenant_id, &address);
+                loop {
+                    lease.report_unreachable_peer(&owner_address);
+                    time::sleep(Duration::from_secs(3)).await;
+                }
+            });
+            let log_host = &cluster.log_nodes[seed as usize % 3].host;
+            simulation.partition_network(slice::from_ref(&owner.host), slice::from_ref(log_host));
+            time::sleep(SETTLING_TIME).await;
+            simulation.heal_network();
+            assert!(!takeover.is_finished(), "seed={seed}");
+
+            simulation.set_dns_record(owner.host.get_name(), &simulation.add_host("unused"));
+            time::timeout(4 * NODE_LEASE_DURATION, takeover).await.unwrap().unwrap();
         });
     });
 }

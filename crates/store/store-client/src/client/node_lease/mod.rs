@@ -4,8 +4,11 @@
 mod ownership_watches;
 
 use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -34,6 +37,7 @@ const FAILED_READ_TTL: Duration = Duration::from_secs(11);
 /// The MTU of jumbo frames.
 const RENEWAL_PADDING_BYTES: usize = 9000;
 const REPLICA_PING_TIMEOUT: Duration = Duration::from_secs(1);
+const INBOUND_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct NodeLeases(Mutex<FxHashMap<PartitionId, Weak<LeaseState>>>);
@@ -55,6 +59,12 @@ struct LeaseState {
     suspected_replica_ids: Mutex<Vec<NodeId>>,
     /// The result of the last round of pings, which each renewal carries.
     replica_report: Mutex<ReplicaReport>,
+    /// The peers that the next renewal reports.
+    unreachable_addresses: Mutex<BTreeSet<String>>,
+    /// From the leader's last response.
+    is_reported_unreachable: AtomicBool,
+    /// Whether the last check has confirmed that report.
+    is_inbound_blocked: AtomicBool,
     ownership_cursor: Mutex<Option<OwnershipCursor>>,
     ownership_watches: OwnershipWatches,
 }
@@ -101,6 +111,9 @@ impl Client {
                 failed_read: Mutex::default(),
                 suspected_replica_ids: Mutex::default(),
                 replica_report: Mutex::default(),
+                unreachable_addresses: Mutex::default(),
+                is_reported_unreachable: AtomicBool::default(),
+                is_inbound_blocked: AtomicBool::default(),
                 ownership_cursor: Mutex::default(),
                 ownership_watches: OwnershipWatches::default(),
             });
@@ -145,6 +158,11 @@ impl NodeLeases {
 }
 
 impl NodeLease {
+    /// Makes the node at `address` check that it accepts connections. If it does not, it lets its lease expire.
+    pub fn report_unreachable_peer(&self, address: &str) {
+        self.0.borrow().unreachable_addresses.lock().insert(address.to_owned());
+    }
+
     /// Returns once the leader has found the lease of the node at `address` expired, after this call.
     pub async fn wait_for_peer_expiry(&self, address: &str) {
         let start_time = Some(Instant::now());
@@ -194,6 +212,19 @@ async fn maintain_lease(client: Client, state: Arc<LeaseState>) {
         biased;
         () = run_renewals(&client, &state) => {}
         () = run_pings => {}
+        () = run_inbound_checks(&client, &state) => {}
+    }
+}
+
+async fn run_inbound_checks(client: &Client, state: &LeaseState) {
+    let LeaseState { partition_id, address, .. } = state;
+    loop {
+        time::sleep(INBOUND_CHECK_INTERVAL).await;
+        let is_blocked = state.is_reported_unreachable.load(Ordering::Relaxed)
+            && client.0.cluster.is_inbound_blocked(*partition_id, address).await;
+        if !state.is_inbound_blocked.swap(is_blocked, Ordering::Relaxed) && is_blocked {
+            tracing::warn!(%partition_id, "no log node can connect to this query node, so its lease will expire");
+        }
     }
 }
 
@@ -205,7 +236,9 @@ async fn run_renewals(client: &Client, state: &Arc<LeaseState>) {
             .max(storage.last_failure_time)
             .max(storage.is_unreachable.then(Instant::now));
         let condition = match failure_time {
-            _ if storage.is_unreachable => NodeCondition::StorageUnreachable,
+            _ if storage.is_unreachable || state.is_inbound_blocked.load(Ordering::Relaxed) => {
+                NodeCondition::CannotServe
+            }
             Some(time) if time.elapsed() < RECOVERY_DURATION => NodeCondition::Recovering,
             _ => NodeCondition::Healthy,
         };
@@ -254,6 +287,9 @@ impl LeaseState {
             condition,
             replicas: self.replica_report.lock().clone(),
             watched_addresses,
+            unreachable_addresses: Vec::from_iter(std::mem::take(
+                &mut *self.unreachable_addresses.lock(),
+            )),
             cursor: *self.ownership_cursor.lock(),
             padding: " ".repeat(RENEWAL_PADDING_BYTES),
         };
@@ -262,6 +298,7 @@ impl LeaseState {
             (client.0.storage_monitor.cluster.query_partition(partition_id, &request).await)
                 .inspect_err(|error| tracing::debug!(%error, "cannot renew the node lease"))
                 .ok()?;
+        self.is_reported_unreachable.store(response.is_reported_unreachable, Ordering::Relaxed);
         *self.ownership_cursor.lock() = Some(response.cursor);
         self.ownership_watches.wake_watches(response.ended_ownerships);
         let expiry_times = self.expiry_times.lock();
