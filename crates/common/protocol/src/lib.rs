@@ -9,6 +9,7 @@ pub mod batch;
 pub mod cluster;
 pub mod confirmation;
 pub mod directory;
+pub mod forwarding;
 pub mod history;
 pub mod keys;
 pub mod lookup;

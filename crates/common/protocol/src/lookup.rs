@@ -6,7 +6,7 @@ mod tenant_update;
 use std::time::Duration;
 
 use pagefork_types::{
-    BranchId, Lsn, PageNumber, Result, TenantId, TenantLayout, TimelineId, TokenId,
+    BranchId, Lsn, NodeId, PageNumber, Result, TenantId, TenantLayout, TimelineId, TokenId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub struct LockRequest {
     pub owner: LockOwner,
     /// The longest wait before `LockTimeout`.
     pub timeout: Duration,
+    /// The requesting node, if it can forward the transaction. See [`SnapshotInfo::committer_id`].
+    pub node_id: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +76,8 @@ pub struct SnapshotInfo {
     pub needs_lease: bool,
     /// Whether a forced recovery created the timeline, so that its `fork_lsn` is the branch's head at that recovery.
     pub has_lost_fork_point: bool,
+    /// Set instead of a grant of the lock, if another node than `LockRequest::node_id` is the branch's committer.
+    pub committer_id: Option<NodeId>,
 }
 
 /// Returns the update for a record whose tenant moved before the response. `None` for a purged tenant.
@@ -92,6 +96,8 @@ define_tenant_request!(296, GetTenantUpdate => Option<TenantUpdate>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockAndAppend {
     pub branch: String,
+    /// The sender, which may be the branch's committer.
+    pub node_id: Option<NodeId>,
     pub append: AppendRecord,
 }
 define_tenant_request!(202, LockAndAppend => AppendResponse, append.tenant_id);

@@ -1,5 +1,6 @@
 //! Log records: every change to a tenant is one record, appended at the leader of its partition.
 
+mod forwarded_group;
 mod session_generation;
 
 use std::time::Duration;
@@ -10,7 +11,10 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::session_generation::{MIN_GENERATION_DURATION, SessionGeneration};
+pub use self::{
+    forwarded_group::{FinishedWrite, ForwardedGroup, ForwardedResult, ForwardedWriteId},
+    session_generation::{MIN_GENERATION_DURATION, SessionGeneration},
+};
 use crate::{
     backup::{PinAction, PinId, RestoreStep},
     define_request, define_tenant_request,
@@ -251,6 +255,11 @@ pub enum Record {
     /// Stores the name under which the directory lists the tenant again if it loses it. Follows `CreateTenant`.
     /// Idempotent. Outcome: `Done`.
     SetTenantName(String),
+    /// A `CommitGroup` that also gives each forwarded write the outcome `ForwardedWriteCommitted`. The commit of
+    /// a write that already has an outcome is rejected with `PreconditionFailed`.
+    ForwardedGroup(ForwardedGroup),
+    /// Has the request ID of a forwarded write, so it returns that write's outcome if there is one. Outcome: `Done`.
+    CancelForwardedWrite,
 }
 
 /// Selects restorable timelines.
@@ -354,10 +363,25 @@ impl Record {
         )
     }
 
+    /// Returns whether the record is a commit or a group of them.
+    pub fn is_commit(&self) -> bool {
+        matches!(self, Self::Commit(_) | Self::CommitGroup(_) | Self::ForwardedGroup(_))
+    }
+
+    pub fn list_forwarded_results(&self) -> &[ForwardedResult] {
+        if let Self::ForwardedGroup(group) = self { &group.results } else { &[] }
+    }
+
+    pub fn get_result_bytes(&self) -> usize {
+        self.list_forwarded_results().iter().map(|it| it.result.len()).sum()
+    }
+
     pub fn list_commits(&self) -> impl Iterator<Item = &Commit> {
         let (commit, group) = match self {
             Self::Commit(commit) => (Some(commit), &[][..]),
-            Self::CommitGroup(commits) => (None, &commits[..]),
+            Self::CommitGroup(commits) | Self::ForwardedGroup(ForwardedGroup { commits, .. }) => {
+                (None, &commits[..])
+            }
             _ => (None, &[][..]),
         };
         commit.into_iter().chain(group.iter().map(|(_, commit)| commit))
@@ -454,6 +478,7 @@ pub enum RecordOutcome {
         lsns: Vec<Lsn>,
         rejection: Option<Box<pagefork_types::Error>>,
     },
+    ForwardedWriteCommitted(FinishedWrite),
 }
 
 impl RecordOutcome {

@@ -28,6 +28,7 @@ mod session_url;
 mod sql_store;
 mod stream;
 mod supervision;
+mod transaction_statements;
 mod websocket;
 mod work_tracker;
 

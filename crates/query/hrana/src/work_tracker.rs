@@ -19,7 +19,7 @@ pub struct WorkTracker {
 }
 
 impl WorkTracker {
-    pub(crate) fn track_work(&self) -> TaskTrackerToken {
+    pub fn track_work(&self) -> TaskTrackerToken {
         self.all_work.token()
     }
 

@@ -3,6 +3,7 @@
 //! Invariant: a query node keeps nothing that matters, so any of them can serve any request.
 
 mod console;
+mod forwarded_writes;
 mod limited_input;
 mod local_connector;
 mod node_load;
@@ -32,18 +33,19 @@ use pagefork_types::{Result, ensure};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-pub use crate::{
-    local_connector::LocalConnector,
-    park_delay::delay_park_if_busy,
-    rest::{DiffFunction, DiffJob, DiffResult},
-    shutdown::QueryNode,
-};
 use crate::{
+    forwarded_writes::Committer,
     node_load::NodeLoadSource,
     readiness::Readiness,
     rest::{AuditQueue, DiffRunner, RestState},
     server::{HttpMetrics, HttpServer},
     shutdown::ShutdownState,
+};
+pub use crate::{
+    local_connector::LocalConnector,
+    park_delay::delay_park_if_busy,
+    rest::{DiffFunction, DiffJob, DiffResult},
+    shutdown::QueryNode,
 };
 
 /// Shares of the memory budget, in parts of 32. The page cache's indexes take the other 3.
@@ -169,6 +171,11 @@ pub async fn start_query_node(
     client.start_log_monitor(address.clone());
     let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
     let hrana = create_hrana_service(hrana_config, router);
+    let committer =
+        Committer { engine: engine.clone(), hrana: hrana.clone(), shutdown: shutdown.clone() };
+    client.enable_forwarding(address.clone(), router, move |branch, write| {
+        committer.clone().run_write(branch, write)
+    });
     let server = HttpServer::new(
         authenticator.clone(),
         hrana.clone(),

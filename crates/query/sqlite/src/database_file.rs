@@ -30,6 +30,7 @@ use crate::{
     Interrupt, SqlError, SqlResult, coroutine,
     dirty_pages::DirtyPages,
     engine_tag::{generate_import_tag, generate_tag},
+    forwarding::commit_slot::{CommitSlot, DeferredCommit},
     read_ahead::ReadAhead,
     spill_file::ScratchSpace,
 };
@@ -73,7 +74,8 @@ impl DatabaseFile {
     pub fn update_pager_position(&mut self) -> SqlResult<bool> {
         let transaction = self.get_transaction()?;
         let info = transaction.get_info();
-        let position = (!transaction.is_speculative()).then_some((info.timeline.id, info.lsn));
+        let is_identified = !transaction.is_speculative() && !transaction.is_commit_deferred;
+        let position = is_identified.then_some((info.timeline.id, info.lsn));
         Ok(std::mem::replace(&mut self.pager_position, position) != position || position.is_none())
     }
 }
@@ -86,6 +88,8 @@ pub(crate) struct WriteAccess {
     /// Set if the snapshot is speculative. A statement that is still running then is interrupted: on outdated
     /// data it might never end.
     pub speculation_deadline: Option<Instant>,
+    /// Receives the commit of a forwarded write, which is sent once its result is complete.
+    pub commit_slot: Option<Arc<CommitSlot>>,
 }
 
 pub(crate) struct Transaction {
@@ -105,6 +109,8 @@ pub(crate) struct Transaction {
     /// Whether another writer's commit made this transaction fail.
     pub has_conflict: bool,
     pub is_committed: bool,
+    /// Whether the commit is in a [`CommitSlot`], so that the snapshot lacks its pages.
+    is_commit_deferred: bool,
     /// A query continues after one of its functions has committed, so it stays interruptible.
     pub is_running_query: bool,
     /// A transaction that only removes data commits even at the tenant's storage quota.
@@ -134,6 +140,7 @@ impl Transaction {
             is_writer: false,
             has_conflict: false,
             is_committed: false,
+            is_commit_deferred: false,
             is_running_query: false,
             may_add_data: false,
             has_schema_edit: false,
@@ -275,6 +282,9 @@ impl Transaction {
     }
 
     fn read_snapshot_page(&mut self, page_number: PageNumber) -> SqlResult<Option<Bytes>> {
+        if self.is_commit_deferred {
+            return Err(SqlError::create_interrupt());
+        }
         (page_number < self.visible_page_count)
             .then(|| self.read_ahead.read_page(&self.snapshot, page_number))
             .transpose()
@@ -329,9 +339,14 @@ impl Transaction {
         let regrown_pages =
             self.visible_page_count..base_attributes.page_count.min(attributes.page_count);
         let discards = Vec::from_iter((!regrown_pages.is_empty()).then_some(regrown_pages));
-        let Some(WriteAccess { client, branch, lock, .. }) = self.write_access.take() else {
+        let Some(WriteAccess { client, branch, lock, commit_slot, .. }) = self.write_access.take()
+        else {
             return Err(error!(Internal, "SQLite committed a read-only transaction").into());
         };
+        // The connection would return to the pool under the tag of the snapshot.
+        if changes_schema && commit_slot.is_some() {
+            return Err(SqlError::create_interrupt());
+        }
 
         if !may_change_schema {
             self.omit_counter_change()?;
@@ -342,6 +357,12 @@ impl Transaction {
         }
         self.dirty_pages.drain_into(&mut builder)?;
         coroutine::block_until_interrupted(builder.prepare_commit())??;
+        if let Some(slot) = commit_slot {
+            slot.store_commit(DeferredCommit { builder, attributes, lock });
+            self.discard_writes();
+            (self.is_committed, self.is_commit_deferred) = (true, true);
+            return Ok(());
+        }
         self.snapshot = match coroutine::block_on(builder.commit(attributes, lock))? {
             Ok(snapshot) => snapshot,
             Err(error) if error.code == ErrorCode::HeadMoved => return Err(self.record_conflict()),
@@ -351,8 +372,13 @@ impl Transaction {
         self.discard_writes();
         self.is_committed = true;
         // A function such as FTS4's `optimize()` can commit several times in one statement.
-        self.write_access =
-            Some(WriteAccess { client, branch, lock: None, speculation_deadline: None });
+        self.write_access = Some(WriteAccess {
+            client,
+            branch,
+            lock: None,
+            speculation_deadline: None,
+            commit_slot: None,
+        });
         Ok(())
     }
 

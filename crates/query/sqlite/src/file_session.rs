@@ -452,8 +452,13 @@ impl FileSession {
         self.base_free_space =
             self.run_call(|transaction| read_free_space(transaction, should_read_trunk)).await?;
         let (client, branch) = (self.engine.0.client.clone(), self.branch.clone());
-        self.get_transaction()?.write_access =
-            Some(WriteAccess { client, branch, lock: Some(lock), speculation_deadline: None });
+        self.get_transaction()?.write_access = Some(WriteAccess {
+            client,
+            branch,
+            lock: Some(lock),
+            speculation_deadline: None,
+            commit_slot: None,
+        });
         Ok(FileResponse::Locked)
     }
 

@@ -24,6 +24,7 @@ mod erasure;
 mod error;
 mod file_connection;
 mod file_session;
+mod forwarding;
 mod full_text_indexes;
 mod full_text_writes;
 mod functions;

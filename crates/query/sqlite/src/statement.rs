@@ -5,13 +5,15 @@ use std::{
     ffi::{CStr, c_char, c_int},
     ptr::NonNull,
     slice,
+    sync::Arc,
 };
 
+use pagefork_types::TenantId;
 use rusqlite::ffi;
 
 use crate::{
     Arguments, Column, SpillFile, SqlError, SqlResult, StatementDescription, Value,
-    context::ContextPointer,
+    context::ContextPointer, spill_file::ScratchSpace,
 };
 
 /// A statement keeps a copy of its column names, which is not charged, only up to this size.
@@ -60,33 +62,54 @@ impl RowVisitor for Vec<Vec<Value<'_>>> {
     }
 }
 
-/// A result row, borrowed from SQLite.
-pub struct Row<'a>(pub(crate) &'a mut Statement, pub(crate) ContextPointer);
+/// A result row.
+pub struct Row<'a>(pub(crate) RowSource<'a>);
+
+pub(crate) enum RowSource<'a> {
+    Statement(&'a mut Statement, ContextPointer),
+    /// From a transaction that another node has run.
+    Recorded(&'a [Value<'static>], &'a Arc<ScratchSpace>, TenantId),
+}
 
 impl Row<'_> {
     /// Like [`crate::Session::release_lock`], for a visitor that waits for its client.
     pub fn release_lock(&mut self) {
-        // SAFETY: the context lives as long as the statement's connection.
-        unsafe { &*self.1.as_ptr() }.release_lock();
+        if let RowSource::Statement(_, context) = self.0 {
+            // SAFETY: the context lives as long as the statement's connection.
+            unsafe { &*context.as_ptr() }.release_lock();
+        }
     }
 
     /// The row of a write is valid only if its statement then succeeds.
     pub fn is_from_write(&self) -> bool {
-        !self.0.is_read_only()
+        !matches!(&self.0, RowSource::Statement(statement, _) if statement.is_read_only())
     }
 
     /// Returns a temporary file that is charged to the statement's tenant.
     pub fn create_spill_file(&self) -> SqlResult<SpillFile> {
-        // SAFETY: the context lives as long as the statement's connection.
-        let context = unsafe { &*self.1.as_ptr() };
-        context.scratch_space.create_file(context.tenant_id)
+        match self.0 {
+            RowSource::Statement(_, context) => {
+                // SAFETY: the context lives as long as the statement's connection.
+                let context = unsafe { &*context.as_ptr() };
+                context.scratch_space.create_file(context.tenant_id)
+            }
+            RowSource::Recorded(_, scratch_space, tenant_id) => {
+                scratch_space.create_file(tenant_id)
+            }
+        }
     }
 
     pub fn iter_values(&mut self) -> impl ExactSizeIterator<Item = Value<'_>> {
-        let statement = self.0.handle;
-        // SAFETY: the handle is live.
-        let column_count = unsafe { ffi::sqlite3_column_count(statement.as_ptr()) };
+        let (statement, values) = match &self.0 {
+            RowSource::Statement(statement, _) => (Some(statement.handle), &[][..]),
+            RowSource::Recorded(values, ..) => (None, *values),
+        };
+        let column_count = statement.map_or(values.len() as c_int, |statement| {
+            // SAFETY: the handle is live.
+            unsafe { ffi::sqlite3_column_count(statement.as_ptr()) }
+        });
         (0..column_count).map(move |index| {
+            let Some(statement) = statement else { return values[index as usize].borrow_value() };
             // SAFETY: the statement is on a row until the borrow ends. Each value is read in its
             // own type, so a later read cannot convert it and free the bytes.
             unsafe {

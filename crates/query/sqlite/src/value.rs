@@ -4,10 +4,11 @@ use std::{borrow::Cow, ffi::c_int};
 
 use compact_str::CompactString;
 use pagefork_sqlite_format::header::MAX_ROW_BYTES;
+use serde::{Deserialize, Serialize};
 
 pub(crate) const MAX_VALUE_BYTES: c_int = MAX_ROW_BYTES as c_int;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Value<'a> {
     Null,
     Integer(i64),
@@ -19,6 +20,24 @@ pub enum Value<'a> {
 }
 
 impl Value<'_> {
+    /// Returns about the size of its encoding.
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        1 + match self {
+            Self::Null => 0,
+            Self::Integer(_) | Self::Real(_) => 8,
+            Self::Text(text) => text.len(),
+            Self::Blob(blob) => blob.len(),
+        }
+    }
+
+    pub(crate) fn borrow_value(&self) -> Value<'_> {
+        match self {
+            Self::Text(text) => Value::Text(Cow::Borrowed(text)),
+            Self::Blob(blob) => Value::Blob(Cow::Borrowed(blob)),
+            value => value.clone(),
+        }
+    }
+
     pub fn into_owned(self) -> Value<'static> {
         match self {
             Self::Null => Value::Null,

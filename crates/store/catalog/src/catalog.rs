@@ -6,7 +6,7 @@ use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
     directory::LiveTenant,
     ownership::EndedOwnership,
-    record::{Record, RecordOutcome, SessionGeneration},
+    record::{ForwardedGroup, Record, RecordOutcome, SessionGeneration},
     tenant::Principal,
 };
 use pagefork_types::{ErrorCode, Lsn, Result, SegmentKey, TenantId, Timestamp, ensure, error};
@@ -42,7 +42,7 @@ pub struct Catalog {
     /// Purged tenants, whose memory is freed in slices. No command reads them.
     #[serde(skip)]
     pub(crate) discarded_tenants: Vec<Arc<Tenant>>,
-    sessions: ClientSessions,
+    pub(crate) sessions: ClientSessions,
     backlog_bytes: u64,
     /// The number of tenants that have a backlog.
     backlog_tenant_count: u64,
@@ -224,13 +224,23 @@ impl Catalog {
         command: RecordCommand,
         effects: &mut Effects,
     ) -> Result<RecordOutcome> {
+        // Its stored outcome is its whole effect, wherever the tenant is.
+        if matches!(command.record, Record::CancelForwardedWrite) {
+            return Ok(RecordOutcome::Done);
+        }
         self.check_residence(command.tenant_id)?;
         ensure!(
             !self.is_frozen(command.tenant_id),
             Unavailable,
             "the tenant is moving to another log partition"
         );
-        self.apply_record_idempotently(command, effects)
+        match command.record {
+            Record::ForwardedGroup(ForwardedGroup { commits, results }) => {
+                let command = RecordCommand { record: Record::CommitGroup(commits), ..command };
+                self.apply_forwarded_group(command, results, effects)
+            }
+            _ => self.apply_record_idempotently(command, effects),
+        }
     }
 
     pub(crate) fn apply_record(

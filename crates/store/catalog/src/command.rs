@@ -168,7 +168,9 @@ impl Command {
                 Self::Record(RecordCommand { record, .. })
                 | Self::LegacyRecord(LegacyRecordCommand { record, .. }) => {
                     let successor_count = record.list_commits().skip(1).count();
-                    record.get_page_bytes().unwrap_or(0) + successor_count * COMMAND_OVERHEAD_BYTES
+                    record.get_page_bytes().unwrap_or(0)
+                        + record.get_result_bytes()
+                        + successor_count * COMMAND_OVERHEAD_BYTES
                 }
                 Self::UpdateUsage(updates) => updates.len() * USAGE_UPDATE_BYTES,
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,

@@ -61,6 +61,7 @@ impl Tenant {
             is_protected: branch.is_protected(),
             needs_lease: self.is_in_grace_period(timeline, position.lsn, now),
             has_lost_fork_point: self.recovered_timelines.contains(&timeline.link.id),
+            committer_id: None,
         })
     }
 

@@ -209,7 +209,10 @@ impl Tenant {
                 Ok(RecordOutcome::Done)
             }
             Record::StoreOutcome(result) => *result,
-            Record::AddPredecessors(_) | Record::AddRefusals(_) => {
+            Record::AddPredecessors(_)
+            | Record::AddRefusals(_)
+            | Record::ForwardedGroup(_)
+            | Record::CancelForwardedWrite => {
                 Err(error!(InvalidArgument, "only the partition applies this record"))
             }
             Record::RevokeInitialToken { token_id } => {

@@ -23,6 +23,9 @@ pub(crate) struct ClientSessions {
     rotated_at: Timestamp,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub generation: SessionGeneration,
+    /// Caches [`Self::count_result_bytes`].
+    #[serde(skip)]
+    result_bytes: Option<u64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -30,6 +33,13 @@ struct ClientSession {
     acknowledged_below: u64,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     outcomes: OrdMap<u64, Result<RecordOutcome>>,
+}
+
+fn get_result_bytes(outcome: &Result<RecordOutcome>) -> u64 {
+    match outcome {
+        Ok(RecordOutcome::ForwardedWriteCommitted(write)) => write.result.len() as u64,
+        _ => 0,
+    }
 }
 
 impl ClientSessions {
@@ -46,6 +56,14 @@ impl ClientSessions {
                     self.generation
                 ))
             })
+        })
+    }
+
+    /// Returns the size of all stored results of forwarded writes.
+    pub fn count_result_bytes(&mut self) -> u64 {
+        *self.result_bytes.get_or_insert_with(|| {
+            let sessions = self.active.values().chain(self.idle.values());
+            sessions.flat_map(|session| session.outcomes.values()).map(get_result_bytes).sum()
         })
     }
 
@@ -78,6 +96,7 @@ impl ClientSessions {
         rules_version: RulesVersion,
     ) {
         if now.get_duration_since(self.rotated_at) >= MIN_GENERATION_DURATION {
+            self.result_bytes = None;
             self.idle = std::mem::take(&mut self.active);
             self.rotated_at = now;
             self.generation += u64::from(rules_version.expires_requests());
@@ -88,11 +107,15 @@ impl ClientSessions {
             .entry(client_id)
             .or_insert_with(|| self.idle.remove(&client_id).unwrap_or_default());
         session.acknowledged_below = session.acknowledged_below.max(request_id.acknowledged_below);
+        let mut removed_bytes = 0;
         while let Some(&sequence_number) = session.outcomes.keys().next()
             && sequence_number < session.acknowledged_below
         {
-            session.outcomes.remove(&sequence_number);
+            let removed_outcome = session.outcomes.remove(&sequence_number);
+            removed_bytes += removed_outcome.as_ref().map_or(0, get_result_bytes);
         }
+        self.result_bytes =
+            self.result_bytes.map(|bytes| bytes + get_result_bytes(&outcome) - removed_bytes);
         session.outcomes.insert(request_id.sequence_number, outcome);
     }
 }

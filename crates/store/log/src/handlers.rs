@@ -102,6 +102,9 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
             None => partition.locks.renew_wait(owner),
         }
     });
+    add_tenant_route(node, router, Consistency::Local, |partition, _, request| {
+        Ok(partition.locks.replace_committer(request))
+    });
     add_tenant_route(node, router, Consistency::Local, |partition, _, request: ReleaseLock| {
         partition.locks.release_lock(request.owner);
         Ok(())

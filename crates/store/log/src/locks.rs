@@ -3,12 +3,13 @@
 //! Invariant: a waiter has a lease too, and a grant does not extend it. However many waiters a failed
 //! client leaves, they delay other writers for at most one `LOCK_LEASE_DURATION` after its failure.
 
+mod committers;
 mod node_leases;
 
 use std::{collections::VecDeque, time::Duration};
 
 use pagefork_protocol::lookup::{LOCK_LEASE_DURATION, LockOwner};
-use pagefork_types::{Error, Result, TenantId, TimelineId, ensure, error};
+use pagefork_types::{Error, NodeId, Result, TenantId, TimelineId, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{
@@ -16,7 +17,7 @@ use tokio::{
     time::{self, Instant},
 };
 
-use self::node_leases::NodeLeaseTable;
+use self::{committers::Committer, node_leases::NodeLeaseTable};
 
 const MAX_WAITER_COUNT: usize = 10_000;
 /// A holder renews its lock within this time after an election.
@@ -40,6 +41,7 @@ struct Locks {
     reservation_end: Option<Instant>,
     /// The locks that were granted or reserved before `reservation_end`.
     known_keys: FxHashSet<LockKey>,
+    committers: FxHashMap<LockKey, Committer>,
 }
 
 struct Lock {
@@ -97,8 +99,16 @@ impl LockTable {
     }
 
     /// Like [`Self::try_lock`], for a new transaction. It also fails if the lock is reserved.
-    pub fn try_new_lock(&self, key: LockKey, owner: LockOwner) -> Result<()> {
-        self.locks.lock().try_lock(key, owner).then_some(()).ok_or_else(create_timeout_error)
+    pub fn try_new_lock(
+        &self,
+        key: LockKey,
+        owner: LockOwner,
+        node_id: Option<NodeId>,
+    ) -> Result<()> {
+        let mut locks = self.locks.lock();
+        let is_granted = locks.try_lock(key, owner);
+        locks.record_lock_request(key, owner, node_id, is_granted);
+        is_granted.then_some(()).ok_or_else(create_timeout_error)
     }
 
     /// Extends the lease of a waiter, which may have been granted the lock meanwhile.
@@ -118,7 +128,9 @@ impl LockTable {
 
     /// Releases the lock that `owner` holds, or cancels its wait.
     pub fn release_lock(&self, owner: LockOwner) {
-        self.locks.lock().release_lock(owner);
+        let mut locks = self.locks.lock();
+        locks.record_release(owner);
+        locks.release_lock(owner);
     }
 
     pub fn release_expired_locks(&self) {
@@ -127,6 +139,7 @@ impl LockTable {
         for key in Vec::from_iter(expired_locks.map(|(&key, _)| key)) {
             locks.pass_lock(key);
         }
+        locks.remove_expired_committers();
     }
 
     /// Ends the reservation of a lock, because its holder has committed.

@@ -2,7 +2,7 @@
 
 use pagefork_protocol::{
     lookup::LockAndAppend,
-    record::{AppendResponse, Record},
+    record::{AppendResponse, ForwardedGroup, Record},
 };
 use pagefork_types::{Lsn, Result, error};
 
@@ -17,10 +17,12 @@ pub(crate) async fn lock_and_append(
     request: LockAndAppend,
     mode: AdmissionMode,
 ) -> Result<AppendResponse> {
-    let LockAndAppend { branch, mut append } = request;
+    let LockAndAppend { branch, node_id, mut append } = request;
     let first_commit = match &mut append.record {
         Record::Commit(commit) => Some(commit),
-        Record::CommitGroup(commits) => commits.first_mut().map(|(_, commit)| commit),
+        Record::CommitGroup(commits) | Record::ForwardedGroup(ForwardedGroup { commits, .. }) => {
+            commits.first_mut().map(|(_, commit)| commit)
+        }
         _ => None,
     };
     let (Some(commit), Some(owner)) = (first_commit, append.release_lock) else {
@@ -34,7 +36,10 @@ pub(crate) async fn lock_and_append(
     let is_named = (partition.machine.0.read().catalog.get_tenant(append.tenant_id))
         .is_some_and(|tenant| tenant.get_timeline_id(&branch) == Some(commit.timeline_id));
     if !is_named
-        || partition.locks.try_new_lock((append.tenant_id, commit.timeline_id), owner).is_err()
+        || partition
+            .locks
+            .try_new_lock((append.tenant_id, commit.timeline_id), owner, node_id)
+            .is_err()
     {
         // Only the catalog may refuse the record, because an earlier attempt may have been applied.
         commit.base_lsn = Lsn(u64::MAX);

@@ -153,7 +153,7 @@ impl PartitionState {
 /// Every small commit of PostgreSQL counts, because the start of an instance needs some. Its query node refuses
 /// other statements than `DROP` and `TRUNCATE` by the tenant's storage state.
 fn is_small_deletion(record: &Record) -> bool {
-    matches!(record, Record::Commit(_) | Record::CommitGroup(_))
+    record.is_commit()
         && record.list_commits().all(|it| it.may_use_storage_reserve && it.stage_id.is_none())
         && record.get_page_bytes() <= Some(MAX_SMALL_DELETION_BYTES)
 }
@@ -189,6 +189,7 @@ impl StateMachine for PartitionMachine {
                 record.strip_precondition(),
                 Record::Commit(_)
                     | Record::CommitGroup(_)
+                    | Record::ForwardedGroup(_)
                     | Record::BeginStage { .. }
                     | Record::AddStageChunk { .. }
                     | Record::Fork(_)

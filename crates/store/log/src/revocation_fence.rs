@@ -7,7 +7,7 @@
 
 use pagefork_catalog::RecordCommand;
 use pagefork_protocol::{
-    record::Record,
+    record::{ForwardedGroup, Record},
     revocations::TokenIdentity,
     tenant::{Principal, TokenScope},
 };
@@ -49,7 +49,7 @@ pub(crate) fn fence_revoked_commits(
             *record = Record::StoreOutcome(Err(error).into());
         }
         // The group's earlier commits must apply, so this one only loses its permission to write.
-        Record::CommitGroup(commits) => {
+        Record::CommitGroup(commits) | Record::ForwardedGroup(ForwardedGroup { commits, .. }) => {
             for (principal, _) in commits.iter_mut().filter(|(principal, _)| has_ended(*principal))
             {
                 *principal = Principal::Token { id: TokenId(0), scope: TokenScope::Read(None) };

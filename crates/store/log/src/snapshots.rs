@@ -107,9 +107,10 @@ impl Partition {
         // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
         let state = self.machine.0.read();
         let find_head = |request: &OpenSnapshot| {
-            let info = state.find_snapshot(request, state.catalog.get_time())?;
+            let mut info = state.find_snapshot(request, state.catalog.get_time())?;
             if let Some(lock) = request.lock {
-                self.locks.try_new_lock((request.tenant_id, info.timeline.id), lock.owner)?;
+                let key = (request.tenant_id, info.timeline.id);
+                info.committer_id = self.locks.lock_or_redirect(key, lock)?;
             }
             Ok(info)
         };

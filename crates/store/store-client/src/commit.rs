@@ -6,7 +6,10 @@ use bytes::Bytes;
 use pagefork_protocol::{
     lookup::SnapshotInfo,
     quota::Rate,
-    record::{AppendRecord, Commit, IdempotencyKey, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
+    record::{
+        AppendRecord, Commit, ForwardedGroup, ForwardedResult, ForwardedWriteId, IdempotencyKey,
+        MAX_RECORD_PAGE_BYTES, Record, RecordOutcome,
+    },
     revocations::TokenIdentity,
     stage::create_missing_stage_error,
     tenant::{Principal, TimelineAttributes},
@@ -61,6 +64,7 @@ pub struct CommitBuilder {
     is_prepared: bool,
     is_urgent: Option<watch::Receiver<bool>>,
     idempotency_key: Option<IdempotencyKey>,
+    forwarded_result: Option<(ForwardedWriteId, Bytes)>,
 }
 
 impl CommitBuilder {
@@ -81,6 +85,7 @@ impl CommitBuilder {
             cached_pages: Vec::new(),
             chunk_pages: PageBatchBuilder::default(),
             idempotency_key: None,
+            forwarded_result: None,
             stage_id: None,
             stage_renewal: JoinSet::new(),
             chunks_in_flight: JoinSet::new(),
@@ -105,6 +110,11 @@ impl CommitBuilder {
     /// The commit fails with `OutcomeUnknown`, and is not applied, if `key` already has an outcome.
     pub fn set_idempotency_key(&mut self, key: Option<IdempotencyKey>) {
         self.idempotency_key = key;
+    }
+
+    /// Makes the log store `result` with the commit, unless the forwarded write has been cancelled.
+    pub fn set_forwarded_result(&mut self, write_id: ForwardedWriteId, result: Bytes) {
+        self.forwarded_result = Some((write_id, result));
     }
 
     /// Writes a page. Page numbers must ascend. After an error, drop the builder.
@@ -189,6 +199,7 @@ impl CommitBuilder {
             author_tokens: std::mem::take(&mut self.author_tokens),
             principal: self.principal,
             idempotency_key: self.idempotency_key,
+            forwarded_result: self.forwarded_result.take(),
             record,
             images: std::mem::take(&mut self.cached_pages),
             lock,
@@ -314,6 +325,7 @@ pub(crate) struct EncodedCommit {
     author_tokens: Vec<TokenIdentity>,
     pub principal: Principal,
     idempotency_key: Option<IdempotencyKey>,
+    forwarded_result: Option<(ForwardedWriteId, Bytes)>,
     pub record: Commit,
     /// The first `MAX_CACHED_PAGES` pages of `record`, decoded.
     pub images: Vec<(PageNumber, Bytes)>,
@@ -327,6 +339,11 @@ impl EncodedCommit {
             && self.record.discards.is_empty()
             && self.record.attributes.page_count >= self.base.get_info().attributes.page_count
             && self.images.len() < MAX_CACHED_PAGES
+    }
+
+    pub fn get_record_bytes(&self) -> usize {
+        let result_bytes = self.forwarded_result.as_ref().map_or(0, |(_, result)| result.len());
+        self.record.pages.as_bytes().len() + result_bytes
     }
 
     pub fn get_image_bytes(&self) -> usize {
@@ -351,6 +368,22 @@ impl EncodedCommit {
     }
 }
 
+fn create_record(commits: &[EncodedCommit]) -> Record {
+    let results =
+        Vec::from_iter(commits.iter().enumerate().filter_map(|(commit_index, commit)| {
+            let (write_id, result) = commit.forwarded_result.clone()?;
+            Some(ForwardedResult { commit_index, write_id, result })
+        }));
+    let copy_commits = || commits.iter().map(|it| (it.principal, it.record.clone())).collect();
+    match commits {
+        _ if !results.is_empty() => {
+            Record::ForwardedGroup(ForwardedGroup { commits: copy_commits(), results })
+        }
+        [commit] => Record::Commit(commit.record.clone()),
+        _ => Record::CommitGroup(copy_commits()),
+    }
+}
+
 /// Appends one record with `commits`, each of which builds on the previous one, under the lock of the first.
 /// Returns the LSNs of those that were applied, and the error of the next one.
 pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Option<Error>) {
@@ -360,12 +393,7 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
         true => RetryPolicy::Backpressure,
         false => RetryPolicy::UnknownOutcome,
     };
-    let record = match commits {
-        [commit] => Record::Commit(commit.record.clone()),
-        _ => Record::CommitGroup(
-            commits.iter().map(|it| (it.principal, it.record.clone())).collect(),
-        ),
-    };
+    let record = create_record(commits);
     let request = AppendRecord {
         tenant_id: *tenant_id,
         principal: *principal,

@@ -24,7 +24,7 @@ mod storage_monitor;
 mod storage_reader;
 mod tenant_view;
 
-pub use client::lock::BranchLock;
+pub use client::lock::{BranchLock, forwarding::ForwardingOutcome};
 pub use client::node_lease::NodeLease;
 pub use client::snapshot::{PageMiss, Snapshot};
 pub use client::{BranchAddress, Client};

@@ -55,6 +55,10 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<routing::Routed<lookup::RenewLock>>();
     fuzz_request::<routing::Routed<lookup::ReleaseLock>>();
     fuzz_request::<routing::Routed<lookup::LockAndAppend>>();
+    fuzz_request::<routing::Routed<pagefork_protocol::forwarding::ReplaceCommitter>>();
+    fuzz_request::<pagefork_protocol::forwarding::ForwardWrite>();
+    fuzz_request::<pagefork_protocol::forwarding::ProbeCommitter>();
+    fuzz_request::<pagefork_protocol::forwarding::StopForwardedWrite>();
     fuzz_request::<routing::Routed<lookup::GetTenant>>();
     fuzz_request::<routing::Routed<lookup::GetBranch>>();
     fuzz_request::<routing::Routed<lookup::ListBranches>>();

@@ -6,6 +6,7 @@ mod batons;
 mod branch_changes;
 mod client_comparison;
 mod consecutive_writes;
+mod contended_writes;
 mod control_statements;
 mod cursors;
 mod cut_link;

@@ -60,6 +60,9 @@ impl Stream {
         let progress = self.machine.copy_progress();
         loop {
             self.monitor.begin_attempt();
+            if speculation.is_some() {
+                self.session.offer_transaction(|| batch.list_transaction_statements(store));
+            }
             self.write_step_results(batch, store, output, is_closing).await;
             let outcome = match &mut speculation {
                 Some(speculation) => self.session.validate_speculation(speculation).await,

@@ -12,9 +12,10 @@ use super::{Connection, DatabaseHandle};
 use crate::{
     Arguments, Column, Row, RowVisitor, SqlError, SqlResult, Value,
     authorizer_state::SqlSource,
+    context::ContextPointer,
     coroutine::{self, Runner},
     sql_text::contains_statement,
-    statement::{Statement, StatementHandle, copy_string},
+    statement::{RowSource, Statement, StatementHandle, copy_string},
 };
 
 impl Connection {
@@ -104,10 +105,10 @@ impl Connection {
     ) -> SqlResult<()> {
         let was_writing = self.has_write_transaction();
         let (database, context) = (self.database, self.context);
-        let row = Row(statement, context);
+        let stepped_statement = (&mut *statement, context);
         let step_rows = move || {
             // SAFETY: the statement belongs to this connection, which is open.
-            unsafe { step_through_rows(database, row, visitor) }
+            unsafe { step_through_rows(database, stepped_statement, visitor) }
         };
         // SAFETY: as above. The visitor runs only in functions that are never inlined and never suspend the call.
         let (result, has_called_visitor) = unsafe { runner.run_call(context, step_rows) }.await;
@@ -205,7 +206,7 @@ impl Connection {
 /// It must run in a call of `database`, to which the statement belongs.
 unsafe fn step_through_rows(
     database: DatabaseHandle,
-    Row(statement, context_pointer): Row<'_>,
+    (statement, context_pointer): (&mut Statement, ContextPointer),
     visitor: &mut impl RowVisitor,
 ) -> (SqlResult<c_int>, bool) {
     // SAFETY: by this function's contract. A context lives as long as its connection.
@@ -227,7 +228,8 @@ unsafe fn step_through_rows(
     while code == ffi::SQLITE_ROW {
         // An integrity check reports a failed read as a row that describes corruption.
         let error = context.error.borrow().clone();
-        let result = error.map_or_else(|| pass_row(Row(statement, context_pointer), visitor), Err);
+        let row = Row(RowSource::Statement(statement, context_pointer));
+        let result = error.map_or_else(|| pass_row(row, visitor), Err);
         if let Err(error) = result.and_then(|()| coroutine::yield_if_due()) {
             return (Err(error), true);
         }

@@ -6,7 +6,9 @@
 //! - The snapshot changes only while SQLite has read nothing in the transaction.
 
 mod actions;
+mod forwarded_writes;
 mod idle_lock;
+mod replay;
 pub(crate) mod speculation;
 pub(crate) mod transaction_state;
 mod transactions;
@@ -36,6 +38,7 @@ use crate::{
     StatementDescription,
     connection::Connection,
     counters::SessionCounters,
+    forwarding::commit_slot::CommitSlot,
     pragma::PragmaSettings,
     sql_text::{StatementKind, classify_statement, parse_flag_assignment, split_first_statement},
 };
@@ -72,6 +75,8 @@ pub struct Session {
     /// When a lookup last checked the branch and the token of the current snapshot.
     validated_at: Option<Instant>,
     speculation: SpeculationState,
+    /// Set in the session that runs another node's write.
+    commit_slot: Option<Arc<CommitSlot>>,
     commit_lsn: Option<Lsn>,
     read_lsn: Option<Lsn>,
     is_cancelled: bool,
@@ -114,6 +119,7 @@ impl Session {
             transaction: TransactionState::Autocommit,
             validated_at: None,
             speculation: SpeculationState::Inactive,
+            commit_slot: None,
             commit_lsn: None,
             read_lsn: None,
             is_cancelled: false,
@@ -132,6 +138,9 @@ impl Session {
     ) -> SqlResult<ExecutionSummary> {
         let kind = classify_statement(sql);
         self.update_unused_state(sql);
+        if self.speculation.is_forwarded() && Box::pin(self.replay_statement(sql, visitor)).await? {
+            return Ok(self.create_summary(kind));
+        }
         let has_arguments = !arguments.positional.is_empty() || !arguments.named.is_empty();
         match kind {
             _ if has_arguments || self.is_cancelled => {}
@@ -167,14 +176,18 @@ impl Session {
         } else {
             self.schedule_action(sql, kind, Action::Execute(arguments, visitor)).await?;
         }
+        Ok(self.create_summary(kind))
+    }
+
+    fn create_summary(&self, kind: StatementKind) -> ExecutionSummary {
         let SessionCounters { last_insert_rowid, change_count, .. } = self.state.counters;
-        Ok(match kind {
+        match kind {
             StatementKind::RowChange => ExecutionSummary {
                 affected_row_count: change_count as u64,
                 last_insert_rowid: Some(last_insert_rowid),
             },
             _ => ExecutionSummary::default(),
-        })
+        }
     }
 
     /// Runs statements separated by semicolons until one fails, and discards their rows.
@@ -270,7 +283,7 @@ impl Session {
 
     /// Called after a request was stopped. The caller must roll back a transaction that it has left open.
     pub fn clear_interrupt(&mut self) {
-        self.speculation = SpeculationState::Inactive;
+        self.end_speculation();
         self.interrupt = Interrupt::default();
     }
 

@@ -12,6 +12,7 @@ use rusqlite::ffi;
 use super::{Action, Session, SessionState, TransactionState};
 use crate::{
     Arguments, RowVisitor, SqlError, SqlResult,
+    forwarding::{messages::ForwardedTransaction, replay_state::Replay},
     sql_text::{StatementKind, classify_statement, may_have_returning_clause},
 };
 
@@ -26,6 +27,10 @@ pub(super) enum SpeculationState {
     Inactive,
     /// The next lookup joins the write queue if it takes the lock.
     Requested,
+    /// The next statement sends the transaction to the branch's committer.
+    Offered(Box<ForwardedTransaction>),
+    /// The committer has run the transaction, and the next statements return its results.
+    Replaying(Box<Replay>),
     Unconfirmed {
         snapshot: Snapshot,
         /// The first error of a quota or limit. Another attempt would only add to the load.
@@ -62,7 +67,7 @@ pub fn is_repeatable_transaction<'a>(statements: impl Iterator<Item = &'a str>) 
         && kinds.all(|kind| kind == EndTransaction)
 }
 
-fn create_speculation_error() -> SqlError {
+pub(super) fn create_speculation_error() -> SqlError {
     SqlError::from_result_code(
         ffi::SQLITE_INTERRUPT,
         "the statement cannot run on a speculative snapshot",
@@ -76,6 +81,10 @@ impl SpeculationState {
             Self::Inactive | Self::Requested => Ok(matches!(std::mem::take(self), Self::Requested)),
             _ => Err(create_speculation_error()),
         }
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        matches!(self, Self::Offered(_) | Self::Replaying(_))
     }
 
     /// Fails if no further statement may run in this attempt.
@@ -117,6 +126,7 @@ impl Session {
     pub fn begin_speculation(&mut self) -> Option<Speculation> {
         let is_plain = self.position == Position::Head
             && self.connection.is_none()
+            && self.commit_slot.is_none()
             && self.transaction == TransactionState::Autocommit
             && matches!(self.speculation, SpeculationState::Inactive);
         (is_plain && !self.is_cancelled).then(|| {
@@ -132,8 +142,13 @@ impl Session {
     /// Restores the session unless the attempt's results are final.
     pub async fn validate_speculation(&mut self, speculation: &mut Speculation) -> AttemptOutcome {
         let (is_conflict, error) = match std::mem::take(&mut self.speculation) {
-            SpeculationState::Inactive | SpeculationState::Requested => {
+            SpeculationState::Inactive
+            | SpeculationState::Requested
+            | SpeculationState::Offered(_) => {
                 return AttemptOutcome::Final;
+            }
+            SpeculationState::Replaying(replay) => {
+                (false, replay.create_abandonment_error().map(Box::new))
             }
             SpeculationState::Unconfirmed { snapshot, refusal } if self.is_autocommit() => {
                 let confirmation = Box::pin(snapshot.confirm_speculation(&self.branch));
@@ -188,8 +203,17 @@ impl Session {
     ) -> SqlResult<()> {
         let mut speculation = self.begin_speculation();
         loop {
-            let action = Action::Execute(arguments, &mut *visitor);
-            let result = self.schedule_action(sql, StatementKind::RowChange, action).await;
+            let mut is_replayed = Ok(false);
+            if speculation.is_some() && self.offer_transaction(|| [(sql, arguments)]) {
+                is_replayed = Box::pin(self.replay_statement(sql, visitor)).await;
+            }
+            let result = match is_replayed {
+                Ok(false) => {
+                    let action = Action::Execute(arguments, &mut *visitor);
+                    self.schedule_action(sql, StatementKind::RowChange, action).await
+                }
+                result => result.map(drop),
+            };
             let Some(speculation) = &mut speculation else { return result };
             match self.validate_speculation(speculation).await {
                 AttemptOutcome::Final => return result,

@@ -70,6 +70,11 @@ impl Session {
                 Ok(locked_snapshot) => Some(locked_snapshot),
                 // SQLite refuses the statement if it does write to the branch.
                 Err(error) if error.code == ErrorCode::PermissionDenied => None,
+                // The next attempt is forwarded.
+                Err(error) if error.code == ErrorCode::HeadMoved && joins_queue => {
+                    self.speculation = SpeculationState::Failed { is_conflict: true };
+                    return Err(error.into());
+                }
                 Err(error) => return Err(convert_lock_error(error)),
             },
             false => None,
@@ -101,6 +106,7 @@ impl Session {
             speculation_deadline: snapshot
                 .is_speculative()
                 .then(|| Instant::now() + MAX_SPECULATION_DURATION),
+            commit_slot: self.commit_slot.clone().inspect(|slot| slot.record_start()),
         });
         Ok(Some(Transaction::new(snapshot, write_access, engine.scratch_space.clone())))
     }

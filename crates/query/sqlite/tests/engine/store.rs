@@ -159,7 +159,7 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
         }
         _ => true,
     };
-    if let Some(LockRequest { owner, timeout }) = request.lock {
+    if let Some(LockRequest { owner, timeout, .. }) = request.lock {
         ensure!(is_writable, PermissionDenied, "the token cannot write");
         if !state.lock().locks.contains_key(&owner) {
             let lock = state.lock().get_branch(&request.branch)?.lock;
@@ -174,6 +174,7 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
     Ok(SnapshotInfo {
         needs_lease: false,
         has_lost_fork_point: false,
+        committer_id: None,
         engine: Engine::Sqlite,
         layout: LAYOUT,
         branch_id: BranchId(timeline.id.0),

@@ -1,5 +1,6 @@
 //! The commit record: its validation, and its division among segments.
 
+mod forwarded_writes;
 mod ownership;
 pub(crate) mod stage;
 mod staging;

@@ -21,7 +21,7 @@ impl Tenant {
     /// Returns whether `record` belongs to a transaction that may exceed the storage quota.
     pub fn may_use_storage_reserve(&self, record: &Record) -> bool {
         match record {
-            Record::Commit(_) | Record::CommitGroup(_) => {
+            _ if record.is_commit() => {
                 record.list_commits().all(|commit| commit.may_use_storage_reserve)
             }
             Record::AddStageChunk { stage_id, .. } => {

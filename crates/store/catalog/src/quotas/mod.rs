@@ -132,7 +132,7 @@ impl Tenant {
     /// Returns whether `record` writes to a protected branch.
     pub fn is_protected_write(&self, record: &Record) -> bool {
         let timeline_id = match record {
-            Record::Commit(_) | Record::CommitGroup(_) => {
+            _ if record.is_commit() => {
                 record.list_commits().next().map(|commit| commit.timeline_id)
             }
             Record::BeginStage { timeline_id, .. } => Some(*timeline_id),

@@ -5,6 +5,7 @@ mod commits;
 mod delayed_requests;
 mod deleted_branches;
 mod fixture;
+mod forwarded_writes;
 mod idempotency;
 mod moves;
 mod nested_names;

@@ -28,7 +28,8 @@ pub(crate) enum AdmissionMode {
 fn create_permit_request(command: &RecordCommand, priority: Priority) -> PermitRequest {
     let record = &command.record;
     let record_count = record.list_commits().count().max(1) as u64;
-    let cost = record_count * RECORD_COST_BYTES + record.get_page_bytes().unwrap_or(0) as u64;
+    let size_bytes = record.get_page_bytes().unwrap_or(0) + record.get_result_bytes();
+    let cost = record_count * RECORD_COST_BYTES + size_bytes as u64;
     PermitRequest { tenant_id: command.tenant_id, priority, cost, permit_count: cost }
 }
 
@@ -58,9 +59,8 @@ impl Partition {
                 Err(_) => format!("the log is overloaded, and the record waited {WAIT_TIMEOUT:?}"),
             };
         let is_new_work = match record {
-            Record::Commit(_) | Record::CommitGroup(_) | Record::BeginStage { .. } => {
-                tolerates_io_errors
-            }
+            Record::BeginStage { .. } => tolerates_io_errors,
+            record if record.is_commit() => tolerates_io_errors,
             record => record.is_branch_operation(),
         };
         let code = if is_new_work || record.continues_stage() {

@@ -81,9 +81,7 @@ fn find_max_restriction(tenant: &Tenant, record: &Record) -> WriteRestriction {
         return WriteRestriction::Unrestricted;
     }
     match record {
-        Record::Commit(_) | Record::CommitGroup(_)
-            if record.get_page_bytes() <= Some(MAX_SMALL_DELETION_BYTES) =>
-        {
+        _ if record.is_commit() && record.get_page_bytes() <= Some(MAX_SMALL_DELETION_BYTES) => {
             WriteRestriction::SmallDeletionsOnly
         }
         _ => WriteRestriction::DeletionsOnly,

@@ -4,7 +4,7 @@
 
 pub(crate) mod staging_window;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::{Attempts, Outcome, Redirects};
 use pagefork_protocol::{
@@ -14,10 +14,13 @@ use pagefork_protocol::{
     record::{AppendRecord, AppendResponse, GetSessionGeneration, Record, SessionGeneration},
     routing::Routed,
 };
-use pagefork_types::{Error, ErrorCode, PartitionId, Result};
+use pagefork_types::{Error, ErrorCode, PartitionId, Result, ensure};
 use tokio::time::{self, Instant};
 
-use crate::{BranchLock, Client, request_ids::RequestGuard};
+use crate::{
+    BranchLock, Client,
+    request_ids::{RequestGuard, RequestIds},
+};
 
 /// A larger record joins no batch, and uses the bulk connections.
 const MAX_SMALL_RECORD_BYTES: usize = 64 * 1024;
@@ -51,6 +54,7 @@ impl Client {
         let mut append = match deferred_lock {
             Some(lock) => Append::WithLock(LockAndAppend {
                 branch: lock.0.branch.name.clone(),
+                node_id: lock.0.node_id,
                 append: request,
             }),
             None => Append::Record(request),
@@ -58,6 +62,12 @@ impl Client {
         let mut redirects = Redirects::default();
         let mut response = loop {
             let partition_id = self.0.cluster.locate_tenant(tenant_id);
+            let results = append.get_record().record.list_forwarded_results();
+            ensure!(
+                results.iter().all(|it| it.write_id.partition_id == partition_id),
+                HeadMoved,
+                "the tenant has moved to partition_id={partition_id} since a write was forwarded"
+            );
             // Only a log answers `TenantMoved` to a record, after it has looked for the request ID.
             let error = match self.append_to_partition(partition_id, &mut append, policy).await {
                 Ok(response) => break response,
@@ -225,6 +235,15 @@ impl Client {
     }
 
     async fn begin_request(&self, partition_id: PartitionId) -> Result<RequestGuard> {
+        let (request_ids, generation) = self.find_generation(partition_id).await?;
+        Ok(request_ids.begin_request(generation))
+    }
+
+    /// Returns the partition's request IDs, and a recent generation.
+    pub(crate) async fn find_generation(
+        &self,
+        partition_id: PartitionId,
+    ) -> Result<(Arc<RequestIds>, SessionGeneration)> {
         let request_ids = self.get_request_ids(partition_id);
         let generation = match request_ids.get_recent_generation() {
             Some(generation) => generation,
@@ -234,7 +253,7 @@ impl Client {
                 generation
             }
         };
-        Ok(request_ids.begin_request(generation))
+        Ok((request_ids, generation))
     }
 
     async fn fetch_generation(&self, partition_id: PartitionId) -> Result<SessionGeneration> {

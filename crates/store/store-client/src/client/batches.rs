@@ -131,7 +131,11 @@ impl Client {
             principal,
             branch: name.clone(),
             position: Position::Head,
-            lock: lock.as_ref().map(|it| LockRequest { owner: it.owner, timeout: Duration::ZERO }),
+            lock: lock.as_ref().map(|it| LockRequest {
+                owner: it.owner,
+                timeout: Duration::ZERO,
+                node_id: it.node_id,
+            }),
             known_lsn: None,
         };
         let view = self.0.views.get_view(tenant_id);

@@ -17,7 +17,7 @@ use pagefork_protocol::{
     tenant::{Position, Principal},
 };
 use pagefork_scheduler::{Priority, Stage, StageFutureExt};
-use pagefork_types::{ErrorCode, PartitionId, Result, TenantId};
+use pagefork_types::{ErrorCode, NodeId, PartitionId, Result, TenantId};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
@@ -27,7 +27,7 @@ use crate::{
     client::{
         appends::{RetryPolicy, staging_window::StagingWindow},
         batches::Batches,
-        lock::write_queue::WriteQueues,
+        lock::{forwarding::Forwarding, write_queue::WriteQueues},
         node_lease::NodeLeases,
         renewal::{Renewals, SnapshotLease},
         snapshot::SnapshotState,
@@ -70,6 +70,7 @@ pub(crate) struct ClientState {
     pub storage_monitor: Arc<StorageMonitor>,
     pub node_leases: NodeLeases,
     pub write_queues: WriteQueues,
+    pub forwarding: Forwarding,
     batches: Batches,
     staging_window: StagingWindow,
     pub renewals: Arc<Renewals>,
@@ -123,6 +124,7 @@ impl Client {
             cache: create_page_cache(cache_bytes),
             views: TenantViews::new(index_bytes as usize),
             write_queues: WriteQueues::new(),
+            forwarding: Forwarding::new(registry),
             renewals,
             is_write_throttling_disabled: Default::default(),
             request_ids: Mutex::default(),
@@ -180,14 +182,24 @@ impl Client {
         branch: &BranchAddress,
         timeout: Duration,
     ) -> Result<(Snapshot, BranchLock)> {
+        self.lock_or_find_committer(branch, timeout, None).await
+    }
+
+    /// With this node's `node_id`, the snapshot may name a committer. The lock is then not granted.
+    pub(crate) async fn lock_or_find_committer(
+        &self,
+        branch: &BranchAddress,
+        timeout: Duration,
+        node_id: Option<NodeId>,
+    ) -> Result<(Snapshot, BranchLock)> {
         // This writer will probably stall in its first read, and must not delay those of other nodes meanwhile.
         if !self.is_storage_reachable() {
             let snapshot = Box::pin(self.look_up_head(branch, None)).await?;
             if snapshot.get_info().is_writable {
-                return Ok((snapshot, BranchLock::new(self.clone(), branch.clone(), true)));
+                return Ok((snapshot, BranchLock::new(self.clone(), branch.clone(), true, None)));
             }
         }
-        let lock = BranchLock::new(self.clone(), branch.clone(), false);
+        let lock = BranchLock::new(self.clone(), branch.clone(), false, node_id);
         self.0.renewals.add_lock(&lock.0);
         let snapshot = match self.look_up_head(branch, Some(lock.0.clone())).await {
             Err(error) if error.code == ErrorCode::LockTimeout && !timeout.is_zero() => {
@@ -207,7 +219,7 @@ impl Client {
     async fn wait_for_lock(&self, lock: &BranchLock, timeout: Duration) -> Result<Snapshot> {
         let (client, lock) = (self.clone(), lock.0.clone());
         let wait = Box::pin(async move {
-            let request = LockRequest { owner: lock.owner, timeout };
+            let request = LockRequest { owner: lock.owner, timeout, node_id: None };
             client.request_snapshot(&lock.branch, Position::Head, Some(request)).await
         });
         run_to_completion(&self.0.runtime, wait).await

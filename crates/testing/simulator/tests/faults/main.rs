@@ -11,6 +11,7 @@ mod clocks;
 mod cluster;
 mod controllers;
 mod disks;
+mod forwarded_writes;
 mod group_commits;
 mod late_changes;
 mod log_disk_use;

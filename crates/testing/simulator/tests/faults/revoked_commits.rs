@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use pagefork_protocol::{
     cluster::NodeRole,
     keys::{AdminName, AdminRole, ChangeTokenKeys, KeyKind},
-    record::Record,
+    record::{ForwardedWriteId, Record, RequestId},
     revocations::TokenIdentity,
     tenant::{Principal, TokenCreators, TokenScope},
 };
@@ -185,10 +185,14 @@ fn report_the_success_of_a_commit_whose_retry_follows_the_revocation() {
     });
 }
 
-/// SQLite commits with its client's principal, alone or in a group.
+/// SQLite commits with its client's principal, alone or in a group, which may have forwarded writes.
 #[test]
 fn refuse_only_the_queued_commits_of_a_revoked_admin_token() {
-    for revocation in [Revocation::AdminToken, Revocation::CreatingAdminToken] {
+    for (revocation, is_forwarded) in [
+        (Revocation::AdminToken, false),
+        (Revocation::CreatingAdminToken, false),
+        (Revocation::AdminToken, true),
+    ] {
         run_simulation(1, async |simulation| {
             let mut fixture = Fixture::start(&simulation, revocation).await;
             fixture.revoke_token(revocation).await;
@@ -200,11 +204,26 @@ fn refuse_only_the_queued_commits_of_a_revoked_admin_token() {
                     tenant.client.join_write_queue(&address, RECOVERY_TIMEOUT).await?;
                 let attributes = base.get_info().attributes;
                 let mut commit = CommitBuilder::new(base, principal, Vec::new());
+                if is_forwarded {
+                    let request_id = RequestId {
+                        client_id: 1,
+                        sequence_number: u64::from(version),
+                        acknowledged_below: 0,
+                        generation: 0,
+                    };
+                    let partition_id = tenant.client.locate_tenant(address.tenant_id);
+                    commit.set_forwarded_result(
+                        ForwardedWriteId { partition_id, request_id },
+                        "result".into(),
+                    );
+                }
                 commit.write_page(0, generate_page(0, version)).await?;
                 commit.commit(attributes, Some(lock)).await.map(drop)
             };
             let result = commit_through_queue((9, revoked_principal)).await;
-            assert_eq!(result.unwrap_err().code, ErrorCode::Unauthenticated);
+            let expected_code =
+                if is_forwarded { ErrorCode::PermissionDenied } else { ErrorCode::Unauthenticated };
+            assert_eq!(result.unwrap_err().code, expected_code);
             let principals =
                 [Principal::Admin, Principal::Admin, Principal::Admin, revoked_principal];
             let results = join_all((1..).zip(principals).map(commit_through_queue)).await;

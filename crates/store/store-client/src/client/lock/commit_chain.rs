@@ -240,7 +240,7 @@ impl ChainState {
         let max_length =
             if self.durable_count < self.ungrouped_count { 1 } else { MAX_GROUP_LENGTH };
         let commits = self.unsent_commits.iter().take(max_length).take_while(|(commit, _)| {
-            page_bytes += commit.record.pages.as_bytes().len();
+            page_bytes += commit.get_record_bytes();
             page_bytes <= MAX_GROUP_PAGE_BYTES
         });
         let length = commits.count().max(1);

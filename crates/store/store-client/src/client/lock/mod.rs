@@ -1,4 +1,7 @@
 mod commit_chain;
+mod committer;
+pub(crate) mod forwarding;
+mod route;
 pub(crate) mod write_queue;
 
 use std::sync::{
@@ -7,7 +10,7 @@ use std::sync::{
 };
 
 use pagefork_protocol::lookup::{LockOwner, ReleaseLock};
-use pagefork_types::TimelineId;
+use pagefork_types::{NodeId, TimelineId};
 use parking_lot::Mutex;
 
 use self::write_queue::Turn;
@@ -22,6 +25,8 @@ pub(crate) struct LockState {
     /// Whether the lock is requested only together with the commit.
     pub is_deferred: bool,
     pub owner: LockOwner,
+    /// This node, if the transaction could be forwarded.
+    pub node_id: Option<NodeId>,
     /// Set when the lock is granted.
     pub timeline_id: OnceLock<TimelineId>,
     pub is_released: AtomicBool,
@@ -32,13 +37,19 @@ pub(crate) struct LockState {
 
 impl BranchLock {
     /// Creates a lock that is not granted yet. Dropping it cancels the request for it.
-    pub(crate) fn new(client: Client, branch: BranchAddress, is_deferred: bool) -> Self {
+    pub(crate) fn new(
+        client: Client,
+        branch: BranchAddress,
+        is_deferred: bool,
+        node_id: Option<NodeId>,
+    ) -> Self {
         let owner = client.0.environment.random.generate_u64();
         let state = LockState {
             client,
             branch,
             is_deferred,
             owner,
+            node_id,
             timeline_id: OnceLock::new(),
             is_released: is_deferred.into(),
             is_renewed: false.into(),

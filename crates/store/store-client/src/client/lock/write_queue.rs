@@ -12,7 +12,7 @@ use pagefork_protocol::{
     lookup::SnapshotInfo,
     tenant::{Position, Principal},
 };
-use pagefork_types::{BranchId, ErrorCode, Lsn, Result, TenantId, ensure};
+use pagefork_types::{BranchId, ErrorCode, Lsn, NodeId, Result, TenantId, ensure, error};
 use parking_lot::Mutex;
 use quick_cache::{UnitWeighter, sync::Cache};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     LockState,
     commit_chain::{Chain, MAX_HEAD_AGE},
+    route::WriteRoute,
 };
 use crate::{BranchAddress, BranchLock, Client, Snapshot, commit::EncodedCommit};
 
@@ -40,7 +41,8 @@ pub(crate) struct WriteQueues(
 
 /// Orders this node's writers of one branch name.
 #[derive(Default)]
-struct WriteQueue {
+pub(super) struct WriteQueue {
+    pub route: Mutex<WriteRoute>,
     /// The next writer holds this mutex. The receiver resolves when the current [`Turn`] ends.
     turn_end: tokio::sync::Mutex<Option<oneshot::Receiver<()>>>,
     /// Each writer holds a clone while it waits for its turn.
@@ -77,7 +79,7 @@ impl WriteQueues {
         Self(Cache::with(MAX_QUEUE_COUNT, capacity, UnitWeighter, FxBuildHasher, lifecycle))
     }
 
-    fn get_queue(&self, branch: &BranchAddress) -> Arc<WriteQueue> {
+    pub(super) fn get_queue(&self, branch: &BranchAddress) -> Arc<WriteQueue> {
         let key = (branch.tenant_id, branch.name.clone());
         let Ok(queue) =
             self.0.get_or_insert_with(&key, || Ok::<_, std::convert::Infallible>(Arc::default()));
@@ -138,6 +140,8 @@ impl WriteQueue {
 impl Client {
     /// Like [`Self::lock_branch`], for a transaction that never waits for its client and can run again. The
     /// snapshot may be speculative; see [`Snapshot::is_speculative`].
+    ///
+    /// Fails with `HeadMoved` if another node is the branch's committer; see [`Self::forward_write`].
     pub async fn join_write_queue(
         &self,
         branch: &BranchAddress,
@@ -180,13 +184,32 @@ impl Client {
             // This distinguishes a busy branch from an unavailable log.
             return Box::pin(self.lock_branch(branch, Duration::ZERO)).await;
         };
+        let create_redirect =
+            |node_id| error!(HeadMoved, "node_id={node_id} commits the branch's writes");
+        let (committer_id, node_id) = {
+            let route = queue.route.lock();
+            (route.get_committer_id(), self.get_node_id().filter(|_| !route.is_bypassed()))
+        };
+        if let Some(committer_id) = committer_id {
+            return Err(create_redirect(committer_id));
+        }
         let (snapshot, mut lock, chain, grant_time) = match speculation {
-            Some((snapshot, chain)) => {
-                (snapshot, BranchLock::new(self.clone(), branch.clone(), true), chain, None)
-            }
+            Some((snapshot, chain)) => (
+                snapshot,
+                BranchLock::new(self.clone(), branch.clone(), true, node_id),
+                chain,
+                None,
+            ),
             None => {
-                let acquisition = self.acquire_queue_lock(&queue, branch, arrival_time, deadline);
+                let acquisition =
+                    self.acquire_queue_lock(&queue, branch, node_id, arrival_time, deadline);
                 let (snapshot, lock, grant_time) = Box::pin(acquisition).await?;
+                let info = snapshot.get_info();
+                if let Some(committer_id) = info.committer_id {
+                    lock.mark_released();
+                    queue.route.lock().set_committer(committer_id, info.timeline.id);
+                    return Err(create_redirect(committer_id));
+                }
                 let chain = queue.start_chain(branch.principal, *snapshot.get_info());
                 (snapshot, lock, chain, Some(grant_time))
             }
@@ -202,6 +225,7 @@ impl Client {
         &self,
         queue: &WriteQueue,
         branch: &BranchAddress,
+        node_id: Option<NodeId>,
         arrival_time: Instant,
         deadline: Instant,
     ) -> Result<(Snapshot, BranchLock, Instant)> {
@@ -217,7 +241,7 @@ impl Client {
             }
         }
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let (snapshot, lock) = self.lock_branch(branch, timeout).await?;
+        let (snapshot, lock) = self.lock_or_find_committer(branch, timeout, node_id).await?;
         Ok((snapshot, lock, Instant::now()))
     }
 }

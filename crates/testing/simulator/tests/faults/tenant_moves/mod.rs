@@ -3,7 +3,7 @@
 mod balancing;
 mod cut_links;
 mod departed_copies;
-mod fixture;
+pub mod fixture;
 mod interruptions;
 mod lost_moves;
 mod recoveries;
