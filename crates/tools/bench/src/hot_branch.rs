@@ -44,17 +44,25 @@ pub struct HotBranchOptions {
     /// The seconds for each combination of clients, query nodes and transport.
     #[arg(long, default_value = "5", value_parser = parse_seconds)]
     duration: Duration,
+    /// The seconds of unreported load before each transport and number of query nodes.
+    #[arg(long, default_value = "1", value_parser = parse_seconds)]
+    warm_up: Duration,
+    #[arg(long, default_value = "http,websocket,interactive", value_delimiter = ',')]
+    transports: Vec<Transport>,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]
     pub generator: GeneratorOptions,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
+#[value(rename_all = "lower")]
 enum Transport {
     Http,
     WebSocket,
+    /// Three HTTP requests: BEGIN IMMEDIATE, the update, and COMMIT.
+    Interactive,
 }
 
 #[derive(Debug, Serialize)]
@@ -76,15 +84,23 @@ struct PhaseFigures {
 enum Connection {
     Http(SqlStream),
     WebSocket(Box<Socket>),
+    Interactive(SqlStream),
 }
 
 type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
 impl Connection {
     async fn open(client: &ApiClient, transport: Transport) -> Result<Self> {
-        let Transport::WebSocket = transport else {
-            return Ok(Self::Http(client.open_stream(TENANT_NAME, MAIN_BRANCH)));
-        };
+        let mut stream = client.open_stream(TENANT_NAME, MAIN_BRANCH);
+        match transport {
+            Transport::Http => return Ok(Self::Http(stream)),
+            Transport::Interactive => {
+                // Each transaction waits for those of all other clients.
+                stream.execute("PRAGMA busy_timeout = 60000").await?;
+                return Ok(Self::Interactive(stream));
+            }
+            Transport::WebSocket => {}
+        }
         let url = format!(
             "{}/db/{TENANT_NAME}/{MAIN_BRANCH}",
             client.get_url().replacen("http", "ws", 1)
@@ -100,6 +116,12 @@ impl Connection {
         let statement = Statement::new(INCREMENT_SQL, [Value::Integer(row_index as i64)]);
         let rows: Vec<Vec<Value>> = match self {
             Self::Http(stream) => stream.execute_and_close(statement).await?.rows,
+            Self::Interactive(stream) => {
+                stream.execute("BEGIN IMMEDIATE").await?;
+                let rows = stream.execute(statement).await?.rows;
+                stream.execute("COMMIT").await?;
+                rows
+            }
             Self::WebSocket(socket) => {
                 let request = json!(StreamRequest::Execute { statement });
                 let response = send_stream_request(socket, request).await?;
@@ -141,13 +163,24 @@ pub async fn run_hot_branch(options: HotBranchOptions) -> Result<TargetReport<Ho
     let counters: Arc<[AtomicI64]> = (0..ROW_COUNT).map(|_| AtomicI64::new(0)).collect();
     let (mut phases, mut targets, mut node_counts) = (Vec::new(), Vec::new(), vec![1, nodes.len()]);
     node_counts.dedup();
-    for transport in [Transport::Http, Transport::WebSocket] {
+    for &transport in &options.transports {
+        let mut peak_rates = Vec::new();
         for &node_count in &node_counts {
-            let mut max_rate = 0_f64;
+            let run_clients = |client_count, duration| {
+                run_phase(
+                    &options,
+                    &nodes[..node_count],
+                    transport,
+                    client_count,
+                    duration,
+                    &counters,
+                )
+            };
+            run_clients(options.clients.iter().copied().max().unwrap_or(1), options.warm_up)
+                .await?;
+            let (mut max_rate, mut peak_rate) = (0_f64, 0_f64);
             for &client_count in &options.clients {
-                let phase =
-                    run_phase(&options, &nodes[..node_count], transport, client_count, &counters)
-                        .await?;
+                let phase = run_clients(client_count, options.duration).await?;
                 let (rate, LatencySummary { p50_ms, p99_ms, .. }) =
                     (phase.commits_per_second, phase.latency);
                 eprintln!(
@@ -157,12 +190,21 @@ pub async fn run_hot_branch(options: HotBranchOptions) -> Result<TargetReport<Ho
                 if p99_ms < 20.0 {
                     max_rate = max_rate.max(rate);
                 }
+                peak_rate = peak_rate.max(rate);
                 phases.push(phase);
             }
+            peak_rates.push(peak_rate);
             let name = format!(
                 "commits/s with a p99 under 20 ms ({transport:?}, query_nodes={node_count})"
             );
-            targets.push(Target::require_at_least(name, max_rate, 10_000.0));
+            // Only a transaction of one request can share a group commit.
+            if transport != Transport::Interactive {
+                targets.push(Target::require_at_least(name, max_rate, 10_000.0));
+            }
+        }
+        if let [single_rate, shared_rate] = peak_rates[..] {
+            let name = format!("rate of all query nodes relative to one ({transport:?})");
+            targets.push(Target::require_at_least(name, shared_rate / single_rate, 0.5));
         }
     }
     let expected_rows: Vec<_> =
@@ -206,6 +248,7 @@ async fn run_phase(
     nodes: &[ApiClient],
     transport: Transport,
     client_count: u16,
+    duration: Duration,
     counters: &Arc<[AtomicI64]>,
 ) -> Result<PhaseFigures> {
     let mut expected_values: Vec<_> = counters.iter().map(|value| value.load(SeqCst)).collect();
@@ -213,7 +256,7 @@ async fn run_phase(
     for node in nodes.iter().cycle().take(client_count.into()) {
         connections.push(Connection::open(node, transport).await?);
     }
-    let (start_time, duration, mut clients) = (Instant::now(), options.duration, JoinSet::new());
+    let (start_time, mut clients) = (Instant::now(), JoinSet::new());
     for (client_index, mut connection) in connections.into_iter().enumerate() {
         let mut random =
             create_random(options.generator.seed, &[client_count.into(), client_index as u64]);
