@@ -275,6 +275,24 @@ async fn run_failover_benchmark() {
     assert!(report["faults"][4]["seconds_to_restore_replicas"].is_f64(), "{report}");
 }
 
+/// With the next release in `PAGEFORK_NEXT_BINARY`, it also rolls back and finalizes. The lifetimes are not scaled,
+/// because a slow job would then outlive its TTL.
+#[tokio::test]
+async fn fail_no_request_in_a_rolling_upgrade() {
+    let next_binary = std::env::var("PAGEFORK_NEXT_BINARY").ok();
+    let report = run_benchmark(&format!(
+        "bench failover --tenants 3 --data-megabytes 4 --depth 3 --rate 4 --fault-seconds 1 \
+         --faults rolling-upgrade {}",
+        next_binary.as_ref().map_or(String::new(), |path| format!("--next-binary {path}"))
+    ))
+    .await;
+    assert!(report["verified_jobs"].as_u64() > Some(0), "{report}");
+    let upgrade = &report["faults"][0];
+    assert_eq!(upgrade["errors"], upgrade["refused_jobs"], "{report}");
+    let is_raised = upgrade["final_cluster_version"] != upgrade["initial_cluster_version"];
+    assert_eq!(is_raised, next_binary.is_some(), "{report}");
+}
+
 #[tokio::test]
 async fn run_restart_benchmark() {
     let report = run_benchmark("bench restart --tenants 20 --branches 210 --restarts 2").await;

@@ -30,7 +30,9 @@ fn assert_no_violation(Output { status, stdout, stderr }: &Output) -> Value {
 
 #[tokio::test]
 async fn keep_guarantees_under_faults() {
-    for arguments in ["--seed 1 --log-nodes 3", "--seed 2 --log-nodes 5"] {
+    for arguments in
+        ["--seed 1 --log-nodes 3", "--seed 2 --log-nodes 5", "--seed 3 --rotate-secret"]
+    {
         let directory = tempfile::tempdir().unwrap();
         let arguments = format!("{arguments} --duration 15 --clients 8 --tenants 2");
         let statistics = assert_no_violation(&run_fault_test(directory.path(), &arguments).await);

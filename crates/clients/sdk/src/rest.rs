@@ -165,6 +165,14 @@ impl ApiClient {
         self.send_delete(&format!("/v1/cluster/nodes/{node_id}")).await
     }
 
+    pub async fn list_releases(&self) -> Result<pagefork_api::ClusterReleases> {
+        self.get_json("/v1/cluster/releases").await
+    }
+
+    pub async fn finalize_upgrade(&self) -> Result<pagefork_api::FinalizedUpgrade> {
+        self.send_json(Method::POST, "/v1/cluster/finalize", &serde_json::Map::new()).await
+    }
+
     /// Verifies every segment's replicas. Calls `report_progress` with the total after each response.
     pub async fn verify_cluster(
         &self,

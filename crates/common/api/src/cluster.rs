@@ -124,3 +124,26 @@ pub enum ProblemKind {
     /// The replica is unreachable, missing or behind the log.
     Incomplete,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterReleases {
+    /// Selects the messages and the stored formats. Finalizing an upgrade raises it.
+    pub cluster_version: u32,
+    pub nodes: Vec<NodeRelease>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeRelease {
+    pub id: u32,
+    pub role: String,
+    pub address: String,
+    /// As `pagefork --version` prints it. `null` if the node does not respond.
+    pub release: Option<String>,
+    /// The newest cluster version that the release supports.
+    pub max_cluster_version: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FinalizedUpgrade {
+    pub cluster_version: u32,
+}

@@ -14,6 +14,7 @@ use pagefork_protocol::cluster::{
     ClusterMap, ClusterMapV2, ClusterMapV3, ClusterMapV4, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL,
     MapUpdate, NodeDescriptor, NodeRole, NodeState, ReadmitPartition, SendHeartbeat,
 };
+use pagefork_protocol::cluster_version::Release;
 use pagefork_rpc::RpcClient;
 use pagefork_types::{BootstrapId, ErrorCode, Result};
 use tokio::sync::watch;
@@ -36,6 +37,7 @@ pub const MAP_FILE_NAME: &str = "cluster-map";
 pub async fn join_cluster(
     environment: &Environment,
     descriptor: NodeDescriptor,
+    release: Release,
     bootstrap_id: SharedBootstrapId,
     join_addresses: Vec<String>,
     data_directory: &Path,
@@ -50,6 +52,7 @@ pub async fn join_cluster(
         environment: environment.clone(),
         cluster: cluster.clone(),
         descriptor,
+        release,
         bootstrap_id,
         map_sender,
         map_path,
@@ -115,6 +118,7 @@ struct Heartbeat {
     environment: Environment,
     cluster: Cluster,
     descriptor: NodeDescriptor,
+    release: Release,
     bootstrap_id: SharedBootstrapId,
     map_sender: watch::Sender<Arc<ClusterMap>>,
     map_path: PathBuf,
@@ -131,6 +135,7 @@ impl Heartbeat {
             .find(|partition| known_node_id.is_some_and(|id| partition.replicas.contains(&id)));
         let request = SendHeartbeat {
             descriptor: self.descriptor.clone(),
+            release: self.release.clone(),
             bootstrap_id: self.bootstrap_id.get_id(),
             known_map_version: known_map.version,
             known_node_id,
@@ -174,6 +179,10 @@ impl Heartbeat {
             if !self.readmit_partitions(&known_map, &map).await? {
                 self.map_sender.send_replace(map);
             }
+        }
+        let map = self.cluster.get_map();
+        if map.version > 0 {
+            self.release.check_support(map.get_cluster_version())?;
         }
         self.store_map().await;
         Ok(())

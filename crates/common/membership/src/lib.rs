@@ -18,6 +18,7 @@ mod segment_counts;
 mod segment_statuses;
 mod tenant_routing;
 mod token_keys;
+mod upgrade;
 mod wait_reasons;
 
 use std::path::PathBuf;

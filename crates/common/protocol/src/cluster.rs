@@ -11,7 +11,11 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{define_request, keys::TokenKeys};
+use crate::{
+    cluster_version::{ClusterVersion, Release},
+    define_request,
+    keys::TokenKeys,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -125,7 +129,14 @@ pub struct ClusterMap {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<6, _, _>")]
     pub moved_tenants: Arc<BTreeMap<TenantId, MovedTenant>>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
-    pub extensions: pagefork_types::codec::NoExtensions,
+    pub extensions: MapExtensions,
+}
+
+pagefork_types::define_extensions! {
+    #[derive(Debug, Eq)]
+    pub struct MapExtensions {
+        0 => pub cluster_version: ClusterVersion,
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -240,6 +251,10 @@ fn merge_entries<T: Clone, K: Ord>(
 }
 
 impl ClusterMap {
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.extensions.cluster_version
+    }
+
     /// Returns the ID and address of the controller that joined last.
     pub fn find_newest_controller(&self) -> Option<(NodeId, String)> {
         let node = self.list_nodes(NodeRole::Controller).last()?;
@@ -363,6 +378,7 @@ const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SendHeartbeat {
     pub descriptor: NodeDescriptor,
+    pub release: Release,
     pub bootstrap_id: BootstrapId,
     pub known_map_version: u64,
     /// The node's ID in that map.
@@ -417,6 +433,11 @@ pub struct GetCachedMap {
     pub known_version: Option<u64>,
 }
 define_request!(190, GetCachedMap => Option<Arc<ClusterMap>>);
+
+/// Returns the map of the controller's confirmed leader.
+#[derive(Serialize, Deserialize)]
+pub struct GetCurrentMap;
+define_request!(198, GetCurrentMap => Arc<ClusterMap>);
 
 /// Counts are totals since the node started.
 #[derive(Clone, Debug, Serialize, Deserialize)]

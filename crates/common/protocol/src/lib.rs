@@ -7,6 +7,7 @@ pub mod audit;
 pub mod backup;
 pub mod batch;
 pub mod cluster;
+pub mod cluster_version;
 pub mod confirmation;
 pub mod directory;
 pub mod forwarding;
@@ -32,7 +33,8 @@ pub mod verification;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Sent first on every connection. Nodes with different versions refuse each other.
+/// Sent first on every connection. Nodes with different versions refuse each other, so a release
+/// that changes a message adds a [`cluster_version::ClusterVersion`] instead.
 pub const PROTOCOL_VERSION: u32 = 11;
 
 /// A message that is answered with a `Result<Self::Response>`.

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pagefork_types::{Lsn, PartitionId, Result, TenantId, TenantLocation, TimelineId, Timestamp};
+use pagefork_types::{Lsn, PartitionId, Result, TenantId, TenantLocation, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -44,14 +44,6 @@ pub struct TenantMove {
     pub source_id: PartitionId,
     pub nonce: u64,
 }
-
-/// Returns the partition's current time, once it has shown that it can ask `source_id` for a [`MoveDecision`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetPartitionTime {
-    pub partition_id: PartitionId,
-    pub source_id: PartitionId,
-}
-define_request!(291, GetPartitionTime => Timestamp);
 
 /// Appends a part of the encoded tenant to the target's log. Idempotent. The request that completes the copy
 /// fails unless the copy can be decoded, and every replica of the target has stored it.

@@ -142,4 +142,31 @@ impl InterceptedPragma {
 
 /// The value last assigned to each `Flag` and `Setting` pragma. Connections are pooled by these.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "BTreeMap<String, String>")]
 pub(crate) struct PragmaSettings(pub BTreeMap<String, String>);
+
+/// A holder of a retired join secret can forge a baton, so a baton sets only what its client could set.
+impl TryFrom<BTreeMap<String, String>> for PragmaSettings {
+    type Error = &'static str;
+
+    fn try_from(values: BTreeMap<String, String>) -> Result<Self, Self::Error> {
+        let mut policies = values.keys().map(|name| get_pragma_policy(name));
+        let is_valid = policies.all(|it| matches!(it, PragmaPolicy::Flag | PragmaPolicy::Setting));
+        is_valid.then_some(Self(values)).ok_or("a pragma is not a session setting")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn decode_only_session_settings() {
+        for (name, is_valid) in [("foreign_keys", true), ("hard_heap_limit", false)] {
+            let settings = PragmaSettings([(name.to_owned(), "1".to_owned())].into());
+            assert_eq!(codec::decode(&codec::encode(&settings)).ok(), is_valid.then_some(settings));
+        }
+    }
+}

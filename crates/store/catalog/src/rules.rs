@@ -2,6 +2,7 @@
 //!
 //! Invariant: an entry has the same effect in every release that applies it. See `migrations/mod.rs`.
 
+use pagefork_protocol::cluster_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 /// Selects the effects of records and deadlines. A log begins under the first version, and
@@ -28,9 +29,22 @@ pub enum RulesVersion {
 }
 
 impl RulesVersion {
-    /// A leader commits this version before it proposes a record.
+    /// The newest version that this release applies.
     pub const CURRENT: Self = Self::ProtectionEpochs;
+
+    /// A leader commits this version before it proposes a record. Every node of such a cluster can apply it.
+    pub const fn from_cluster_version(cluster_version: ClusterVersion) -> Self {
+        match cluster_version.0 {
+            ..=1 => Self::ProtectionEpochs,
+            _ => Self::CURRENT,
+        }
+    }
 }
+
+const _: () = assert!(
+    RulesVersion::from_cluster_version(ClusterVersion::NEWEST) as u8 == RulesVersion::CURRENT as u8,
+    "from_cluster_version must give the newest rules to the newest cluster version"
+);
 
 /// Defines a method for each rule, which returns whether a version has that rule.
 macro_rules! define_rules {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pagefork_membership::SharedBootstrapId;
 use pagefork_protocol::cluster::{GetPartitionStatus, NodeRole, NodeState, SendHeartbeat};
+use pagefork_protocol::cluster_version::RaiseClusterVersion;
 use pagefork_types::{BootstrapId, NodeId, PartitionId, Result, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -103,6 +104,11 @@ impl Controller {
                 own_id => own_id,
             };
             self.group.propose(Command::FoundCluster(bootstrap_id)).await??;
+            let version = self.config.initial_cluster_version;
+            if version > self.cluster.get_map().get_cluster_version() {
+                let request = RaiseClusterVersion { version, prepared_node_ids: [].into() };
+                self.group.propose(Command::RaiseClusterVersion(request)).await??;
+            }
             self.group.propose(Command::InitializeCluster(self.initial_settings.clone())).await??;
         }
         let bootstrap_id = self.get_state_bootstrap_id();

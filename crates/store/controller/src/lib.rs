@@ -24,6 +24,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use pagefork_membership::{Cluster, SharedBootstrapId};
 use pagefork_platform::{Environment, RandomSource};
+use pagefork_protocol::cluster_version::ClusterVersion;
 use pagefork_replication::{Group, ReplicationConfig, ReplicationHost};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{BootstrapId, NodeId, Result, TenantLayout, ensure};
@@ -48,6 +49,8 @@ pub struct ControllerConfig {
     /// list joins an existing cluster.
     pub join_addresses: Vec<String>,
     pub data_directory: PathBuf,
+    /// The version with which a new cluster starts.
+    pub initial_cluster_version: ClusterVersion,
     /// Fixed when the cluster is created.
     pub log_replica_count: u32,
     /// Fixed when the cluster is created.
@@ -72,6 +75,7 @@ impl Default for ControllerConfig {
             address: String::new(),
             join_addresses: Vec::new(),
             data_directory: PathBuf::new(),
+            initial_cluster_version: ClusterVersion::default(),
             log_replica_count: 3,
             storage_replica_count: 3,
             partition_count: PartitionCount::default(),

@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
-    AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, IsMapOfOtherHistory,
-    MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeLoad, NodeRole, NodeState, ReadmitPartition,
-    RemoveNode, RemoveNodeOnce, SendHeartbeat,
+    AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, GetCurrentMap,
+    IsMapOfOtherHistory, MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo, NodeLoad, NodeRole,
+    NodeState, ReadmitPartition, RemoveNode, RemoveNodeOnce, SendHeartbeat,
 };
 use pagefork_protocol::ticket::{Ticket, Ticketed};
 use pagefork_rpc::Router;
@@ -26,6 +26,13 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), Controller::handle_heartbeat);
     router.add_route(controller.clone(), Controller::handle_shutdown);
     router.add_route(controller.clone(), Controller::readmit_partition);
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, GetCurrentMap| {
+        controller.group.confirm_leadership().await?;
+        Ok(controller.state_machine.read_state().membership.get_map().clone())
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        controller.group.propose(Command::RaiseClusterVersion(request)).await?
+    });
     router.add_route(controller.clone(), Controller::drain_node);
     router.add_route(controller.clone(), Controller::drain_node_once);
     router.add_route(
@@ -71,6 +78,10 @@ impl Controller {
         self.upgrade_cluster(&request).await?;
         let node_id = match self.register_node(&request).await {
             Ok(node_id) => node_id,
+            // The map tells the node to exit.
+            Err(_) if self.check_release(&request).is_err() => {
+                return Ok(self.state_machine.read_state().membership.create_map_update(0));
+            }
             Err(error) => return self.create_removal_update(&request).map(Some).ok_or(error),
         };
         self.record_upgraded_node(node_id, &request).await?;
@@ -90,6 +101,10 @@ impl Controller {
         // A map without the cluster's bootstrap ID may be another cluster's, so it is replaced whole.
         let has_bootstrap_id = request.bootstrap_id == membership.get_map().bootstrap_id;
         Ok(membership.create_map_update(if has_bootstrap_id { version } else { 0 }))
+    }
+
+    fn check_release(&self, request: &SendHeartbeat) -> Result<()> {
+        request.release.check_support(self.cluster.get_map().get_cluster_version())
     }
 
     /// Returns the map for a query node that was removed between two heartbeats, so that it fails its health check.
@@ -232,6 +247,7 @@ impl Controller {
             self.config.address
         );
         self.initialize_cluster(*bootstrap_id).await?;
+        self.check_release(request)?;
         if let Some(node_id) = membership.find_registered_node(descriptor) {
             return Ok(node_id);
         }

@@ -2,6 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pagefork_catalog::RulesVersion;
+use pagefork_protocol::cluster_version::ClusterVersion;
 use pagefork_protocol::retention::MAX_NEW_TIMELINES_PER_RESPONSE;
 use pagefork_replication::ReplicationConfig;
 
@@ -31,6 +33,8 @@ pub struct LogConfig {
     /// Checks the catalog and its retention updates after each entry. Only the simulator sets it, because the
     /// check's time grows with the catalog. See journal/decisions/deleted-branches.md.
     pub checks_invariants: bool,
+    /// Only tests replace it, to run a cluster version with earlier rules.
+    pub get_rules_version: fn(ClusterVersion) -> RulesVersion,
 }
 
 impl Default for LogConfig {
@@ -46,6 +50,7 @@ impl Default for LogConfig {
             min_scheduling_delay: Duration::ZERO,
             worker_count: None,
             checks_invariants: false,
+            get_rules_version: RulesVersion::from_cluster_version,
         }
     }
 }

@@ -34,7 +34,14 @@ impl LogNode {
         let led_count = partitions.iter().filter(|it| it.group.check_leadership().is_ok()).count();
         let backlog_bytes =
             partitions.iter().map(|it| it.machine.0.read().catalog.get_backlog_bytes()).sum();
+        let rules_versions =
+            partitions.iter().map(|it| it.machine.0.read().catalog.get_rules_version());
         vec![
+            Sample::from_gauge(
+                "log_rules_version",
+                "The newest rules that one of its partitions applies",
+                rules_versions.max().map_or(0, |version| version as u64 + 1),
+            ),
             Sample::from_gauge("log_led_partitions", "Partitions that it leads", led_count as u64),
             Sample::from_gauge(
                 "log_backlog_bytes",

@@ -71,12 +71,10 @@ impl Partition {
         Ok(())
     }
 
-    /// Returns once the catalog applies this release's rules. It precedes the proposal of each record.
+    /// Returns once the catalog applies the rules of the cluster version. It precedes the proposal of each record.
     pub async fn install_rules(&self) -> Result<()> {
-        if self.machine.0.read().catalog.get_rules_version() == RulesVersion::CURRENT {
-            return Ok(());
-        }
-        match Box::pin(self.group.propose(Command::SetRulesVersion(RulesVersion::CURRENT))).await {
+        let Some(command) = self.machine.get_upgrade_command() else { return Ok(()) };
+        match Box::pin(self.group.propose(command)).await {
             // The caller's record has not been proposed.
             Err(error) if error.code == ErrorCode::OutcomeUnknown => {
                 Err(Error::new(ErrorCode::Unavailable, error.message))
@@ -97,6 +95,8 @@ pub(crate) struct PartitionState {
     pub recent_revocations: RecentRevocations,
     /// See `LogConfig::checks_invariants`.
     pub checks_invariants: bool,
+    /// The newest rules that every node of the cluster is known to support.
+    allowed_rules_version: RulesVersion,
     /// Whether this node's files may hold pages of a purged tenant that no erasure covers yet.
     needs_erasure: AtomicBool,
     /// Whether an entry with pages was applied since the last call of `take_erasure_request`.
@@ -164,6 +164,15 @@ fn get_writing_tenant(command: &Command) -> Option<TenantId> {
     command.record.get_page_bytes().map(|_| command.tenant_id)
 }
 
+impl PartitionMachine {
+    pub fn allow_rules_version(&self, version: RulesVersion) {
+        if version > self.0.read().allowed_rules_version {
+            let allowed_version = &mut self.0.write().allowed_rules_version;
+            *allowed_version = version.max(*allowed_version);
+        }
+    }
+}
+
 impl StateMachine for PartitionMachine {
     type Command = Command;
     type Output = Result<RecordOutcome>;
@@ -201,8 +210,8 @@ impl StateMachine for PartitionMachine {
     }
 
     fn get_upgrade_command(&self) -> Option<Command> {
-        (self.0.read().catalog.get_rules_version() < RulesVersion::CURRENT)
-            .then_some(Command::SetRulesVersion(RulesVersion::CURRENT))
+        let PartitionState { catalog, allowed_rules_version: version, .. } = &*self.0.read();
+        (catalog.get_rules_version() < *version).then_some(Command::SetRulesVersion(*version))
     }
 
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {

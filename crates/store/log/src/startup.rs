@@ -180,6 +180,10 @@ impl PartitionOpener {
             .chain(stored_ids.into_iter().map(PartitionId))
             .chain(self.member_senders.keys().copied())
             .collect();
+        let rules_version = (self.config.get_rules_version)(map.get_cluster_version());
+        for open_partition in self.node.partitions.read().values() {
+            open_partition.partition.machine.allow_rules_version(rules_version);
+        }
         for partition_id in partition_ids {
             let addresses = map.list_replica_addresses(partition_id);
             if let Some(sender) = self.member_senders.get(&partition_id) {
@@ -190,6 +194,7 @@ impl PartitionOpener {
                 let (sender, members) = watch::channel(addresses);
                 let machine = Arc::<PartitionMachine>::default();
                 machine.0.write().checks_invariants = self.config.checks_invariants;
+                machine.allow_rules_version(rules_version);
                 let group = self.host.open_group(partition_id.0, machine.clone(), members).await?;
                 let partition = Arc::new(Partition {
                     id: partition_id,

@@ -18,7 +18,7 @@ use pagefork_protocol::{
 use pagefork_rpc::Router;
 use pagefork_types::{Result, error};
 
-use crate::{NodeConfig, identity::IdentityFile};
+use crate::{NodeConfig, identity::IdentityFile, version_file::VersionFile};
 
 /// Starts a log, storage or query node, and returns the result of `start_role` once the node serves
 /// on `listener`. On an empty data directory it first waits for the controller, without a time limit.
@@ -28,11 +28,13 @@ pub async fn start_node<T>(
     config: NodeConfig,
     start_role: impl AsyncFnOnce(NodeContext, &mut Router) -> Result<T>,
 ) -> Result<T> {
+    let version_file = VersionFile::open(environment.clone(), &config).await?;
     let mut identity_file = IdentityFile::open(environment, &config).await?;
     let (environment, bootstrap_id) =
         (identity_file.environment.clone(), identity_file.bootstrap_id.clone());
     let NodeConfig {
         descriptor,
+        release,
         join_addresses,
         data_directory,
         memory_budget_bytes,
@@ -46,14 +48,22 @@ pub async fn start_node<T>(
         }
         _ => listener,
     };
-    let cluster =
-        join_cluster(&environment, descriptor, bootstrap_id, join_addresses, &data_directory)
-            .await?;
+    let cluster = join_cluster(
+        &environment,
+        descriptor,
+        release,
+        bootstrap_id,
+        join_addresses,
+        &data_directory,
+    )
+    .await?;
     // Only now, so that a mistyped option of a node that never joined can be corrected.
     identity_file.write_changes().await?;
     tokio::spawn(identity_file.follow_bootstrap_id());
+    version_file.clone().raise_version(cluster.get_map().get_cluster_version()).await?;
 
     let mut router = Router::default();
+    version_file.add_routes(&mut router);
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
     add_metrics_route(&mut router, environment.clone(), data_directory.clone());
     add_reachability_route(&mut router, cluster.clone(), address.clone());
@@ -80,19 +90,22 @@ pub async fn start_controller_node(
     config: NodeConfig,
     controller_config: ControllerConfig,
 ) -> Result<Cluster> {
+    let version_file = VersionFile::open(environment.clone(), &config).await?;
     let mut identity_file = IdentityFile::open(environment, &config).await?;
     let (environment, bootstrap_id) =
         (identity_file.environment.clone(), identity_file.bootstrap_id.clone());
     identity_file.write_changes().await?;
     tokio::spawn(identity_file.follow_bootstrap_id());
-    let NodeConfig { descriptor, join_addresses, data_directory, .. } = config;
+    let NodeConfig { descriptor, release, join_addresses, data_directory, .. } = config;
     let controller_config = ControllerConfig {
         address: descriptor.address.clone(),
         join_addresses: join_addresses.clone(),
         data_directory: data_directory.clone(),
+        initial_cluster_version: release.max_cluster_version,
         ..controller_config
     };
     let mut router = Router::default();
+    version_file.add_routes(&mut router);
     router.accept_upgrading_peers();
     let joined_cluster = Arc::new(OnceLock::new());
     add_map_route(&mut router, joined_cluster.clone());
@@ -102,9 +115,16 @@ pub async fn start_controller_node(
     let listener = Box::new(RelayListener::new(listener, environment.network.clone()));
     let bootstrap_ids = environment.network.subscribe_to_bootstrap_id();
     tokio::spawn(router.serve_as_node(listener, descriptor.address.clone(), bootstrap_ids));
-    let cluster =
-        join_cluster(&environment, descriptor, bootstrap_id, join_addresses, &data_directory)
-            .await?;
+    let cluster = join_cluster(
+        &environment,
+        descriptor,
+        release,
+        bootstrap_id,
+        join_addresses,
+        &data_directory,
+    )
+    .await?;
+    version_file.raise_version(cluster.get_map().get_cluster_version()).await?;
     Ok(joined_cluster.get_or_init(|| cluster).clone())
 }
 

@@ -1,8 +1,7 @@
 //! The file that binds a data directory to one role, address, join secret and founding of the cluster.
 //!
 //! Format: a metadata file named `identity` that holds an [`Identity`] and a [`BootstrapId`]. A node reads
-//! it first, and its version stands for the whole directory: a release that can store anything that its
-//! predecessor cannot read raises it, so that the predecessor refuses the directory instead of repairing it.
+//! it first. Its version makes the releases without cluster versions refuse the directory instead of repairing it.
 
 use std::{
     io,

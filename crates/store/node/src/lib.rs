@@ -6,6 +6,7 @@ mod assembly;
 mod config;
 mod identity;
 mod readiness;
+mod version_file;
 
 pub use assembly::{start_controller_node, start_node};
 pub use config::NodeConfig;

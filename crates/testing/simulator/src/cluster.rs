@@ -48,6 +48,7 @@ pub fn create_nodes(simulation: &Simulation, scenario: &Scenario) -> Vec<Node> {
         let host = simulation.add_host(&name);
         let address = format!("{name}:{PORT}");
         let config = NodeConfig {
+            release: Default::default(),
             descriptor: NodeDescriptor { role, address, failure_domain: name, public_url: None },
             join_addresses: join_addresses.clone(),
             cluster_id: 1,

@@ -35,6 +35,7 @@ async fn start_process(
     let address = format!("{name}:1");
     let listener = environment.network.listen(&address).await.unwrap();
     let config = NodeConfig {
+        release: Default::default(),
         descriptor: NodeDescriptor { role, address, failure_domain: name, public_url: None },
         join_addresses: vec!["controller:1".into()],
         cluster_id: 1,

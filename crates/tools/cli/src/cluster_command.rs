@@ -12,6 +12,8 @@ use pagefork_launcher::Credentials;
 use crate::{
     client_commands::ClientOptions,
     node_operations::{DrainCommand, RemoveCommand, StatusCommand},
+    rotate_secret_command::RotateSecretCommand,
+    upgrade_commands::{finalize_upgrade, print_releases},
 };
 
 #[derive(clap::Subcommand)]
@@ -32,6 +34,13 @@ pub enum ClusterCommand {
     /// Compare the replicas of every segment and check their checksums. Exits with 1 if one differs,
     /// is corrupt or is incomplete. Requires the admin token.
     Verify(ClientOptions),
+    /// Show the cluster version, and the release that each node runs. Requires the admin token.
+    Releases(ClientOptions),
+    /// End a rolling upgrade. The previous release cannot run afterwards. Requires the admin token.
+    Finalize(ClientOptions),
+    /// Replace the join secret while the cluster serves. It changes the secret file twice, and each
+    /// time waits until you have copied the file to every node.
+    RotateSecret(RotateSecretCommand),
 }
 
 impl ClusterCommand {
@@ -42,6 +51,9 @@ impl ClusterCommand {
             Self::Drain(command) => command.run().await,
             Self::Remove(command) => command.run().await,
             Self::Verify(options) => verify_replicas(options).await,
+            Self::Releases(options) => print_releases(options).await,
+            Self::Finalize(options) => finalize_upgrade(options).await,
+            Self::RotateSecret(command) => command.run().await,
         }
     }
 }

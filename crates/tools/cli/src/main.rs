@@ -9,9 +9,11 @@ mod node_command;
 mod node_operations;
 mod node_options;
 mod process;
+mod rotate_secret_command;
 mod thread_cache;
 mod tls_options;
 mod up_command;
+mod upgrade_commands;
 
 use std::{
     io::{self, Write},
@@ -73,7 +75,7 @@ enum Command {
     Up(UpCommand),
     #[command(flatten)]
     Client(ClientCommand),
-    /// Create a cluster's credentials, show, drain or remove its nodes, or verify its replicas.
+    /// Create or rotate the join secret, manage nodes, verify replicas, or finalize an upgrade.
     #[command(subcommand, after_help = CLUSTER_EXAMPLES)]
     Cluster(ClusterCommand),
     /// Run one node of a cluster.

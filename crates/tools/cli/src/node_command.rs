@@ -1,15 +1,17 @@
 //! `pagefork node`: runs one node over the operating system, with TLS between nodes.
 
-use std::{net::SocketAddr, pin::Pin, sync::Arc};
+use std::{net::SocketAddr, pin::Pin};
 
 use anyhow::Result;
-use pagefork_launcher::{DirectoryLock, read_join_secret, replace_corrupt_inodes};
+use pagefork_launcher::{
+    DirectoryLock, create_node_network, read_join_secret, replace_corrupt_inodes,
+};
 use pagefork_log::start_log_node;
+use pagefork_membership::Cluster;
 use pagefork_node::{get_role_name, start_controller_node, start_node};
 use pagefork_platform::{Environment, TcpNetwork};
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_query::{QueryConfig, start_query_node};
-use pagefork_rpc::TlsNetwork;
 use pagefork_storage::start_storage_node;
 use tokio::sync::oneshot;
 
@@ -49,22 +51,33 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let mut controller_config = options.create_controller_config()?;
     let _lock = DirectoryLock::lock_directory(&config.data_directory).await?;
     replace_corrupt_inodes(&config.data_directory)?;
-    let network = Arc::new(TlsNetwork::new(Arc::new(TcpNetwork), &join_secret)?);
+    let network = create_node_network(&options.secret_file, &join_secret)?;
     let environment = Environment { network, ..Environment::from_os() };
     let listener = environment.network.listen(&options.listen).await?;
     let (role, address) = (get_role_name(options.role), config.descriptor.address.clone());
     tracing::info!(role, address, version = env!("CARGO_PKG_VERSION"), "starting");
 
+    let release = config.release.clone();
+    let exit_on_unsupported_version = |cluster: Cluster| {
+        tokio::spawn(async move {
+            let error = cluster.wait_for_unsupported_version(&release).await;
+            tracing::error!(%error, "exiting");
+            std::process::exit(1)
+        });
+    };
     match options.role {
         NodeRole::Controller => {
             controller_config.adjust_replication =
                 options.create_replication_adjustment(&join_secret)?;
-            start_controller_node(environment, listener, config, controller_config).await?;
+            let cluster =
+                start_controller_node(environment, listener, config, controller_config).await?;
+            exit_on_unsupported_version(cluster);
         }
         NodeRole::Log => {
             config.memory_budget_bytes = memory::limit_resident_memory(config.memory_budget_bytes);
             let log_config = options.create_log_config(&join_secret)?;
             let log_node = start_node(environment, listener, config, async |context, router| {
+                exit_on_unsupported_version(context.cluster.clone());
                 start_log_node(context, log_config, router).await
             });
             let _ = stop_task_sender.send(Box::pin(log_node.await?.transfer_leadership()));
@@ -72,6 +85,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         NodeRole::Storage => {
             config.memory_budget_bytes = memory::limit_resident_memory(config.memory_budget_bytes);
             start_node(environment, listener, config, async |context, router| {
+                exit_on_unsupported_version(context.cluster.clone());
                 start_storage_node(context, options.create_storage_config(), router).await
             })
             .await?;
@@ -103,6 +117,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 run_diff_job: crate::diff_job::run_diff_job,
             };
             let query_node = start_node(environment, listener, config, async |context, router| {
+                exit_on_unsupported_version(context.cluster.clone());
                 start_query_node(context, query_config, router).await
             });
             let _ = stop_task_sender.send(Box::pin(query_node.await?.finish_requests()));

@@ -156,6 +156,7 @@ impl NodeOptions {
             .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
         let key = join_secret.derive_key("cluster ID");
         Ok(NodeConfig {
+            release: Default::default(),
             descriptor: NodeDescriptor {
                 role: self.role,
                 address,

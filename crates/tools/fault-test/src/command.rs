@@ -1,6 +1,7 @@
 //! `pagefork fault-test`.
 
 use std::{
+    convert::Infallible,
     path::{Path, PathBuf},
     process::ExitCode,
     sync::{Arc, atomic::Ordering},
@@ -13,7 +14,9 @@ use clap::{
     value_parser,
 };
 use futures_util::future::try_join_all;
-use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig};
+use pagefork_launcher::{
+    ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, rotate_join_secret,
+};
 use pagefork_sdk::{ApiClient, Engine};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::{
@@ -35,6 +38,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
 /// Clients run this long before the first fault, so that errors without a cause can show.
 const FAULT_FREE_DURATION: Duration = Duration::from_secs(3);
+const ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 const EXAMPLES: &str = "\
@@ -59,6 +63,13 @@ pub struct FaultTestCommand {
     #[arg(long, value_name = "N", default_value = "3", conflicts_with = "urls")]
     #[arg(value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|text| text.parse::<usize>()))]
     log_nodes: usize,
+    /// Rotate the join secret repeatedly during the faults.
+    #[arg(long, conflicts_with = "urls")]
+    rotate_secret: bool,
+    /// The binary of the next release. Each restarted node runs it or this binary, at random.
+    #[arg(long = "next-binary", value_name = "FILE", conflicts_with = "urls")]
+    #[arg(value_parser = |path: &str| std::fs::canonicalize(path))]
+    next_binary_path: Option<PathBuf>,
     /// The query nodes of an existing cluster, in which something else injects the faults.
     #[arg(long = "url", value_name = "URL", value_delimiter = ',')]
     urls: Vec<String>,
@@ -189,8 +200,14 @@ impl FaultTestCommand {
         let faults = async {
             sleep(fault_delay).await;
             if let Some(cluster) = cluster {
-                let injector = FaultInjector::new(cluster, history, fault_random);
-                injector.inject_faults(&stop_faults).await?;
+                let mut injector = FaultInjector::new(cluster, history, fault_random);
+                if let Some(path) = &self.next_binary_path {
+                    injector.binary_paths = vec![std::env::current_exe()?, path.clone()];
+                }
+                tokio::select! {
+                    result = injector.inject_faults(&stop_faults) => result?,
+                    never = rotate_secret_repeatedly(cluster), if self.rotate_secret => match never {},
+                }
             }
             stop_faults.cancelled().await;
             stop_clients.cancel();
@@ -215,6 +232,20 @@ impl FaultTestCommand {
             result = interrupts => result,
             result = print_progress(workload) => result,
         }
+    }
+}
+
+async fn rotate_secret_repeatedly(cluster: &LocalCluster) -> Infallible {
+    let controller_ids = cluster.list_node_ids(NodeRole::Controller);
+    let addresses: Vec<_> = controller_ids.iter().map(|&id| cluster.get_node(id).address).collect();
+    loop {
+        match rotate_join_secret(&cluster.get_credentials().join_secret_path, &addresses, drop)
+            .await
+        {
+            Ok(()) => eprintln!("rotated the join secret"),
+            Err(error) => eprintln!("cannot rotate the join secret: {error:#}"),
+        }
+        sleep(ROTATION_INTERVAL).await;
     }
 }
 

@@ -3,7 +3,10 @@
 //! Any nodes may be killed or paused. Only a fixed set loses data: one controller, one storage node
 //! and a minority of the log nodes. That stays within the guarantees however slowly they catch up.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use pagefork_launcher::{LocalCluster, NodeRole};
@@ -36,6 +39,8 @@ pub struct FaultInjector<'a> {
     history: &'a HistoryWriter,
     random: StdRng,
     data_loss_node_ids: Vec<u32>,
+    /// A node that a fault has stopped restarts with one of these, if there are any.
+    pub binary_paths: Vec<PathBuf>,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -45,7 +50,7 @@ impl<'a> FaultInjector<'a> {
             let node_ids = cluster.list_node_ids(role);
             data_loss_node_ids.extend(node_ids.sample(&mut random, (node_ids.len() - 1) / 2));
         }
-        Self { cluster, history, random, data_loss_node_ids }
+        Self { cluster, history, random, data_loss_node_ids, binary_paths: Vec::new() }
     }
 
     /// Every node runs when this returns.
@@ -99,6 +104,9 @@ impl<'a> FaultInjector<'a> {
         }
         self.wait_randomly(MAX_FAULT_DURATION).await?;
         for &id in node_ids {
+            if let Some(path) = self.binary_paths.choose(&mut self.random) {
+                cluster.set_node_binary(id, path);
+            }
             cluster.start_node(id).await?;
         }
         Ok(())

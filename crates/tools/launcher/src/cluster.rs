@@ -4,9 +4,9 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_membership::Cluster;
 use pagefork_node::{check_cluster_readiness, get_cached_map, get_role_name};
-use pagefork_platform::{FileSystem, OsFileSystem, TcpNetwork};
+use pagefork_platform::{FileSystem, OsFileSystem};
 use pagefork_protocol::cluster::{ClusterMap, NodeRole, RemoveNode};
-use pagefork_rpc::{RpcClient, TlsNetwork};
+use pagefork_rpc::RpcClient;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::{
@@ -16,7 +16,8 @@ use tokio::{
 
 use crate::{
     ClusterDescription, Credentials, DirectoryLock, LocalClusterConfig, NodeDescription,
-    ResourceUsage, ports::PortReservations, process::ChildProcess, topology::Topology,
+    ResourceUsage, create_node_network, ports::PortReservations, process::ChildProcess,
+    topology::Topology,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -80,8 +81,8 @@ impl LocalCluster {
         let processes = description.nodes.iter().map(|_| None).collect();
         let mut state = ClusterState { description, processes, topology, ports };
         (0..state.processes.len()).try_for_each(|index| state.spawn_node(index))?;
-        let network = TlsNetwork::new(Arc::new(TcpNetwork), &credentials.join_secret)?;
-        let rpc = RpcClient::new(Arc::new(network));
+        let network = create_node_network(&credentials.join_secret_path, &credentials.join_secret)?;
+        let rpc = RpcClient::new(network);
         let state = Mutex::new(state);
         let cluster = Self { state, config, credentials, rpc, _lock: lock };
         cluster.remove_former_query_nodes().await?;
@@ -210,6 +211,13 @@ impl LocalCluster {
         let mut state = self.state.lock();
         let index = state.get_node_index(node_id);
         state.description.nodes[index].command.push(option.to_owned());
+    }
+
+    /// Applies from the node's next start.
+    pub fn set_node_binary(&self, node_id: u32, binary_path: &Path) {
+        let mut state = self.state.lock();
+        let index = state.get_node_index(node_id);
+        state.description.nodes[index].command[0] = binary_path.display().to_string();
     }
 
     /// Starts the node's process, after killing any that runs. Does not wait until it serves.

@@ -28,7 +28,7 @@ impl Credentials {
         let join_secret_path = Self::get_join_secret_path(directory);
         let admin_token_path = directory.join("admin-token");
         if !join_secret_path.try_exists()? {
-            write_private_file(&join_secret_path, &hex::encode(rand::random::<[u8; 32]>()))?;
+            write_private_file(&join_secret_path, &generate_secret())?;
         }
         let join_secret = read_join_secret(&join_secret_path)?;
         Ok(Self { join_secret, join_secret_path, admin_token_path })
@@ -42,6 +42,10 @@ impl Credentials {
         }
         Ok(admin_token)
     }
+}
+
+pub(crate) fn generate_secret() -> String {
+    hex::encode(rand::random::<[u8; 32]>())
 }
 
 pub fn read_join_secret(path: &Path) -> Result<JoinSecret> {

@@ -1,6 +1,7 @@
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File, Metadata, TryLockError},
     io::Write,
+    os::unix::fs::{MetadataExt, fchown},
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -44,9 +45,18 @@ impl DirectoryLock {
 
 /// Replaces `path` atomically and durably with one line of `text`, with mode 0600.
 pub(crate) fn write_private_file(path: &Path, text: &str) -> Result<()> {
+    replace_file(path, text, None)
+}
+
+/// Like [`write_private_file`], but takes the owner, the group and the mode from `metadata`, if any.
+pub(crate) fn replace_file(path: &Path, text: &str, metadata: Option<&Metadata>) -> Result<()> {
     let directory = path.parent().expect("a file path has a parent");
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        if let Some(metadata) = metadata {
+            fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
+            file.as_file().set_permissions(metadata.permissions())?;
+        }
         writeln!(file, "{text}")?;
         file.as_file().sync_all()?;
         file.persist(path)?;

@@ -18,6 +18,7 @@ mod files;
 mod marks;
 mod ports;
 mod process;
+mod secret_rotation;
 mod topology;
 
 pub use cluster::{LocalCluster, NodeExit};
@@ -30,3 +31,4 @@ pub use marks::{ClusterDirectory, create_mark_directory, list_mark_directories};
 pub use pagefork_protocol::cluster::NodeRole;
 pub use ports::PortReservations;
 pub use process::ResourceUsage;
+pub use secret_rotation::{connect_to_controllers, create_node_network, rotate_join_secret};

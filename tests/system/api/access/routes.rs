@@ -37,6 +37,8 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("POST /v1/cluster/nodes/{id}/drain", Admin, ""),
     ("DELETE /v1/cluster/nodes/{id}/drain", Admin, ""),
     ("DELETE /v1/cluster/nodes/{id}", Admin, ""),
+    ("GET /v1/cluster/releases", Admin, ""),
+    ("POST /v1/cluster/finalize", Admin, ""),
     ("POST /v1/keys", Admin, r#"{"kind": "signing"}"#),
     ("GET /v1/keys", Admin, ""),
     ("DELETE /v1/keys/{id}", Admin, ""),

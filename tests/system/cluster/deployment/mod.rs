@@ -4,5 +4,7 @@ mod controller_outage;
 mod home_nodes;
 mod manual;
 mod query_nodes;
+mod releases;
+mod secret_rotation;
 mod support;
 mod up;

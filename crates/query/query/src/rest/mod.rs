@@ -33,6 +33,7 @@ mod token_id;
 mod token_list;
 mod tokens;
 mod transfer;
+mod upgrades;
 mod usage;
 mod verification;
 
@@ -136,6 +137,8 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(nodes::get_cluster_status))
         .routes(routes!(nodes::drain_node, nodes::cancel_drain))
         .routes(routes!(nodes::remove_node))
+        .routes(routes!(upgrades::list_releases))
+        .routes(routes!(upgrades::finalize_upgrade))
         .routes(routes!(verification::verify_cluster))
         .routes(routes!(operations::get_metrics))
         .routes(routes!(cluster_metrics::get_cluster_metrics))

@@ -13,7 +13,8 @@
 //! `Tenant::upgrade_rules`. A new rules version first cancels the outgoing moves, because `modify_all_tenants`
 //! skips a frozen tenant.
 //!
-//! The first such change after a release adds a version. Later ones share it until the next release.
+//! The first such change after a release adds a rules version and a cluster version; see docs/internals/versions.md.
+//! Later ones share them until the next release.
 
 mod rules_upgrade;
 mod snapshot_upgrade;

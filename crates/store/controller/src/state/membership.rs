@@ -16,6 +16,7 @@ use pagefork_protocol::{
         ClusterMap, MapUpdate, MovedTenant, NodeDescriptor, NodeInfo, NodeRole, NodeState,
         PartitionInfo,
     },
+    cluster_version::RaiseClusterVersion,
     keys::{ChangeTokenKeys, KeyKind},
 };
 use pagefork_types::{
@@ -221,6 +222,17 @@ impl Membership {
         if self.map.get_node(node_id).is_some() && !self.map.upgraded_node_ids.contains(&node_id) {
             self.modify_map().upgraded_node_ids.insert(node_id);
         }
+    }
+
+    pub(super) fn raise_version(&mut self, request: &RaiseClusterVersion) -> Result<()> {
+        if request.version > self.map.get_cluster_version() {
+            for node in &self.map.nodes {
+                let is_prepared = request.prepared_node_ids.contains(&node.id);
+                ensure!(is_prepared, NodeRequired, "node {} has joined meanwhile", node.id);
+            }
+            self.modify_map().extensions.cluster_version = request.version;
+        }
+        Ok(())
     }
 
     pub(super) fn mark_founded(&mut self, partition_ids: &[PartitionId]) {

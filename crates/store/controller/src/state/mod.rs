@@ -22,6 +22,7 @@ use imbl::{OrdMap, Vector};
 use pagefork_protocol::{
     audit::AppendAuditEvents,
     cluster::{NodeDescriptor, NodeState, ReadmitPartition},
+    cluster_version::RaiseClusterVersion,
     directory::{DirectoryRequestKey, StoreTenantRefusal},
     keys::{ChangeTokenKeys, KeyKind, TokenKey},
     ticket::Ticket,
@@ -141,6 +142,7 @@ pub(crate) enum Command {
         request_key: DirectoryRequestKey,
         error: Error,
     },
+    RaiseClusterVersion(RaiseClusterVersion),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -336,6 +338,7 @@ impl ControllerState {
             Command::FoundCluster(bootstrap_id) => {
                 self.membership.set_bootstrap_id(bootstrap_id, &[KeyKind::Admin, KeyKind::Signing])
             }
+            Command::RaiseClusterVersion(request) => self.membership.raise_version(&request)?,
             Command::MarkUpgraded(node_id) => self.membership.mark_upgraded(node_id),
             Command::StoreTenantRefusal(request) => {
                 self.tenant_refusals.add_refusal(&request, &self.directory, self.time)?

@@ -3,14 +3,11 @@
 use std::{collections::btree_map::Entry, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use pagefork_catalog::MoveStep;
+use pagefork_catalog::{MoveStep, RulesVersion};
 use pagefork_membership::{Cluster, NodeContext};
 use pagefork_protocol::{
     routing::Routed,
-    tenant_moves::{
-        GetMoveDecision, GetPartitionTime, ResolveMove, TenantMove, TransferTenant,
-        VolatileTenantState,
-    },
+    tenant_moves::{GetMoveDecision, ResolveMove, TenantMove, TransferTenant, VolatileTenantState},
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Error, ErrorCode, PartitionId, Result, TenantId, ensure, error};
@@ -19,7 +16,7 @@ use tokio::time::{self, Instant};
 use super::{
     query_peer,
     replica_checks::{wait_for_ready_replicas, wait_for_replication},
-    target::read_partition_time,
+    target::{PrepareMove, read_partition_time},
 };
 use crate::{node::LogNode, partition::Partition, replica_status::request_flushes};
 
@@ -118,12 +115,18 @@ async fn perform_move(
     partition.machine.check_divergence()?;
     wait_for_ready_replicas(cluster, partition.id, target_id).await?;
     reduce_backlog(partition, cluster, tenant_id).await?;
-    compare_times(partition, cluster, target_id).await?;
     partition.install_rules().await?;
+    let rules_version = partition.machine.0.read().catalog.get_rules_version();
+    prepare_target(partition, cluster, target_id, rules_version).await?;
 
     let freeze_time = Instant::now();
     partition.propose_move_step(MoveStep::Freeze(tenant_move)).await?;
     let catalog = partition.machine.0.read().catalog.clone();
+    ensure!(
+        catalog.get_rules_version() == rules_version,
+        Unavailable,
+        "an upgrade was finalized during the move; repeat it"
+    );
     let chunks =
         environment.run_blocking(move || catalog.encode_frozen_tenant(tenant_move)).await?;
     let size_bytes: usize = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
@@ -169,12 +172,14 @@ async fn reduce_backlog(
 }
 
 /// This also keeps the tenant from being frozen for a target without a leader, or without a route to the source.
-async fn compare_times(
+/// Fails if the partitions' times differ.
+async fn prepare_target(
     partition: &Partition,
     cluster: &Cluster,
     target_id: PartitionId,
+    rules_version: RulesVersion,
 ) -> Result<()> {
-    let request = GetPartitionTime { partition_id: target_id, source_id: partition.id };
+    let request = PrepareMove { partition_id: target_id, source_id: partition.id, rules_version };
     let start_time = read_partition_time(partition).await?;
     let target_time = query_peer(cluster, target_id, &request).await?;
     let end_time = read_partition_time(partition).await?;

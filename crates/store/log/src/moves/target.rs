@@ -2,26 +2,40 @@
 
 use std::sync::Arc;
 
-use pagefork_catalog::{IncomingCopy, MoveStep};
+use pagefork_catalog::{IncomingCopy, MoveStep, RulesVersion};
 use pagefork_membership::NodeContext;
 use pagefork_protocol::{
+    define_request,
     ownership::NodeCondition,
     record::GetSessionGeneration,
     tenant_moves::{
-        GetMoveDecision, GetPartitionTime, MoveDecision, ResolveMove, StoreTenantChunk, TenantMove,
+        GetMoveDecision, MoveDecision, ResolveMove, StoreTenantChunk, TenantMove,
         VolatileTenantState,
     },
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Result, Timestamp};
+use pagefork_types::{PartitionId, Result, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::{query_peer, replica_checks::wait_for_replication};
 use crate::{node::LogNode, partition::Partition};
 
+/// Returns the partition's current time, once it has shown that it can ask `source_id` for a [`MoveDecision`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PrepareMove {
+    pub partition_id: PartitionId,
+    pub source_id: PartitionId,
+    /// The source's rules. The target installs them, because its map may precede a finalized upgrade.
+    pub rules_version: RulesVersion,
+}
+define_request!(291, PrepareMove => Timestamp);
+
 pub(super) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetPartitionTime| {
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: PrepareMove| {
         let partition = node.confirm_partition(request.partition_id).await?;
         partition.machine.check_divergence()?;
+        partition.machine.allow_rules_version(request.rules_version);
+        partition.install_rules().await?;
         let probe = GetSessionGeneration { partition_id: request.source_id };
         query_peer(&node.context.cluster, request.source_id, &probe).await?;
         read_partition_time(&partition).await

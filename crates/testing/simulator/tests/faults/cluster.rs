@@ -41,6 +41,7 @@ impl TestNode {
             public_url: None,
         };
         let config = NodeConfig {
+            release: Default::default(),
             descriptor,
             join_addresses: (0..3).map(|index| format!("Controller{index}:1")).collect(),
             cluster_id: 1,

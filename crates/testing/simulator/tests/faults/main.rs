@@ -22,6 +22,7 @@ mod partitions;
 mod quotas;
 mod revivals;
 mod revoked_commits;
+mod rolling_upgrades;
 mod segment_replicas;
 mod tenant;
 mod tenant_moves;

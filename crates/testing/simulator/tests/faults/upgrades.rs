@@ -108,6 +108,7 @@ fn receive_the_bootstrap_id_from_peers_while_the_controllers_are_down() {
         let tenant_id = TestTenant::create(&cluster, 1).await.get_main_address().tenant_id;
         let query_node = TestNode::new(&simulation, NodeRole::Query, 1);
         let heartbeat = SendHeartbeat {
+            release: Default::default(),
             descriptor: query_node.config.descriptor.clone(),
             bootstrap_id: BootstrapId::Legacy,
             known_map_version: 0,

@@ -44,6 +44,7 @@ pub fn create_nodes(simulation: &Simulation, node_count: usize) -> Vec<Node> {
         let failure_domain = format!("zone{}", index % DOMAIN_COUNT);
         let address = format!("{name}:1");
         let config = NodeConfig {
+            release: Default::default(),
             descriptor: NodeDescriptor { role, address, failure_domain, public_url: None },
             join_addresses: (0..CONTROLLER_COUNT).map(|it| format!("controller{it}:1")).collect(),
             cluster_id: 1,

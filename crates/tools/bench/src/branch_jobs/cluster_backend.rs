@@ -67,6 +67,8 @@ pub struct ClusterBackend {
     unlisted_node_index: RwLock<Option<usize>>,
     /// When a fork's `url` last named that node.
     last_placement_time: Mutex<Option<Instant>>,
+    /// The query node that receives no new request or connection, as if a load balancer had removed it.
+    stopped_node_index: RwLock<Option<usize>>,
     query_node_totals: Mutex<QueryNodeTotals>,
     /// `None` for a cluster that the benchmark did not start.
     cluster: Option<Arc<TemporaryCluster>>,
@@ -109,6 +111,7 @@ impl ClusterBackend {
             round_robin_counter: None,
             unlisted_node_index: RwLock::default(),
             last_placement_time: Mutex::default(),
+            stopped_node_index: RwLock::default(),
             query_node_totals: Mutex::default(),
             cluster,
             operation_counters: Vec::new(),
@@ -146,6 +149,23 @@ impl ClusterBackend {
         let is_unlisted =
             *self.unlisted_node_index.read() == Some(node_index % self.http_clients.len());
         node_index + usize::from(is_unlisted)
+    }
+
+    pub fn set_stopped_node(&self, node_index: Option<usize>) {
+        *self.stopped_node_index.write() = node_index;
+    }
+
+    /// Returns the index of the client for `node_index`, or the next one if its node is stopped.
+    fn get_client_index(&self, node_index: usize) -> usize {
+        let node_count = self.http_clients.len();
+        let is_stopped = *self.stopped_node_index.read() == Some(node_index % node_count);
+        (node_index % node_count + usize::from(is_stopped)) % node_count
+    }
+
+    /// Its query node is neither unlisted nor stopped.
+    pub fn get_admin_client(&self) -> ApiClient {
+        let node_index = self.unlisted_node_index.read().map_or(0, |index| index + 1);
+        self.admin_clients[self.get_client_index(node_index)].clone()
     }
 
     /// Adds [`crate::usage::RoleUsage::operations`] to the samples of a temporary cluster.
@@ -217,8 +237,9 @@ impl ClusterBackend {
             None => client.with_timeout(METRICS_TIMEOUT).get_metrics().await,
         };
         let node_indexes = 0..self.admin_clients.len();
-        let node_indexes =
-            Vec::from_iter(node_indexes.filter(|&it| self.skip_unlisted_node(it) == it));
+        let node_indexes = Vec::from_iter(
+            node_indexes.filter(|&it| self.get_client_index(self.skip_unlisted_node(it)) == it),
+        );
         let clients = Vec::from_iter(node_indexes.iter().map(|&index| &self.admin_clients[index]));
         let responses = join_all(clients.into_iter().map(get_metrics)).await;
         let mut totals = self.query_node_totals.lock();
@@ -242,7 +263,7 @@ impl ClusterBackend {
     }
 
     fn get_client(&self, branch: BranchRef) -> ApiClient {
-        let client = &self.admin_clients[branch.node_index % self.admin_clients.len()];
+        let client = &self.admin_clients[self.get_client_index(branch.node_index)];
         client.with_token(&self.get_access(branch.tenant).token).expect("a token is ASCII")
     }
 
@@ -260,7 +281,7 @@ impl ClusterBackend {
             .map_or(branch.node_index, |counter| counter.fetch_add(1, Ordering::Relaxed));
         loop {
             let request = HttpRequest { method, path, token: &access.token, json };
-            let client = &self.http_clients[node_index % self.http_clients.len()];
+            let client = &self.http_clients[self.get_client_index(node_index)];
             match client.send_request(request, &mut decode_response).await {
                 // The manual tells the client of a failed home to use the same path on another node.
                 Err(ApiError::Connect { .. })

@@ -1,18 +1,20 @@
 //! Commits continuously on every log partition, to measure how long commits stop.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use pagefork_sdk::{ApiClient, CreateTenantRequest, Value};
+use pagefork_sdk::{CreateTenantRequest, Value};
 use pagefork_types::{MAIN_BRANCH, TenantId};
 use tokio::time::{self, Instant};
+
+use super::cluster_backend::ClusterBackend;
 
 const COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One counter on each partition.
 pub struct CommitProbes {
-    client: ApiClient,
+    backend: Arc<ClusterBackend>,
     tenant_names: Vec<String>,
 }
 
@@ -25,7 +27,8 @@ pub struct ProbeResult {
 
 impl CommitProbes {
     /// The cluster must have no tenant yet, so that each new one goes to another partition.
-    pub async fn create(client: ApiClient) -> Result<Self> {
+    pub async fn create(backend: Arc<ClusterBackend>) -> Result<Self> {
+        let client = backend.get_admin_client();
         let partition_count = client.get_cluster_status().await?.partitions.len();
         let mut tenant_names = BTreeMap::new();
         for index in 0..partition_count {
@@ -36,7 +39,7 @@ impl CommitProbes {
             tenant_names.insert(TenantId(id).get_initial_partition_id(), name);
         }
         ensure!(tenant_names.len() == partition_count, "two probes share a log partition");
-        Ok(Self { client, tenant_names: tenant_names.into_values().collect() })
+        Ok(Self { backend, tenant_names: tenant_names.into_values().collect() })
     }
 
     /// Fails if a counter loses an acknowledged increment, or counts one twice.
@@ -54,7 +57,8 @@ impl CommitProbes {
         let mut expected_values = 0..=i64::MAX;
         while Instant::now() < end {
             let sql = "UPDATE counter SET value = value + 1 RETURNING value";
-            let response = self.client.execute_sql(tenant_name, MAIN_BRANCH, sql).await;
+            let response =
+                self.backend.get_admin_client().execute_sql(tenant_name, MAIN_BRANCH, sql).await;
             result.max_gap = result.max_gap.max(last_commit_time.elapsed());
             if let Ok(response) = response {
                 let value = match response.rows.first().and_then(|row| row.first()) {

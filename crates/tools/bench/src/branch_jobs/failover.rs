@@ -1,6 +1,6 @@
 //! `pagefork bench failover`: the main job at a fixed rate, while one node at a time fails.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
@@ -26,6 +26,7 @@ use super::{
     options::{
         STANDARD_DEPTH, STANDARD_LATENCY_LIMIT_MS, STANDARD_RETENTION_SECONDS, size_cluster,
     },
+    rolling_upgrade::{UpgradeFigures, run_rolling_upgrade},
     shards::Shard,
     statistics::{Statistics, Step},
 };
@@ -56,6 +57,10 @@ pub struct FailoverOptions {
     /// The measured time before each fault, its duration, and the measured time after it.
     #[arg(long, default_value_t = 8, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=600))]
     fault_seconds: u32,
+    /// The binary of the next release. The fault rolling-upgrade installs it, rolls it back, installs it again
+    /// and finalizes the upgrade.
+    #[arg(long, value_name = "FILE", value_parser = |path: &str| std::fs::canonicalize(path))]
+    next_binary: Option<PathBuf>,
     /// Multiplies lifetimes and the TTL.
     #[arg(long, default_value_t = 1.0, value_parser = parse_positive_number, value_name = "FACTOR")]
     lifetime_scale: f64,
@@ -85,7 +90,11 @@ struct FaultFigures {
     fault: Fault,
     /// Jobs and probes that failed or were refused, of those that arrived in the measured time.
     errors: u64,
+    /// Those of `errors` that an overloaded node refused at the fork.
+    refused_jobs: u64,
     max_commit_gap_ms: f64,
+    /// The slowest commit of a job.
+    max_commit_ms: f64,
     /// From the failure of a home to the last fork whose `url` named it.
     #[serde(skip_serializing_if = "Option::is_none")]
     last_placement_ms: Option<f64>,
@@ -95,6 +104,8 @@ struct FaultFigures {
     commit_p99_ms: Vec<f64>,
     #[serde(flatten)]
     restoration: Option<Restoration>,
+    #[serde(flatten)]
+    upgrade: Option<UpgradeFigures>,
 }
 
 /// A fault's measurements, whose jobs may still be alive.
@@ -112,6 +123,7 @@ struct Failover {
     generator: LoadGenerator,
     rate: f64,
     fault_seconds: u32,
+    next_binary: Option<PathBuf>,
 }
 
 pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<FailoverFigures>> {
@@ -124,14 +136,18 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     );
     if faults.contains(&Fault::LoseStorage) {
         cluster_options.storage_nodes = cluster_options.storage_nodes.max(4);
+        // No temporary fault lasts long enough for a replacement.
+        let replacement_option = format!("--replacement-timeout-seconds={}", options.fault_seconds);
+        cluster_options.controller_options.push(replacement_option);
     }
     let has_home_fault = faults.iter().any(|fault| fault.get_role() == Some(NodeRole::Query));
     if has_home_fault {
         cluster_options.query_nodes = cluster_options.query_nodes.max(4);
     }
-    // No temporary fault lasts long enough for a replacement.
-    let replacement_option = format!("--replacement-timeout-seconds={}", options.fault_seconds);
-    cluster_options.controller_options.push(replacement_option);
+    ensure!(
+        cluster_options.query_nodes >= 2 || !faults.contains(&Fault::RollingUpgrade),
+        "the fault rolling-upgrade needs at least 2 --query-nodes"
+    );
     let cluster =
         TemporaryCluster::start(&size_cluster(&cluster_options, &options.data_set)).await?;
 
@@ -148,8 +164,8 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     eprintln!("Loading {} tenants", tenants.len());
     let data_bytes = load_tenants(&*job_backend, &tenants, Shard::default()).await?;
     let home_index = if has_home_fault { backend.unlist_first_node(&tenants[0].name) } else { 0 };
-    let client = ApiClient::new(&urls[(home_index + 1) % urls.len()], token)?;
-    let probes = CommitProbes::create(client.clone()).await?;
+    let client = backend.get_admin_client();
+    let probes = CommitProbes::create(backend.clone()).await?;
 
     let early_end = CancellationToken::new();
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();
@@ -165,9 +181,18 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
         early_end,
     };
     let generator = LoadGenerator::new(Arc::new(context), &options.generator)?;
-    let FailoverOptions { rate, fault_seconds, .. } = options;
-    let mut failover =
-        Failover { cluster, client, backend, home_index, probes, generator, rate, fault_seconds };
+    let FailoverOptions { rate, fault_seconds, next_binary, .. } = options;
+    let mut failover = Failover {
+        cluster,
+        client,
+        backend,
+        home_index,
+        probes,
+        generator,
+        rate,
+        fault_seconds,
+        next_binary,
+    };
     eprintln!("Warming up");
     failover
         .generator
@@ -208,11 +233,16 @@ impl Failover {
         eprintln!("Fault: {}", fault.get_name());
         let duration = WINDOW_DURATION * self.fault_seconds;
         let is_over = CancellationToken::new();
-        let mut last_placement_ms = None;
+        let (mut last_placement_ms, mut upgrade) = (None, None);
         let inject_fault = async {
             time::sleep(duration).await;
             let mut restoration = None;
             match fault.choose_node(nodes, self.home_index).await? {
+                None if fault == Fault::RollingUpgrade => {
+                    let next_binary = self.next_binary.as_deref();
+                    upgrade = Some(run_rolling_upgrade(nodes, &self.backend, next_binary).await?);
+                    time::sleep(duration).await
+                }
                 None => time::sleep(duration).await,
                 Some(node_id) if fault == Fault::LoseStorage => {
                     let address = nodes.get_node(node_id).address;
@@ -248,7 +278,7 @@ impl Failover {
         ];
         let apply_load = async {
             let (mut windows, mut max_gap, mut errors) = (Vec::new(), Duration::ZERO, 0);
-            // Only a restoration outlasts the first round.
+            // Only a restoration or an upgrade outlasts the first round.
             while !is_over.is_cancelled() {
                 let probes = self.probes.run_until(Instant::now() + 3 * duration);
                 let (new_windows, probe) =
@@ -270,11 +300,14 @@ impl Failover {
         let figures = FaultFigures {
             fault,
             errors,
+            refused_jobs: 0,
             max_commit_gap_ms: max_gap.as_secs_f64() * 1000.0,
+            max_commit_ms: 0.0,
             page_read_p99_ms: windows.iter().map(get_page_read_p99).collect(),
             commit_p99_ms: windows.iter().map(get_commit_p99).collect(),
             last_placement_ms,
             restoration,
+            upgrade,
         };
         Ok(FaultRun { figures, windows })
     }
@@ -284,7 +317,12 @@ impl FaultRun {
     fn add_job_errors(self) -> FaultFigures {
         let statistics =
             Statistics::sum_statistics(self.windows.iter().map(|window| &window.statistics));
-        FaultFigures { errors: self.figures.errors + count_errors(&statistics), ..self.figures }
+        FaultFigures {
+            errors: self.figures.errors + count_errors(&statistics),
+            refused_jobs: statistics.refusal_count,
+            max_commit_ms: statistics.get_latency(Step::Commit).max_ms,
+            ..self.figures
+        }
     }
 }
 
@@ -305,7 +343,16 @@ impl FaultFigures {
         );
         let commits =
             create_target("worst_second_commit_p99_ms", commit_p99, STANDARD_LATENCY_LIMIT_MS);
+        let commit_gap =
+            create_target("max_commit_gap_ms", self.max_commit_gap_ms, MAX_COMMIT_GAP_MS);
         match self.fault.get_role() {
+            None if self.fault == Fault::RollingUpgrade => {
+                vec![
+                    errors,
+                    commit_gap,
+                    create_target("max_commit_ms", self.max_commit_ms, MAX_COMMIT_GAP_MS),
+                ]
+            }
             Some(NodeRole::Storage) => vec![errors, page_reads],
             Some(NodeRole::Query) => vec![
                 create_target("errors", self.errors as f64, rate * MAX_INTERRUPTED_JOB_SECONDS),
@@ -315,12 +362,7 @@ impl FaultFigures {
                     MAX_PLACEMENT_MS,
                 ),
             ],
-            Some(NodeRole::Log) => {
-                vec![
-                    errors,
-                    create_target("max_commit_gap_ms", self.max_commit_gap_ms, MAX_COMMIT_GAP_MS),
-                ]
-            }
+            Some(NodeRole::Log) => vec![errors, commit_gap],
             _ => vec![errors, page_reads, commits],
         }
     }

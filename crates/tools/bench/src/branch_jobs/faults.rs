@@ -28,6 +28,8 @@ pub enum Fault {
     PauseLogLeader,
     KillController,
     PauseController,
+    /// Restarts one node at a time with SIGTERM. See --next-binary.
+    RollingUpgrade,
     /// Destroys a storage node for good. It runs last.
     LoseStorage,
 }
@@ -42,7 +44,7 @@ impl Fault {
 
     pub fn get_role(self) -> Option<NodeRole> {
         match self {
-            Self::None => None,
+            Self::None | Self::RollingUpgrade => None,
             Self::KillHome | Self::PauseHome => Some(NodeRole::Query),
             Self::KillStorage | Self::PauseStorage | Self::LoseStorage => Some(NodeRole::Storage),
             Self::KillLogLeader | Self::PauseLogLeader => Some(NodeRole::Log),
@@ -75,7 +77,7 @@ impl Fault {
         duration: Duration,
     ) -> Result<()> {
         match self {
-            Self::None => Ok(()),
+            Self::None | Self::RollingUpgrade => Ok(()),
             Self::KillHome | Self::KillStorage | Self::KillLogLeader | Self::KillController => {
                 nodes.kill_node(node_id).await;
                 time::sleep(duration).await;

@@ -20,6 +20,7 @@ mod postgres_backend;
 mod queries;
 mod rate_search;
 mod report;
+mod rolling_upgrade;
 mod shard_samples;
 mod shards;
 mod statistics;

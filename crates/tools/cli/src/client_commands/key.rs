@@ -1,4 +1,4 @@
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{
@@ -6,11 +6,8 @@ use clap::{
     builder::{PossibleValuesParser, TypedValueParser},
 };
 use pagefork_auth::TokenSigner;
-use pagefork_launcher::read_join_secret;
-use pagefork_membership::Cluster;
-use pagefork_platform::TcpNetwork;
+use pagefork_launcher::{connect_to_controllers, read_join_secret};
 use pagefork_protocol::keys::GetTokenKeys;
-use pagefork_rpc::{RpcClient, TlsNetwork};
 use pagefork_sdk::{ApiClient, KeyKind, RotateKeyRequest};
 use serde_json::json;
 
@@ -113,9 +110,7 @@ pub struct RecoverCommand {
 impl RecoverCommand {
     pub async fn run(self, output: &mut Output) -> Result<()> {
         let secret = read_join_secret(&self.secret_file)?;
-        let rpc = RpcClient::new(Arc::new(TlsNetwork::new(Arc::new(TcpNetwork), &secret)?));
-        let cluster =
-            Cluster::new(rpc, self.join, tokio::sync::watch::Sender::default().subscribe());
+        let cluster = connect_to_controllers(&secret, &self.join)?;
         let keys = cluster.query_controller(&GetTokenKeys).await.context(
             "cannot read the keys; check that --join names running controllers, and that \
              --secret-file belongs to their cluster",
