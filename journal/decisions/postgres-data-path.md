@@ -3,7 +3,7 @@
 ## Problem
 
 A branch job made about 1,000 FUSE requests, a `tpcb-like` transaction 8, and a load 3 for each page. A request costs two wake-ups, which take longer than its work,
-so only fewer requests help. [PostgreSQL storage](../../docs/internals/postgres-storage.md#what-bypasses-fuse) describes the mechanisms that were built.
+so only fewer requests help. [Requests in shared memory](postgres-file-requests.md) have since replaced FUSE, the page index and the write batches.
 
 ## The page index
 

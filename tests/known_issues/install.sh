@@ -6,7 +6,7 @@ cd "$(dirname "$0")"
 readonly INSTALL_DIRECTORY=/opt/pagefork-known-issues
 
 DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends \
-  e2fsprogs fuse3 iproute2 nftables openssl strace
+  e2fsprogs iproute2 nftables openssl strace
 ../clients/install.sh
 python3 -m venv $INSTALL_DIRECTORY/venv
 $INSTALL_DIRECTORY/venv/bin/pip install --quiet --requirement requirements.txt

@@ -1,8 +1,10 @@
 """A fork shows a commit that a later read of its parent misses, if the fork's query node cannot reach the parent's owner.
 
-strace pauses the writer's backend after its flush, as a busy scheduler could. With --control, no link is cut.
+strace pauses the writer's backend at each request to its node, and it stays paused at its flush, as a busy scheduler could keep it.
+With --control, no link is cut.
 """
 
+import itertools
 import os
 import re
 import signal
@@ -34,15 +36,22 @@ def main() -> None:
         create_tenant(cluster, "shop", 18)
         writer, reader = open_session(cluster, "shop"), open_session(cluster, "shop")
         writer.execute("CREATE TABLE counter AS SELECT 0 AS value")
-        backend_pid = find_backend_pid(owner["pid"], writer.execute("SELECT pg_backend_pid()").fetchall()[0][0])
+        [(sandbox_pid,)] = writer.execute("SELECT pg_backend_pid()").fetchall()
+        backend_pid = find_backend_pid(owner["pid"], sandbox_pid)
         trace_path = cluster.directory / "trace"
-        arguments = ["-o", str(trace_path), "--trace=fdatasync", "--inject=fdatasync:signal=STOP:when=1", "-p", str(backend_pid)]
+        arguments = ["-o", str(trace_path), "--trace=write", "--inject=write:signal=STOP", "-p", str(backend_pid)]
         tracer = subprocess.Popen(["strace", *arguments], stderr=subprocess.PIPE)
         assert tracer.stderr and b"attached" in tracer.stderr.readline()
         if not IS_CONTROL:
             cluster.cut_link(owner, other_node)
         writer.pgconn.send_query(b"UPDATE counter SET value = 1")
-        wait_until(lambda: "stopped by SIGSTOP" in trace_path.read_text(), 30, "the backend's pause")
+        for stop_count in itertools.count(1):
+            wait_until(lambda count=stop_count: trace_path.read_text().count("stopped by SIGSTOP") >= count, 30, "the backend's pause")
+            if reader.execute(f"SELECT wait_event = 'WalSync' FROM pg_stat_get_activity({sandbox_pid})").fetchall() == [(True,)]:
+                break
+            os.kill(backend_pid, signal.SIGCONT)
+        tracer.kill()
+        reader.execute("SELECT pagefork_lsn()")
         resume_timer = threading.Timer(PAUSE_SECONDS, os.kill, [backend_pid, signal.SIGCONT])
         resume_timer.start()
         try:
@@ -51,7 +60,6 @@ def main() -> None:
             [(parent_value,)] = reader.execute("TABLE counter").fetchall()
         finally:
             resume_timer.cancel()
-            tracer.kill()
         check_promise(fork_value <= parent_value, f"the fork has value={fork_value}, but main had value={parent_value} afterwards")
 
 

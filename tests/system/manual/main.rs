@@ -32,7 +32,7 @@ const REQUIREMENTS: [(&str, &str); 5] = [
     ("jq ", "jq"),
     ("sqlite3 ", "sqlite3"),
     ("npm ", "Node.js, downloads"),
-    ("--engine postgres", "PostgreSQL, FUSE"),
+    ("--engine postgres", "PostgreSQL"),
 ];
 
 fn list_pages() -> Vec<PathBuf> {

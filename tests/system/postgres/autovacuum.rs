@@ -1,13 +1,12 @@
 //! Autovacuum evaluates a tenant's functions under the same rules as a session.
 
-use std::fs;
-
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success};
 
 use crate::{
     branches::list_previous_lsns,
     fixture::*,
-    storage::{STOP_AT_ONCE, find_versions_file, wait_until_stopped},
+    storage::{STOP_AT_ONCE, wait_until_stopped},
+    volume_files::VolumeFiles,
 };
 
 pub async fn apply_hooks_to_index_expressions(major_version: u8) -> TestResult {
@@ -23,8 +22,8 @@ pub async fn apply_hooks_to_index_expressions(major_version: u8) -> TestResult {
             AS 'BEGIN PERFORM public.record_result() WHERE $1 = 1; RETURN $1; END'";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
-    let settings_path = find_versions_file(&fixture).with_file_name("postgresql.auto.conf");
-    fs::write(settings_path, "autovacuum_naptime = 1\n").unwrap();
+    VolumeFiles::find_newest(&fixture)
+        .write_file("postgresql.auto.conf", "autovacuum_naptime = 1\n");
     drop(session);
     wait_until_stopped(&fixture).await;
 

@@ -4,10 +4,6 @@ use rustix::process::{Signal, kill_process};
 
 use crate::{fixture::*, sessions::find_processes, tracer::Tracer};
 
-/// The server repeats a write that has failed with `EINTR`.
-const PAUSE_AT_FIRST_WRITE: [&str; 2] =
-    ["--trace=pwrite64", "--inject=pwrite64:error=EINTR:signal=STOP:when=1"];
-
 pub async fn keep_pages_that_are_written_after_a_checkpoint(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     for (name, command) in [("indexed", "REINDEX TABLE"), ("rewritten", "VACUUM FULL")] {
@@ -23,9 +19,9 @@ pub async fn keep_pages_that_are_written_after_a_checkpoint(major_version: u8) -
         }
 
         let [_, backend] = find_processes(&fixture, &session).await;
-        let mut tracer = Tracer::attach(backend, PAUSE_AT_FIRST_WRITE).await?;
+        let tracer = Tracer::attach(backend).await?;
         let take_checkpoint = async {
-            tracer.wait_until_paused().await;
+            tracer.pause_at_wait_event(&observer, "DataFileExtend").await;
             run_query(&observer, "CHECKPOINT; SELECT pagefork_lsn()").await;
             kill_process(backend, Signal::CONT).unwrap();
         };

@@ -1,13 +1,12 @@
 //! Which schemas pass the checks after a change of the collation libraries.
 
-use std::fs;
-
 use tokio_postgres::{Client, Error};
 
 use crate::{
     branches::list_previous_lsns,
     fixture::*,
-    storage::{STOP_AT_ONCE, find_versions_file, wait_until_stopped},
+    storage::{STOP_AT_ONCE, wait_until_stopped},
+    volume_files::{VERSIONS_PATH, VolumeFiles},
 };
 
 const LIST_INVALID_INDEXES: &str =
@@ -16,14 +15,13 @@ pub const LIST_INVALID_CONSTRAINTS: &str =
     "SELECT ARRAY(SELECT conname FROM pg_constraint WHERE NOT convalidated ORDER BY 1)";
 
 async fn exchange_relation_files(fixture: &Fixture, session: &Client, names: [&str; 2]) {
-    let find_path = async |relation| {
-        let sql = format!("SELECT pg_relation_filepath('{relation}')");
-        find_versions_file(fixture).with_file_name(run_query(session, &sql).await)
-    };
+    let find_path =
+        async |name| run_query(session, &format!("SELECT pg_relation_filepath('{name}')")).await;
     let paths = [find_path(names[0]).await, find_path(names[1]).await];
-    let [first_content, second_content] = paths.each_ref().map(|path| fs::read(path).unwrap());
-    fs::write(&paths[0], second_content).unwrap();
-    fs::write(&paths[1], first_content).unwrap();
+    let files = VolumeFiles::find_newest(fixture);
+    let [first_content, second_content] = paths.each_ref().map(|path| files.read_file(path));
+    files.write_file(&paths[0], second_content);
+    files.write_file(&paths[1], first_content);
 }
 
 /// `session` must be the first node's only one.
@@ -32,7 +30,7 @@ async fn restart_with_other_libraries(
     branch: &str,
     session: Client,
 ) -> Result<Client, Error> {
-    fs::write(find_versions_file(fixture), "glibc 2.17").unwrap();
+    VolumeFiles::find_newest(fixture).write_file(VERSIONS_PATH, "glibc 2.17");
     run_query(&session, crate::recovery::PERSIST_FILES).await;
     drop(session);
     wait_until_stopped(fixture).await;
@@ -357,9 +355,9 @@ pub async fn skip_checks_with_the_former_libraries(major_version: u8) -> TestRes
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
-    let path = find_versions_file(&fixture);
-    let versions = fs::read_to_string(&path).unwrap();
-    fs::write(path, format!("an unfinished rebuild from {versions}")).unwrap();
+    let files = VolumeFiles::find_newest(&fixture);
+    let versions = files.read_text(VERSIONS_PATH);
+    files.write_file(VERSIONS_PATH, format!("an unfinished rebuild from {versions}"));
     drop(session);
     wait_until_stopped(&fixture).await;
     let session = fixture.connect(0, "main").await;
@@ -418,15 +416,15 @@ pub async fn start_without_recorded_versions(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
-    fs::remove_file(find_versions_file(&fixture)).unwrap();
+    VolumeFiles::find_newest(&fixture).remove_file(VERSIONS_PATH);
     drop(session);
     wait_until_stopped(&fixture).await;
     let session = fixture.connect(0, "main").await;
     assert_eq!(run_query(&session, LIST_INVALID_INDEXES).await, "{}");
 
-    let path = find_versions_file(&fixture);
-    let versions = fs::read_to_string(&path).unwrap();
-    fs::write(path, format!("an unfinished rebuild from {versions}")).unwrap();
+    let files = VolumeFiles::find_newest(&fixture);
+    let versions = files.read_text(VERSIONS_PATH);
+    files.write_file(VERSIONS_PATH, format!("an unfinished rebuild from {versions}"));
     drop(session);
     wait_until_stopped(&fixture).await;
     assert_eq!(
@@ -460,7 +458,7 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
     for names in [["by_libc", "by_icu"], ["by_lower", "by_upper"], ["users", "other_users"]] {
         exchange_relation_files(&fixture, &session, names).await;
     }
-    fs::remove_file(find_versions_file(&fixture)).unwrap();
+    VolumeFiles::find_newest(&fixture).remove_file(VERSIONS_PATH);
     drop(session);
     wait_until_stopped(&fixture).await;
     let expected_lsns = list_previous_lsns(&fixture).await;
@@ -551,11 +549,13 @@ pub async fn rebuild_indexes_for_another_char_signedness(major_version: u8) -> T
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
-    let path = find_versions_file(&fixture);
-    let versions = fs::read_to_string(&path).unwrap();
+    let files = VolumeFiles::find_newest(&fixture);
+    let versions = files.read_text(VERSIONS_PATH);
     assert_eq!(versions.ends_with(SUFFIX), cfg!(target_arch = "aarch64"), "{versions}");
-    fs::write(path, versions.strip_suffix(SUFFIX).unwrap_or(&format!("{versions}{SUFFIX}")))
-        .unwrap();
+    files.write_file(
+        VERSIONS_PATH,
+        versions.strip_suffix(SUFFIX).unwrap_or(&format!("{versions}{SUFFIX}")),
+    );
     drop(session);
     wait_until_stopped(&fixture).await;
     let sql = "SELECT ARRAY(SELECT relname FROM pg_class WHERE relname LIKE 'by%' AND relfilenode <> oid ORDER BY 1)";

@@ -10,7 +10,6 @@ use tokio::time;
 
 use crate::{fixture::*, sessions::find_processes, tracer::Tracer};
 
-const PAUSE_AFTER_FLUSH: [&str; 2] = ["--trace=fdatasync", "--inject=fdatasync:signal=STOP:when=1"];
 /// A creation or a login that does not wait for the parent ends within this time.
 const PAUSE_DURATION: Duration = Duration::from_secs(2);
 
@@ -20,7 +19,7 @@ pub async fn acknowledge_a_fork_once_its_parent_shows_its_commits(major_version:
     run_query(&writer, "CREATE TABLE counter AS SELECT 0 AS value").await;
     let earlier_lsn = run_query(&writer, "SELECT pagefork_lsn()").await.parse().unwrap();
     let [_, backend] = find_processes(&fixture, &writer).await;
-    let mut tracer = Tracer::attach(backend, PAUSE_AFTER_FLUSH).await?;
+    let tracer = Tracer::attach(backend).await?;
     let fork_branch = async |node_index, name: &str| {
         let request = CreateBranchRequest { name: Some(name.into()), ..Default::default() };
         let client = fixture.cluster.create_client(node_index, &fixture.token);
@@ -47,7 +46,9 @@ pub async fn acknowledge_a_fork_once_its_parent_shows_its_commits(major_version:
         kill_process(backend, Signal::CONT).unwrap();
     };
     let fork_during_commit = async {
-        tracer.wait_until_paused().await;
+        tracer.pause_at_wait_event(&reader, "WalSync").await;
+        // This commits the WAL that the backend has written.
+        run_query(&reader, "SELECT pagefork_lsn()").await;
         let forks = join(fork_branch(0, "local"), fork_branch(1, "remote"));
         let reads = join(read_fork(0, "local"), read_fork(1, "remote"));
         tokio::join!(forks, reads, resume_backend)

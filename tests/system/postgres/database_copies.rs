@@ -1,7 +1,5 @@
 //! `CREATE DATABASE`, and the checkpoints on which it depends.
 
-use std::fs;
-
 use pagefork_sdk::TokenAccess;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use rustix::process::{Signal, kill_process};
@@ -9,7 +7,8 @@ use rustix::process::{Signal, kill_process};
 use crate::{
     fixture::*,
     sessions::{find_checkpointer, wait_for_row_count},
-    storage::{STOP_AT_ONCE, find_versions_file, wait_until_stopped},
+    storage::{STOP_AT_ONCE, wait_until_stopped},
+    volume_files::{VERSIONS_PATH, VolumeFiles},
 };
 
 pub async fn query_database(fixture: &Fixture, branch: &str, database: &str, sql: &str) -> String {
@@ -43,9 +42,9 @@ pub async fn keep_file_copies_in_repeated_recoveries(major_version: u8) -> TestR
         }
     }
     run_query(&session, "UPDATE pages SET version = 1").await;
-    let versions_path = find_versions_file(&fixture);
+    let files = VolumeFiles::find_newest(&fixture);
     kill_process(find_checkpointer(&fixture, &session).await, Signal::KILL).unwrap();
-    wait_until(async || fs::metadata(&versions_path).is_err(), TEST_TIMEOUT).await;
+    wait_until(async || !files.has_file(VERSIONS_PATH), TEST_TIMEOUT).await;
 
     let start_lsn = get_head_lsn().await;
     let _session = fixture.connect(0, "dev").await;

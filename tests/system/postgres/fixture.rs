@@ -151,7 +151,7 @@ pub fn list_children(pid: Pid) -> Vec<Pid> {
 }
 
 fn is_machine_unsuitable(message: &str) -> bool {
-    ["cannot mount FUSE", "cannot create a sandbox"].iter().any(|text| message.contains(text))
+    message.contains("cannot create a sandbox")
 }
 
 pub async fn start_cluster(query_arguments: &[&str], log_node_count: usize) -> TestCluster {

@@ -18,6 +18,7 @@ mod directories;
 mod dumps;
 mod extensions;
 mod failover;
+mod file_requests;
 mod fixture;
 mod former_recovery;
 mod full_disks;
@@ -28,11 +29,11 @@ mod lockouts;
 mod log_outages;
 mod logs;
 mod neighbors;
-mod page_index;
 mod passwords;
 mod random_recovery;
 mod recovery;
 mod regression;
+mod relation_files;
 mod roles;
 mod sandbox;
 mod sequences;
@@ -45,8 +46,8 @@ mod templates;
 mod throwaways;
 mod tracer;
 mod unlogged;
+mod volume_files;
 mod workflow;
-mod write_batches;
 mod zygote_faults;
 mod zygotes;
 
@@ -57,8 +58,8 @@ use pagefork_test_support::create_trial_with_requirements;
 
 use crate::fixture::{MissingRequirement, TestResult};
 
-/// Of the whole suite. Most tests need only PostgreSQL and FUSE.
-const REQUIREMENTS: [&str; 6] = ["PostgreSQL", "FUSE", "root", "Node.js", "Python", "downloads"];
+/// Of the whole suite. Most tests need only PostgreSQL.
+const REQUIREMENTS: [&str; 5] = ["PostgreSQL", "root", "Node.js", "Python", "downloads"];
 /// Names a major version on which to run the tests of version 18.
 const VERSION_VARIABLE: &str = "PAGEFORK_TEST_POSTGRES_VERSION";
 
@@ -88,7 +89,6 @@ fn main() -> ExitCode {
     let trials = list_trials![
         regression::match_local_server: [15],
         shutdown::finish_a_forwarded_session_before_stopping: [15],
-        shutdown::remove_the_directory_after_a_late_unmount: [15],
         shutdown::omit_a_draining_node_with_a_public_url: [15],
         access::refuse_tokens_without_access: [15],
         access::keep_read_token_from_writing: [15, 18],
@@ -229,7 +229,14 @@ fn main() -> ExitCode {
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         logs::report_a_long_statement_at_the_memory_limit: [15, 18],
-        page_index::read_no_outdated_page_or_size: [15, 18],
+        file_requests::transfer_vectors_that_exceed_a_slot: [15],
+        file_requests::refuse_invalid_requests: [18],
+        file_requests::execute_requests_only_on_their_own_branch: [15],
+        file_requests::serve_requests_beside_full_or_missing_doorbells: [18],
+        file_requests::free_a_removed_file_once_no_process_has_it_open: [15, 18],
+        file_requests::fail_waiting_requests_when_the_instance_ends: [15],
+        file_requests::read_and_write_streams: [15, 18],
+        file_requests::replace_every_imported_file_function: [15, 18],
         neighbors::evict_another_instance_during_a_throttled_stop: [18],
         neighbors::commit_while_other_branches_spill_to_a_stalled_disk: [15],
         neighbors::bound_the_pending_prefetches_of_a_branch: [18],
@@ -336,8 +343,9 @@ fn main() -> ExitCode {
         unlogged::continue_a_conversion_from_every_position: [15, 18],
         unlogged::convert_at_the_storage_quota: [18],
         unlogged::convert_the_tables_of_a_running_position: [15, 18],
-        write_batches::flush_rows_at_a_clean_stop: [15, 18],
-        write_batches::show_batches_to_other_sessions_and_forks: [15, 18],
+        relation_files::read_no_outdated_page_or_size: [15, 18],
+        relation_files::flush_rows_at_a_clean_stop: [15, 18],
+        relation_files::show_writes_to_other_sessions_and_forks: [15, 18],
         zygote_faults::start_forks_while_zygotes_are_killed_and_paused: [15, 18],
         zygote_faults::start_a_fork_whose_clone_is_killed_or_paused: [15, 18],
         zygote_faults::log_in_right_after_the_crash_of_a_backend: [18],

@@ -4,16 +4,13 @@ use std::{path::PathBuf, thread, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
-use pagefork_test_support::NodeRole;
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use tempfile::NamedTempFile;
 use tokio::{process::Command, time};
 
 use crate::{
-    fixture::*,
-    recovery::PERSIST_FILES,
-    sessions::{find_processes, wait_for_row_count},
-    storage::get_mount_point,
-    tracer::Tracer,
+    fixture::*, recovery::PERSIST_FILES, sessions::wait_for_row_count,
+    volume_files::get_node_directory,
 };
 
 async fn set_quota(fixture: &Fixture, quota: QuotaUpdate) {
@@ -41,7 +38,7 @@ pub async fn evict_another_instance_during_a_throttled_stop(major_version: u8) -
     Ok(())
 }
 
-/// No read can end while the storage node is paused. The backend is killed at its 2,500th request.
+/// No read can end while the storage node is paused.
 pub async fn bound_the_pending_prefetches_of_a_branch(major_version: u8) -> TestResult {
     const CREATE_TABLE: &str = "CREATE EXTENSION pg_prewarm;
         CREATE TABLE items (padding char(500)) WITH (fillfactor = 10);
@@ -62,14 +59,22 @@ pub async fn bound_the_pending_prefetches_of_a_branch(major_version: u8) -> Test
         run_query(&session, &sql).await
     };
     prefetch_pages(0).await;
-    let [_, backend] = find_processes(&fixture, &session).await;
-    let arguments = ["--trace=fadvise64", "--inject=fadvise64:signal=KILL:when=2500"];
-    let mut tracer = Tracer::attach(backend, arguments).await?;
-    fixture.cluster.pause_node(fixture.cluster.list_node_ids(NodeRole::Storage)[0]).unwrap();
-    tokio::select! {
-        _ = prefetch_pages(2999) => Ok(()),
-        () = tracer.wait_for_line("killed by SIGKILL") => panic!("the prefetches are unbounded"),
-    }
+    let count_pages = async || {
+        let (text, prefix) =
+            (fixture.admin.get_metrics().await.unwrap(), "pagefork_storage_read_pages_total ");
+        text.lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse::<u64>().unwrap()
+    };
+    let (previous_count, storage_node_id) =
+        (count_pages().await, fixture.cluster.list_node_ids(NodeRole::Storage)[0]);
+    fixture.cluster.pause_node(storage_node_id).unwrap();
+    prefetch_pages(2999).await;
+    fixture.cluster.resume_node(storage_node_id).unwrap();
+    // This read follows the prefetches.
+    run_query(&session, "SELECT pg_prewarm('items', 'read', 'main', 2999, 2999)").await;
+    wait_until(async || count_pages().await > previous_count + 100, TEST_TIMEOUT).await;
+    let page_count = count_pages().await - previous_count;
+    assert!(page_count < 1000, "page_count={page_count}");
+    Ok(())
 }
 
 /// A frozen file system, which is thawed and unmounted on drop.
@@ -94,7 +99,7 @@ impl Drop for StalledDisk {
     }
 }
 
-/// The node has one FUSE thread for every eight cores, and at least two.
+/// The commit can run on the CPU of a sort, and so needs the same thread of the node.
 pub async fn commit_while_other_branches_spill_to_a_stalled_disk(major_version: u8) -> TestResult {
     const SORT: &str = "SELECT count(*) FROM
         (SELECT repeat('x', 500) || id FROM generate_series(1, 100000) id ORDER BY 1) sorted";
@@ -103,7 +108,7 @@ pub async fn commit_while_other_branches_spill_to_a_stalled_disk(major_version: 
     let sort_count = (thread::available_parallelism().unwrap().get() / 8).max(2);
     let sorters = join_all((0..sort_count).map(|_| fixture.connect(0, "sorter"))).await;
     let (observer, writer) = (fixture.connect(0, "sorter").await, fixture.connect(0, "main").await);
-    let disk = StalledDisk::mount_disk(get_mount_point(&fixture).with_file_name("spill")).await?;
+    let disk = StalledDisk::mount_disk(get_node_directory(&fixture, "spill")).await?;
     let commit_beside_sorts = async {
         let source = "pg_stat_activity WHERE wait_event ILIKE 'BufFileWrite'";
         // The sorts also have this event before they exceed the memory budget.

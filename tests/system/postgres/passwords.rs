@@ -9,7 +9,7 @@ use pagefork_sdk::{
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success};
 use tokio_postgres::Client;
 
-use crate::{fixture::*, roles::connect_role, storage::find_versions_file};
+use crate::{fixture::*, roles::connect_role, volume_files::VolumeFiles};
 
 async fn assert_refused(fixture: &Fixture, branch: &str, role: &str, password: &str) {
     assert_contains(&describe_error(connect_role(fixture, branch, role, password).await), "28P01");
@@ -205,16 +205,11 @@ pub async fn accept_only_the_passwords_that_an_earlier_release_accepted(
     let fixture = Fixture::start(major_version).await?;
     let owner = fixture.connect(0, "main").await;
     run_query(&owner, "CREATE ROLE app LOGIN PASSWORD 'old'").await;
-    let wal_directory = find_versions_file(&fixture).with_file_name("pg_wal");
-    let get_path = |name: &str| wal_directory.join(format!("pagefork.{name}"));
-    let remove_directory = |name| {
-        if get_path(name).exists() {
-            fs::remove_dir_all(get_path(name)).unwrap();
-        }
-    };
+    let files = VolumeFiles::find_newest(&fixture);
+    let get_path = |name: &str| format!("pg_wal/pagefork.{name}");
+    let remove_directory = |name| files.remove_directory(&get_path(name));
     let verifier_path = get_path("verifiers/617070");
-    let line = fs::read_to_string(&verifier_path).unwrap();
-    fs::write(verifier_path, line.split(' ').next().unwrap()).unwrap();
+    files.write_file(&verifier_path, files.read_text(&verifier_path).split(' ').next().unwrap());
     remove_directory("password_origins");
     for sql in ["SELECT txid_current()", "ALTER ROLE app CONNECTION LIMIT 10"] {
         run_query(&owner, sql).await;
@@ -225,7 +220,7 @@ pub async fn accept_only_the_passwords_that_an_earlier_release_accepted(
 
     // A release without role logins.
     remove_directory("verifiers");
-    fs::remove_file(get_path("verifiers.complete")).unwrap();
+    files.remove_file(&get_path("verifiers.complete"));
     for sql in ["SELECT txid_current()", "ALTER ROLE app CONNECTION LIMIT 20"] {
         run_query(&owner, sql).await;
         assert_refused(&fixture, "main", "app", "old").await;

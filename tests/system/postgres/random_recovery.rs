@@ -1,8 +1,9 @@
 //! Forks every position of a random load, beside which checkpoints and persists happen at random instants.
 
-use std::{env, fs, time::Duration};
+use std::{env, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
+use pagefork_instance_memory::Operation;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tokio::{task, time};
 use tokio_postgres::{Client, error::SqlState};
@@ -11,7 +12,7 @@ use crate::{
     database_copies::query_database,
     fixture::*,
     recovery::{PERSIST_FILES, query_lsn, start_fork},
-    storage::find_versions_file,
+    volume_files::VolumeFiles,
 };
 
 /// Explores more seeds.
@@ -115,11 +116,12 @@ async fn run_load(fixture: &Fixture, session: &Client, seed: u64) -> Vec<State> 
     let (random, checkpoint_session) =
         (&mut StdRng::seed_from_u64(seed), fixture.connect(0, "dev").await);
     // The library's own call to the node persists the files without a flush of WAL.
-    let call_path = find_versions_file(fixture).with_file_name("pagefork.call.persist_data.0");
+    let files = Arc::new(VolumeFiles::find_newest(fixture));
     let persist_files = async || {
-        let path = call_path.clone();
-        let error = task::spawn_blocking(|| fs::metadata(path)).await.unwrap().unwrap_err();
-        assert_eq!(error.kind(), std::io::ErrorKind::AlreadyExists);
+        let files = files.clone();
+        let persist =
+            task::spawn_blocking(move || files.send_request(Operation::PersistData, 0, 0));
+        persist.await.unwrap().unwrap();
     };
     let (mut states, mut transaction_id) = (Vec::new(), 0);
     for statement in generate_statements(random) {

@@ -6,20 +6,16 @@ use tokio_postgres::Client;
 use crate::{
     database_copies::query_database,
     fixture::*,
-    sessions::{find_checkpointer, find_processes},
+    sessions::find_checkpointer,
     storage::{STOP_AT_ONCE, wait_until_stopped},
     tracer::Tracer,
+    volume_files::VolumeFiles,
 };
 
 /// An unprotected branch then has 8 MiB of shared buffers.
 const SMALL_INSTANCES: [&str; 1] = ["--postgres-memory-limit=256MiB"];
 /// Returns once the files are persisted. It takes no checkpoint.
 pub const PERSIST_FILES: &str = "SET pagefork.debug_persist_files = on";
-/// A checkpoint lists a directory after it has chosen its redo position, and before it writes a buffer.
-const PAUSE_AT_FIRST_LISTING: [&str; 2] =
-    ["--trace=getdents64", "--inject=getdents64:signal=STOP:when=1"];
-/// The files of a dropped table keep their pages, as they do just after its commit.
-const SKIP_TRUNCATIONS: [&str; 2] = ["--trace=truncate", "--inject=truncate:retval=0"];
 
 /// Returns a session of `dev`, the first node's only instance. A new fork has no WAL writer, and takes no
 /// checkpoint by itself.
@@ -63,13 +59,17 @@ pub async fn recover_a_truncation_during_a_checkpoint(major_version: u8) -> Test
     let statements =
         ["CREATE TABLE events AS SELECT 1 AS id", "CHECKPOINT", "INSERT INTO events VALUES (2)"];
     run_queries(&session, &statements).await;
-    let [_, backend] = find_processes(&fixture, &session).await;
+    let path = run_query(&session, "SELECT pg_relation_filepath('events')").await;
+    let files = VolumeFiles::find_newest(&fixture);
     let checkpointer = find_checkpointer(&fixture, &session).await;
-    let _backend_tracer = Tracer::attach(backend, SKIP_TRUNCATIONS).await?;
-    let mut tracer = Tracer::attach(checkpointer, PAUSE_AT_FIRST_LISTING).await?;
+    let tracer = Tracer::attach(checkpointer).await?;
     tokio::join!(run_queries(&observer, &["CHECKPOINT", PERSIST_FILES]), async {
-        tracer.wait_until_paused().await;
+        // A checkpoint lists a directory after it has chosen its redo position, and before it writes a buffer.
+        tracer.pause_at_first_request().await;
+        let page = files.read_file(&path);
         run_queries(&session, &["INSERT INTO events VALUES (3)", "TRUNCATE events"]).await;
+        // The former file keeps its page, as it does just after the commit.
+        files.write_file(&path, page);
         kill_process(checkpointer, Signal::CONT).unwrap();
     });
     assert_recovers_later_commit(&fixture, &observer).await;

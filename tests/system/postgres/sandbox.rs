@@ -101,7 +101,7 @@ pub async fn separate_instances(major_version: u8) -> TestResult {
         let has_path = |path: &std::path::Path| {
             process.join("root").join(path.strip_prefix("/").unwrap()).exists()
         };
-        assert!(has_path("/data/PG_VERSION".as_ref()));
+        assert!(has_path("/pagefork/postgresql.conf".as_ref()));
         assert!(!has_path(host_file.path()) && !has_path(fixture.cluster.get_data_directory()));
         let status = fs::read_to_string(process.join("status")).unwrap();
         assert_contains(&status, "CapEff:\t0000000000000000");

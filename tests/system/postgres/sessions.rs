@@ -15,7 +15,8 @@ use tokio_postgres::{Client, Config, Error, NoTls};
 
 use crate::{
     fixture::*,
-    storage::{STOP_AT_ONCE, find_versions_file, wait_until_stopped},
+    storage::{STOP_AT_ONCE, wait_until_stopped},
+    volume_files::{VERSIONS_PATH, VolumeFiles},
 };
 
 /// The time within which a revocation applies.
@@ -460,7 +461,7 @@ pub async fn log_in_after_an_undelete_during_the_start(major_version: u8) -> Tes
     wait_until_stopped(&fixture).await;
     let session = fixture.connect(0, "dev").await;
     run_query(&session, SCHEMA).await;
-    fs::write(find_versions_file(&fixture), "glibc 2.17").unwrap();
+    VolumeFiles::find_newest(&fixture).write_file(VERSIONS_PATH, "glibc 2.17");
     run_query(&session, crate::recovery::PERSIST_FILES).await;
     drop(session);
     wait_until_stopped(&fixture).await;

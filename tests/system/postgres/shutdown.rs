@@ -1,9 +1,8 @@
 //! The stop and the drain of a query node.
 
-use std::{fs, thread, time::Duration};
+use std::time::Duration;
 
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
-use rustix::process::Pid;
 
 use crate::fixture::*;
 
@@ -30,24 +29,5 @@ pub async fn omit_a_draining_node_with_a_public_url(major_version: u8) -> TestRe
     admin.drain_node(node_id).await.unwrap();
     wait_until(async || admin.check_health().await.is_err(), TEST_TIMEOUT).await;
     assert_eq!(admin.get_branch(TENANT, "main").await.unwrap().url, fixture.format_url(1, "main"));
-    Ok(())
-}
-
-/// The process that removes a killed node's mount waits for the end of its input, which this test delays.
-pub async fn remove_the_directory_after_a_late_unmount(major_version: u8) -> TestResult {
-    let fixture = Fixture::start(major_version).await?;
-    let node = fixture.cluster.get_node(fixture.get_node_id(0));
-    let is_unmounter = |pid: &Pid| {
-        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("umount"))
-    };
-    let children = list_children(Pid::from_raw(node.pid as i32).unwrap());
-    let pid = children.into_iter().find(is_unmounter).unwrap();
-    let input = fs::File::options().write(true).open(format!("/proc/{pid}/fd/0")).unwrap();
-    thread::spawn(move || {
-        thread::sleep(Duration::from_secs(1));
-        drop(input);
-    });
-    drop(fixture);
-    assert!(!node.data_dir.exists());
     Ok(())
 }

@@ -4,13 +4,13 @@ use std::fs;
 
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 
-use crate::{fixture::*, storage::get_mount_point};
+use crate::{fixture::*, volume_files::get_node_directory};
 
 /// A missing spill directory stands in for a full disk.
 pub async fn keep_running_when_pages_cannot_spill(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &["--memory-budget=256MiB"]).await?;
     let session = fixture.connect(0, "main").await;
-    fs::remove_dir(get_mount_point(&fixture).with_file_name("spill")).unwrap();
+    fs::remove_dir(get_node_directory(&fixture, "spill")).unwrap();
     let write_pages = async |persistence: &str, page_count: u32| {
         let sql = format!(
             "CREATE {persistence} TABLE pages (content text) WITH (fillfactor = 10);
@@ -31,7 +31,7 @@ pub async fn leave_the_disk_reserve_free(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &["--memory-budget=256MiB"]).await?;
     let session = fixture.connect(0, "main").await;
     run_query(&session, "CREATE TEMPORARY TABLE pages (content text) WITH (fillfactor = 10)").await;
-    let directory = get_mount_point(&fixture).with_file_name("spill");
+    let directory = get_node_directory(&fixture, "spill");
     mount("tmpfs", &directory, "tmpfs", MountFlags::empty(), c"size=32m")
         .map_err(|cause| MissingRequirement(format!("cannot mount a tmpfs: {cause}")))?;
     let sql = "INSERT INTO pages SELECT repeat('x', 1000) FROM generate_series(1, 50000)";
@@ -53,7 +53,7 @@ pub async fn expect_failure_one_tenant_takes_all_temporary_space(major_version: 
     let request = create_tenant_request("other", major_version);
     let other = fixture.admin.create_tenant(&request).await.unwrap();
     let other_session = connect_url(&other.tenant.url, &other.token).await.unwrap();
-    let directory = get_mount_point(&fixture).with_file_name("spill");
+    let directory = get_node_directory(&fixture, "spill");
     mount("tmpfs", &directory, "tmpfs", MountFlags::empty(), c"size=96m")
         .map_err(|cause| MissingRequirement(format!("cannot mount a tmpfs: {cause}")))?;
     let use_table = format!("{CREATE_PAGES}; {}; DROP TABLE pages", insert_pages(4000));

@@ -1,13 +1,16 @@
 //! The page file system under real servers: exact and cheap forks, recovery, and garbage collection.
 
-use std::{fs, path::PathBuf, process::Stdio};
+use std::{fs, process::Stdio};
 
 use futures_util::{StreamExt, future::join_all, stream};
 use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest, Usage};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use tokio_postgres::Client;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    volume_files::{VERSIONS_PATH, VolumeFiles},
+};
 
 pub const STOP_AT_ONCE: [&str; 1] = ["--postgres-idle-timeout-seconds=0"];
 /// About 30 MB that does not compress.
@@ -24,18 +27,11 @@ async fn get_usage(fixture: &Fixture) -> Usage {
     fixture.admin.get_usage(TENANT).await.unwrap()
 }
 
-pub fn get_mount_point(fixture: &Fixture) -> PathBuf {
-    let nodes = fixture.cluster.get_description().nodes;
-    let node = nodes.into_iter().find(|node| node.id == fixture.get_node_id(0));
-    node.unwrap().data_dir.join("postgres/volumes")
-}
-
-/// Waits until the first node has detached its volumes, which follows their last commits. They are
-/// numbered from 1, and the mount does not list them.
+/// Waits until the first node has detached its volumes, which follows their last commits.
 pub async fn wait_until_stopped(fixture: &Fixture) {
-    let mount_point = get_mount_point(fixture);
-    let is_attached = |number: u32| mount_point.join(number.to_string()).exists();
-    wait_until(async || !(1..40).any(is_attached), TEST_TIMEOUT).await;
+    let path = format!("/proc/{}/maps", fixture.cluster.get_node(fixture.get_node_id(0)).pid);
+    let has_volume = || fs::read_to_string(&path).unwrap().contains("/memfd:instance");
+    wait_until(async || !has_volume(), TEST_TIMEOUT).await;
 }
 
 /// Each parent is forked while pgbench writes to it. Some forks are at an LSN, so that no checkpoint
@@ -89,7 +85,7 @@ pub async fn write_little_in_a_fork_without_recorded_versions(major_version: u8)
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let main = fixture.connect(0, "main").await;
     run_query(&main, SCHEMA).await;
-    fs::remove_file(find_versions_file(&fixture)).unwrap();
+    VolumeFiles::find_newest(&fixture).remove_file(VERSIONS_PATH);
     drop(main);
     wait_until_stopped(&fixture).await;
     fixture.fork_branch("main", "dev", None).await;
@@ -189,11 +185,7 @@ pub async fn keep_commits_after_a_clean_stop(major_version: u8) -> TestResult {
     let session = fixture.connect(0, "fork").await;
     run_query(&session, "INSERT INTO items VALUES (2)").await;
 
-    let directory = get_mount_point(&fixture).display().to_string();
-    let is_mounted = || fs::read_to_string("/proc/self/mounts").unwrap().contains(&directory);
-    assert!(is_mounted());
     fixture.cluster.kill_node(fixture.get_node_id(0)).await;
-    wait_until(async || !is_mounted(), TEST_TIMEOUT).await;
     assert_eq!(
         run_query(&fixture.connect(1, "fork").await, "SELECT sum(id) FROM items").await,
         "3"
@@ -213,12 +205,6 @@ pub async fn reset_statistics_in_a_fork_of_a_stopped_parent(major_version: u8) -
         assert_eq!(insert_count, expected_count, "branch={branch}");
     }
     Ok(())
-}
-
-pub fn find_versions_file(fixture: &Fixture) -> PathBuf {
-    let create_path =
-        |number| get_mount_point(fixture).join(format!("{number}/pagefork.collations"));
-    (1..100).rev().map(create_path).find(|path| path.exists()).unwrap()
 }
 
 /// A redefined function stands in for another sort order, as below.
@@ -247,7 +233,7 @@ pub async fn recheck_constraints_for_other_collation_libraries(major_version: u8
                 AS 'BEGIN RETURN reverse($1); END'"
         );
         run_query(&session, &sql).await;
-        fs::write(find_versions_file(&fixture), "glibc 2.17").unwrap();
+        VolumeFiles::find_newest(&fixture).write_file(VERSIONS_PATH, "glibc 2.17");
         drop(session);
         wait_until_stopped(&fixture).await;
         let result = connect_url(&fixture.format_url(0, branch), &fixture.token).await;
@@ -285,7 +271,7 @@ pub async fn rebuild_indexes_for_other_collation_libraries(major_version: u8) ->
     let mut session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
     run_query(&session, "CREATE DATABASE closed ALLOW_CONNECTIONS false").await;
-    let versions = fs::read_to_string(find_versions_file(&fixture)).unwrap();
+    let versions = VolumeFiles::find_newest(&fixture).read_text(VERSIONS_PATH);
     assert_contains(&versions, "libicui18n");
 
     // A branch of an earlier release has no file.
@@ -294,14 +280,17 @@ pub async fn rebuild_indexes_for_other_collation_libraries(major_version: u8) ->
         (None, "", ""),
         (Some("glibc 2.17, libicui18n.so.50"), "ab", "by_icu,by_key,by_libc"),
     ] {
-        let path = find_versions_file(&fixture);
-        stored_versions.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
+        let files = VolumeFiles::find_newest(&fixture);
+        match stored_versions {
+            Some(text) => files.write_file(VERSIONS_PATH, text),
+            None => files.remove_file(VERSIONS_PATH),
+        }
         drop(session);
         wait_until_stopped(&fixture).await;
         session = fixture.connect(0, "main").await;
         assert_eq!(run_query(&session, FIND_WORD).await, expected_word);
         assert_eq!(run_query(&session, LIST_REBUILT_INDEXES).await, expected_indexes);
-        assert_eq!(fs::read_to_string(find_versions_file(&fixture)).unwrap(), versions);
+        assert_eq!(VolumeFiles::find_newest(&fixture).read_text(VERSIONS_PATH), versions);
     }
     let sql = "SELECT datallowconn FROM pg_database WHERE datname = 'closed'";
     assert_eq!(run_query(&session, sql).await, "f");

@@ -5,7 +5,7 @@ use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 
 use crate::{
     fixture::*,
-    storage::{CREATE_LARGE_TABLE, get_mount_point},
+    storage::{CREATE_LARGE_TABLE, wait_until_stopped},
 };
 
 async fn create_throwaway(fixture: &Fixture, lsn: u64) {
@@ -37,12 +37,9 @@ pub async fn stop_early_and_restart_without_copying(major_version: u8) -> TestRe
 
     let get_written_bytes = async || fixture.admin.get_usage(TENANT).await.unwrap().written_bytes;
     let bytes_before = get_written_bytes().await;
-    let mut volume_number = 0;
-    let mut run_and_wait_for_stop = async |sql: &str| {
+    let run_and_wait_for_stop = async |sql: &str| {
         let result = run_query(&fixture.connect(0, "job").await, sql).await;
-        volume_number += 1;
-        let directory = get_mount_point(&fixture).join(volume_number.to_string());
-        wait_until(async || !directory.exists(), TEST_TIMEOUT).await;
+        wait_until_stopped(&fixture).await;
         result
     };
     for _ in 0..2 {

@@ -1,11 +1,6 @@
 //! Instances that are cloned from their tenant's suspended postmaster.
 
-use std::{
-    collections::BTreeSet,
-    fs,
-    os::unix::fs::{FileExt, MetadataExt},
-    path::PathBuf,
-};
+use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::PathBuf};
 
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
@@ -14,7 +9,7 @@ use tokio_postgres::Client;
 use crate::{
     fixture::*,
     sessions::{find_checkpointer, read_status_field},
-    storage::find_versions_file,
+    volume_files::VolumeFiles,
 };
 
 /// Returns a session on a new fork of `main`, and that fork's postmaster.
@@ -66,7 +61,7 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
     assert_eq!(read_program_address(second), address);
     let mut zygotes = fixture.list_zygotes().into_iter();
     let zygote = zygotes.find(|&pid| read_program_address(pid) == address).unwrap();
-    assert!(!fs::exists(format!("/proc/{zygote}/root/data/pg_wal")).unwrap());
+    assert!(!read_process_file(zygote, "maps").contains("/memfd:instance"));
     assert_ne!(read_namespace(zygote, "user"), fs::read_link("/proc/self/ns/user").unwrap());
 
     for (a, b) in [(first, second), (first, zygote)] {
@@ -112,10 +107,10 @@ pub async fn refuse_an_invalid_control_file(major_version: u8) -> TestResult {
     // A checkpoint would repair the file.
     let session = fixture.connect(0, "main").await;
     kill_process(find_checkpointer(&fixture, &session).await, Signal::STOP).unwrap();
-    let path = find_versions_file(&fixture).with_file_name("global/pg_control");
-    let mut page = fs::read(&path).unwrap();
+    let files = VolumeFiles::find_newest(&fixture);
+    let mut page = files.read_file("global/pg_control");
     page[REDO_OFFSET] ^= 1;
-    fs::File::options().write(true).open(path).unwrap().write_all_at(&page, 0).unwrap();
+    files.write_file("global/pg_control", page);
     let fail_start = async || {
         let url = fixture.admin.create_branch(TENANT, &Default::default()).await.unwrap().url;
         connect_url(&url, &fixture.token).await.err().ok_or("the fork has started")

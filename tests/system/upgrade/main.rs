@@ -27,10 +27,8 @@ use pagefork_types::{BootstrapId, TenantId, TokenId, codec};
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/releases");
-const ENGINE_REQUIREMENTS: [(&str, &[&str]); 2] = [
-    ("sqlite", &["curl", "jq", "xz"]),
-    ("postgres", &["curl", "jq", "xz", "psql", "PostgreSQL", "FUSE"]),
-];
+const ENGINE_REQUIREMENTS: [(&str, &[&str]); 2] =
+    [("sqlite", &["curl", "jq", "xz"]), ("postgres", &["curl", "jq", "xz", "psql", "PostgreSQL"])];
 
 fn extract_release_data(release_directory: &Path) -> Result<(fs::File, ClusterDirectory), Failed> {
     // The archive fixes the nodes' ports and the names of their marks, so only one copy can run.

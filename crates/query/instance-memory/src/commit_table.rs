@@ -8,8 +8,6 @@ pub struct CommitTable {
     pub has_changes: AtomicU64,
     /// The heap memory of all sessions. Only the instance accesses it.
     pub allocated_bytes: AtomicI64,
-    /// Written by the node: the branch's read requests that it has not answered.
-    pub pending_read_count: AtomicU64,
     /// By the server's process number, which is below 200.
     pub slots: [CommitSlot; 255],
 }

@@ -1,9 +1,27 @@
-//! The layout of the memory that a PostgreSQL instance shares with its query node. Both sides compile
-//! this crate.
+//! The memory that a PostgreSQL instance shares with its query node, and the protocol of the requests in it.
+//! Both sides compile this crate.
+//!
+//! A process claims a [`Slot`], writes a [`Request`] into it, and rings a doorbell. A thread of the node copies
+//! the request, executes it, and writes the [`Reply`] into the same slot.
 //!
 //! Invariant: any content is a valid value of each type, because the instance can write all of it.
 
 #![forbid(unsafe_code)]
 
+mod client;
 pub mod commit_table;
-pub mod page_index;
+mod doorbell;
+mod listing;
+mod memory;
+mod messages;
+mod slot;
+
+pub use client::{Client, Doorbells};
+pub use doorbell::{DOORBELL_DIRECTORY, DoorbellDecoder, DoorbellMessage, FALLBACK_DESCRIPTOR};
+pub use listing::{decode_entry, encode_entry};
+pub use memory::{InstanceMemory, SLOT_COUNT};
+pub use messages::{
+    FileKind, FileStatus, MAX_HANDLE_COUNT, MAX_PATH_BYTES, OpenFlags, Operation, Reply, Request,
+};
+pub use rustix::io::Errno;
+pub use slot::{DATA_BYTES, Slot};

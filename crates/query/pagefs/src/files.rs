@@ -111,11 +111,6 @@ impl Transaction<'_> {
         self.write_inode(id, &inode)
     }
 
-    /// Grows the file, if necessary, to contain the range.
-    pub fn extend_file(&mut self, id: InodeId, offset: u64, length: u64) -> FileResult<()> {
-        self.set_file_size(id, add_length(offset, length)?.max(self.read_file_inode(id)?.size))
-    }
-
     /// The caller writes the inode.
     pub(crate) fn resize_file(
         &mut self,

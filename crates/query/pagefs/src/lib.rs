@@ -1,5 +1,5 @@
 //! A file system for a PostgreSQL data directory, stored in a timeline's pages. It is synchronous and
-//! knows nothing about FUSE or the network: an operation that needs a page fails with
+//! knows nothing about its callers' requests or the network: an operation that needs a page fails with
 //! [`FileError::MissingPages`], changes nothing, and is repeated once the caller has the page.
 //!
 //! Files belong to one of three [`Domain`]s, which share no page and are committed separately.

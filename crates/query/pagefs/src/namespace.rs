@@ -246,9 +246,9 @@ impl Transaction<'_> {
     }
 
     /// Frees a removed file with its last reference.
-    pub fn drop_references(&mut self, id: InodeId, count: u64) -> FileResult<()> {
+    pub fn drop_reference(&mut self, id: InodeId) -> FileResult<()> {
         match self.file_system.reference_counts.get_mut(&id) {
-            Some(reference_count) if *reference_count > count => *reference_count -= count,
+            Some(reference_count) if *reference_count > 1 => *reference_count -= 1,
             Some(_) => {
                 if self.read_inode(id)?.is_orphan {
                     self.free_orphan(id)?;

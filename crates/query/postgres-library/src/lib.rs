@@ -14,9 +14,7 @@ mod recovery;
 use std::mem;
 
 use pagefork_postgres_bindings::{bindings, global, server};
-use pagefork_postgres_runtime::{
-    collation_probe, commit_table, memory_budget, node_calls, relation_files, system,
-};
+use pagefork_postgres_runtime::{collation_probe, memory_budget, node, node_calls, system};
 
 use crate::bindings::*;
 

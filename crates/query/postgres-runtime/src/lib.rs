@@ -8,10 +8,10 @@
 #![allow(clippy::unnecessary_cast)]
 
 pub mod collation_probe;
-pub mod commit_table;
+mod files;
 pub mod memory_budget;
+pub mod node;
 pub mod node_calls;
-pub mod relation_files;
 pub mod system;
 mod zygote;
 

@@ -14,13 +14,9 @@ use std::{
 };
 
 use libc::*;
+use pagefork_instance_memory::commit_table::CommitTable;
 
-use crate::{
-    bindings::*,
-    commit_table::{CommitTable, find_commit_table},
-    global::Global,
-    system::fail_with_errno,
-};
+use crate::{bindings::*, global::Global, node::get_commit_table, system::fail_with_errno};
 
 /// The uncounted memory of a hundred sessions stays below half of the limit.
 const UNITS_PER_LIMIT: i64 = 256;
@@ -57,12 +53,9 @@ static FREED_BYTES: AtomicI64 = AtomicI64::new(0);
 /// Follows each transaction, the first of which is a part of the login.
 pub unsafe fn join_budget() {
     let mut limit = mem::zeroed::<rlimit>();
-    if BUDGET.get().is_none()
-        && getrlimit(RLIMIT_DATA, &mut limit) == 0
-        && let Some(table) = find_commit_table()
-    {
+    if BUDGET.get().is_none() && getrlimit(RLIMIT_DATA, &mut limit) == 0 {
         let limit_bytes = limit.rlim_cur.min(MAX_REQUEST_BYTES as u64) as i64;
-        BUDGET.set(Some(Budget { table, limit_bytes }));
+        BUDGET.set(Some(Budget { table: get_commit_table(), limit_bytes }));
     }
     release_freed_memory();
 }

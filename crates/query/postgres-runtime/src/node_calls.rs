@@ -1,26 +1,23 @@
-//! Calls from a backend to its query node. A call is the lookup of a name in the data directory, and
-//! its result is the lookup's errno. `fuse/target.rs` of `pagefork-volume` has the other side.
+//! The requests of a backend that access no file. `requests/calls.rs` of `pagefork-volume` has the other side.
 
-use std::{ffi::c_int, fmt::Display, process};
+use pagefork_instance_memory::{Errno, Operation, Request};
 
-use crate::server::{DISK_FULL, IO_ERROR, raise_error};
+use crate::{
+    node::get_client,
+    server::{DISK_FULL, IO_ERROR, raise_error},
+};
 
-/// The kernel would cache ENOENT.
-pub const CALL_SUCCEEDED: c_int = libc::EEXIST;
 const PERSIST_MESSAGE: &str = "cannot persist the files that the command has written";
 
-pub unsafe fn call_node(method: impl Display) -> c_int {
-    // The kernel serializes the lookups of one name.
-    let name = format!("pagefork.call.{method}.{}\0", process::id());
-    libc::access(name.as_ptr().cast(), libc::F_OK);
-    *libc::__errno_location()
+pub fn call_node(operation: Operation, argument: u64) -> Result<(), Errno> {
+    get_client().send_request(Request::new(operation, 0, argument)).map(drop)
 }
 
 /// Waits until the files are persisted. Returns false if full disks refuse that.
 pub unsafe fn try_persist_files() -> bool {
-    match call_node("persist_data") {
-        CALL_SUCCEEDED => true,
-        libc::ENOSPC => false,
+    match call_node(Operation::PersistData, 0) {
+        Ok(()) => true,
+        Err(Errno::NOSPC) => false,
         _ => raise_error(IO_ERROR, PERSIST_MESSAGE),
     }
 }

@@ -28,7 +28,10 @@ use tokio::{
     time,
 };
 
-use crate::{token_lease::wait_for_confirmation, wire};
+use crate::{
+    token_lease::wait_for_confirmation,
+    wire::{self, CancelKey},
+};
 
 /// An idle backend exits as soon as its connection closes. One that is still busy is terminated.
 const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -38,7 +41,6 @@ const LEASE_RENEWAL_AGE: Duration = Duration::from_secs(1);
 
 pub struct Backend {
     pub process: BackendProcess,
-    pid: Pid,
     stream: Option<UnixStream>,
     registration: Option<Arc<ClientBackend>>,
     is_terminated: watch::Sender<bool>,
@@ -122,13 +124,14 @@ impl Backend {
         let process = BackendProcess(process::pidfd_open(pid, PidfdFlags::empty())?.into());
         sockopt::set_socket_passcred(&stream, false)?;
         let is_terminated = watch::Sender::new(false);
-        Ok(Self { process, pid, stream: Some(stream), registration: None, is_terminated })
+        Ok(Self { process, stream: Some(stream), registration: None, is_terminated })
     }
 
     /// Applies the storage quota, and makes each of the backend's commits wait for a confirmation of `lease`.
     pub fn register_client(
         &mut self,
         volume: &Volume,
+        key: CancelKey,
         lease: Option<(Arc<TokenLease>, TokenIdentity)>,
     ) {
         let authorizer: Box<dyn CommitAuthorizer> = match lease {
@@ -139,8 +142,10 @@ impl Backend {
             }),
             None => Box::new(PasswordAuthorizer),
         };
+        // The key begins with the process ID in the sandbox's namespace.
+        let pid = u32::from_be_bytes(*key.first_chunk().expect("a key has 8 bytes"));
         self.registration =
-            Some(volume.add_client_backend(self.pid.as_raw_pid() as u32, authorizer));
+            Some(volume.add_client_backend(pid, self.process.0.clone(), authorizer));
     }
 
     pub fn get_stream(&mut self) -> &mut UnixStream {

@@ -8,7 +8,7 @@ use pagefork_types::{Result, TenantId, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-/// A session takes three, and so does an instance. The rest is for other connections and files.
+/// A session takes three, and an instance four. The rest is for other connections and files.
 const DESCRIPTORS_PER_SESSION: u64 = 4;
 
 pub struct DescriptorBudget {

@@ -28,28 +28,21 @@ fn contains_ids(map: &str, ids: Range<u32>) -> bool {
     })
 }
 
-/// `error` is that of a FUSE mount or of the creation of a sandbox.
+/// `error` is that of the creation of a sandbox.
 pub fn add_apparmor_hint(mut error: Error) -> Error {
     if !geteuid().is_root() {
-        error.message += &describe_apparmor_restrictions("/".as_ref());
+        error.message += describe_apparmor_restrictions("/".as_ref());
     }
     error
 }
 
-fn describe_apparmor_restrictions(root_directory: &Path) -> String {
-    let has_value = |path, value| {
-        fs::read_to_string(root_directory.join(path)).is_ok_and(|text| text.trim() == value)
-    };
-    let mut text = String::new();
-    if has_value("proc/sys/kernel/apparmor_restrict_unprivileged_userns", "1") {
-        text += "; AppArmor restricts user namespaces, so pagefork needs a profile with the rule `userns,`";
+fn describe_apparmor_restrictions(root_directory: &Path) -> &'static str {
+    let path = root_directory.join("proc/sys/kernel/apparmor_restrict_unprivileged_userns");
+    if fs::read_to_string(path).is_ok_and(|text| text.trim() == "1") {
+        "; AppArmor restricts user namespaces, so pagefork needs a profile with the rule `userns,`"
+    } else {
+        ""
     }
-    if has_value("sys/module/apparmor/parameters/enabled", "Y")
-        && root_directory.join("etc/apparmor.d/fusermount3").exists()
-    {
-        text += "; AppArmor confines fusermount3, so /etc/apparmor.d/local/fusermount3 must permit mounts in the data directory";
-    }
-    text
 }
 
 #[cfg(test)]

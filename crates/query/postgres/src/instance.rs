@@ -14,7 +14,6 @@ use pagefork_protocol::ownership::OwnerInfo;
 use pagefork_sandbox::{EXTRA_RECOVERY_BYTES, Program, Sandbox};
 use pagefork_scheduler::Priority;
 use pagefork_types::{Error, ErrorCode, Result, error};
-use pagefork_volume::Volume;
 use rustix::process::Signal;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
@@ -103,9 +102,8 @@ async fn try_run_instance(
     };
     let paced_processes =
         runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
-    let (user_id, group_id) = sandbox.get_owner_ids();
     let _node_lease = service.client.hold_node_lease(tenant.id, &service.address);
-    let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
+    let volume = runtime.file_server.attach_volume(tenant.id, info).await?;
 
     let extra_memory_bytes = AtomicU64::new(EXTRA_RECOVERY_BYTES);
     let serve = async {
@@ -117,8 +115,8 @@ async fn try_run_instance(
                 .await?;
         }
         let conversion = Box::pin(UnloggedConversion::prepare_files(&volume)).await?;
-        let program = create_program(service, installation, &volume, info);
-        let shared_files = Box::pin(volume.create_shared_files(sandbox.is_clone())).await?;
+        let program = create_program(service, installation, info);
+        let shared_files = Some(volume.create_shared_files()?);
         let output = match sandbox.start_program(&program, cgroup, shared_files).await {
             Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
                 return Err(create_killed_error());
@@ -241,14 +239,8 @@ fn create_command(
     add_preloaded_extensions(command, installation, &service.options.list_extensions(), info)
 }
 
-fn create_program(
-    service: &Service,
-    installation: &Installation,
-    volume: &Volume,
-    info: &OwnerInfo,
-) -> Program {
+fn create_program(service: &Service, installation: &Installation, info: &OwnerInfo) -> Program {
     Program {
-        volume_name: volume.get_directory().file_name().expect("a volume has a name").into(),
         command: create_command(service, installation, info),
         environment: installation.create_server_environment(),
         nice_increment: if info.snapshot.is_protected { 0 } else { UNPROTECTED_NICE_INCREMENT },

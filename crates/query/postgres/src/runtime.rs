@@ -1,11 +1,11 @@
 //! What a node needs from its machine to run instances. It is set up on first use, so a node without
-//! PostgreSQL tenants mounts nothing, and a failed setup is tried again.
+//! PostgreSQL tenants starts nothing, and a failed setup is tried again.
 
 use std::{collections::BTreeSet, fs, io, sync::Arc};
 
 use pagefork_sandbox::{Cgroup, Sandbox, SandboxPool, SpawnerConfig};
 use pagefork_types::{Error, Result, error};
-use pagefork_volume::{Mount, MountConfig, Template};
+use pagefork_volume::{FileServer, FileServerConfig, Template};
 use tokio::{sync::Mutex, task};
 
 use crate::{
@@ -21,7 +21,7 @@ pub struct Runtime {
     installations: Vec<Installation>,
     /// The major versions whose servers have passed [`Installation::check_server`].
     checked_versions: Mutex<BTreeSet<u8>>,
-    pub mount: Mount,
+    pub file_server: FileServer,
     templates: Templates,
     pub zygotes: Zygotes,
     /// Absent if the node is not permitted to create cgroups.
@@ -36,18 +36,17 @@ impl Runtime {
         let installations = task::spawn_blocking(move || find_installations(&bin_directories));
         let installations = installations.await.map_err(io::Error::from)??;
         check_id_maps()?;
-        let [root_directory, volumes_directory, spill_directory] =
-            ["sandbox-root", "volumes", "spill"].map(|name| service.directory.join(name));
+        let [root_directory, doorbell_directory, spill_directory] =
+            ["sandbox-root", "doorbells", "spill"].map(|name| service.directory.join(name));
         fs::create_dir_all(&root_directory)?;
-        let mount_config = MountConfig {
-            directory: volumes_directory.clone(),
+        let file_server_config = FileServerConfig {
+            doorbell_directory: doorbell_directory.clone(),
             spill_directory,
             node_address: service.address.clone(),
             memory_budget_bytes: service.volume_memory_bytes,
         };
-        // Precedes the mount, which starts a process.
         let own_cgroup = (!service.options.has_no_cgroups).then(Cgroup::find_own_cgroup);
-        let mount = Mount::new(service.client.clone(), mount_config).map_err(add_apparmor_hint)?;
+        let file_server = FileServer::start(service.client.clone(), file_server_config)?;
         let report_cause = |cause: &anyhow::Error| {
             tracing::info!(
                 "PostgreSQL instances are limited by pausing their processes, because the node \
@@ -64,7 +63,7 @@ impl Runtime {
                 &installations,
                 &service.options.list_extensions(),
             ),
-            volumes_directory,
+            doorbell_directory,
             memory_limit_bytes: service.options.memory_limit_bytes,
             cgroup_directories: cgroup.iter().flat_map(Cgroup::list_directories).collect(),
         };
@@ -73,7 +72,7 @@ impl Runtime {
             zygotes: Zygotes::new(service.max_instance_count),
             installations,
             checked_versions: Mutex::default(),
-            mount,
+            file_server,
             cgroup,
             spawner_config,
             sandboxes: Mutex::default(),

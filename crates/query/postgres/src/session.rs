@@ -113,7 +113,7 @@ async fn run_session(
         server.volume.confirm_ownership(start_time).await?;
         return protocol.send_response(client, &response).await;
     };
-    backend.register_client(&server.volume, token.lease.clone());
+    backend.register_client(&server.volume, cancel_key, token.lease.clone());
     let _registration = service.cancel_keys.add_key(
         cancel_key,
         backend.process.clone(),

@@ -1,7 +1,7 @@
 //! Runs `initdb` once for each major version, so that a new tenant only copies its result. A broken
 //! installation therefore fails before a tenant is created.
 
-use std::{collections::BTreeMap, os::fd::AsRawFd, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, os::fd::AsRawFd, sync::Arc, time::Duration};
 
 use pagefork_sandbox::{FILES_DIRECTORY, Program, Sandbox};
 use pagefork_types::{Result, ensure, error};
@@ -35,16 +35,13 @@ impl Templates {
 
 async fn create_template(installation: &Installation, mut sandbox: Sandbox) -> Result<Template> {
     let program = Program {
-        // It runs no tenant's code, and uses no volume.
-        volume_name: PathBuf::new(),
         command: vec!["/bin/sh".into(), format!("{FILES_DIRECTORY}/initialize.sh").into()],
         environment: installation.create_environment(),
         nice_increment: 0,
     };
     let (temporary_directory, mut output) = (sandbox.take_temporary_directory(), Vec::new());
-    let run = async {
-        sandbox.start_program(&program, None, Vec::new()).await?.read_to_end(&mut output).await
-    };
+    let run =
+        async { sandbox.start_program(&program, None, None).await?.read_to_end(&mut output).await };
     let result = time::timeout(INITDB_TIMEOUT, run).await;
     sandbox.destroy().await;
     result.map_err(|_| error!(Unavailable, "initdb did not exit within {INITDB_TIMEOUT:?}"))??;

@@ -83,7 +83,6 @@ impl Zygotes {
             ZygoteKey { tenant_id, command, file_versions: installation.read_file_versions() };
         let start_zygote = || {
             let program = Program {
-                volume_name: Default::default(),
                 command: key.command.clone(),
                 environment: installation.create_zygote_environment(),
                 nice_increment: 0,

@@ -29,8 +29,8 @@ pub struct SpawnerConfig {
     pub read_only_paths: Vec<PathBuf>,
     /// Files below those paths, each with a text that a sandbox sees after its content.
     pub file_suffixes: Vec<(PathBuf, String)>,
-    /// Each sandbox sees one subdirectory of it, as `/data`.
-    pub volumes_directory: PathBuf,
+    /// Has the FIFOs through which an instance announces its requests.
+    pub doorbell_directory: PathBuf,
     /// Bounds `/tmp` and each process's private memory.
     pub memory_limit_bytes: u64,
     /// Removed with their descendants once the node and every sandbox have ended.
@@ -51,11 +51,10 @@ impl CreateSandbox {
     }
 }
 
-/// Tells a sandbox what to execute. It carries the files through which the sandbox joins its cgroups.
+/// Tells a sandbox what to execute. It carries the files through which the sandbox joins its cgroups,
+/// and then the two that it shares with the node.
 #[derive(Serialize, Deserialize)]
 pub struct Program {
-    /// A subdirectory of `volumes_directory`.
-    pub volume_name: PathBuf,
     /// The executable's path, then its arguments.
     pub command: Vec<OsString>,
     pub environment: Vec<(String, OsString)>,

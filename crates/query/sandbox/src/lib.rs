@@ -219,22 +219,13 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    /// Returns the user and group that must own its volume.
-    pub fn get_owner_ids(&self) -> (u32, u32) {
-        self.slot.get_owner_ids()
-    }
-
-    pub fn is_clone(&self) -> bool {
-        self.is_clone
-    }
-
-    /// Returns the program's standard output and error, which the caller must keep reading. The first of
-    /// `shared_files` is its standard input. Only a clone takes a second one.
+    /// Returns the program's standard output and error, which the caller must keep reading. `shared_files`
+    /// are an instance's shared memory, which becomes its standard input, and its fallback doorbell.
     pub async fn start_program(
         &mut self,
         program: &Program,
         tenant_cgroup: Option<Arc<TenantCgroup>>,
-        shared_files: Vec<OwnedFd>,
+        shared_files: Option<[OwnedFd; 2]>,
     ) -> io::Result<pipe::Receiver> {
         self.send_program(program, tenant_cgroup, shared_files).await?;
         Ok(self.launcher.take().expect("a sandbox runs one program").1)
@@ -244,11 +235,13 @@ impl Sandbox {
         &mut self,
         program: &Program,
         tenant_cgroup: Option<Arc<TenantCgroup>>,
-        mut shared_files: Vec<OwnedFd>,
+        shared_files: Option<[OwnedFd; 2]>,
     ) -> io::Result<()> {
-        if shared_files.is_empty() {
-            shared_files.push(std::fs::File::open("/dev/null")?.into());
-        }
+        let open_null_device = || std::fs::File::open("/dev/null").map(OwnedFd::from);
+        let shared_files = match shared_files {
+            Some(files) => files,
+            None => [open_null_device()?, open_null_device()?],
+        };
         let (channel, _) = self.launcher.as_ref().expect("a sandbox runs one program");
         let mut member_files = Vec::new();
         if let Some(parent) = tenant_cgroup {
@@ -259,7 +252,7 @@ impl Sandbox {
             self.cgroup = Some(cgroup);
         }
         let message = match self.is_clone {
-            true => zygote::encode_clone_program(program),
+            true => program.nice_increment.to_le_bytes().into(),
             false => codec::encode(program),
         };
         let files =

@@ -1,4 +1,5 @@
-//! The file view of a sandbox: read-only libraries, a private `/tmp`, and its volume as `/data`.
+//! The file view of a sandbox: read-only libraries, a private `/tmp`, and the doorbells. `/data` is empty and
+//! read-only, because the server's library sends each operation on it to the node.
 
 use std::{
     ffi::CString,
@@ -9,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use pagefork_instance_memory::DOORBELL_DIRECTORY;
 use rustix::{
     fs::Mode,
     mount::{self, MountFlags, MountPropagationFlags, UnmountFlags},
@@ -46,8 +48,12 @@ pub fn enter_root(config: &SpawnerConfig, files: &[(String, Vec<u8>)]) -> Result
         mount_extended_copy(path, suffix)
             .with_context(|| format!("cannot replace {}", path.display()))?;
     }
-    mount::mount_bind(&config.volumes_directory, strip_root(DATA_DIRECTORY.as_ref()))
-        .context("cannot mount the page file system")?;
+    let doorbell_directory = strip_root(DOORBELL_DIRECTORY.as_ref());
+    fs::create_dir(doorbell_directory)?;
+    mount::mount_bind(&config.doorbell_directory, doorbell_directory)
+        .context("cannot mount the doorbells")?;
+    // A sandbox of an unprivileged node owns them, and could otherwise make them readable.
+    set_read_only(doorbell_directory, 0)?;
     process::pivot_root(".", ".").context("cannot change the root directory")?;
     mount::unmount(".", UnmountFlags::DETACH)?;
     process::chdir("/")?;
@@ -60,7 +66,7 @@ pub fn mount_temporary_directory(user_id: u32, size_bytes: u64) -> Result<()> {
     Ok(fs::write("/tmp/passwd", format!("postgres:x:{user_id}:{user_id}::/tmp:/bin/false\n"))?)
 }
 
-/// Hides the volumes from a zygote. Each clone removes this mount from its own namespace.
+/// Gives a zygote a writable data directory, which it removes before its first clone.
 pub fn mount_placeholder_volume() -> Result<()> {
     mount_tmpfs(DATA_DIRECTORY.as_ref(), "mode=700")
 }

@@ -8,17 +8,16 @@ use std::{
     fs,
     io::{self, Write},
     os::{
-        fd::{AsFd, BorrowedFd, OwnedFd},
+        fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
         unix::process::CommandExt,
     },
-    path::Path,
     process::{Command, exit},
 };
 
 use anyhow::{Context, Result};
+use pagefork_instance_memory::FALLBACK_DESCRIPTOR;
 use rustix::{
     fs::{Mode, OFlags},
-    mount::mount_bind,
     process::{self, Gid, Pid, PidfdFlags, Resource, Rlimit, Uid, WaitOptions},
     stdio,
     thread::{self, CapabilitySet, CapabilitySets, UnshareFlags},
@@ -31,7 +30,7 @@ use crate::{
         CreateSandbox, Program, SpawnerConfig, Status, convert_to_array, receive_message,
         send_message,
     },
-    root::{DATA_DIRECTORY, enter_root, mount_placeholder_volume, mount_temporary_directory},
+    root::{enter_root, mount_placeholder_volume, mount_temporary_directory},
     system_call_filter::install_filter,
 };
 
@@ -163,14 +162,11 @@ fn run_sandbox(
     send_message(channel, &Status::Ok(()), &[pidfd.as_fd(), directory.as_fd()])?;
 
     let (program, mut cgroup_files) = receive_message::<Program>(channel)?;
-    stdio::dup2_stdin(cgroup_files.pop().context("the program has no standard input")?)?;
+    let (doorbell, input) =
+        cgroup_files.pop().zip(cgroup_files.pop()).context("the program has no shared files")?;
+    stdio::dup2_stdin(input)?;
     for file in cgroup_files {
         rustix::io::write(file, b"0").context("cannot join a cgroup")?;
-    }
-    if !is_zygote {
-        // The volume covers the directory of all volumes, and the program cannot unmount it.
-        mount_bind(Path::new(DATA_DIRECTORY).join(&program.volume_name), DATA_DIRECTORY)
-            .context("cannot mount the volume")?;
     }
     // The preloaded library raises the soft limit of the processes that start during recovery.
     let recovery_bytes = config.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
@@ -190,12 +186,24 @@ fn run_sandbox(
         mount_placeholder_volume()?;
         keep_zygote_capabilities().context("cannot keep the capabilities of a zygote")?;
         stdio::dup2_stdin(channel)?;
+    } else {
+        pass_doorbell(&doorbell).context("cannot pass the doorbell")?;
     }
     thread::set_no_new_privs(true)?;
     process::nice(program.nice_increment)?;
     let (path, arguments) = program.command.split_first().context("the command is empty")?;
     let error = Command::new(path).args(arguments).env_clear().envs(program.environment).exec();
     Err(error).with_context(|| format!("cannot execute {}", path.display()))
+}
+
+/// Replaces whatever file the node has inherited under that number.
+fn pass_doorbell(doorbell: &OwnedFd) -> io::Result<()> {
+    // SAFETY: the calls take no pointer, and the program's execution is the only later use of a descriptor.
+    let is_passed = unsafe {
+        libc::dup2(doorbell.as_raw_fd(), FALLBACK_DESCRIPTOR) != -1
+            && libc::fcntl(FALLBACK_DESCRIPTOR, libc::F_SETFD, 0) != -1
+    };
+    if is_passed { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// The node may have inherited open files from the program that started it.

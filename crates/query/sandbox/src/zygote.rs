@@ -5,10 +5,10 @@
 //!
 //! - To the zygote, in place of `CreateSandbox`: the user ID and group ID (`u32`), and the size of
 //!   `/tmp` (`u64`).
-//! - To the clone, in place of `Program`: `nice_increment` (`i32`), and the bytes of `volume_name`.
+//! - To the clone, in place of `Program`: `nice_increment` (`i32`).
 //!   Its descriptors are those of the cgroups, and then the files that it shares with the node.
 
-use std::{fs, io, os::unix::ffi::OsStrExt, sync::Arc};
+use std::{fs, io, sync::Arc};
 
 use futures_util::FutureExt;
 use rustix::process;
@@ -23,10 +23,6 @@ pub struct Zygote {
     pool: Arc<SandboxPool>,
     /// Present until it is dropped.
     process: Option<Sandbox>,
-}
-
-pub(crate) fn encode_clone_program(program: &Program) -> Vec<u8> {
-    [&program.nice_increment.to_le_bytes(), program.volume_name.as_os_str().as_bytes()].concat()
 }
 
 impl Zygote {
@@ -44,7 +40,7 @@ impl Zygote {
         if process::geteuid().is_root() {
             map_sandbox_users(process)?;
         }
-        process.send_program(program, tenant_cgroup, Vec::new()).await?;
+        process.send_program(program, tenant_cgroup, None).await?;
         let (channel, _) = process.launcher.as_ref().expect("a zygote keeps its channel");
         if let Err(cause) = process.resume_during(channel.receive_status()).await {
             let (_, output) = process.launcher.as_mut().expect("a zygote keeps its channel");

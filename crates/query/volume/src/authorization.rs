@@ -32,8 +32,8 @@ const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
 impl Branch {
     /// Returns whether the process may begin a commit. It may then begin others for [`PERMIT_DURATION`].
     pub async fn permit_commits(&self, pid: u32, slot_index: usize) -> bool {
-        let table = self.backends.commit_table.get();
-        let Some(table) = table.filter(|it| slot_index < it.slots.len()) else { return false };
+        let Some(memory) = self.backends.memory.get() else { return false };
+        let Some(slot) = memory.commit_table.slots.get(slot_index) else { return false };
         let clock_reading =
             Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
         let mut duration = PERMIT_DURATION;
@@ -43,11 +43,9 @@ impl Branch {
             let Some(deadline) = authorization.await.flatten() else { return false };
             duration = duration.min(deadline.saturating_duration_since(Instant::now()) / 2);
             *backend.permit.lock() =
-                Some(CommitPermit { table: table.clone(), slot_index, deadline });
+                Some(CommitPermit { memory: memory.clone(), slot_index, deadline });
         }
-        table.slots[slot_index]
-            .permit_end_nanos
-            .store((clock_reading + duration).as_nanos() as u64, SeqCst);
+        slot.permit_end_nanos.store((clock_reading + duration).as_nanos() as u64, SeqCst);
         true
     }
 
@@ -79,7 +77,7 @@ impl Branch {
                 commit.base_lsn.get_or_insert(head_lsn);
             }
         }
-        if self.backends.commit_table.get().is_some_and(|it| it.has_changes.swap(0, SeqCst) != 0) {
+        if self.backends.find_commit_table().is_some_and(|it| it.has_changes.swap(0, SeqCst) != 0) {
             self.state.lock().transaction_commit_number = commit_number;
         }
     }

@@ -1,7 +1,6 @@
 //! The processes that serve clients. Other processes, such as autovacuum workers, have no restrictions.
 
 use std::{
-    io,
     os::fd::OwnedFd,
     pin::Pin,
     sync::{
@@ -10,13 +9,14 @@ use std::{
     },
 };
 
+use pagefork_instance_memory::commit_table::{CommitSlot, CommitTable};
 use pagefork_protocol::revocations::TokenIdentity;
 use pagefork_types::Lsn;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::commit_memory::{CommitMemory, CommitSlot};
+use crate::SharedMemory;
 
 pub trait CommitAuthorizer: Send + Sync {
     /// Returns until when the backend's token counts as not revoked, or `None` if it is revoked.
@@ -41,18 +41,19 @@ pub(crate) struct PendingCommit {
 
 /// The last authorization of a backend's commits.
 pub(crate) struct CommitPermit {
-    pub table: Arc<CommitMemory>,
+    pub memory: Arc<SharedMemory>,
     pub slot_index: usize,
     pub deadline: Instant,
 }
 
 impl CommitPermit {
     pub fn get_slot(&self) -> &CommitSlot {
-        &self.table.slots[self.slot_index]
+        &self.memory.commit_table.slots[self.slot_index]
     }
 }
 
 pub struct ClientBackend {
+    pub(crate) pidfd: Arc<OwnedFd>,
     pub(crate) authorizer: Box<dyn CommitAuthorizer>,
     pub(crate) permit: Mutex<Option<CommitPermit>>,
     pub(crate) pending_commit: Mutex<Option<PendingCommit>>,
@@ -82,24 +83,30 @@ impl ClientBackend {
 
 #[derive(Default)]
 pub(crate) struct ClientBackends {
-    /// The keys are process IDs in the node's namespace.
+    /// The keys are process IDs in the instance's namespace.
     by_pid: Mutex<FxHashMap<u32, Weak<ClientBackend>>>,
-    pub commit_table: OnceLock<Arc<CommitMemory>>,
+    pub memory: OnceLock<Arc<SharedMemory>>,
 }
 
 impl ClientBackends {
-    pub fn create_commit_table(&self) -> io::Result<OwnedFd> {
-        let (table, file) = CommitMemory::create_mapping()?;
-        assert!(self.commit_table.set(table.into()).is_ok(), "a volume has one instance");
-        Ok(file)
+    pub fn set_memory(&self, memory: SharedMemory) -> Arc<SharedMemory> {
+        let memory = Arc::new(memory);
+        assert!(self.memory.set(memory.clone()).is_ok(), "a volume has one instance");
+        memory
+    }
+
+    pub fn find_commit_table(&self) -> Option<&CommitTable> {
+        Some(&self.memory.get()?.commit_table)
     }
 
     pub fn add_backend(
         &self,
         pid: u32,
+        pidfd: Arc<OwnedFd>,
         authorizer: Box<dyn CommitAuthorizer>,
     ) -> Arc<ClientBackend> {
         let backend = Arc::new(ClientBackend {
+            pidfd,
             authorizer,
             permit: Mutex::default(),
             pending_commit: Mutex::default(),

@@ -1,7 +1,6 @@
 //! An attached branch: its file system, and the committed pages under it.
 
 use std::{
-    ops::Range,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -26,6 +25,7 @@ use crate::{
     cpu_meter::CpuMeter,
     policy::PersistPolicy,
     prefetch::ScanDetector,
+    requests::leave_doorbell_thread,
 };
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -36,8 +36,6 @@ pub(crate) struct Branch {
     pub quota: TenantQuota,
     pub cpu_meter: Arc<CpuMeter>,
     pub claim: OwnershipClaim,
-    pub uid: u32,
-    pub gid: u32,
     pub state: Mutex<BranchState>,
     pub commits: Commits,
     /// Held while a commit record is in flight, because each is built on the one before.
@@ -106,7 +104,6 @@ impl Branch {
         client: Client,
         claim: OwnershipClaim,
         info: &OwnerInfo,
-        user: (u32, u32),
         state: BranchState,
     ) -> Self {
         let quota = client.get_tenant_quota(claim.tenant_id);
@@ -116,8 +113,6 @@ impl Branch {
             quota,
             client,
             claim,
-            uid: user.0,
-            gid: user.1,
             state: Mutex::new(state),
             commits: Commits::default(),
             spill_lock: Default::default(),
@@ -168,7 +163,6 @@ impl Branch {
         };
         let mut deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
-            // A process cannot be killed while it waits for a reply, so fencing ends the wait.
             let error = match self.fenced.run_until_cancelled(attempt()).await {
                 Some(Ok(output)) => return Ok(output),
                 Some(Err(error)) => error,
@@ -222,6 +216,7 @@ impl Branch {
                 Err(FileError::MissingPages(page_numbers)) => page_numbers,
                 result => return Ok(result),
             };
+            leave_doorbell_thread().await;
             let fetch = self.retry_or_fence(|| self.fetch_pages(&page_numbers));
             let (snapshot, pages) = Box::pin(fetch).await?;
             fetched.add_pages(&snapshot, &page_numbers, pages);
@@ -234,39 +229,6 @@ impl Branch {
     ) -> OperationResult<T> {
         self.run_operation(|file_system, _, source| file_system.run_transaction(source, &operation))
             .await
-    }
-
-    /// Returns the items for which `read` succeeds, in any order. The pages that they lack are fetched
-    /// together. A failed fetch is not repeated, and does not fence the branch.
-    pub async fn read_in_batches<I, T>(
-        &self,
-        mut items: Vec<I>,
-        read: impl Fn(&Transaction<'_>, &I) -> FileResult<T>,
-    ) -> Result<Vec<(I, T)>> {
-        let (mut fetched, mut outputs) = (FetchedPages::default(), Vec::new());
-        loop {
-            let mut page_numbers = Vec::new();
-            for item in std::mem::take(&mut items) {
-                let result = self.try_operation(&fetched, |file_system, _, source| {
-                    file_system.run_transaction(source, |files| read(files, &item))
-                });
-                match result? {
-                    Ok(output) => outputs.push((item, output)),
-                    Err(FileError::MissingPages(numbers)) => {
-                        page_numbers.extend(numbers);
-                        items.push(item);
-                    }
-                    Err(_) => {}
-                }
-            }
-            if items.is_empty() {
-                return Ok(outputs);
-            }
-            page_numbers.sort_unstable();
-            page_numbers.dedup();
-            let (snapshot, pages) = self.fetch_pages(&page_numbers).await?;
-            fetched.add_pages(&snapshot, &page_numbers, pages);
-        }
     }
 
     pub async fn read_root_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
@@ -303,22 +265,20 @@ impl Branch {
 
     /// Returns the pages that a scan needs soon after this read.
     pub fn list_prefetch_pages(&self, id: InodeId, offset: u64, length: u32) -> Vec<PageNumber> {
-        let Some(Range { start, end }) = self.scans.lock().record_read(id, offset, length) else {
-            return Vec::new();
-        };
+        let range = self.scans.lock().record_read(id, offset, length);
+        range.map_or_else(Vec::new, |it| {
+            self.list_missing_pages(id, it.start, (it.end - it.start) as u32)
+        })
+    }
+
+    /// Returns the pages that a read of the range would fetch first.
+    pub fn list_missing_pages(&self, id: InodeId, offset: u64, length: u32) -> Vec<PageNumber> {
         let result = self.try_operation(&FetchedPages::default(), |file_system, _, source| {
-            file_system.run_transaction(source, |transaction| {
-                transaction.read_file(id, start, (end - start) as u32)
-            })
+            file_system.run_transaction(source, |files| files.read_file(id, offset, length))
         });
         match result {
             Ok(Err(FileError::MissingPages(page_numbers))) => page_numbers,
             _ => Vec::new(),
         }
-    }
-
-    /// Adds pages to the shared cache. A read that needs them reports any error.
-    pub async fn prefetch_pages(self: Arc<Self>, page_numbers: Vec<PageNumber>) {
-        let _ = self.get_snapshot().read_pages(page_numbers).await;
     }
 }

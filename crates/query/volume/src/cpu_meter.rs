@@ -1,7 +1,6 @@
 //! Charges the query node's CPU time for a branch's files to the tenant's SQL quota.
 
 use std::{
-    cell::RefCell,
     future::poll_fn,
     pin::pin,
     sync::{
@@ -17,10 +16,32 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// Less is accumulated, because all of a tenant's branches share its quota's lock.
 const MIN_CHARGE_NANOS: u64 = 1_000_000;
+/// Reading a thread's CPU time is a system call, so consecutive requests of one branch share a reading.
+const MAX_UNMEASURED_REQUEST_COUNT: u32 = 64;
 
-thread_local! {
-    /// The meter of a FUSE thread's last request, and the thread's CPU time when that began.
-    static LAST_REQUEST: RefCell<Option<(Arc<CpuMeter>, Duration)>> = const { RefCell::new(None) };
+/// Divides the CPU time of a doorbell thread between its requests, including the kernel's work between them.
+#[derive(Default)]
+pub(crate) struct ThreadMeter {
+    /// The meter of the last requests, and the thread's CPU time when the first of them began.
+    period: Option<(Arc<CpuMeter>, Duration)>,
+    request_count: u32,
+}
+
+impl ThreadMeter {
+    /// Attributes the thread's time from now on to `meter`.
+    pub fn begin_request(&mut self, meter: &Arc<CpuMeter>) {
+        self.request_count += 1;
+        if self.request_count < MAX_UNMEASURED_REQUEST_COUNT
+            && self.period.as_ref().is_some_and(|period| Arc::ptr_eq(&period.0, meter))
+        {
+            return;
+        }
+        self.request_count = 0;
+        let now = read_thread_cpu_time();
+        if let Some((meter, start_time)) = self.period.replace((meter.clone(), now)) {
+            meter.add_time(now - start_time);
+        }
+    }
 }
 
 pub(crate) struct CpuMeter {
@@ -35,20 +56,6 @@ fn read_thread_cpu_time() -> Duration {
 impl CpuMeter {
     pub fn new(quota: TenantQuota) -> Arc<Self> {
         Arc::new(Self { quota, uncharged_nanos: AtomicU64::new(0) })
-    }
-
-    /// Charges this FUSE thread's previous request, including the kernel's work on its reply, and
-    /// attributes the thread's time from now on to `self`.
-    pub fn begin_request(self: &Arc<Self>) {
-        let now = read_thread_cpu_time();
-        if let Some((meter, start_time)) = LAST_REQUEST.replace(Some((self.clone(), now))) {
-            meter.add_time(now - start_time);
-        }
-    }
-
-    /// Returns the meter of this FUSE thread's last [`Self::begin_request`].
-    pub fn get_current_meter() -> Arc<Self> {
-        LAST_REQUEST.with_borrow(|request| request.as_ref().expect("a request has begun").0.clone())
     }
 
     /// Charges each poll of `task`.

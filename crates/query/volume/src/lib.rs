@@ -1,28 +1,25 @@
-//! Attaches PostgreSQL branches as directories of one FUSE mount. `pagefork_pagefs` is the file system;
-//! this crate reads and commits its pages, holds the branch's ownership, and answers the kernel.
+//! Attaches PostgreSQL branches, and serves their instances' file operations. `pagefork_pagefs` is the file
+//! system; this crate reads and commits its pages, holds the branch's ownership, and answers the requests
+//! in each instance's shared memory.
 //!
-//! Invariants: a FUSE thread never waits for the network or for a write of the disk.
-//! The process that serves the mount never
-//! accesses it with a system call, because it could not be killed while it waits for its own reply.
+//! Invariant: a doorbell thread never waits for the network, for a write of the disk or for an instance.
 
 mod authorization;
 mod backends;
 mod branch;
 mod branch_state;
-mod branch_table;
-mod commit_memory;
 mod commit_queues;
 mod commits;
 mod committed_files;
 mod cpu_meter;
 mod encoding;
-mod fuse;
+mod file_server;
 mod init_forks;
-mod mount;
 mod ownership;
-mod page_index;
 mod policy;
 mod prefetch;
+mod requests;
+mod shared_memory;
 mod spilling;
 mod storage_quota;
 mod template;
@@ -30,6 +27,7 @@ mod volume;
 
 pub use backends::{ClientBackend, CommitAuthorizer};
 pub use committed_files::read_committed_files;
-pub use mount::{Mount, MountConfig};
+pub use file_server::{FileServer, FileServerConfig};
+pub use shared_memory::SharedMemory;
 pub use template::Template;
 pub use volume::Volume;

@@ -5,14 +5,14 @@ use std::ops::Range;
 use pagefork_pagefs::InodeId;
 
 /// A scan is prefetched once it has read this much.
-const MIN_SCAN_BYTES: u64 = 256 << 10;
+const MIN_SCAN_BYTES: u64 = 16 << 10;
 /// A prefetch is as far ahead as the scan has read, up to this distance. A scan that ends early thus
 /// fetches at most as much again.
 const MAX_DISTANCE_BYTES: u64 = 16 << 20;
 /// A prefetch covers at least this much or half of its distance, because a request costs more than a page.
 const MIN_PREFETCH_BYTES: u64 = 1 << 20;
-/// A read continues a scan that ends within this distance. The kernel's readahead reorders reads, and
-/// cached pages leave gaps.
+/// A read continues a scan that ends this far before it, or as far as the scan has read if that is less.
+/// The pages in the server's buffers leave gaps.
 const MAX_GAP_BYTES: u64 = 256 << 10;
 /// The workers of a parallel query scan different parts of one file.
 const MAX_SCAN_COUNT: usize = 16;
@@ -31,8 +31,10 @@ struct Scan {
 impl ScanDetector {
     /// Returns the range of the file to prefetch.
     pub fn record_read(&mut self, id: InodeId, offset: u64, length: u32) -> Option<Range<u64>> {
-        let is_continued =
-            |it: &Scan| it.id == id && it.end_offset.abs_diff(offset) <= MAX_GAP_BYTES;
+        let is_continued = |it: &Scan| {
+            let max_gap_bytes = it.read_bytes.min(MAX_GAP_BYTES);
+            it.id == id && offset.checked_sub(it.end_offset).is_some_and(|gap| gap <= max_gap_bytes)
+        };
         let scan = match self.0.iter().rposition(is_continued) {
             Some(index) => self.0.remove(index),
             None => Scan { id, read_bytes: 0, end_offset: offset, prefetched_offset: offset },

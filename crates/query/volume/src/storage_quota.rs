@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use pagefork_protocol::quota::StorageState;
 use pagefork_types::{Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::{branch::Branch, policy::Phase};
 
@@ -61,11 +61,10 @@ impl Branch {
             && let Some(backend) = self.backends.find_backend(pid)
             && !backend.is_freeing_space.load(Relaxed)
             && backend.excess_wal_bytes.fetch_add(size_bytes, Relaxed) >= MAX_EXCESS_WAL_BYTES
-            && let Some(pid) = Pid::from_raw(pid as i32)
         {
             backend.excess_wal_bytes.store(0, Relaxed);
-            // The process cannot exit while it waits for the reply to its write, so `pid` is valid.
-            let _ = kill_process(pid, Signal::INT);
+            // The only possible error is that the process has exited.
+            let _ = pidfd_send_signal(&backend.pidfd, Signal::INT);
         }
     }
 }

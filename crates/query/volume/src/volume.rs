@@ -2,7 +2,6 @@
 
 use std::{
     os::fd::OwnedFd,
-    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,37 +10,23 @@ use pagefork_pagefs::Domain;
 use pagefork_types::{Error, Lsn, Result};
 use tokio::{sync::OnceCell, time};
 
-use crate::{ClientBackend, CommitAuthorizer, Mount, Template, branch::Branch, policy::Phase};
+use crate::{ClientBackend, CommitAuthorizer, FileServer, Template, branch::Branch, policy::Phase};
 
 const VISIBILITY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-/// A branch that this node owns, as a directory. Dropping the last clone detaches it.
+/// A branch that this node owns, with its files. Dropping the last clone detaches it.
 #[derive(Clone)]
 pub struct Volume(Arc<Attachment>);
 
 struct Attachment {
-    mount: Mount,
-    volume_id: u64,
+    server: FileServer,
     branch: Arc<Branch>,
-    directory: PathBuf,
     detachment: OnceCell<()>,
 }
 
 impl Volume {
-    pub(crate) fn new(mount: Mount, volume_id: u64, branch: Arc<Branch>) -> Self {
-        let directory = mount.get_directory().join(volume_id.to_string());
-        Self(Arc::new(Attachment {
-            mount,
-            volume_id,
-            branch,
-            directory,
-            detachment: OnceCell::new(),
-        }))
-    }
-
-    /// Returns the data directory. Only other processes may access it.
-    pub fn get_directory(&self) -> &Path {
-        &self.0.directory
+    pub(crate) fn new(server: FileServer, branch: Arc<Branch>) -> Self {
+        Self(Arc::new(Attachment { server, branch, detachment: OnceCell::new() }))
     }
 
     pub fn get_epoch(&self) -> Lsn {
@@ -58,15 +43,9 @@ impl Volume {
         self.0.branch.copy_template(template, system_identifier).await
     }
 
-    /// Returns the table of commits and, with `has_page_index`, that index. Call it once, before any
-    /// process has accessed the volume.
-    pub async fn create_shared_files(&self, has_page_index: bool) -> Result<Vec<OwnedFd>> {
-        let Attachment { mount, branch, .. } = &*self.0;
-        let mut files = vec![branch.backends.create_commit_table()?];
-        if has_page_index {
-            files.push(mount.get_access_histories().create_index(branch).await?);
-        }
-        Ok(files)
+    /// Starts to serve an instance. Returns its shared memory and its fallback doorbell. Call it once.
+    pub fn create_shared_files(&self) -> Result<[OwnedFd; 2]> {
+        Ok(self.0.server.get_channels().open_channel(&self.0.branch)?)
     }
 
     /// Returns up to one page of a file in the data directory.
@@ -74,7 +53,7 @@ impl Volume {
         self.0.branch.read_root_file(name).await
     }
 
-    /// Creates or replaces a file that PostgreSQL does not use. The kernel's cache is not updated.
+    /// Creates or replaces a file that PostgreSQL does not use.
     pub async fn write_root_file(&self, name: &str, content: &[u8]) -> Result<()> {
         self.0.branch.write_root_file(name, content).await
     }
@@ -170,13 +149,15 @@ impl Volume {
         self.0.branch.is_confirmed_after(time)
     }
 
-    /// Marks a process as a client's backend. The caller keeps the result until the process has exited.
+    /// Marks a process as a client's backend. `pid` is in the instance's namespace. The caller keeps the result
+    /// until the process has exited.
     pub fn add_client_backend(
         &self,
         pid: u32,
+        pidfd: Arc<OwnedFd>,
         authorizer: Box<dyn CommitAuthorizer>,
     ) -> Arc<ClientBackend> {
-        self.0.branch.backends.add_backend(pid, authorizer)
+        self.0.branch.backends.add_backend(pid, pidfd, authorizer)
     }
 
     /// Fails with the cause before any file operation fails because of it.
@@ -189,15 +170,15 @@ impl Volume {
         self.0.branch.wait_until_fenced().await
     }
 
-    /// Fails every pending and later file operation. A process cannot exit while it waits for one.
+    /// Fails every pending and later file operation.
     pub fn fail_operations(&self, cause: Error) {
         self.0.branch.fence_branch(cause);
     }
 
-    /// Removes the directory and releases the ownership. Call it once no process uses the directory.
+    /// Releases the ownership. Call it once no process uses the files.
     pub async fn detach(&self) {
-        let Attachment { mount, volume_id, branch, detachment, .. } = &*self.0;
-        detachment.get_or_init(|| mount.detach_branch(*volume_id, branch)).await;
+        let Attachment { server, branch, detachment } = &*self.0;
+        detachment.get_or_init(|| server.detach_branch(branch)).await;
     }
 
     /// Returns whether the dirty pages are few enough for a deferring fork to commit them.
@@ -226,10 +207,8 @@ impl Volume {
 impl Drop for Attachment {
     fn drop(&mut self) {
         if !self.detachment.initialized() {
-            let (mount, volume_id, branch) =
-                (self.mount.clone(), self.volume_id, self.branch.clone());
-            let detach = async move { mount.detach_branch(volume_id, &branch).await };
-            self.mount.get_runtime().spawn(detach);
+            let (server, branch) = (self.server.clone(), self.branch.clone());
+            self.server.get_runtime().spawn(async move { server.detach_branch(&branch).await });
         }
     }
 }

@@ -3,7 +3,6 @@ use std::{
     io::Write,
     os::unix::fs::{MetadataExt, fchown},
     path::Path,
-    thread,
     time::{Duration, Instant},
 };
 
@@ -13,8 +12,6 @@ use pagefork_platform::{FileSystem, OsFileSystem};
 /// A killed process holds its lock until the kernel has released its memory and finished its I/O.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
-const UNMOUNT_TIMEOUT: Duration = Duration::from_secs(30);
-const UNMOUNT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Excludes other processes from a directory until it is dropped or the process ends.
 pub struct DirectoryLock {
@@ -67,19 +64,4 @@ pub(crate) fn replace_file(path: &Path, text: &str, metadata: Option<&Metadata>)
 
 pub(crate) fn read_text_file(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// Returns once no FUSE mount is below `directory`, or after [`UNMOUNT_TIMEOUT`]. A separate process
-/// removes a query node's mount after the node has exited.
-pub(crate) fn wait_for_unmounts(directory: &Path) {
-    let Ok(directory) = directory.canonicalize() else { return };
-    let deadline = Instant::now() + UNMOUNT_TIMEOUT;
-    while let Ok(mounts) = procfs::process::Process::myself().and_then(|it| it.mountinfo())
-        && mounts.iter().any(|mount| {
-            mount.fs_type.starts_with("fuse") && mount.mount_point.starts_with(&directory)
-        })
-        && Instant::now() < deadline
-    {
-        thread::sleep(UNMOUNT_POLL_INTERVAL);
-    }
 }

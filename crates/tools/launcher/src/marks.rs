@@ -16,11 +16,7 @@ use pagefork_platform::{FileSystem, OsFileSystem};
 use pagefork_rpc::JoinSecret;
 use tempfile::TempDir;
 
-use crate::{
-    Credentials,
-    files::{read_text_file, wait_for_unmounts},
-    read_join_secret,
-};
+use crate::{Credentials, files::read_text_file, read_join_secret};
 
 const TMPFS_DIRECTORY: &str = "/dev/shm";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
@@ -80,7 +76,6 @@ impl Drop for ClusterDirectory {
         for path in join_secret.and_then(|secret| list_mark_directories(&secret)).iter().flatten() {
             let _ = fs::remove_dir_all(path);
         }
-        wait_for_unmounts(self.get_path());
     }
 }
 

@@ -79,14 +79,14 @@ fn free_a_removed_file_with_its_last_reference_or_after_a_crash() {
     }
     fixture.remove_file("base/x", false).unwrap();
     assert_ne!(fixture.create_file("base/x", false).unwrap(), id);
-    fixture.run_transaction(|files| files.drop_references(id, 1)).unwrap();
+    fixture.run_transaction(|files| files.drop_reference(id)).unwrap();
     fixture.commit_all();
     assert!(fixture.read_inode(id).unwrap() == [7; 3 * PAGE_SIZE]);
 
     let mut fork = fixture.reopen();
     fork.commit_all();
     assert!(fixture.contains_run(7) && !fork.contains_run(7));
-    fixture.run_transaction(|files| files.drop_references(id, 1)).unwrap();
+    fixture.run_transaction(|files| files.drop_reference(id)).unwrap();
     fixture.commit_all();
     assert!(!fixture.contains_run(7));
 }

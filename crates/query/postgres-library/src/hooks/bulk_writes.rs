@@ -13,10 +13,8 @@ use crate::{
     bindings::*,
     global::Global,
     node_calls::{persist_files, try_persist_files},
-    relation_files::flush_all_files,
     server::{
-        IO_ERROR, find_relation_id, inspect_created_files, matches_any_pattern, raise_error,
-        run_with_error_handler,
+        find_relation_id, inspect_created_files, matches_any_pattern, run_with_error_handler,
     },
 };
 
@@ -60,9 +58,6 @@ pub unsafe fn persist_after_checkpoint() {
     let position = GetRedoRecPtr();
     if position != previous_position {
         REDO_POSITION.set(Some(position));
-        if flush_all_files().is_err() {
-            raise_error(IO_ERROR, "cannot flush the files that the command has written");
-        }
         if !IS_TRUNCATING.get() {
             persist_files();
         } else if !try_persist_files() {

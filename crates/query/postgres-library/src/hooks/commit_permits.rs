@@ -3,15 +3,17 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use pagefork_instance_memory::{Operation, commit_table::CommitSlot};
+
 #[cfg(any(feature = "postgres15", feature = "postgres16"))]
 use crate::bindings::MyBackendId as MyProcNumber;
 #[cfg(not(any(feature = "postgres15", feature = "postgres16")))]
 use crate::bindings::MyProcNumber;
 use crate::{
-    commit_table::{CommitSlot, find_commit_table},
     global::Global,
-    node_calls::{CALL_SUCCEEDED, call_node},
-    server::{INSUFFICIENT_PRIVILEGE, IO_ERROR, raise_error},
+    node::get_commit_table,
+    node_calls::call_node,
+    server::{INSUFFICIENT_PRIVILEGE, raise_error},
     system::read_monotonic_nanos,
 };
 
@@ -21,13 +23,11 @@ static ANNOUNCED_SLOT: Global<Option<&CommitSlot>> = Global::new(None);
 
 /// Raises an error unless the session's token permits the commit.
 pub unsafe fn announce_commit(has_changes: bool) {
-    let Some(table) = find_commit_table() else {
-        raise_error(IO_ERROR, "cannot execute COMMIT: the node's shared memory cannot be mapped")
-    };
+    let table = get_commit_table();
     let slot_index = MyProcNumber as usize;
     let slot = &table.slots[slot_index];
     if !HAS_OWN_PERMIT.get() || read_monotonic_nanos() >= slot.permit_end_nanos.load(SeqCst) {
-        if call_node(format_args!("permit_commits.{slot_index}")) != CALL_SUCCEEDED {
+        if call_node(Operation::PermitCommits, slot_index as u64).is_err() {
             let message = "cannot execute COMMIT: the session or its token has ended";
             raise_error(INSUFFICIENT_PRIVILEGE, message);
         }

@@ -9,10 +9,12 @@
 
 use std::{ffi::CStr, mem};
 
+use pagefork_instance_memory::Operation;
+
 use crate::{
     bindings::*,
     global::Global,
-    node_calls::{CALL_SUCCEEDED, call_node},
+    node_calls::call_node,
     server::{matches_any_pattern, run_with_error_handler},
     system::read_monotonic_nanos,
 };
@@ -75,7 +77,7 @@ unsafe fn is_pruning_harmful() -> bool {
     static IS_HARMFUL: Global<bool> = Global::new(false);
     static EXPIRY_NANOS: Global<u64> = Global::new(0);
     if read_monotonic_nanos() >= EXPIRY_NANOS.get() {
-        IS_HARMFUL.set(call_node("check_is_pruning_harmful") == CALL_SUCCEEDED);
+        IS_HARMFUL.set(call_node(Operation::CheckIsPruningHarmful, 0).is_ok());
         EXPIRY_NANOS.set(read_monotonic_nanos() + NODE_STATE_TTL_NANOS);
     }
     IS_HARMFUL.get()

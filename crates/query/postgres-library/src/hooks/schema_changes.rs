@@ -5,6 +5,8 @@
 
 use std::ffi::CStr;
 
+use pagefork_instance_memory::Operation;
+
 use crate::{
     bindings::*,
     global::Global,
@@ -47,7 +49,8 @@ pub fn reset_state() {
 
 pub unsafe fn report_pending_change() {
     if IS_DEFINITION_UNCOMMITTED.take() || SCHEMA_STATE.get() == SchemaState::Changed {
-        call_node("report_schema_change");
+        // It fails only if the commit will.
+        let _ = call_node(Operation::ReportSchemaChange, 0);
         SCHEMA_STATE.set(SchemaState::ChangeReported);
     }
 }

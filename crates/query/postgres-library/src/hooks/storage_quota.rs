@@ -3,22 +3,16 @@
 //!
 //! Invariant: a statement leaves [`IS_FREEING_SPACE`] as it found it, also if it fails.
 
-use std::{
-    ffi::{CStr, c_int},
-    ptr,
-};
+use std::{ffi::CStr, ptr};
+
+use pagefork_instance_memory::{Errno, Operation};
 
 use super::import_commands;
-use crate::{
-    bindings::*,
-    global::Global,
-    node_calls::{CALL_SUCCEEDED, call_node},
-    server::*,
-};
+use crate::{bindings::*, global::Global, node_calls::call_node, server::*};
 
 /// The node's results.
-const QUOTA_REACHED: c_int = libc::EDQUOT;
-const RESERVE_EXHAUSTED: c_int = libc::ENOSPC;
+const QUOTA_REACHED: Errno = Errno::DQUOT;
+const RESERVE_EXHAUSTED: Errno = Errno::NOSPC;
 const STORAGE_STATE_TTL_MICROS: i64 = 100_000;
 
 /// These extend relations in order to free space: with metapages, maps, catalog rows or a compact copy.
@@ -35,19 +29,18 @@ static IS_FREEING_SPACE: Global<bool> = Global::new(false);
 static HAS_WRITING_QUERY: Global<bool> = Global::new(false);
 
 /// Also reports [`IS_FREEING_SPACE`] to the node.
-unsafe fn fetch_storage_state() -> c_int {
-    static STATE: Global<c_int> = Global::new(0);
+unsafe fn fetch_storage_state() -> Option<Errno> {
+    static STATE: Global<Option<Errno>> = Global::new(None);
     static FETCH_TIME: Global<TimestampTz> = Global::new(0);
     static WAS_FREEING_SPACE: Global<bool> = Global::new(false);
     let is_freeing_space = IS_FREEING_SPACE.get();
     // A function or a foreign key can run a nested statement for each row. A refusal is not reused
     // by the next statement, because this one may free space.
     if WAS_FREEING_SPACE.replace(is_freeing_space) != is_freeing_space
-        || (STATE.get() != CALL_SUCCEEDED
-            && FETCH_TIME.get() <= GetCurrentStatementStartTimestamp())
+        || (STATE.get().is_some() && FETCH_TIME.get() <= GetCurrentStatementStartTimestamp())
         || !(0..=STORAGE_STATE_TTL_MICROS).contains(&(GetCurrentTimestamp() - FETCH_TIME.get()))
     {
-        STATE.set(call_node(if is_freeing_space { "begin_freeing" } else { "begin_write" }));
+        STATE.set(call_node(Operation::BeginWrite, is_freeing_space.into()).err());
         FETCH_TIME.set(GetCurrentTimestamp());
     }
     STATE.get()
@@ -71,11 +64,11 @@ unsafe fn run_with_freeing_space(is_freeing_space: bool, execute: impl Fn() + Co
 
 unsafe fn check_storage_state(may_use_reserve: bool, operation: &CStr) {
     let cause = match fetch_storage_state() {
-        RESERVE_EXHAUSTED => {
+        Some(RESERVE_EXHAUSTED) => {
             "the tenant has used up its quota max_storage_bytes and the reserve for deletions, or \
              its share of nearly full storage disks; DROP and TRUNCATE still work"
         }
-        QUOTA_REACHED if !may_use_reserve => {
+        Some(QUOTA_REACHED) if !may_use_reserve => {
             "the tenant has reached its quota max_storage_bytes, or its share of nearly full \
              storage disks; delete branches, or delete data and lower retention_seconds"
         }

@@ -2,20 +2,19 @@
 //! `no_new_privs` and user namespace.
 
 use std::{
-    env,
     ffi::CString,
     fs::File,
     io,
     os::fd::{AsRawFd, FromRawFd, RawFd},
-    process, ptr,
+    process,
 };
 
 use libc::*;
+use pagefork_instance_memory::FALLBACK_DESCRIPTOR;
 
 use super::messages::*;
-use crate::{relation_files::enable_replacements, system::check_result};
+use crate::{files::DATA_DIRECTORY, system::check_result};
 
-pub const DATA_DIRECTORY: &str = "/data";
 const CAPABILITY_VERSION_3: u32 = 0x2008_0522;
 
 /// Like `fork`. The child is process 1 of its namespace and a child of the spawner, so it can outlive
@@ -30,7 +29,7 @@ fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {
     io::Read::read_exact(message, &mut bytes).map(|()| bytes)
 }
 
-/// Waits on `channel` until the node names a volume. `zygote.rs` of `pagefork-sandbox` specifies both
+/// Waits on `channel` until the node sends the files of a volume. `zygote.rs` of `pagefork-sandbox` specifies both
 /// messages. Returns the `nice_increment`.
 pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i32> {
     check_result("unshare", unshare(CLONE_NEWNS | CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS))?;
@@ -42,17 +41,15 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     send_success(channel, [pidfd.as_raw_fd(), File::open("/tmp")?.as_raw_fd()])?;
 
     let Some((message, mut files)) = receive_message(channel)? else { _exit(0) };
-    let (page_index, input) = files.pop().zip(files.pop()).ok_or(io::ErrorKind::InvalidData)?;
+    let (doorbell, input) = files.pop().zip(files.pop()).ok_or(io::ErrorKind::InvalidData)?;
     check_result("dup2", dup2(input.as_raw_fd(), STDIN_FILENO))?;
-    enable_replacements(page_index)?;
+    check_result("dup2", dup2(doorbell.as_raw_fd(), FALLBACK_DESCRIPTOR))?;
     // The other files are those of its cgroups.
     for mut file in files {
         io::Write::write_all(&mut file, b"0")?;
     }
-    let mut message = &message[..];
-    let nice_increment = i32::from_le_bytes(take_bytes(&mut message)?);
+    let nice_increment = i32::from_le_bytes(take_bytes(&mut &message[..])?);
     nice(nice_increment);
-    mount_volume(message)?;
     check_result("setresgid", setresgid(group_id, group_id, group_id))?;
     check_result("setresuid", setresuid(user_id, user_id, user_id))?;
     // Empty permitted and inheritable sets also clear the ambient set.
@@ -71,12 +68,8 @@ unsafe fn replace_temporary_directory(size_bytes: u64) -> io::Result<()> {
     check_result("mount of /tmp", result).map(drop)
 }
 
-/// The placeholder covers the directory of all volumes, and afterwards the volume does.
-unsafe fn mount_volume(name: &[u8]) -> io::Result<()> {
-    let source = CString::new([DATA_DIRECTORY.as_bytes(), b"/", name].concat())?;
-    let target = CString::new(DATA_DIRECTORY)?;
-    env::set_current_dir("/")?;
-    check_result("umount of the placeholder", umount2(target.as_ptr(), MNT_DETACH))?;
-    let result = mount(source.as_ptr(), target.as_ptr(), ptr::null(), MS_BIND, ptr::null());
-    check_result("mount of the volume", result).map(drop)
+/// Runs in the zygote, whose clones would share that writable directory. It uncovers the empty one.
+pub unsafe fn remove_placeholder() -> io::Result<()> {
+    check_result("umount of the placeholder", umount2(DATA_DIRECTORY.as_ptr(), MNT_DETACH))?;
+    check_result("chdir", chdir(DATA_DIRECTORY.as_ptr())).map(drop)
 }

@@ -7,8 +7,7 @@ use std::{
     path::Path,
 };
 
-use super::confinement::DATA_DIRECTORY;
-use crate::bindings::*;
+use crate::{bindings::*, files::DATA_DIRECTORY};
 
 const CONTROL_FILE_PATH: &str = "global/pg_control";
 const CONTROL_BYTES: usize = size_of::<ControlFileData>();
@@ -19,7 +18,7 @@ const TOAST_CHUNK_BYTES: u32 = 1996;
 /// Writes what the postmaster reads before its first `fork`. The server compares each parameter with
 /// its own, so a build with other parameters does not start as a zygote.
 pub unsafe fn create_placeholder() -> io::Result<()> {
-    let directory = Path::new(DATA_DIRECTORY);
+    let directory = Path::new(DATA_DIRECTORY.to_str().expect("the path is ASCII"));
     for name in ["base", "global", "pg_notify", "pg_stat_tmp", "pg_tblspc"] {
         fs::create_dir(directory.join(name))?;
     }

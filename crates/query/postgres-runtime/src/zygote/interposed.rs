@@ -1,7 +1,7 @@
-//! The functions of libc and OpenSSL that the library replaces, because it is in `LD_PRELOAD`.
+//! The functions of libc and OpenSSL that the library replaces, because it is in `LD_PRELOAD`. `files` has
+//! those that access files.
 
 use std::{
-    ffi::CStr,
     fs::File,
     os::fd::{AsRawFd, BorrowedFd, RawFd},
     ptr, slice,
@@ -10,12 +10,12 @@ use std::{
 use libc::*;
 
 use super::{
-    LOCK_FILE_PATH, PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error,
+    PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error,
     serve_clone_requests,
     shared_memory::{self, Mapping},
 };
 use crate::{
-    memory_budget, relation_files,
+    files, memory_budget,
     system::{fail_with_errno, find_original, map_memory},
 };
 
@@ -114,21 +114,6 @@ unsafe extern "C" fn signalfd(descriptor: RawFd, mask: &sigset_t, flags: c_int) 
     result
 }
 
-/// Linux passes the variadic argument `mode` like a named one.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> RawFd {
-    type Signature = unsafe extern "C" fn(*const c_char, c_int, ...) -> RawFd;
-    let is_lock_file = CStr::from_ptr(path) == c"postmaster.pid";
-    let path = if is_lock_file { LOCK_FILE_PATH.as_ptr() } else { path };
-    find_original!(c"open", Signature)(path, flags, mode)
-}
-
-/// A server that calls `open64` also calls `pwrite64`, and so accesses relation files only through FUSE.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_uint) -> RawFd {
-    relation_files::open_relation(path, flags, mode).unwrap_or_else(|| open64(path, flags, mode))
-}
-
 /// Omits the destructors of libraries, which only touch pages of a process that is about to end.
 /// `proc_exit` has already run the server's own callbacks.
 #[unsafe(no_mangle)]
@@ -138,6 +123,7 @@ unsafe extern "C" fn exit(status: c_int) -> ! {
         find_original!(c"exit", unsafe extern "C" fn(c_int) -> !)(status);
     }
     fflush(ptr::null_mut());
+    files::close_all_files();
     _exit(status)
 }
 

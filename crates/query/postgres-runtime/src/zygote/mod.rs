@@ -25,10 +25,7 @@ use std::{
 use libc::{_exit, PR_SET_NAME, STDIN_FILENO, prctl};
 
 use self::{messages::*, shared_memory::MemoryImage};
-use crate::{bindings::*, collation_probe, global::Global};
-
-/// The lock file protects nothing in a sandbox, so it does not need the page file system.
-const LOCK_FILE_PATH: &std::ffi::CStr = c"/tmp/postmaster.pid";
+use crate::{bindings::*, collation_probe, files::LOCK_FILE_PATH, global::Global, node};
 
 #[derive(Clone, Copy, PartialEq)]
 enum ProcessRole {
@@ -42,14 +39,16 @@ static PROCESS_ROLE: Global<ProcessRole> = Global::new(ProcessRole::Other);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
-static CONSTRUCTOR: unsafe extern "C" fn() = prepare_zygote;
+static CONSTRUCTOR: unsafe extern "C" fn() = prepare_postmaster;
 
-unsafe extern "C" fn prepare_zygote() {
+unsafe extern "C" fn prepare_postmaster() {
     // Another program could not resolve the library's references to the server.
     env::remove_var("LD_PRELOAD");
     if env::var_os("PAGEFORK_ZYGOTE").is_some() {
         PROCESS_ROLE.set(ProcessRole::Zygote);
         exit_on_error("create the zygote's data directory", control_file::create_placeholder());
+    } else {
+        exit_on_error("map the node's shared memory", node::connect_to_node());
     }
 }
 
@@ -66,6 +65,7 @@ unsafe fn serve_clone_requests() -> io::Result<()> {
     let image = MemoryImage::capture()?;
     huge_pages::remap_server_code()?;
     descriptors::check_all_are_replaceable()?;
+    confinement::remove_placeholder()?;
     prctl(PR_SET_NAME, c"postgres-zygote".as_ptr());
     send_success(STDIN_FILENO, [])?;
     loop {
@@ -95,7 +95,7 @@ unsafe fn resume_postmaster(image: MemoryImage) -> io::Result<()> {
     image.restore()?;
     descriptors::replace_server_descriptors()?;
     fs::write(&*LOCK_FILE_PATH.to_string_lossy(), format!("{}\n", std::process::id()))?;
-    env::set_current_dir(confinement::DATA_DIRECTORY)?;
+    node::connect_to_node()?;
     control_file::load_from_volume()?;
     // No tenant can write this file, so it normally has only the comments of `initdb`.
     let settings = fs::read_to_string("postgresql.auto.conf")?;

@@ -1,14 +1,11 @@
-//! Takes ownership of a branch, and adds it to the mount as a volume.
+//! Takes ownership of a branch, and opens its file system.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
 use pagefork_types::{Result, TenantId};
 
-use super::{Mount, MountState};
+use super::{FileServer, FileServerState};
 use crate::{
     Volume,
     branch::{Branch, convert_file_error, open_file_system},
@@ -16,17 +13,11 @@ use crate::{
     policy::{BranchHistory, PersistPolicy},
 };
 
-impl Mount {
-    /// Takes the branch over from the owner in `info`, and shows its files to `uid` alone. Fails with
-    /// `HeadMoved` if the owner has changed since `info` was read.
-    pub async fn attach_volume(
-        &self,
-        tenant_id: TenantId,
-        info: &OwnerInfo,
-        uid: u32,
-        gid: u32,
-    ) -> Result<Volume> {
-        let MountState { client, node_address, budget, table, last_volume_id, .. } = &*self.0;
+impl FileServer {
+    /// Takes the branch over from the owner in `info`. Fails with `HeadMoved` if the owner has changed since
+    /// `info` was read.
+    pub async fn attach_volume(&self, tenant_id: TenantId, info: &OwnerInfo) -> Result<Volume> {
+        let FileServerState { client, node_address, budget, .. } = &*self.0;
         let node_lease = client.hold_node_lease(tenant_id, node_address);
         let confirmed_time = Instant::now();
         let head =
@@ -57,10 +48,8 @@ impl Mount {
             operation_count: 0,
             confirmed_time,
         };
-        let branch = Arc::new(Branch::new(client.clone(), claim, info, (uid, gid), state));
-        let volume_id = last_volume_id.fetch_add(1, Ordering::Relaxed) + 1;
-        table.insert_branch(volume_id, branch.clone());
-        let volume = Volume::new(self.clone(), volume_id, branch.clone());
+        let branch = Arc::new(Branch::new(client.clone(), claim, info, state));
+        let volume = Volume::new(self.clone(), branch.clone());
         branch.clone().watch_ownership(node_lease);
         // With its parent's counters, autovacuum would copy the parent's tables into the fork.
         if history == BranchHistory::NewFork && volume.is_shut_down() {

@@ -1,0 +1,16 @@
+//! Serves the requests in each instance's shared memory. `pagefork-instance-memory` has the protocol.
+//!
+//! Invariant: the node trusts nothing in that memory. It copies a request before it checks it, and a request
+//! names only paths and the handles that its instance has opened.
+
+mod calls;
+mod channel;
+mod doorbell_threads;
+mod open_files;
+mod operations;
+mod paths;
+
+pub(crate) use self::{
+    channel::ChannelTable,
+    doorbell_threads::{leave_doorbell_thread, start_doorbell_threads},
+};

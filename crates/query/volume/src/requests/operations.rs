@@ -1,0 +1,355 @@
+//! Executes a request on the branch's file system. Only sizes are stored: modes, owners and times are fixed.
+//!
+//! Invariant: a file's size and its version change together, under the lock of the branch's state.
+
+use pagefork_instance_memory::{
+    DATA_BYTES, Errno, FileKind, FileStatus, MAX_PATH_BYTES, OpenFlags, Operation, Reply, Request,
+    Slot, encode_entry,
+};
+use pagefork_pagefs::{Domain, FileError, FileResult, InodeId, Metadata, PAGE_SIZE, Transaction};
+use pagefork_types::PageNumber;
+
+use super::{channel::Channel, open_files::OpenFile, paths::VolumePath};
+use crate::{branch::OperationResult, commits::Flush};
+
+/// A read-only file in the data directory. Opening it commits all WAL written so far, and its content
+/// is the resulting LSN in decimal.
+const LSN_FILE_NAME: &str = "pagefork.lsn";
+/// A listing ends after the hash bucket that takes it to this size. A bucket has at most one page.
+const MIN_LISTING_BYTES: usize = 2 * PAGE_SIZE;
+
+fn convert_result<T>(result: OperationResult<T>) -> Result<T, Errno> {
+    result.or(Err(Errno::IO))?.map_err(|error| match error {
+        FileError::NotFound => Errno::NOENT,
+        FileError::AlreadyExists => Errno::EXIST,
+        FileError::NotDirectory => Errno::NOTDIR,
+        FileError::IsDirectory => Errno::ISDIR,
+        FileError::NotEmpty => Errno::NOTEMPTY,
+        FileError::NameTooLong => Errno::NAMETOOLONG,
+        FileError::CrossesDomains => Errno::XDEV,
+        FileError::NotPermitted => Errno::PERM,
+        FileError::NoSpace => Errno::NOSPC,
+        FileError::FileTooLarge => Errno::FBIG,
+        FileError::MissingPages(_) | FileError::Corrupt(_) | FileError::Spill(_) => Errno::IO,
+    })
+}
+
+fn check_length(request: &Request, max_bytes: usize) -> Result<u32, Errno> {
+    if request.length as usize <= max_bytes { Ok(request.length) } else { Err(Errno::INVAL) }
+}
+
+fn copy_data(request: &Request, slot: Slot<'_>, max_bytes: usize) -> Result<Vec<u8>, Errno> {
+    let mut data = vec![0; check_length(request, max_bytes)? as usize];
+    slot.read_data(0, &mut data);
+    Ok(data)
+}
+
+/// `parts` have at most [`DATA_BYTES`].
+fn create_data_reply<'a>(slot: Slot<'_>, parts: impl IntoIterator<Item = &'a [u8]>) -> Reply {
+    let length = parts.into_iter().fold(0, |offset, part| {
+        slot.write_data(offset, part);
+        offset + part.len()
+    });
+    Reply { length: length as u32, ..Reply::default() }
+}
+
+fn is_writable(flags: OpenFlags) -> bool {
+    flags.intersects(OpenFlags::WRONLY | OpenFlags::RDWR)
+}
+
+impl Channel {
+    /// The operations that can wait for a commit are boxed, so that the others need little memory.
+    pub async fn execute_request(&self, request: Request, slot: Slot<'_>) -> Result<Reply, Errno> {
+        use Operation::*;
+        let request = &request;
+        self.branch.check_is_unfenced().or(Err(Errno::IO))?;
+        match request.operation {
+            Open | GetPathStatus | ListDirectory | CreateDirectory | RemoveDirectory
+            | RemoveFile => {
+                let bytes = copy_data(request, slot, MAX_PATH_BYTES)?;
+                return self.execute_on_path(request, &VolumePath::parse(&bytes)?, slot).await;
+            }
+            GetStatus => return self.get_status(request).await.map(Reply::from),
+            Read => return self.read_file(request, slot).await,
+            Write => return Box::pin(self.write_file(request, slot)).await.map(Reply::from),
+            SetSize | Extend => return self.resize_file(request).await.map(Reply::from),
+            Rename => self.rename_file(request, slot).await?,
+            Close => {
+                let file = self.open_files.lock().remove_file(request)?;
+                self.drop_reference(file).await?;
+            }
+            CloseAll => {
+                let files = self.open_files.lock().remove_process(request.process_id);
+                for file in files {
+                    self.drop_reference(file).await?;
+                }
+            }
+            Prefetch => {
+                let (id, length) =
+                    (self.get_stored_file(request)?.0, check_length(request, DATA_BYTES)?);
+                self.start_prefetch(self.branch.list_missing_pages(id, request.argument, length));
+            }
+            SyncWal => {
+                _ = Box::pin(self.branch.commit_domain(Domain::Wal)).await.or(Err(Errno::IO))?
+            }
+            ReportSchemaChange => self.report_schema_change(),
+            PermitCommits => Box::pin(self.permit_commits(request)).await?,
+            PersistData => Box::pin(self.persist_data()).await?,
+            CheckIsPruningHarmful => self.check_is_pruning_harmful()?,
+            BeginWrite => self.begin_write(request)?,
+        }
+        Ok(Reply::default())
+    }
+
+    async fn run_transaction<T>(
+        &self,
+        operation: impl Fn(&mut Transaction<'_>) -> FileResult<T>,
+    ) -> Result<T, Errno> {
+        convert_result(self.branch.run_transaction(operation).await)
+    }
+
+    /// Runs within the transaction that has read `metadata`.
+    fn create_status(&self, metadata: Metadata) -> FileStatus {
+        let kind = match metadata {
+            Metadata { is_directory: true, .. } => FileKind::Directory,
+            Metadata { inode_id: InodeId { domain: Domain::Wal, .. }, .. } => FileKind::Wal,
+            _ => FileKind::Other,
+        };
+        let inode_number = metadata.inode_id.to_bits();
+        let size_version = self.memory.get_size_version(inode_number);
+        FileStatus { kind, inode_number, size: metadata.size, size_version }
+    }
+
+    /// Ends the transaction that has given the file `size`.
+    fn record_size(&self, old_metadata: Metadata, size: u64) -> FileStatus {
+        if size != old_metadata.size {
+            self.memory.record_size_change(old_metadata.inode_id.to_bits());
+        }
+        self.create_status(Metadata { size, ..old_metadata })
+    }
+
+    async fn execute_on_path(
+        &self,
+        request: &Request,
+        path: &VolumePath<'_>,
+        slot: Slot<'_>,
+    ) -> Result<Reply, Errno> {
+        let operation = request.operation;
+        match operation {
+            Operation::Open => self.open_file(request, path).await.map(Reply::from),
+            Operation::ListDirectory => self.list_directory(path, request.argument, slot).await,
+            Operation::RemoveDirectory | Operation::RemoveFile => {
+                let remove = self.run_transaction(|files| {
+                    let (parent, name) = path.find_parent(files)?;
+                    files
+                        .remove_file(parent, name, operation == Operation::RemoveDirectory)
+                        .and(Ok(parent))
+                });
+                if remove.await?.domain == Domain::Wal {
+                    self.branch.handle_wal_removal();
+                }
+                Ok(Reply::default())
+            }
+            _ => {
+                let find_or_create = self.run_transaction(|files| {
+                    let metadata = if operation == Operation::CreateDirectory {
+                        let (parent, name) = path.find_parent(files)?;
+                        files.create_file(parent, name, true)?
+                    } else {
+                        path.get_metadata(files)?
+                    };
+                    Ok(self.create_status(metadata).into())
+                });
+                find_or_create.await
+            }
+        }
+    }
+
+    async fn open_file(
+        &self,
+        request: &Request,
+        path: &VolumePath<'_>,
+    ) -> Result<FileStatus, Errno> {
+        let flags = OpenFlags::from_bits_retain(request.argument as u32);
+        self.open_files.lock().check_capacity()?;
+        let (file, status) = if path.is_root_file(LSN_FILE_NAME) {
+            let lsn = Box::pin(self.branch.commit_domain(Domain::Wal)).await.or(Err(Errno::IO))?;
+            let size = lsn.to_string().len() as u64;
+            (OpenFile::Lsn(lsn), FileStatus { size, ..FileStatus::default() })
+        } else {
+            self.run_transaction(|files| self.open_stored_file(files, path, flags)).await?
+        };
+        let previous_file = self.open_files.lock().insert_file(request, file);
+        if let Some(file) = previous_file {
+            self.drop_reference(file).await?;
+        }
+        Ok(status)
+    }
+
+    fn open_stored_file(
+        &self,
+        files: &mut Transaction<'_>,
+        path: &VolumePath<'_>,
+        flags: OpenFlags,
+    ) -> FileResult<(OpenFile, FileStatus)> {
+        let metadata = match path.find_file(files)? {
+            Some(_) if flags.contains(OpenFlags::CREATE | OpenFlags::EXCL) => {
+                return Err(FileError::AlreadyExists);
+            }
+            Some(metadata) => metadata,
+            None if flags.contains(OpenFlags::CREATE) => {
+                let (parent, name) = path.find_parent(files)?;
+                files.create_file(parent, name, false)?
+            }
+            None => return Err(FileError::NotFound),
+        };
+        match metadata.is_directory {
+            true if is_writable(flags) => return Err(FileError::IsDirectory),
+            false if flags.contains(OpenFlags::DIRECTORY) => return Err(FileError::NotDirectory),
+            _ => {}
+        }
+        let (id, mut size) = (metadata.inode_id, metadata.size);
+        if flags.contains(OpenFlags::TRUNC) && size > 0 {
+            size = 0;
+            files.set_file_size(id, size)?;
+        }
+        files.add_reference(id);
+        Ok((OpenFile::Stored { id, flags }, self.record_size(metadata, size)))
+    }
+
+    async fn drop_reference(&self, file: OpenFile) -> Result<(), Errno> {
+        let OpenFile::Stored { id, .. } = file else { return Ok(()) };
+        self.run_transaction(|files| files.drop_reference(id)).await
+    }
+
+    fn get_stored_file(&self, request: &Request) -> Result<(InodeId, OpenFlags), Errno> {
+        match self.open_files.lock().get_file(request)? {
+            OpenFile::Stored { id, flags } => Ok((id, flags)),
+            OpenFile::Lsn(_) => Err(Errno::PERM),
+        }
+    }
+
+    fn get_writable_file(&self, request: &Request) -> Result<(InodeId, OpenFlags), Errno> {
+        Some(self.get_stored_file(request)?).filter(|file| is_writable(file.1)).ok_or(Errno::BADF)
+    }
+
+    async fn get_status(&self, request: &Request) -> Result<FileStatus, Errno> {
+        let file = self.open_files.lock().get_file(request)?;
+        match file {
+            OpenFile::Stored { id, .. } => {
+                self.run_transaction(|files| Ok(self.create_status(files.get_metadata(id)?))).await
+            }
+            OpenFile::Lsn(lsn) => {
+                Ok(FileStatus { size: lsn.to_string().len() as u64, ..FileStatus::default() })
+            }
+        }
+    }
+
+    async fn list_directory(
+        &self,
+        path: &VolumePath<'_>,
+        position: u64,
+        slot: Slot<'_>,
+    ) -> Result<Reply, Errno> {
+        let list = self.run_transaction(|files| {
+            let id = path.get_metadata(files)?.inode_id;
+            let (mut data, mut position) = (Vec::new(), position);
+            while data.len() < MIN_LISTING_BYTES {
+                let entries = files.list_directory(id, position)?;
+                let Some(last_entry) = entries.last() else { return Ok((data, 0)) };
+                position = last_entry.next_position;
+                entries.iter().for_each(|it| encode_entry(&mut data, &it.name, it.is_directory));
+            }
+            Ok((data, position))
+        });
+        let (data, next_position) = list.await?;
+        Ok(Reply { next_position, ..create_data_reply(slot, [&data[..]]) })
+    }
+
+    async fn rename_file(&self, request: &Request, slot: Slot<'_>) -> Result<(), Errno> {
+        let bytes = copy_data(request, slot, 2 * MAX_PATH_BYTES)?;
+        let (path, new_path) =
+            bytes.split_at_checked(request.argument as usize).ok_or(Errno::INVAL)?;
+        let (path, new_path) = (VolumePath::parse(path)?, VolumePath::parse(new_path)?);
+        if path.is_ancestor_of(&new_path) {
+            return Err(Errno::INVAL);
+        }
+        self.run_transaction(|files| {
+            files.rename_file(path.find_parent(files)?, new_path.find_parent(files)?)
+        })
+        .await
+    }
+
+    async fn read_file(&self, request: &Request, slot: Slot<'_>) -> Result<Reply, Errno> {
+        let (offset, length) = (request.argument, check_length(request, DATA_BYTES)?);
+        let file = self.open_files.lock().get_file(request)?;
+        let id = match file {
+            OpenFile::Stored { id, .. } => id,
+            OpenFile::Lsn(lsn) => {
+                let text = lsn.to_string();
+                let bytes =
+                    Vec::from_iter(text.bytes().skip(offset as usize).take(length as usize));
+                return Ok(create_data_reply(slot, [&bytes[..]]));
+            }
+        };
+        self.start_prefetch(self.branch.list_prefetch_pages(id, offset, length));
+        let slices = self.run_transaction(|files| files.read_file(id, offset, length)).await?;
+        Ok(create_data_reply(slot, slices.iter().map(|slice| &slice[..])))
+    }
+
+    /// Adds pages to the shared cache. A read that needs them reports any error.
+    fn start_prefetch(&self, page_numbers: Vec<PageNumber>) {
+        if !page_numbers.is_empty()
+            && let Ok(permit) = self.prefetch_permits.clone().try_acquire_owned()
+        {
+            let snapshot = self.branch.get_snapshot();
+            tokio::spawn(self.branch.cpu_meter.clone().measure_task(async move {
+                drop((snapshot.read_pages(page_numbers).await, permit));
+            }));
+        }
+    }
+
+    async fn write_file(&self, request: &Request, slot: Slot<'_>) -> Result<FileStatus, Errno> {
+        let (branch, (id, flags)) = (&self.branch, self.get_writable_file(request)?);
+        let (offset, data) = (request.argument, copy_data(request, slot, DATA_BYTES)?);
+        if id.domain == Domain::Wal {
+            branch.record_wal_write(request.process_id, request.length.into());
+        }
+        let is_growth_refused = branch.is_growth_refused(request.process_id);
+        let write_data = |files: &mut Transaction<'_>| {
+            let metadata = files.get_metadata(id)?;
+            files.set_is_storage_full(is_growth_refused);
+            files.write_file(id, offset, &data)?;
+            let end = if data.is_empty() { 0 } else { offset + data.len() as u64 };
+            Ok(self.record_size(metadata, metadata.size.max(end)))
+        };
+        let mut result = self.run_transaction(write_data).await;
+        if result == Err(Errno::NOSPC) {
+            // The disk may have space again.
+            branch.spill_pages().await;
+            result = self.run_transaction(write_data).await;
+        }
+        branch.spill_pages().await;
+        let (status, flush) =
+            (result?, Flush::from_write(&data, flags.intersects(OpenFlags::DSYNC)));
+        if let Some(ticket) = branch.handle_write(id.domain, flush) {
+            branch.wait_for_commit(ticket).await.or(Err(Errno::IO))?;
+        }
+        Ok(status)
+    }
+
+    async fn resize_file(&self, request: &Request) -> Result<FileStatus, Errno> {
+        let (id, size) = (self.get_writable_file(request)?.0, request.argument);
+        let is_growth_refused = self.branch.is_growth_refused(request.process_id);
+        self.run_transaction(|files| {
+            let metadata = files.get_metadata(id)?;
+            if request.operation == Operation::Extend && size <= metadata.size {
+                return Ok(self.create_status(metadata));
+            }
+            files.set_is_storage_full(is_growth_refused);
+            files.set_file_size(id, size)?;
+            Ok(self.record_size(metadata, size))
+        })
+        .await
+    }
+}

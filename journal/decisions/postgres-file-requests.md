@@ -1,0 +1,47 @@
+# PostgreSQL's file operations as requests in shared memory
+
+## Problem
+
+One 32-core machine kept the branch job's limits at 30 jobs/s, and saturated near 80. In a profile during a collapse, FUSE took 40% of the busy samples, and waits for
+the spinlocks of its queues most of another 25%. A job made 623 FUSE requests although [a page index and write batches](postgres-data-path.md) bypassed it,
+and the node copied 510 pages into each instance's index. Every page was also copied into the kernel's page cache, under a kernel inode.
+
+## Options
+
+The figures are from a prototype without safety checks, in ms of CPU per job.
+
+| Option | Figure | Verdict |
+|---|---|---|
+| Keep FUSE and its two bypasses | 252 at 60 jobs/s on 32 cores, with 75 of stolen time | No: every instance shares one queue, and each request wakes another CPU twice |
+| Slots in shared memory, and a thread pinned to each CPU | 174 on the same machine, with 2 stolen. The p99 first row fell from 420 to 125 ms | **Chosen** |
+| The same with unpinned threads | 152 against 107 to 110, on 12 cores with the prototype's other steps | No: the pinning is the gain |
+| A third bypass beside FUSE | | No: two caches of one file need invalidation, which caused the page index's bugs |
+
+## How a process wakes the thread of its CPU
+
+The prototype wrote an instance's number to one blocking FIFO for each CPU. Any tenant could fill it, or break its framing with a three-byte write.
+
+| Option | Verdict |
+|---|---|
+| An `eventfd` for each instance and CPU | No: 160,000 descriptors for 5,000 instances on 32 cores |
+| One `eventfd` for each instance, in every thread's `epoll` set | No: the kernel wakes all threads or an arbitrary one, not the local one |
+| A futex in a page that all instances map read-only | No: a waker that cannot change the word loses wake-ups, and any instance could requeue the node's waiter |
+| A datagram socket with credentials | No: its queue is shared too, and a message costs more than a pipe's |
+| Seccomp's user notification, which can wake on the caller's CPU | No: it needs Linux 6.6 and a thread for each instance |
+| The FIFO as a hint, and one `eventfd` for each instance as the fallback | **Chosen** |
+
+A message has a random key and a slot number, and its last byte has a marker bit, so it is decoded after any garbage. The FIFO is never needed for progress:
+a process that finds it full or absent, or whose request is not taken within 20 ms, writes to its own `eventfd`. That one rule also covers a CPU outside the node's
+affinity, and a thread that waits for a spilled page.
+
+## Other decisions
+
+| Question | Decision |
+|---|---|
+| How a request names a file | By a handle that the node maps to an inode. The prototype passed inode numbers, with which an instance could reach the file system's internal directories |
+| Removed files that are open | They stay readable. Handles with generations and `ESTALE` would need no `Close` request, but `pg_internal.init` and the password files are read while another process replaces them |
+| Who sent a request | The slot's process ID is a claim within one instance. FUSE gave a real one, but native code in a backend could always write its siblings' shared memory, or omit a call. A signal goes only to a pidfd from the login |
+| Copying the data | With relaxed atomic words, so the protocol's crate has no unsafe code. It is slower than `memcpy` |
+| File sizes | The node increments one of 256 counters under the branch's lock. An increment after the lock's release would let one backend use a new page while another still saw the old size |
+| Readahead | The kernel's is gone, so the node's own starts after 16 KiB instead of 256 KiB |
+| A request that starts a thread | It first moves to the runtime. A blocking thread that a pinned one starts would inherit its single CPU, and the runtime reuses such threads for everything |
