@@ -35,8 +35,6 @@ pub struct FileSystem {
     /// Indexed by domain.
     pub(crate) layers: [Layers; 3],
     pub(crate) added_page_count: u64,
-    /// The last whole content of each page that is partly overwritten.
-    pub(crate) torn_pages: FxHashMap<PageNumber, Bytes>,
     pub(crate) reference_counts: FxHashMap<InodeId, u64>,
     pub(crate) control: ControlState,
     pub(crate) written_wal: Option<Range<u64>>,
@@ -63,7 +61,6 @@ impl FileSystem {
             layers: Domain::ALL.map(create_layers),
             budget,
             added_page_count: 0,
-            torn_pages: FxHashMap::default(),
             reference_counts: FxHashMap::default(),
             control: ControlState::default(),
             written_wal: None,
@@ -132,7 +129,7 @@ impl FileSystem {
             "domain={domain:?} cannot begin a commit"
         );
         let (mut used_page_count, mut removed_wal_names) = (0, Vec::new());
-        let mut active = DirtyPages::new(self.budget.clone());
+        let active = DirtyPages::new(self.budget.clone());
         if domain == Domain::Data {
             self.run_transaction(source, |transaction| {
                 used_page_count = transaction.read_superblock(domain)?.used_page_count;
@@ -140,12 +137,6 @@ impl FileSystem {
                 removed_wal_names.extend(entries.into_iter().map(|entry| entry.name));
                 Ok(())
             })?;
-            let frozen = &mut self.layers[domain as usize].active;
-            for (&page_number, whole_page) in &self.torn_pages {
-                let torn_page = frozen.read_page(page_number)?.expect("a torn page is dirty");
-                active.write_page(page_number, torn_page);
-                frozen.write_page(page_number, whole_page.clone());
-            }
         }
         let layers = &mut self.layers[domain as usize];
         let pages = layers.frozen.insert(std::mem::replace(&mut layers.active, active).into());

@@ -82,13 +82,6 @@ impl Transaction<'_> {
             self.edit_page(page_number, &old_page, |page| {
                 page[range.clone()].copy_from_slice(part)
             });
-            // The kernel can split one `write` call anywhere.
-            if matches!(inode.role, Role::Relation | Role::Control)
-                && range.end < PAGE_SIZE
-                && end < old_inode.size
-            {
-                self.torn_page = Some((page_number, old_page));
-            }
         }
         if inode != old_inode {
             self.write_inode(id, &inode)?;

@@ -145,9 +145,9 @@ pub(crate) enum Kind {
 pub(crate) enum Role {
     #[default]
     Other,
-    /// A file whose pages are overwritten only as a whole.
+    /// A file of a table or an index. The server writes each of its pages with one request.
     Relation,
-    /// `pg_control`, whose one page is overwritten only as a whole.
+    /// `pg_control`, whose one page the server writes with one request.
     Control,
     /// A directory whose entries are all in the `Local` domain.
     LocalParent,

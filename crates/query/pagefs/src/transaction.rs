@@ -16,8 +16,6 @@ pub struct Transaction<'a> {
     source: PageSource<'a>,
     pages: FxHashMap<PageNumber, Bytes>,
     discards: Vec<PageRange>,
-    /// A page of which the operation wrote only the first part, with its previous content.
-    pub(crate) torn_page: Option<(PageNumber, Bytes)>,
     pub(crate) is_storage_full: bool,
     pub(crate) added_page_count: u32,
 }
@@ -35,24 +33,16 @@ impl FileSystem {
             source,
             pages: FxHashMap::default(),
             discards: Vec::new(),
-            torn_page: None,
             is_storage_full: false,
             added_page_count: 0,
         };
         let output = operation(&mut transaction)?;
-        let Transaction { pages, discards, torn_page, added_page_count, .. } = transaction;
+        let Transaction { pages, discards, added_page_count, .. } = transaction;
         self.added_page_count += u64::from(added_page_count);
         for range in discards {
-            self.torn_pages.retain(|page_number, _| !range.contains(page_number));
             self.get_layers_mut(range.start).active.discard_pages(range);
         }
         for (page_number, page) in pages {
-            match &torn_page {
-                Some((torn_number, old_page)) if *torn_number == page_number => {
-                    self.torn_pages.entry(page_number).or_insert_with(|| old_page.clone());
-                }
-                _ => drop(self.torn_pages.remove(&page_number)),
-            }
             self.get_layers_mut(page_number).active.write_page(page_number, page);
         }
         Ok(output)

@@ -49,22 +49,6 @@ fn list_each_entry_once_while_the_directory_grows() {
 }
 
 #[test]
-fn never_commit_a_partly_overwritten_relation_page() {
-    let mut fixture = Fixture::create();
-    create_file(&mut fixture, "base/16384", &[1; 2 * PAGE_SIZE]);
-    fixture.write_file("base/16384", 0, &[2; PAGE_SIZE + 1000]).unwrap();
-    fixture.commit_all();
-    fixture.write_file("base/16384", PAGE_SIZE + 1000, &[2; 920]).unwrap();
-    fixture.commit_all();
-    let expected_content = [[2; PAGE_SIZE], [1; PAGE_SIZE]].concat();
-    assert!(fixture.reopen().read_file("base/16384").unwrap() == expected_content);
-
-    fixture.write_file("base/16384", PAGE_SIZE + 1920, &[2; PAGE_SIZE - 1920]).unwrap();
-    fixture.commit_all();
-    assert!(fixture.reopen().read_file("base/16384").unwrap() == [2; 2 * PAGE_SIZE]);
-}
-
-#[test]
 fn free_a_removed_file_with_its_last_reference_or_after_a_crash() {
     let mut fixture = Fixture::create();
     create_file(&mut fixture, "base/x", &[7; 3 * PAGE_SIZE]);
