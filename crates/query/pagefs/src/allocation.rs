@@ -6,7 +6,7 @@ use bytes::Buf;
 use pagefork_types::PageNumber;
 
 use crate::{
-    Domain, FileError, FileResult, InodeId, Transaction,
+    Domain, FileError, FileResult, FileSystem, InodeId, Transaction,
     dirty_pages::ZERO_PAGE,
     error::ensure_valid,
     format::{
@@ -16,6 +16,18 @@ use crate::{
 };
 
 const INODES_PER_PAGE: u32 = (PAGE_SIZE / INODE_BYTES) as u32;
+/// A job's instance uses about 150 files. A full cache takes 70 KiB, and is cleared.
+const MAX_CACHED_INODE_COUNT: usize = 448;
+
+impl FileSystem {
+    pub(crate) fn cache_inode(&self, id: InodeId, inode: Inode) {
+        let inodes = &mut *self.cached_inodes.borrow_mut();
+        if inodes.len() == MAX_CACHED_INODE_COUNT {
+            inodes.clear();
+        }
+        inodes.insert(id, inode);
+    }
+}
 
 impl Transaction<'_> {
     /// Creates an empty domain, whose pages must be zeros.
@@ -103,14 +115,23 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn read_inode(&self, id: InodeId) -> FileResult<Inode> {
+        if let Some(&(_, inode)) = self.written_inodes.iter().rfind(|it| it.0 == id) {
+            return Ok(inode);
+        }
+        if let Some(&inode) = self.file_system.cached_inodes.borrow().get(&id) {
+            return Ok(inode);
+        }
         let (page_number, offset) = self.locate_inode(id)?;
-        Inode::decode(&self.read_page(page_number)?[offset..], id.domain)
+        let inode = Inode::decode(&self.read_page(page_number)?[offset..], id.domain)?;
+        self.file_system.cache_inode(id, inode);
+        Ok(inode)
     }
 
     pub(crate) fn write_inode(&mut self, id: InodeId, inode: &Inode) -> FileResult<()> {
         let (page_number, offset) = self.locate_inode(id)?;
         let page = self.read_page(page_number)?;
         self.edit_page(page_number, &page, |page| inode.encode(&mut page[offset..]));
+        self.written_inodes.push((id, *inode));
         Ok(())
     }
 

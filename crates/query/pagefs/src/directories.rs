@@ -5,6 +5,8 @@
 //! hash: u64, name`, ended by a `name_length` of 0 or by the end of the page. The top 6 bits of `inode`
 //! are the domain. No two entries have the same hash.
 
+use std::iter;
+
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::CrcAlgorithm;
 
@@ -45,22 +47,23 @@ fn get_bucket_index(hash: u64, bucket_count: u32) -> u32 {
     (hash >> (HASH_BITS - bucket_count.max(1).ilog2())) as u32
 }
 
+/// Removes the first entry from `page`. Returns `None` at the end of its entries.
+fn decode_entry<'a>(page: &mut &'a [u8]) -> FileResult<Option<StoredEntry<'a>>> {
+    let Some(&name_length @ 1..) = page.first() else { return Ok(None) };
+    let entry_bytes = ENTRY_HEADER_BYTES + usize::from(name_length);
+    ensure_valid!(entry_bytes <= page.len(), "a directory entry exceeds its page");
+    let (mut header, name) = page[1..entry_bytes].split_at(ENTRY_HEADER_BYTES - 1);
+    let (is_directory, bits, hash) =
+        (header.get_u8() != 0, header.get_u32_le(), header.get_u64_le());
+    let Some(inode_id) = InodeId::from_bits(bits).filter(|_| hash >> HASH_BITS == 0) else {
+        return Err(FileError::Corrupt(format!("an entry has inode={bits} and hash={hash}")));
+    };
+    *page = &page[entry_bytes..];
+    Ok(Some(StoredEntry { name, is_directory, inode_id, hash }))
+}
+
 fn decode_bucket(mut page: &[u8]) -> FileResult<Vec<StoredEntry<'_>>> {
-    let mut entries = Vec::new();
-    while let Some(&name_length @ 1..) = page.first() {
-        let (mut header, name);
-        let entry_bytes = ENTRY_HEADER_BYTES + usize::from(name_length);
-        ensure_valid!(entry_bytes <= page.len(), "a directory entry exceeds its page");
-        (header, name) = page[1..entry_bytes].split_at(ENTRY_HEADER_BYTES - 1);
-        let (is_directory, bits, hash) =
-            (header.get_u8() != 0, header.get_u32_le(), header.get_u64_le());
-        let Some(inode_id) = InodeId::from_bits(bits).filter(|_| hash >> HASH_BITS == 0) else {
-            return Err(FileError::Corrupt(format!("an entry has inode={bits} and hash={hash}")));
-        };
-        entries.push(StoredEntry { name, is_directory, inode_id, hash });
-        page = &page[entry_bytes..];
-    }
-    Ok(entries)
+    iter::from_fn(|| decode_entry(&mut page).transpose()).collect()
 }
 
 /// Returns `None` if the entries do not fit a page.
@@ -113,9 +116,13 @@ impl Transaction<'_> {
     pub(crate) fn find_entry(&self, id: InodeId, name: &[u8]) -> FileResult<Option<InodeId>> {
         let hash = compute_hash(name);
         let (_, page) = self.read_bucket(&self.read_directory_inode(id)?, hash)?;
-        let entries = decode_bucket(&page)?;
-        let entry = entries.iter().find(|entry| entry.hash == hash && entry.name == name);
-        Ok(entry.map(|entry| entry.inode_id))
+        let mut remainder = &page[..];
+        while let Some(entry) = decode_entry(&mut remainder)? {
+            if entry.hash == hash && entry.name == name {
+                return Ok(Some(entry.inode_id));
+            }
+        }
+        Ok(None)
     }
 
     pub(crate) fn insert_entry(

@@ -1,6 +1,6 @@
 //! The uncommitted state of a file system, and the sets of changes that its owner commits.
 
-use std::{ops::Range, sync::Arc};
+use std::{cell::RefCell, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pagefork_types::PageNumber;
@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, SpillBatch,
-    format::PAGE_BYTES,
+    format::{Inode, PAGE_BYTES},
 };
 
 /// Returns a page as of the last commit, if it is at hand.
@@ -35,6 +35,8 @@ pub struct FileSystem {
     /// Indexed by domain.
     pub(crate) layers: [Layers; 3],
     pub(crate) added_page_count: u64,
+    /// The inodes that operations have used, as of the last one that succeeded. Reading one takes two pages.
+    pub(crate) cached_inodes: RefCell<FxHashMap<InodeId, Inode>>,
     pub(crate) reference_counts: FxHashMap<InodeId, u64>,
     pub(crate) control: ControlState,
     pub(crate) written_wal: Option<Range<u64>>,
@@ -61,6 +63,7 @@ impl FileSystem {
             layers: Domain::ALL.map(create_layers),
             budget,
             added_page_count: 0,
+            cached_inodes: RefCell::default(),
             reference_counts: FxHashMap::default(),
             control: ControlState::default(),
             written_wal: None,

@@ -6,8 +6,9 @@ use pagefork_types::{PageNumber, PageRange};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Domain, FileError, FileResult, FileSystem, PageSource, dirty_pages::ZERO_PAGE,
-    format::Superblock,
+    Domain, FileError, FileResult, FileSystem, InodeId, PageSource,
+    dirty_pages::ZERO_PAGE,
+    format::{Inode, Superblock},
 };
 
 pub struct Transaction<'a> {
@@ -16,6 +17,7 @@ pub struct Transaction<'a> {
     source: PageSource<'a>,
     pages: FxHashMap<PageNumber, Bytes>,
     discards: Vec<PageRange>,
+    pub(crate) written_inodes: Vec<(InodeId, Inode)>,
     pub(crate) is_storage_full: bool,
     pub(crate) added_page_count: u32,
 }
@@ -33,12 +35,14 @@ impl FileSystem {
             source,
             pages: FxHashMap::default(),
             discards: Vec::new(),
+            written_inodes: Vec::new(),
             is_storage_full: false,
             added_page_count: 0,
         };
         let output = operation(&mut transaction)?;
-        let Transaction { pages, discards, added_page_count, .. } = transaction;
+        let Transaction { pages, discards, written_inodes, added_page_count, .. } = transaction;
         self.added_page_count += u64::from(added_page_count);
+        written_inodes.into_iter().for_each(|(id, inode)| self.cache_inode(id, inode));
         for range in discards {
             self.get_layers_mut(range.start).active.discard_pages(range);
         }
