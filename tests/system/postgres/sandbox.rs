@@ -1,8 +1,4 @@
-use std::{
-    fs,
-    os::unix::fs::{FileExt, MetadataExt},
-    path::PathBuf,
-};
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, sync::atomic::Ordering::Relaxed};
 
 use futures_util::future::join_all;
 use pagefork_sdk::{QuotaUpdate, TokenAccess, UpdateTenantRequest};
@@ -13,7 +9,7 @@ use rustix::{
 };
 use tempfile::NamedTempFile;
 
-use crate::fixture::*;
+use crate::{fixture::*, volume_files::VolumeFiles};
 
 pub async fn limit_role_privileges(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
@@ -242,15 +238,12 @@ pub async fn charge_idle_sessions_for_no_freed_memory(major_version: u8) -> Test
 
 /// The test lowers the instance's count of its allocations, so that none of them fails.
 pub async fn kill_an_instance_at_twice_the_memory_limit(major_version: u8) -> TestResult {
-    /// That of `CommitTable::allocated_bytes`, in the standard input of each process.
-    const ALLOCATED_BYTES_OFFSET: u64 = 8;
     for options in MEMORY_LIMIT_OPTIONS {
         let fixture = Fixture::start_with_arguments(major_version, &options).await?;
         let sessions = join_all((0..12).map(|_| fixture.connect(0, "main"))).await;
         run_query(&sessions[0], "CREATE TABLE items AS SELECT 1 AS id").await;
-        let [postmaster] = list_node_postmasters(&fixture).try_into().unwrap();
-        let table = fs::File::options().write(true).open(postmaster.join("fd/0")).unwrap();
-        table.write_all_at(&(-1_i64 << 40).to_ne_bytes(), ALLOCATED_BYTES_OFFSET).unwrap();
+        let files = VolumeFiles::find_newest(&fixture);
+        files.memory.commit_table.allocated_bytes.store(-1 << 40, Relaxed);
 
         let fill_memory = "SELECT set_config('test.value', repeat('x', 25000000), false) IS NULL";
         join_all(sessions.iter().map(|session| try_query(session, fill_memory))).await;
