@@ -1,14 +1,18 @@
 //! The system calls of a sandbox. Any other fails with `ENOSYS`, for which libraries have a fallback.
 //! That keeps an extension's native code away from io_uring, BPF, `ptrace`, keyrings, user namespaces
 //! and network protocols.
+//!
+//! All sandboxes can write to the node's FIFOs. No permitted call waits while it holds a FIFO's lock, as `splice`
+//! would, or changes its capacity, or adds a signal to each of the node's reads.
 
 use std::{collections::BTreeMap, env, io};
 
 use anyhow::{Result, ensure};
 use libc::*;
 use seccompiler::{
-    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
-    SeccompRule,
+    BpfProgram, SeccompAction, SeccompCmpArgLen,
+    SeccompCmpOp::{self, Eq, MaskedEq, Ne},
+    SeccompCondition, SeccompFilter, SeccompRule,
 };
 
 #[rustfmt::skip]
@@ -16,8 +20,8 @@ const PERMITTED_CALLS: &[c_long] = &[
     // Files
     SYS_chdir, SYS_close, SYS_close_range, SYS_copy_file_range, SYS_dup, SYS_dup3, SYS_faccessat,
     SYS_faccessat2, SYS_fallocate, SYS_fchdir, SYS_fchmod, SYS_fchmodat, SYS_fchown, SYS_fchownat,
-    SYS_fcntl, SYS_fdatasync, SYS_flock, SYS_fstat, SYS_fstatfs, SYS_fsync, SYS_ftruncate, SYS_getcwd,
-    SYS_getdents64, SYS_ioctl, SYS_linkat, SYS_lseek, SYS_mkdirat, SYS_newfstatat, SYS_openat,
+    SYS_fdatasync, SYS_flock, SYS_fstat, SYS_fstatfs, SYS_fsync, SYS_ftruncate, SYS_getcwd,
+    SYS_getdents64, SYS_linkat, SYS_lseek, SYS_mkdirat, SYS_newfstatat, SYS_openat,
     SYS_pipe2, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_read,
     SYS_readlinkat, SYS_readv, SYS_renameat2, SYS_statfs, SYS_statx, SYS_symlinkat, SYS_syncfs,
     SYS_truncate, SYS_umask, SYS_unlinkat, SYS_utimensat, SYS_write, SYS_writev,
@@ -71,15 +75,23 @@ pub fn install_filter() -> Result<()> {
 fn compile_filter() -> Result<BpfProgram> {
     let numbers = PERMITTED_CALLS.iter().chain(ARCHITECTURE_CALLS);
     let mut rules = BTreeMap::from_iter(numbers.map(|&number| (number, Vec::new())));
-    for (number, operator, first_argument) in [
-        (SYS_clone, SeccompCmpOp::MaskedEq(CLONE_NEWUSER as u64), 0),
-        (SYS_unshare, SeccompCmpOp::MaskedEq(CLONE_NEWUSER as u64), 0),
-        (SYS_socket, SeccompCmpOp::Eq, AF_UNIX as u64),
-        (SYS_socketpair, SeccompCmpOp::Eq, AF_UNIX as u64),
+    // A call is permitted if it meets all conditions of one of its rules. Each compares the argument at an index.
+    let create_rule = |conditions: &[(u8, SeccompCmpOp, u64)]| {
+        let conditions = conditions.iter().cloned().map(|(index, operator, value)| {
+            SeccompCondition::new(index, SeccompCmpArgLen::Dword, operator, value)
+        });
+        SeccompRule::new(conditions.collect::<Result<_, _>>()?)
+    };
+    for (number, conditions) in [
+        (SYS_clone, &[(0, MaskedEq(CLONE_NEWUSER as u64), 0)][..]),
+        (SYS_unshare, &[(0, MaskedEq(CLONE_NEWUSER as u64), 0)]),
+        (SYS_socket, &[(0, Eq, AF_UNIX as u64)]),
+        (SYS_socketpair, &[(0, Eq, AF_UNIX as u64)]),
+        (SYS_fcntl, &[(1, Ne, F_SETPIPE_SZ as u64), (1, Ne, F_SETFL as u64)]),
+        (SYS_fcntl, &[(1, Eq, F_SETFL as u64), (2, MaskedEq(O_ASYNC as u64), 0)]),
+        (SYS_ioctl, &[(1, Ne, FIOASYNC)]),
     ] {
-        let condition =
-            SeccompCondition::new(0, SeccompCmpArgLen::Dword, operator, first_argument)?;
-        rules.insert(number, vec![SeccompRule::new(vec![condition])?]);
+        rules.entry(number).or_default().push(create_rule(conditions)?);
     }
     let refusal = SeccompAction::Errno(ENOSYS as u32);
     Ok(SeccompFilter::new(rules, refusal, SeccompAction::Allow, env::consts::ARCH.try_into()?)?
@@ -104,6 +116,11 @@ mod tests {
                 (SYS_unshare, -1, ENOSYS),
                 (SYS_ptrace, -1, ENOSYS),
                 (SYS_io_uring_setup, 0, ENOSYS),
+                (SYS_splice, -1, ENOSYS),
+                (SYS_vmsplice, -1, ENOSYS),
+                (SYS_tee, -1, ENOSYS),
+                #[cfg(target_arch = "x86_64")]
+                (SYS_sendfile, -1, ENOSYS),
             ] {
                 // SAFETY: the arguments are invalid, so each call fails without the filter too.
                 assert_eq!(unsafe { syscall(number, first_argument, -1isize, 0usize) }, -1);
@@ -112,6 +129,19 @@ mod tests {
                     Some(expected_errno),
                     "number={number}"
                 );
+            }
+            for (number, command, argument, expected_errno) in [
+                (SYS_fcntl, F_GETFL, O_ASYNC, EBADF),
+                (SYS_fcntl, F_SETFL, O_NONBLOCK, EBADF),
+                (SYS_fcntl, F_SETFL, O_NONBLOCK | O_ASYNC, ENOSYS),
+                (SYS_fcntl, F_SETPIPE_SZ, 4096, ENOSYS),
+                (SYS_ioctl, FIONBIO as c_int, 0, EBADF),
+                (SYS_ioctl, FIOASYNC as c_int, 0, ENOSYS),
+            ] {
+                // SAFETY: the descriptor is invalid.
+                assert_eq!(unsafe { syscall(number, -1, command, argument) }, -1);
+                let errno = io::Error::last_os_error().raw_os_error();
+                assert_eq!(errno, Some(expected_errno), "number={number}, command={command}");
             }
         };
         std::thread::spawn(check_calls).join().unwrap();
