@@ -20,16 +20,19 @@ pub enum RequestKind {
     PostgresLogin,
     /// From a client's message to the first bytes of the response.
     PostgresStatement,
+    /// An instance's request to its node, from its first wait on.
+    PostgresFile,
 }
 
 impl RequestKind {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Sqlite,
         Self::SqliteWrite,
         Self::Fork,
         Self::Rest,
         Self::PostgresLogin,
         Self::PostgresStatement,
+        Self::PostgresFile,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -40,6 +43,7 @@ impl RequestKind {
             Self::Rest => "rest",
             Self::PostgresLogin => "postgres_login",
             Self::PostgresStatement => "postgres_statement",
+            Self::PostgresFile => "postgres_file",
         }
     }
 }

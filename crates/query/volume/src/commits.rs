@@ -10,6 +10,7 @@ use std::{
 
 use pagefork_pagefs::{Changes, Domain};
 use pagefork_protocol::tenant::{PostgresTag, TimelineAttributes};
+use pagefork_scheduler::{Stage, StageFutureExt};
 use pagefork_types::{ErrorCode, Lsn, PageNumber, Result, ensure};
 use tokio::time;
 
@@ -111,7 +112,7 @@ impl Branch {
         };
         tokio::select! {
             biased;
-            result = receiver.wait_for(is_done) => {
+            result = receiver.wait_for(is_done).count_as(Stage::Append) => {
                 result.expect("the branch holds the sender").clone().map(drop)
             }
             () = wait_for_refusal, if is_throttle => Ok(()),

@@ -11,6 +11,7 @@ use std::{
 };
 
 use pagefork_instance_memory::{DoorbellMessage, Errno, Reply, Request, SLOT_COUNT};
+use pagefork_scheduler::{RequestKind, StageFutureExt};
 use pagefork_types::error;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -94,7 +95,8 @@ impl Channel {
         while let Ok(mut readiness) = doorbell.readable().await {
             readiness.clear_ready();
             for request in (0..=u8::MAX).filter_map(|index| self.clone().take_request(index)) {
-                tokio::spawn(request.get_meter().measure_task(request.execute()));
+                let (meter, task) = (request.get_meter(), request.execute());
+                tokio::spawn(meter.measure_task(task.time_request(RequestKind::PostgresFile)));
             }
             consume_budget().await;
         }

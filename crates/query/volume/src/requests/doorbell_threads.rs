@@ -15,6 +15,7 @@ use std::{
 };
 
 use pagefork_instance_memory::{DoorbellDecoder, DoorbellMessage};
+use pagefork_scheduler::{RequestKind, StageFutureExt};
 use rustc_hash::FxHashMap;
 use rustix::{
     fs::{CWD, FileType, Mode},
@@ -132,7 +133,7 @@ fn serve_slot(channel: Arc<Channel>, slot_index: u8) -> bool {
     let Some(request) = channel.take_request(slot_index) else { return false };
     let (meter, mut task) = (request.get_meter(), Box::pin(request.execute()));
     if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-        tokio::spawn(meter.measure_task(task));
+        tokio::spawn(meter.measure_task(task.time_request(RequestKind::PostgresFile)));
     }
     true
 }
