@@ -23,9 +23,9 @@ use crate::{
     branch_state::{BranchState, Head},
     commit_queues::Commits,
     cpu_meter::CpuMeter,
+    pinning::leave_pinned_thread,
     policy::PersistPolicy,
     prefetch::ScanDetector,
-    requests::leave_doorbell_thread,
 };
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -216,7 +216,7 @@ impl Branch {
                 Err(FileError::MissingPages(page_numbers)) => page_numbers,
                 result => return Ok(result),
             };
-            leave_doorbell_thread().await;
+            leave_pinned_thread().await;
             let fetch = self.retry_or_fence(|| self.fetch_pages(&page_numbers));
             let (snapshot, pages) = Box::pin(fetch).await?;
             fetched.add_pages(&snapshot, &page_numbers, pages);

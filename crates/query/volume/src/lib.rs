@@ -16,6 +16,7 @@ mod encoding;
 mod file_server;
 mod init_forks;
 mod ownership;
+mod pinning;
 mod policy;
 mod prefetch;
 mod requests;

@@ -4,13 +4,13 @@
 use pagefork_pagefs::Domain;
 use tokio::task;
 
-use crate::{branch::Branch, requests::leave_doorbell_thread};
+use crate::{branch::Branch, pinning::leave_pinned_thread};
 
 impl Branch {
     /// Returns once the pages are within the budget, the disk has refused them, or the branch is fenced.
     pub async fn spill_pages(&self) {
         if self.state.lock().file_system.needs_spill() {
-            leave_doorbell_thread().await;
+            leave_pinned_thread().await;
             self.fenced.run_until_cancelled(self.write_batches()).await;
         }
     }

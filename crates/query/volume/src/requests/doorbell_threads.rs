@@ -2,7 +2,6 @@
 //! pages costs two local context switches, and neither an interrupt nor a lock that other branches share.
 
 use std::{
-    cell::Cell,
     fs::{self, File, Permissions},
     hash::Hash,
     io::{self, Read},
@@ -21,10 +20,10 @@ use rustix::{
     fs::{CWD, FileType, Mode},
     thread::CpuSet,
 };
-use tokio::{runtime::Handle, task};
+use tokio::runtime::Handle;
 
 use super::channel::{Channel, ChannelTable};
-use crate::cpu_meter::ThreadMeter;
+use crate::{cpu_meter::ThreadMeter, pinning::pin_thread};
 
 /// The default capacity of a FIFO.
 const MAX_BATCH_BYTES: usize = 64 << 10;
@@ -32,20 +31,6 @@ const MAX_BATCH_BYTES: usize = 64 << 10;
 /// the processes that find its FIFO full use their own doorbells.
 const MAX_WASTED_BYTES: usize = 2048;
 const WASTE_DELAY: Duration = Duration::from_millis(10);
-/// The shortest time slice that the kernel permits.
-const TIME_SLICE_NANOS: u64 = 100_000;
-
-thread_local! {
-    static IS_DOORBELL_THREAD: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Continues a request on the runtime's threads. It precedes any step that can start a thread, which would
-/// inherit the CPU affinity.
-pub(crate) async fn leave_doorbell_thread() {
-    if IS_DOORBELL_THREAD.get() {
-        task::yield_now().await;
-    }
-}
 
 /// Creates the FIFOs in `directory`. The threads run until the process exits.
 pub(crate) fn start_doorbell_threads(
@@ -62,7 +47,7 @@ pub(crate) fn start_doorbell_threads(
         let doorbell = create_fifo(&directory.join(cpu.to_string()))?;
         let (table, runtime) = (table.clone(), Handle::current());
         thread::Builder::new().name("doorbell".into()).spawn(move || {
-            if let Err(error) = configure_thread(cpu) {
+            if let Err(error) = pin_thread(cpu) {
                 tracing::warn!(%error, cpu, "cannot pin a thread, which slows PostgreSQL's file access");
             }
             serve_doorbell(doorbell, &table, &runtime);
@@ -77,27 +62,6 @@ fn create_fifo(path: &Path) -> io::Result<File> {
     let file = File::options().read(true).write(true).custom_flags(libc::O_NOATIME).open(path)?;
     file.set_permissions(Permissions::from_mode(0o222))?;
     Ok(file)
-}
-
-/// Since Linux 6.12, a thread with a shorter time slice preempts the one that wakes it.
-fn configure_thread(cpu: usize) -> io::Result<()> {
-    IS_DOORBELL_THREAD.set(true);
-    let mut cpus = CpuSet::new();
-    cpus.set(cpu);
-    rustix::thread::sched_setaffinity(None, &cpus)?;
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
-        sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None)?,
-        sched_priority: 0,
-        sched_runtime: TIME_SLICE_NANOS,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: `attributes` is valid for its `size`.
-    let result = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 fn serve_doorbell(mut doorbell: File, table: &ChannelTable, runtime: &Handle) {

@@ -10,7 +10,4 @@ mod open_files;
 mod operations;
 mod paths;
 
-pub(crate) use self::{
-    channel::ChannelTable,
-    doorbell_threads::{leave_doorbell_thread, start_doorbell_threads},
-};
+pub(crate) use self::{channel::ChannelTable, doorbell_threads::start_doorbell_threads};
