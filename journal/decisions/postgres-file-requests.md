@@ -45,3 +45,29 @@ affinity, and a thread that waits for a spilled page.
 | File sizes | The node increments one of 256 counters under the branch's lock. An increment after the lock's release would let one backend use a new page while another still saw the old size |
 | Readahead | The kernel's is gone, so the node's own starts after 16 KiB instead of 256 KiB |
 | A request that starts a thread | It first moves to the runtime. A blocking thread that a pinned one starts would inherit its single CPU, and the runtime reuses such threads for everything |
+
+## The requests of one job
+
+One job on PostgreSQL 15 made 799 requests, from its start to its idle stop. Eight jobs of that run made 663 to 1,208.
+
+| Process | Requests | Mostly |
+|---|---|---|
+| Postmaster | 11 | `pg_control` |
+| Recovery | 72 | 27 listings |
+| Checkpointer | 133 | The checkpoints after the recovery and at the stop |
+| First backend | 515 | 349 reads and 121 opens. About 100 of them rebuild the two `pg_internal.init` files |
+| Backend of the final read | 68 | 31 opens and 29 reads |
+
+A profile of the first version had the resolution of page numbers, the decoding of directory pages and that of superblocks at the top of the threads' own code.
+Opening `base/5/1259` resolved 21 pages. The file system now keeps decoded inodes, so an open resolves 3 pages and a read 1 instead of 3. This change's own gain was not timed.
+
+## What is left
+
+- **Inherited `pg_internal.init` files** saved about 8 ms a job in the prototype, and are not built. The prototype kept them among the persisted files, and so needed a rule for each WAL record
+  that outdates them. Kept in `pg_wal`, like the password verifiers, a file's removal would be committed in order with the WAL, and the replay would need no rule. Four conditions remain:
+  1. A transaction removes the files before its commit record, and a shared counter blocks their rebuild until it has sent its invalidations.
+  2. The WAL is flushed before a file is stored, because it can show an unflushed `relfrozenxid`.
+  3. The file names the server's minor version, and is removed with its database. A new fork stores none.
+  4. No file is stored while a node of an earlier release can run the branch, because that node would not remove it.
+- **A process that is preempted inside its write to a FIFO** holds that FIFO's lock, and delays the other writers on its CPU until it runs again. The write copies 8 bytes. It was not observed.
+- **A cold start** reads its pages one at a time. The page index fetched them in batches, but only after four of the tenant's instances had run on the node.
