@@ -38,7 +38,11 @@ impl Directory {
             && let Some(position) = self.next_position
         {
             (self.entries, self.next_position) =
-                get_client().list_directory(&self.path, position)?;
+                match get_client().list_directory(&self.path, position) {
+                    // A removed directory has no further entries.
+                    Err(Errno::NOENT) => Default::default(),
+                    result => result?,
+                };
             self.offset = 0;
         }
         let mut input = &self.entries[self.offset..];
