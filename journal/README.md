@@ -104,6 +104,11 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Full-page writes in PostgreSQL](decisions/postgres-full-page-writes.md)
 - [The kinds of pages in very large SQLite files](decisions/page-kinds-in-large-files.md)
 - [The work that followed add4b200](decisions/unreleased-work.md)
+- [Replacing the join secret](decisions/join-secret-rotation.md)
+- [PostgreSQL's file operations as requests in shared memory](decisions/postgres-file-requests.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
+- [A slow leader hands over](decisions/slow-leaders.md)
+- [Stored fields without a new format version](decisions/stored-extensions.md)
 
 ## Measurements and audits
 
@@ -125,6 +130,8 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Scaling out with home nodes and batches](measurements/scale-out.md)
 - [What a page read costs a storage node](measurements/storage-read-cost.md)
 - [The branch job on inputs that nobody tuned for](measurements/untuned-inputs.md)
+- [The largest runs](measurements/largest-runs.md)
+- [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
 
 ## Bugs
 
