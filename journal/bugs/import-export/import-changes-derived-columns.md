@@ -16,3 +16,11 @@ Loading the stored values needs a superuser's change of the catalog.
 **Test.** `copies::name_each_column_that_would_change`, `copies::copy_the_stored_text_of_xml` and `copies::accept_derived_columns_under_other_settings`.
 
 **Cost.** One more scan of those tables in the export and in the import. The failure comes at the import, and the dump does not have the former values. An edited dump needs `--skip-row-check`.
+
+## Open
+
+A model tester found three faults of the exact `xml` output:
+
+- Unrelated DDL during a scan of 2 million rows made `import` refuse the export in 2 of 2 runs, whose first `xml[]` value came late in the table. The probable cause is a reset of the catalog cache, after which `array_out` finds the unchanged entry. If that hits both the hash and the dump, the change is silent.
+- A tenant that sets `pagefork.raw_xml_types` itself can store `textout` as the output function of its own domains, and gets a declaration inside `xmlelement()`.
+- An export fails with a clear error beyond about 1,650 domains over `xml`, because their list exceeds the startup packet.
