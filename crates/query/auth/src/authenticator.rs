@@ -477,6 +477,18 @@ impl Authenticator {
         Ok(verified_token)
     }
 
+    pub(crate) fn verify_tenant_token(&self, token: &str) -> Option<Arc<VerifiedToken>> {
+        self.verify_signature(token).ok().filter(|token| token.claims.grant != Grant::Admin)
+    }
+
+    /// Returns whether the keys that verified `token` are the current ones, and accept it now.
+    pub(crate) fn is_still_valid(&self, token: &VerifiedToken) -> bool {
+        // A new version is stored before the lease that confirms it, so it is read afterwards.
+        self.0.keys.is_current()
+            && token.keys_version == self.0.keys.get_version()
+            && token.check_validity(self.0.clock.get_time()).is_ok()
+    }
+
     fn verify_signature(&self, token: &str) -> Result<Arc<VerifiedToken>> {
         let cached_token = self.0.verified_tokens.get(token);
         if let Some(token) = cached_token.filter(|it| it.keys_version == self.0.keys.get_version())

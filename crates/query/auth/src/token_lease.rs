@@ -11,7 +11,8 @@ use tokio::time;
 
 use crate::{
     Authenticator,
-    revocations::{POLL_INTERVAL, RevocationStatus},
+    revocations::{POLL_INTERVAL, RENEWAL_AGE, RevocationStatus},
+    token::VerifiedToken,
 };
 
 /// A revoked token must stop working within 5 s.
@@ -21,6 +22,8 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct TokenLease {
     authenticator: Authenticator,
     token: Box<str>,
+    /// Lets a tenant's token be checked without a search, until the keys change.
+    verified_token: Option<Arc<VerifiedToken>>,
     status: Arc<RevocationStatus>,
     needs_admin_lease: bool,
 }
@@ -37,6 +40,7 @@ impl Authenticator {
         TokenLease {
             authenticator: self.clone(),
             token: token.into(),
+            verified_token: self.verify_tenant_token(token),
             status,
             needs_admin_lease: true,
         }
@@ -53,14 +57,31 @@ impl TokenLease {
         &self.token
     }
 
+    /// Returns whether [`Authenticator::authenticate`] would accept the token for its own tenant without a wait or a
+    /// lookup. That is never the case for an admin token.
+    pub fn is_authenticated(&self) -> bool {
+        self.has_valid_key_and_expiry() && self.status.is_confirmed(RENEWAL_AGE)
+    }
+
+    /// `false` only means that the token needs the full check.
+    fn has_valid_key_and_expiry(&self) -> bool {
+        self.verified_token.as_ref().is_some_and(|token| self.authenticator.is_still_valid(token))
+    }
+
     /// Suffices before work that begins with a request to the catalog, which checks revocation.
     pub async fn check_key_and_expiry(&self) -> Result<()> {
-        self.authenticator.wait_for_keys(Some(&self.token)).await?;
+        if self.has_valid_key_and_expiry() {
+            return Ok(());
+        }
+        Box::pin(self.authenticator.wait_for_keys(Some(&self.token))).await?;
         self.authenticator.check_token(Some(&self.token))
     }
 
     /// Fails with `Unavailable` if the token can be neither confirmed nor refused.
     pub async fn confirm_token(&self) -> Result<()> {
+        if self.is_authenticated() {
+            return Ok(());
+        }
         if self.needs_admin_lease {
             self.authenticator.wait_for_keys(Some(&self.token)).await?;
         }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
     extract::Request,
-    http::{HeaderName, HeaderValue, Method, StatusCode, Version, header, request::Parts},
+    http::{
+        HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Version, header, request::Parts,
+    },
     response::{IntoResponse, Response},
 };
 use bytes::{Bytes, BytesMut};
@@ -15,12 +17,11 @@ use futures_util::{
 };
 use pagefork_auth::{Access, parse_bearer_token};
 use pagefork_sqlite::SqlResult;
-use pagefork_store_client::BranchAddress;
 use pagefork_types::{Error, ErrorCode, Result, ensure, error};
 use tokio::time::{self, Duration, Instant};
 
 use crate::{
-    Service,
+    Service, Target, TokenContext,
     client_kind::ClientKind,
     http_message::{HttpRequest, Reply},
     http_stream::{may_continue_transaction, serve_request},
@@ -43,7 +44,11 @@ const PREFIX_TIMEOUT: Duration = Duration::from_secs(2);
 /// A body up to this size is copied out of the connection's buffer.
 const MAX_COPIED_BODY_BYTES: usize = 4096;
 
-pub async fn handle_request(service: &Arc<Service>, request: Request) -> Response {
+pub async fn handle_request(
+    service: &Arc<Service>,
+    request: Request,
+    context: Option<Arc<TokenContext>>,
+) -> Response {
     let (mut parts, body) = request.into_parts();
     let mut body = body.into_data_stream();
     let upgrade = parts.headers.get(header::UPGRADE);
@@ -51,7 +56,7 @@ pub async fn handle_request(service: &Arc<Service>, request: Request) -> Respons
     {
         Box::pin(websocket::accept_upgrade(service.clone(), &mut parts)).await
     } else {
-        serve_endpoint(service, &mut parts, &mut body).await
+        serve_endpoint(service, &mut parts, &mut body, context).await
     };
     result.unwrap_or_else(|error| {
         let mut response = Reply::from(error).into_response();
@@ -73,6 +78,7 @@ async fn serve_endpoint(
     service: &Arc<Service>,
     parts: &mut Parts,
     body: &mut BodyDataStream,
+    context: Option<Arc<TokenContext>>,
 ) -> SqlResult<Response> {
     let (path, endpoint) = split_endpoint(parts.uri.path())?;
     let (path, url_baton) = split_baton(path);
@@ -82,22 +88,16 @@ async fn serve_endpoint(
         (None, &Method::GET | &Method::HEAD) => return Ok(StatusCode::OK.into_response()),
         _ => return Ok(refuse_method(&parts.method, endpoint.map_or("GET, HEAD", |_| "POST"))),
     };
-    let authorization = parts.headers.get(header::AUTHORIZATION);
-    let token = authorization.and_then(|value| parse_bearer_token(value.as_bytes()));
-    let (authenticator, mut lookup_error) = (&service.authenticator, None);
-    let Access { tenant_id, principal, .. } =
-        match authenticator.authenticate(token, &tenant_name).await {
-            Err(error) if is_outage(&error) => {
-                lookup_error = Some(error);
-                Box::pin(authenticator.run_with_access(token, &tenant_name, future::ok)).await?
-            }
-            result => result?,
-        };
+    let (context, mut lookup_error) = match context.filter(|it| it.has_tenant_name(&tenant_name)) {
+        Some(context) => (context, None),
+        None => Box::pin(authenticate_request(service, &parts.headers, &tenant_name)).await?,
+    };
+    let TokenContext { tenant_id, principal, .. } = *context;
     if position == pagefork_protocol::tenant::Position::Head
         && may_lack_last_segment(parts.uri.path())
         && lookup_error.is_none()
     {
-        match authenticator.has_nested_name(tenant_id, principal, &branch_name).await {
+        match service.authenticator.has_nested_name(tenant_id, principal, &branch_name).await {
             Ok(false) => {}
             Ok(true) => return Err(create_ambiguity_error(&tenant_name, &branch_name).into()),
             Err(error) if is_outage(&error) => lookup_error = Some(error),
@@ -105,13 +105,12 @@ async fn serve_endpoint(
         }
     }
     service.homes.record_request(tenant_id);
-    let branch = BranchAddress { tenant_id, principal, name: branch_name };
-    let target = service.create_target(branch, position, token.unwrap_or_default());
+    let target = Target::new(context, branch_name, position);
     let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
     let RequestBody { bytes: body, refusal, is_complete } = tokio::select! {
         biased;
         body = read_body(body, &mut permit) => body?,
-        error = target.token.renew_until_invalid() => return Err(error.into()),
+        error = target.context.token.renew_until_invalid() => return Err(error.into()),
     };
     let client_kind = ClientKind::from_request(parts);
     let session_url = match client_kind.get_behavior().needs_session_url || url_baton.is_some() {
@@ -142,6 +141,26 @@ async fn serve_endpoint(
         reply.remainder = Some(delay_line_ends(split_line_end(&mut reply.body), chunks));
     }
     Ok(reply.into_response())
+}
+
+/// Also returns the error of an outage that has prevented a lookup. The request may then only continue a transaction.
+async fn authenticate_request(
+    service: &Service,
+    headers: &HeaderMap,
+    tenant_name: &str,
+) -> Result<(Arc<TokenContext>, Option<Error>)> {
+    let authorization = headers.get(header::AUTHORIZATION);
+    let token = authorization.and_then(|value| parse_bearer_token(value.as_bytes()));
+    let authenticator = &service.authenticator;
+    let (Access { tenant_id, principal, .. }, lookup_error) =
+        match authenticator.authenticate(token, tenant_name).await {
+            Err(error) if is_outage(&error) => {
+                (authenticator.run_with_access(token, tenant_name, future::ok).await?, Some(error))
+            }
+            result => (result?, None),
+        };
+    let token = token.unwrap_or_default();
+    Ok((service.create_token_context(token, Some(tenant_name), tenant_id, principal), lookup_error))
 }
 
 fn split_line_end(lines: &mut Bytes) -> Bytes {

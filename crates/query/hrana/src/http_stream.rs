@@ -53,7 +53,8 @@ impl HttpStream {
 
     /// Returns whether no statement can succeed again. No other token can continue the stream.
     pub fn is_unusable(&self) -> bool {
-        self.is_ended || self.stream.get_target().token.poll_invalidity(TOKEN_CHECK_INTERVAL)
+        self.is_ended
+            || self.stream.get_target().context.token.poll_invalidity(TOKEN_CHECK_INTERVAL)
     }
 }
 
@@ -91,7 +92,7 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
         return Err(error.into());
     }
     // The body, the forwarding and the quota may have delayed the request since its authentication.
-    target.token.check_key_and_expiry().await?;
+    target.context.token.check_key_and_expiry().await?;
     let task = Box::pin(async move {
         match request.endpoint {
             Endpoint::Pipeline => serve_pipeline(&task_service, &request).await,
@@ -395,7 +396,7 @@ async fn resume_stream(
             }
         }
     };
-    let connection_permit = target.quota.acquire_connection().await?;
+    let connection_permit = target.context.quota.acquire_connection().await?;
     let mut store = SqlStore::default();
     for (sql_id, sql) in state.stored_sql {
         store.store_sql(service, target, sql_id, sql)?;

@@ -28,6 +28,7 @@ mod session_url;
 mod sql_store;
 mod stream;
 mod supervision;
+mod token_context;
 mod transaction_statements;
 mod websocket;
 mod work_tracker;
@@ -37,22 +38,23 @@ use std::sync::Arc;
 pub use activity::{Activity, ListActivity, SessionPhase, SessionReport, TerminateSession};
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
 pub use limits::MAX_REQUEST_BYTES;
-use pagefork_auth::{Authenticator, TokenLease};
+use pagefork_auth::Authenticator;
 use pagefork_membership::{Cluster, Homes};
 use pagefork_protocol::tenant::Position;
 use pagefork_rpc::{JoinSecret, Router, RpcClient};
 use pagefork_sqlite::SqliteEngine;
-use pagefork_store_client::{BranchAddress, TenantQuota};
+use pagefork_store_client::BranchAddress;
 use pagefork_types::RequestScope;
 pub use path::format_branch_path;
 pub use session_url::PublicOrigin;
+pub use token_context::TokenContext;
 use tokio::time::{self, Duration};
 pub use websocket::transport::{InputAccount, WebSocket, accept_handshake, open_web_socket};
 pub use work_tracker::WorkTracker;
 
 use crate::{
     baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
-    pinned_streams::PinnedStreams,
+    pinned_streams::PinnedStreams, token_context::TokenContexts,
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -82,6 +84,7 @@ struct Service {
     bulk_rpc_client: RpcClient,
     address: String,
     public_origin: PublicOrigin,
+    token_contexts: TokenContexts,
     baton_cipher: BatonCipher,
     stream_limiter: Arc<Limiter>,
     memory_limiter: Arc<Limiter>,
@@ -94,15 +97,21 @@ struct Service {
 struct Target {
     branch: BranchAddress,
     position: Position,
-    token: TokenLease,
-    quota: TenantQuota,
+    context: Arc<TokenContext>,
+}
+
+impl Target {
+    fn new(context: Arc<TokenContext>, name: String, position: Position) -> Arc<Self> {
+        let TokenContext { tenant_id, principal, .. } = *context;
+        Arc::new(Self { branch: BranchAddress { tenant_id, principal, name }, position, context })
+    }
 }
 
 impl Service {
+    /// `token` has been authenticated as `branch.principal`, possibly by another node.
     fn create_target(&self, branch: BranchAddress, position: Position, token: &str) -> Arc<Target> {
-        let quota = self.engine.get_tenant_quota(branch.tenant_id);
-        let token = self.authenticator.create_lease(token, branch.tenant_id, branch.principal);
-        Arc::new(Target { branch, position, token, quota })
+        let context = self.create_token_context(token, None, branch.tenant_id, branch.principal);
+        Target::new(context, branch.name, position)
     }
 
     async fn admit_websocket_request(&self, target: &Target) -> pagefork_types::Result<()> {
@@ -125,11 +134,18 @@ impl HranaService {
         path.starts_with("/db/")
     }
 
+    /// Returns `None` unless `token` is a tenant's, was used on this node within seconds, and is still valid.
+    pub fn find_token_context(&self, token: &str) -> Option<Arc<TokenContext>> {
+        self.0.token_contexts.find_context(token)
+    }
+
+    /// `context` is the result of [`Self::find_token_context`] for the request's token, or `None`.
     pub fn handle_request(
         &self,
         request: axum::extract::Request,
+        context: Option<Arc<TokenContext>>,
     ) -> impl Future<Output = axum::response::Response> {
-        RequestScope::new(http::handle_request(&self.0, request))
+        RequestScope::new(http::handle_request(&self.0, request, context))
     }
 }
 
@@ -157,6 +173,7 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         homes,
         address,
         public_origin,
+        token_contexts: TokenContexts::new(),
         baton_cipher: BatonCipher::new(&join_secret),
         stream_limiter: Limiter::new(limits::STREAM_LIMIT),
         memory_limiter: Limiter::new(limits::create_memory_limit(memory_budget_bytes)),
@@ -173,6 +190,7 @@ async fn run_sweeps(service: Arc<Service>) {
     loop {
         time::sleep(SWEEP_INTERVAL).await;
         service.pinned_streams.remove_expired_streams(HttpStream::release_lock);
+        service.token_contexts.remove_stale_contexts();
         service.forwarded_replies.remove_abandoned_replies();
         service.pinned_streams.remove_idle_streams(HttpStream::is_unusable);
     }

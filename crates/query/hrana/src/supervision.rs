@@ -25,7 +25,7 @@ pub async fn interrupt_task(interrupt: &Interrupt, task: impl Future + Unpin) {
 impl Target {
     /// Waits for the tenant's CPU quota, or fails with its name.
     pub async fn admit_request(&self) -> Result<()> {
-        self.quota.admit_work(Rate::SqlCpuMicros, 0, Priority::High).await
+        self.context.quota.admit_work(Rate::SqlCpuMicros, 0, Priority::High).await
     }
 
     /// Fails if `task` was stopped because of its token.
@@ -33,7 +33,7 @@ impl Target {
         tokio::select! {
             biased;
             output = task => Ok(output),
-            cause = self.token.renew_until_invalid() => Err(error!(
+            cause = self.context.token.renew_until_invalid() => Err(error!(
                 OutcomeUnknown,
                 "the request was stopped, and its earlier statements may have committed: {}",
                 cause.message
@@ -50,8 +50,12 @@ impl Service {
         request_bytes: usize,
         task: Pin<Box<F>>,
     ) -> impl Future<Output = Result<F::Output>> {
-        let task =
-            self.engine.run_request(target.branch.tenant_id, &target.quota, request_bytes, task);
+        let task = self.engine.run_request(
+            target.branch.tenant_id,
+            &target.context.quota,
+            request_bytes,
+            task,
+        );
         target.run_while_authorized(task)
     }
 }

@@ -43,6 +43,6 @@ impl LocalConnector {
     }
 
     async fn handle_request(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
-        Ok(route_request(&self.hrana, &self.router, request.map(Body::new)).await)
+        Ok(route_request(&self.hrana, &self.router, request.map(Body::new), None).await)
     }
 }

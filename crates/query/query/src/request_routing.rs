@@ -1,16 +1,20 @@
 //! Passes an HTTP request to the SQL endpoints or to the REST API.
 
+use std::sync::Arc;
+
 use axum::{Router, extract::Request, response::Response};
-use pagefork_hrana::HranaService;
+use pagefork_hrana::{HranaService, TokenContext};
 use tower::ServiceExt;
 
+/// `context` is that of the request's token, if the caller has found one.
 pub(crate) async fn route_request(
     hrana: &HranaService,
     router: &Router,
     request: Request,
+    context: Option<Arc<TokenContext>>,
 ) -> Response {
     if HranaService::serves_path(request.uri().path()) {
-        return hrana.handle_request(request).await;
+        return hrana.handle_request(request, context).await;
     }
     let Ok(response) = router.clone().oneshot(expand_slash_substitutes(request)).await;
     response

@@ -19,7 +19,9 @@ use axum::{
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
-use pagefork_hrana::{ConnectionOwner, ConnectionSlot, ConnectionTable, HranaService};
+use pagefork_hrana::{
+    ConnectionOwner, ConnectionSlot, ConnectionTable, HranaService, TokenContext,
+};
 use pagefork_postgres::PostgresService;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -177,17 +179,25 @@ impl HttpServer {
     }
 
     /// A connection belongs to the caller of its latest request, because a proxy reuses it for several tenants.
-    async fn identify_owner(&self, headers: &HeaderMap) -> ConnectionOwner {
+    /// Also returns the context of that caller's token, if it has one.
+    async fn identify_owner(
+        &self,
+        headers: &HeaderMap,
+    ) -> (ConnectionOwner, Option<Arc<TokenContext>>) {
         let authorization = headers.get(header::AUTHORIZATION);
         let Some(token) = authorization.and_then(|value| parse_bearer_token(value.as_bytes()))
         else {
-            return ConnectionOwner::Unauthenticated;
+            return (ConnectionOwner::Unauthenticated, None);
         };
-        match self.authenticator.identify_valid_actor(token).await {
+        if let Some(context) = self.hrana.find_token_context(token) {
+            return (ConnectionOwner::Tenant(context.tenant_id), Some(context));
+        }
+        let owner = match Box::pin(self.authenticator.identify_valid_actor(token)).await {
             Some(Actor::Admin { .. }) => ConnectionOwner::Admin,
             Some(Actor::Token { tenant_id, .. }) => ConnectionOwner::Tenant(tenant_id),
             None => ConnectionOwner::Unauthenticated,
-        }
+        };
+        (owner, None)
     }
 }
 
@@ -242,9 +252,10 @@ async fn serve_connection(
         let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIMEOUT, body)));
         async move {
             let _pending_request = PendingRequest::new();
-            slot.set_owner(server.identify_owner(request.headers()).await);
+            let (owner, context) = server.identify_owner(request.headers()).await;
+            slot.set_owner(owner);
             let is_http_10 = request.version() == Version::HTTP_10;
-            let mut response = route_request(&server.hrana, router, request).await;
+            let mut response = route_request(&server.hrana, router, request, context).await;
             if is_http_10 && response.body().size_hint().exact().is_none() {
                 has_undelimited_body.store(true, Relaxed);
                 set_linger(Some(Duration::ZERO))?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use pagefork_sdk::Method;
+use pagefork_sdk::{ApiClient, Method};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use serde_json::json;
 use tokio::{
@@ -65,6 +65,33 @@ async fn refuse_a_body_that_ends_after_its_token() {
         send_late_body("empty", "PUT /v1/tenants/empty/branches/main/database", &database),
     );
     assert_eq!(<[String; 2]>::from(status_lines), ["HTTP/1.1 401"; 2]);
+}
+
+/// The request reaches no catalog, so only the query node can refuse it.
+async fn send_empty_pipeline(client: &ApiClient, path: &str) -> u16 {
+    HttpStream::new(path).post_pipeline(client, &[]).await.status.as_u16()
+}
+
+#[tokio::test]
+async fn check_a_token_in_constant_use_for_each_request() {
+    let fixture = Fixture::start().await;
+    post_json(&fixture.cluster.client, "/v1/tenants", json!({"name": "other"})).await;
+    let (token, token_id) = fixture.create_token(json!({"access": "read"})).await;
+    let client = fixture.cluster.create_client(0, &token);
+    for (path, expected_status) in [(MAIN_PATH, 200), ("/db/other/main/", 404), (MAIN_PATH, 200)] {
+        assert_eq!(send_empty_pipeline(&client, path).await, expected_status, "path={path}");
+    }
+    revoke_token(&fixture, &token_id).await;
+    wait_until(async || send_empty_pipeline(&client, MAIN_PATH).await == 401, TEST_TIMEOUT).await;
+
+    let (token, _) = fixture.create_token(json!({"access": "read", "ttl_seconds": 3})).await;
+    let client = fixture.cluster.create_client(0, &token);
+    let has_expired = async || {
+        send_empty_pipeline(&client, MAIN_PATH).await;
+        client.send_raw(Method::GET, "/v1/token", &[], "").await.unwrap().status == 401
+    };
+    wait_until(has_expired, TEST_TIMEOUT).await;
+    assert_eq!(send_empty_pipeline(&client, MAIN_PATH).await, 401);
 }
 
 #[tokio::test]

@@ -175,7 +175,7 @@ pub async fn forward_request(
         principal,
         branch_name: name,
         position: request.target.position,
-        token: request.target.token.get_token().to_owned(),
+        token: request.target.context.token.get_token().to_owned(),
         endpoint: request.endpoint,
         client_kind: request.client_kind,
         session_url: request.session_url.clone(),

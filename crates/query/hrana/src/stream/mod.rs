@@ -380,7 +380,7 @@ impl Stream {
             named: &statement.named_arguments,
         };
         let was_autocommit = self.begin_call();
-        let mut visitor = AuthorizedVisitor::new(&self.target.token, visitor);
+        let mut visitor = AuthorizedVisitor::new(&self.target.context.token, visitor);
         self.monitor.begin_statement(&self.session, sql);
         let result = self.session.execute(sql, arguments, &mut visitor).await;
         self.finish_call(was_autocommit, sql, result.as_ref().err());
@@ -520,7 +520,7 @@ impl Stream {
             Box::pin(self.restore_lock()).await?;
         }
         if checks.checks_token {
-            self.target.token.check_key_and_expiry().await?;
+            self.target.context.token.check_key_and_expiry().await?;
         }
         match self.machine.handle_checked_statement(sql, self.session.get_transaction_state()) {
             Some(AbortedStatement { event, result }) => {

@@ -65,7 +65,7 @@ impl Dispatcher {
         client_kind: ClientKind,
     ) -> Result<Self> {
         Ok(Self {
-            _connection_permit: target.quota.acquire_connection().await?,
+            _connection_permit: target.context.quota.acquire_connection().await?,
             service,
             target,
             token_replacement: CancellationToken::new(),

@@ -46,7 +46,7 @@ pub async fn accept_file_upgrade(service: Arc<Service>, parts: &mut Parts) -> Sq
     let branch = BranchAddress { tenant_id, principal, name: path.branch_name };
     let target = service.create_target(branch, path.position, token.unwrap_or_default());
     let permits = (
-        target.quota.acquire_connection().await?,
+        target.context.quota.acquire_connection().await?,
         service.stream_limiter.acquire_permit(tenant_id, 1)?,
     );
     let slot: Arc<ConnectionSlot> =
@@ -103,7 +103,7 @@ impl FileSocket {
                 Ok(result) => result.err(),
                 Err(_) => Some(error!(Unavailable, "the session was terminated")),
             },
-            error = target.token.renew_until_invalid() => Some(error),
+            error = target.context.token.renew_until_invalid() => Some(error),
         };
         // The client reads this as the response to its current or next request.
         if let Some(mut error) = error {
@@ -137,9 +137,9 @@ impl FileSocket {
             match operation {
                 // It returns no data, and the confirmation would end the transaction in an outage.
                 FileOperation::VALIDATE_BRANCH => {}
-                FileOperation::Read { .. } => target.token.confirm_token().await?,
+                FileOperation::Read { .. } => target.context.token.confirm_token().await?,
                 FileOperation::Begin | FileOperation::Lock | FileOperation::Commit => {
-                    target.token.check_key_and_expiry().await?
+                    target.context.token.check_key_and_expiry().await?
                 }
                 _ => {}
             }
@@ -147,7 +147,7 @@ impl FileSocket {
             let task = async move { (session.handle_request(request).await, session) };
             let response;
             (response, session) =
-                service.engine.run_task(target.branch.tenant_id, &target.quota, task).await;
+                service.engine.run_task(target.branch.tenant_id, &target.context.quota, task).await;
             monitor.record_request(session.has_transaction());
             if let Some(response) = response {
                 let release_locks = || {

@@ -198,9 +198,10 @@ impl Socket {
                     responder.send_hello_result(result.as_ref().err());
                     match result {
                         Ok(target) => {
-                            expiry =
-                                async move { target.token.renew_until_invalid().await.message }
-                                    .boxed();
+                            expiry = async move {
+                                target.context.token.renew_until_invalid().await.message
+                            }
+                            .boxed();
                         }
                         Err(error) => {
                             return Some(create_close_frame(CloseCode::Policy, &error.message));
@@ -233,7 +234,7 @@ impl Socket {
             return parse_message(&bytes);
         };
         let task = async move { parse_message(&bytes) };
-        self.service.engine.run_task(target.branch.tenant_id, &target.quota, task).await
+        self.service.engine.run_task(target.branch.tenant_id, &target.context.quota, task).await
     }
 
     async fn authenticate_client(

@@ -118,7 +118,7 @@ pub async fn run_stream_jobs(service: Arc<Service>, mut stream: Stream, mut queu
         }
         let task = run_job(service.clone(), stream, queue, job);
         (stream, queue) =
-            service.engine.run_task(target.branch.tenant_id, &target.quota, task).await;
+            service.engine.run_task(target.branch.tenant_id, &target.context.quota, task).await;
     }
 }
 
@@ -252,7 +252,7 @@ pub async fn run_cursor_jobs(
                 }
             }
         }
-        if let Err(error) = target.token.confirm_token().await {
+        if let Err(error) = target.context.token.confirm_token().await {
             responder.send_error(error!(
                 OutcomeUnknown,
                 "the cursor's entries are withheld, and its statements may have committed: {error}"
