@@ -113,6 +113,30 @@ async fn deliver_the_event_of_an_interrupted_request() {
 }
 
 #[tokio::test]
+async fn clear_the_slots_of_deleted_throwaways() {
+    let cluster = start_cluster().await;
+    let owner =
+        cluster.create_client(1, &create_tenant(&cluster.client, "acme", "marker").await.token);
+    let delete_throwaway = async |name| {
+        let request = CreateBranchRequest {
+            ttl_seconds: Some(600),
+            ..CreateBranchRequest::new(name, "main")
+        };
+        owner.create_branch("acme", &request).await.unwrap();
+        owner.delete_branch("acme", name, false).await.unwrap();
+    };
+    tokio::join!(delete_throwaway("throwaway-1"), delete_throwaway("throwaway-2"));
+    let query_id = cluster.list_node_ids(NodeRole::Query)[1];
+    let path = cluster.get_node(query_id).data_dir.join("audit-slots");
+    // A free slot begins with a line feed. A restart would deliver the event of any other.
+    let are_slots_free =
+        async || std::fs::read(&path).unwrap().chunks(4096).all(|slot| slot[0] == b'\n');
+    wait_until(are_slots_free, TEST_TIMEOUT).await;
+    let actions = list_actions(&cluster.client).await;
+    assert!(!actions.iter().any(|action| action.contains("throwaway")), "{actions:?}");
+}
+
+#[tokio::test]
 async fn normalize_the_path_and_query_of_an_event() {
     let cluster = start_cluster().await;
     let admin = &cluster.client;

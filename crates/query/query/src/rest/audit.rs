@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 use super::{
     RestState,
     audit_note::AuditNote,
-    audit_queue::EventCompletion,
+    audit_queue::RunningEvent,
     error::{PublicCode, RestError, RestResult},
     paging::PageRequest,
     request::{NoFields, RequestContext, RestRequest, get_bearer_token},
@@ -47,7 +47,7 @@ struct PendingEvent {
     state: Arc<RestState>,
     event: AuditEvent,
     note: Arc<AuditNote>,
-    channels: Option<(EventCompletion, oneshot::Sender<()>)>,
+    channels: Option<(RunningEvent, oneshot::Sender<()>)>,
 }
 
 pub(super) async fn audit_request(
@@ -112,9 +112,9 @@ impl PendingEvent {
 
     /// The receiver resolves once the completed event is durable.
     async fn begin(state: Arc<RestState>, event: AuditEvent) -> (Self, oneshot::Receiver<()>) {
-        let completion = state.audit_queue.clone().begin_event(event.clone()).await;
+        let running_event = state.audit_queue.clone().begin_event(&event).await;
         let (durability_sender, durability) = oneshot::channel();
-        let channels = Some((completion, durability_sender));
+        let channels = Some((running_event, durability_sender));
         (Self { state, event, note: Arc::default(), channels }, durability)
     }
 }
@@ -122,7 +122,7 @@ impl PendingEvent {
 impl Drop for PendingEvent {
     fn drop(&mut self) {
         let channels = self.channels.take().filter(|_| self.note.is_exempt.get().is_none());
-        let Some((completion, durability_sender)) = channels else { return };
+        let Some((running_event, durability_sender)) = channels else { return };
         let get_note =
             |note: &OnceLock<String>| note.get().map(|text| sanitize_field(text, MAX_FIELD_BYTES));
         let event = AuditEvent {
@@ -133,7 +133,7 @@ impl Drop for PendingEvent {
         };
         let AuditEvent { actor, tenant, action, detail, outcome, .. } = &event;
         tracing::info!(target: "audit", actor, tenant, action, detail, outcome);
-        let _ = completion.send((event, durability_sender));
+        running_event.complete_event(event, durability_sender);
     }
 }
 

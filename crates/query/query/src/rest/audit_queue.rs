@@ -52,9 +52,27 @@ pub(crate) struct AuditQueue {
     dropped_events: Counter,
 }
 
-/// Takes the final version of an event, and a channel that closes once that is durable. Dropping it
-/// discards the event.
-pub(super) type EventCompletion = oneshot::Sender<(AuditEvent, oneshot::Sender<()>)>;
+/// The slot of a running request's event. Dropping it discards the event.
+pub(super) struct RunningEvent {
+    queue: Arc<AuditQueue>,
+    /// `None` once the event is completed.
+    slot_index: Option<usize>,
+}
+
+impl RunningEvent {
+    /// Delivers the final version of the event. `durability_sender` closes once that is durable.
+    pub fn complete_event(mut self, event: AuditEvent, durability_sender: oneshot::Sender<()>) {
+        let slot_index = self.slot_index.take().expect("an event is completed once");
+        // A task, so that a disconnect cancels no step.
+        tokio::spawn(self.queue.clone().deliver_event(slot_index, event, durability_sender));
+    }
+}
+
+impl Drop for RunningEvent {
+    fn drop(&mut self) {
+        self.slot_index.inspect(|&slot_index| self.queue.slots.free_slot(slot_index));
+    }
+}
 
 impl AuditQueue {
     pub async fn start(
@@ -109,34 +127,33 @@ impl AuditQueue {
     }
 
     /// Returns once `event` would be delivered after a crash of the process.
-    pub(super) async fn begin_event(self: Arc<Self>, event: AuditEvent) -> EventCompletion {
-        let (start_sender, start_receiver) = oneshot::channel();
-        // A task, so that a disconnect cancels no step.
-        tokio::spawn(async move {
-            let slot_index = self.slots.insert_event(&event).await;
-            let (completion, final_version): (EventCompletion, _) = oneshot::channel();
-            drop(start_sender.send(completion));
-            let mut pending_delivery = None;
-            if let Ok((event, durability_sender)) = final_version.await {
-                let mut delivery = self.enqueue_event(event.clone());
-                if time::timeout(DELIVERY_TIMEOUT, &mut delivery).await.is_err() {
-                    let mut write = pin!(self.write_event_file(&event));
-                    let file_name = match time::timeout(WRITE_TIMEOUT, &mut write).await {
-                        Ok(file_name) => file_name,
-                        Err(_) => {
-                            drop(durability_sender);
-                            write.await
-                        }
-                    };
-                    pending_delivery = Some((file_name, delivery));
-                }
-            }
-            self.slots.free_slot(slot_index);
-            if let Some((file_name, delivery)) = pending_delivery {
-                self.remove_delivered_file(file_name, Some(delivery)).await;
-            }
-        });
-        start_receiver.await.expect("the task sends the completion")
+    pub(super) async fn begin_event(self: Arc<Self>, event: &AuditEvent) -> RunningEvent {
+        let slot_index = self.slots.allocate_slot();
+        let running_event = RunningEvent { queue: self, slot_index: Some(slot_index) };
+        running_event.queue.slots.write_event(slot_index, event).await;
+        running_event
+    }
+
+    async fn deliver_event(
+        self: Arc<Self>,
+        slot_index: usize,
+        event: AuditEvent,
+        durability_sender: oneshot::Sender<()>,
+    ) {
+        let mut delivery = self.enqueue_event(event.clone());
+        if time::timeout(DELIVERY_TIMEOUT, &mut delivery).await.is_ok() {
+            drop(durability_sender);
+            return self.slots.free_slot(slot_index);
+        }
+        let mut write = pin!(self.write_event_file(&event));
+        let result = time::timeout(WRITE_TIMEOUT, &mut write).await;
+        drop(durability_sender);
+        let file_name = match result {
+            Ok(file_name) => file_name,
+            Err(_) => write.await,
+        };
+        self.slots.free_slot(slot_index);
+        self.remove_delivered_file(file_name, Some(delivery)).await;
     }
 
     /// The returned channel closes once the controller has stored `event`, or the queue has dropped it.

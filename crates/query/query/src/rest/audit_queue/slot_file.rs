@@ -62,28 +62,28 @@ impl SlotFile {
         )
     }
 
-    /// Returns the index of a slot, once it holds `event` or after [`WRITE_TIMEOUT`]. The write is not synced.
-    pub async fn insert_event(&self, event: &AuditEvent) -> usize {
-        let slot_index = {
-            let allocation = &mut *self.allocation.lock();
-            allocation.free_indexes.pop().unwrap_or_else(|| {
-                allocation.slot_count += 1;
-                allocation.slot_count - 1
-            })
-        };
+    pub fn allocate_slot(&self) -> usize {
+        let allocation = &mut *self.allocation.lock();
+        allocation.free_indexes.pop().unwrap_or_else(|| {
+            allocation.slot_count += 1;
+            allocation.slot_count - 1
+        })
+    }
+
+    /// Returns once the slot holds `event`, or after [`WRITE_TIMEOUT`]. The write is not synced.
+    pub async fn write_event(&self, slot_index: usize, event: &AuditEvent) {
         let mut line = serde_json::to_vec(event).expect("an event has no map");
         line.push(b'\n');
         // A client determines the size, and a panic outside its request would stop the node.
         if line.len() > SLOT_BYTES {
             tracing::error!(size_bytes = line.len(), "an audit event exceeds its slot");
-            return slot_index;
+            return;
         }
         let (sender, completion) = oneshot::channel();
         self.queue_write(slot_index, SlotWrite { line, _completion: Some(sender) });
         if let Err(elapsed) = time::timeout(WRITE_TIMEOUT, completion).await {
             log_error(&elapsed.into());
         }
-        slot_index
     }
 
     pub fn free_slot(&self, slot_index: usize) {
@@ -153,8 +153,9 @@ mod tests {
             outcome: "outcome_unknown".into(),
         };
         for _ in 0..100 {
-            let insertion = time::timeout(2 * WRITE_TIMEOUT, slots.insert_event(&event));
-            slots.free_slot(insertion.await.unwrap());
+            let slot_index = slots.allocate_slot();
+            time::timeout(2 * WRITE_TIMEOUT, slots.write_event(slot_index, &event)).await.unwrap();
+            slots.free_slot(slot_index);
         }
         assert_eq!(slots.writes.lock().len(), 1);
     }
