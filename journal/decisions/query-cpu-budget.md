@@ -99,6 +99,8 @@ The bold row takes the cluster from 87 to 104 jobs per core-second. Every such g
 `--delay-wakeups`, which is off by default. The option sleeps only while each thread has 8 pending requests and 2,000 a second. That version was not timed on the quiet VM.
 Side by side on the busy one, where both clusters were overloaded and failed over half of their jobs, it cost 11.4 against 13.0 ms per completed job.
 
+[A later measurement](lean-request-path.md#where-the-polls-run) of the option on a quiet VM confirms 13% of the query node, at a p99 that is up to 9 ms higher.
+
 ## What is left
 
 Even the best row is 2.5 ms over the budget, and no function exceeds 2% by itself. The load generator, which has its own small HTTP client, handles the same 33 requests in
