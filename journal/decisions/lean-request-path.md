@@ -74,7 +74,7 @@ A new test showed that a panic in a visitor then aborted the process, because `c
 
 ## Where the polls run
 
-Quiet, on the new build with temporary switches. Each node has ten SQL threads and, by default, four Tokio threads.
+Quiet, on the new build with the temporary switches of [lean-request-path.patch](lean-request-path.patch), which applies to a749b14f. `X_INLINE`, `X_POOL`, `X_TICK`, `X_THREADS` and `X_QUEUE` select the variants. Each node has ten SQL threads and, by default, four Tokio threads.
 
 | Variant | Query, ms | Storage and log, ms | Context switches | Read p50, ms | First row p99, ms |
 |---|---|---|---|---|---|
@@ -85,7 +85,7 @@ Quiet, on the new build with temporary switches. Each node has ten SQL threads a
 | The SQL threads also poll the HTTP connections; two Tokio threads | 8.95, 9.09, 9.17 | 3.0 | 29 to 32 | 3.0 to 3.1 | 17, 20, 17 |
 | The same with one Tokio thread, and 16 queued tasks for each awake thread | 7.48, 8.43, 8.05 | 2.9 to 3.1 | 12 to 13 | 3.5 to 4.2 | 19, 20, 25 |
 
-- **`--delay-wakeups` stays.** It saves 13% of the query node, for 2 ms of a typical read. Ticks should replace it.
+- **`--delay-wakeups` stays, and stays off.** It saves 13% of the query node, but adds 2 ms to a typical read, and missed the 20 ms limit in two of three rounds. Ticks should replace it.
 - **Running a request on its connection's thread saves 10%** at nearly the same typical latency. It was not built, because Tokio's shared runtime cannot isolate it. The monitor replaces a thread that does not
   yield and lowers its priority for good, which works for no worker of that runtime, and its queues know no tenants. The p99 of 124 ms may be such a call; it was not examined.
   It needs runtimes that another thread can take over, as in [24cdfc81](query-event-loops.md).
