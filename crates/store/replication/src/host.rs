@@ -96,7 +96,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             ping_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),
             low_space_start_time: Mutex::default(),
-            peer_latencies: Default::default(),
+            links: Mutex::default(),
             slow_period: Default::default(),
             is_stopping: AtomicBool::new(false),
             max_voter_count: AtomicUsize::new(usize::MAX),

@@ -1,6 +1,6 @@
 //! The requests between the replicas of a group.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use openraft::raft::{
@@ -15,6 +15,7 @@ use crate::{
     generations::{CheckedResponse, Generations},
     history::MembershipHistory,
     identity::Origin,
+    link_latency::LeaderEstimate,
     raft_types::{LogId, Membership, RaftTypes, ReplicaId, SnapshotMeta, Vote},
 };
 
@@ -154,13 +155,6 @@ pub(crate) struct ProbeLatency {
     pub group_ids: Vec<u32>,
 }
 define_request!(522, ProbeLatency => BTreeMap<u32, LeaderEstimate>);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct LeaderEstimate {
-    pub latency: Duration,
-    /// The node is in a `SlowPeriod`, and `latency` is at least the one that it had as leader.
-    pub was_slow_leader: bool,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Trust {

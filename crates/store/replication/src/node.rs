@@ -1,6 +1,7 @@
 //! A node's WAL, configuration and connections.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -14,7 +15,7 @@ use pagefork_types::Result;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
-use crate::{ReplicationConfig, peer_latency::PeerLatencies, slow_leader::SlowPeriod, wal::Wal};
+use crate::{ReplicationConfig, link_latency::Link, slow_period::SlowPeriod, wal::Wal};
 
 type MemberSource = Box<dyn Fn() -> Result<Vec<String>, String> + Send + Sync>;
 /// Takes a group ID. The error is the reason not to found that group yet.
@@ -36,7 +37,8 @@ pub(crate) struct Node {
     pub snapshot_build_lock: tokio::sync::Mutex<()>,
     /// Present while the disk is low on space.
     pub low_space_start_time: Mutex<Option<Instant>>,
-    pub peer_latencies: PeerLatencies,
+    /// The links to the other voters of this node's groups, by address.
+    pub links: Mutex<BTreeMap<String, Link>>,
     pub slow_period: SlowPeriod,
     pub is_stopping: AtomicBool,
     pub max_voter_count: AtomicUsize,

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// That of tokio. A shorter wait for the CPU is skipped.
+pub(crate) const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+
 /// The CPU time that a host needs for its connections. The default is none.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuCosts {

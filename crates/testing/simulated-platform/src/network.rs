@@ -27,7 +27,7 @@ use tokio::{
     time::{self, Sleep},
 };
 
-use crate::{SeededRandom, process::Process, simulation::MIN_STEP};
+use crate::{SeededRandom, cpu::TIMER_RESOLUTION, process::Process};
 
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 /// On a link with a rate limit, a larger write arrives in parts.
@@ -469,7 +469,7 @@ impl Socket {
                 let is_handshake = !std::mem::replace(&mut self.has_handshake, true);
                 delay = self.process.cpu.lock().queue_segment(state.time, is_handshake);
             }
-            self.cpu_timer = (delay >= MIN_STEP).then(|| Box::pin(time::sleep(delay)));
+            self.cpu_timer = (delay >= TIMER_RESOLUTION).then(|| Box::pin(time::sleep(delay)));
         }
         if let Some(timer) = &mut self.cpu_timer {
             ready!(timer.as_mut().poll(context));

@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     Host, SeededRandom,
+    cpu::TIMER_RESOLUTION,
     network::{NetworkState, SharedNetwork},
     panics::propagate_task_panics,
     process::Process,
@@ -25,8 +26,8 @@ use crate::{
 
 /// 2030-01-01T00:00:00Z.
 const START_TIME: Timestamp = Timestamp(1_893_456_000_000_000);
-/// The resolution of tokio's timers, and the step while the network is active.
-pub(crate) const MIN_STEP: Duration = Duration::from_millis(1);
+/// The step while the network is active.
+const MIN_STEP: Duration = TIMER_RESOLUTION;
 /// The step doubles up to this while the network is idle, which delays the next message as much.
 const MAX_STEP: Duration = Duration::from_millis(8);
 
