@@ -328,7 +328,7 @@ fn main() -> ExitCode {
         storage_quota::count_and_keep_the_rows_of_a_fork: [18],
         templates::share_neither_identifier_nor_data: [15, 18],
         throwaways::keep_sequences_and_rows_across_stops: [15, 18],
-        throwaways::stop_early_and_restart_without_copying: [15, 18],
+        throwaways::restart_without_copying: [15, 18],
         diffs::read_one_state_beside_a_migration: [15, 18],
         diffs::report_only_the_changed_sequences: [15, 18],
         diffs::count_added_columns_and_large_objects: [15, 18],

@@ -1,4 +1,4 @@
-//! The instance of a branch that was created with a TTL stops early, and restarts cheaply.
+//! The instance of a branch that was created with a TTL restarts cheaply.
 
 use pagefork_sdk::CreateBranchRequest;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
@@ -18,9 +18,8 @@ async fn create_throwaway(fixture: &Fixture, lsn: u64) {
     fixture.admin.create_branch(TENANT, &request).await.unwrap();
 }
 
-pub async fn stop_early_and_restart_without_copying(major_version: u8) -> TestResult {
-    // A throwaway stops after 2 s.
-    let arguments = ["--postgres-idle-timeout-seconds=24"];
+pub async fn restart_without_copying(major_version: u8) -> TestResult {
+    let arguments = ["--postgres-idle-timeout-seconds=2"];
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
     // A clean stop persists `main`, so the throwaway replays only the update, and no later write of `main`
     // counts in `written_bytes`.

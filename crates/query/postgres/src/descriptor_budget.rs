@@ -29,6 +29,14 @@ impl DescriptorBudget {
         Self { descriptor_limit, counts: Arc::default() }
     }
 
+    /// Reaches 0 when the tenant with the most sessions gets no other.
+    pub fn measure_free_fraction(&self, instance_count: usize) -> f64 {
+        let counts = self.counts.lock();
+        let session_count = counts.by_tenant.values().max().unwrap_or(&0);
+        let used_count = session_count + counts.total + instance_count as u64;
+        1.0 - used_count as f64 / (self.descriptor_limit / DESCRIPTORS_PER_SESSION) as f64
+    }
+
     pub fn acquire_permit(&self, id: TenantId, instance_count: usize) -> Result<DescriptorPermit> {
         let (limit, counts) = (self.descriptor_limit, &mut *self.counts.lock());
         let used_count = counts.total + instance_count as u64;
@@ -67,7 +75,9 @@ mod tests {
         };
         let permits = [1, 2].map(fill_budget);
         assert_eq!(permits.each_ref().map(Vec::len), [250, 125]);
+        assert!(budget.measure_free_fraction(12) <= 0.0);
         drop(permits);
+        assert_eq!(budget.measure_free_fraction(128), 0.75);
         assert_eq!(fill_budget(2).len(), 250);
     }
 }

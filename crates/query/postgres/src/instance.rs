@@ -170,7 +170,7 @@ async fn try_run_instance(
                 || if info.is_throwaway { 0 } else { volume.get_operation_count() };
             let instance_count = service.metrics.count_instance(started_at.elapsed());
             tokio::select! {
-                () = instance.wait_until_stopping_after_work(service.get_idle_timeout(info), count_operations) => Ok(Some(instance_count)),
+                () = instance.wait_until_stopping_after_work(service.idle_timeout, count_operations) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
             }
         };

@@ -58,7 +58,6 @@ use pagefork_membership::Cluster;
 use pagefork_platform::Stream;
 use pagefork_protocol::{
     lookup::GetBranch,
-    ownership::OwnerInfo,
     record::{Fork, Record, RecordOutcome},
     tenant::{Engine, Position, Principal},
 };
@@ -89,8 +88,6 @@ pub use crate::{
 /// TLS record starts with it, so the protocols can share a port.
 pub const FIRST_BYTE: u8 = 0;
 pub const ALPN_PROTOCOL: &str = "postgresql";
-/// Most throwaways never get another client, and their instances would take most of a node's memory.
-const THROWAWAY_IDLE_TIMEOUT_DIVISOR: u32 = 12;
 const MAX_KNOWN_SQLITE_TENANTS: usize = 200_000;
 
 pub struct PostgresConfig {
@@ -144,13 +141,6 @@ struct Service {
 }
 
 impl Service {
-    fn get_idle_timeout(&self, info: &OwnerInfo) -> Duration {
-        match info.is_throwaway {
-            true => self.idle_timeout / THROWAWAY_IDLE_TIMEOUT_DIVISOR,
-            false => self.idle_timeout,
-        }
-    }
-
     async fn get_runtime(&self) -> Result<&Runtime> {
         self.runtime.get_or_try_init(|| Box::pin(Runtime::start(self))).await
     }
@@ -205,6 +195,7 @@ impl PostgresService {
             sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
             metrics: Metrics::register(registry),
         });
+        tokio::spawn(registry::reclaim_instances(Arc::downgrade(&service)));
         branch_logs::add_routes(&service, router);
         cancellation::add_routes(&service, router);
         commit_visibility::add_routes(&service, router);

@@ -30,7 +30,8 @@ pub struct PostgresOptions {
     /// The memory limit of each instance. shared_buffers is 1/8 of it on a protected branch, else 1/32.
     #[arg(long = "postgres-memory-limit", value_name = "SIZE", default_value = "1GiB", value_parser = parse_memory_limit)]
     pub memory_limit_bytes: u64,
-    /// How long an instance runs without a connection. For a branch created with a TTL it is 1/12 of that.
+    /// How long an instance runs without a connection. It can stop after 1/12 of that while the node is short of
+    /// memory, file descriptors or process IDs.
     #[arg(long = "postgres-idle-timeout-seconds", value_name = "SECONDS", default_value_t = 60)]
     pub idle_timeout_seconds: u32,
     /// The instances of one query node. One tenant can have half of them [default: one per 32 MiB

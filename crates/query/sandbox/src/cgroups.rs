@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use pagefork_types::TenantId;
-use procfs::process::Process;
+use procfs::{ProcResult, process::Process};
 
 /// Short, so that a tenant at its limit is slowed evenly instead of stalled.
 const CPU_PERIOD_MICROS: u64 = 20_000;
@@ -95,22 +95,10 @@ impl Cgroup {
     }
 
     fn find_process_cgroup(process: &Process) -> Result<Self> {
-        let (memberships, mounts) = (process.cgroups()?.0, Process::myself()?.mountinfo()?.0);
-        // `None` selects the unified hierarchy.
-        let find_directory = |controller: Option<&str>| {
-            let membership = memberships.iter().find(|membership| match controller {
-                Some(controller) => membership.controllers.iter().any(|name| name == controller),
-                None => membership.hierarchy == 0,
-            })?;
-            let mount = mounts.iter().find(|mount| match controller {
-                Some(name) => mount.fs_type == "cgroup" && mount.super_options.contains_key(name),
-                None => mount.fs_type == "cgroup2",
-            })?;
-            let relative_path = Path::new(&membership.pathname).strip_prefix(&mount.root).ok()?;
-            Some(mount.mount_point.join(relative_path))
-        };
+        let controllers = [Some("cpu"), Some("cpuacct"), Some("memory"), None];
+        let [directories @ .., unified_directory] = find_directories(process, controllers)?;
         if let [Some(cpu_directory), Some(accounting_directory), Some(memory_directory)] =
-            ["cpu", "cpuacct", "memory"].map(|controller| find_directory(Some(controller)))
+            directories
         {
             let is_version_2 = false;
             return Ok(Self {
@@ -120,7 +108,7 @@ impl Cgroup {
                 memory_directory,
             });
         }
-        let directory = find_directory(None).context("no cgroup file system is mounted")?;
+        let directory = unified_directory.context("no cgroup file system is mounted")?;
         Ok(Self {
             is_version_2: true,
             cpu_directory: directory.clone(),
@@ -254,6 +242,27 @@ impl Drop for InstanceCgroup {
     fn drop(&mut self) {
         let _ = fs::remove_dir(&self.directory);
     }
+}
+
+/// Returns the process's cgroup in the hierarchy of each controller. `None` selects the unified hierarchy.
+pub(crate) fn find_directories<const N: usize>(
+    process: &Process,
+    controllers: [Option<&str>; N],
+) -> ProcResult<[Option<PathBuf>; N]> {
+    let (memberships, mounts) = (process.cgroups()?.0, Process::myself()?.mountinfo()?.0);
+    let find_directory = |controller: Option<&str>| {
+        let membership = memberships.iter().find(|membership| match controller {
+            Some(controller) => membership.controllers.iter().any(|name| name == controller),
+            None => membership.hierarchy == 0,
+        })?;
+        let mount = mounts.iter().find(|mount| match controller {
+            Some(name) => mount.fs_type == "cgroup" && mount.super_options.contains_key(name),
+            None => mount.fs_type == "cgroup2",
+        })?;
+        let relative_path = Path::new(&membership.pathname).strip_prefix(&mount.root).ok()?;
+        Some(mount.mount_point.join(relative_path))
+    };
+    Ok(controllers.map(find_directory))
 }
 
 /// A name is never used again, because a cancelled start can remove its cgroup at any later time.

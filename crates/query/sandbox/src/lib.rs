@@ -7,6 +7,7 @@
 
 mod cgroups;
 mod channel;
+mod headroom;
 mod memory_gauge;
 mod process_tree;
 mod root;
@@ -44,6 +45,7 @@ use self::{
 pub use self::{
     cgroups::{Cgroup, TenantCgroup},
     channel::{Program, SpawnerConfig},
+    headroom::HeadroomGauge,
     memory_gauge::MemoryGauge,
     process_tree::ProcessTree,
     root::{DATA_DIRECTORY, FILES_DIRECTORY},

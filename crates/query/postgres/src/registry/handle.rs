@@ -26,6 +26,12 @@ pub(super) struct InstanceState {
     pub(super) is_removed: bool,
 }
 
+impl InstanceState {
+    pub(super) fn is_idle(&self, min_duration: Duration) -> bool {
+        self.lease_count == 0 && self.idle_since.elapsed() >= min_duration
+    }
+}
+
 /// Keeps an instance from stopping for idleness.
 pub struct InstanceLease {
     pub server: Arc<Server>,
@@ -105,7 +111,7 @@ impl Instance {
 
     pub(super) fn stop_if_idle(&self, idle_timeout: Duration) -> bool {
         self.0.send_if_modified(|state| {
-            let is_idle = state.lease_count == 0 && state.idle_since.elapsed() >= idle_timeout;
+            let is_idle = state.is_idle(idle_timeout);
             if is_idle {
                 state
                     .stop_reason

@@ -8,6 +8,7 @@
 //!   removed, so the takeover that follows interrupts no clean stop.
 
 mod handle;
+mod reclamation;
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,7 +19,10 @@ use rustc_hash::FxHashMap;
 use tokio::{sync::watch, time};
 
 use self::handle::Reservation;
-pub use self::handle::{Instance, InstanceLease};
+pub use self::{
+    handle::{Instance, InstanceLease},
+    reclamation::reclaim_instances,
+};
 use crate::{Service, instance::run_instance, server::Server, tenant::Tenant};
 
 /// A quota or an outage can delay a stop without a limit, so a login then evicts another instance.

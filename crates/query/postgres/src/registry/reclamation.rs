@@ -1,0 +1,53 @@
+//! Stops idle instances before their idle timeout, oldest first, while the node is short of a resource. A login
+//! then need not wait for an eviction, and an instance that runs again soon need not restart.
+
+use std::{sync::Weak, time::Duration};
+
+use pagefork_sandbox::HeadroomGauge;
+use tokio::time;
+
+use super::Instance;
+use crate::Service;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A resource is short while less than this fraction of it is free.
+const MIN_FREE_FRACTION: f64 = 0.125;
+/// An instance may stay idle for this fraction of the idle timeout even then. Otherwise a shortage that
+/// other programs cause would restart a busy branch between its connections.
+const MIN_IDLE_DIVISOR: u32 = 12;
+/// One check stops this fraction of the candidates, because the next shows how much that has freed.
+const STOPPED_DIVISOR: usize = 4;
+/// That is more than a core can start within [`CHECK_INTERVAL`].
+const MAX_STOPS_PER_CORE: usize = 4;
+
+pub async fn reclaim_instances(service: Weak<Service>) {
+    let gauge = HeadroomGauge::find_cgroups();
+    loop {
+        time::sleep(CHECK_INTERVAL).await;
+        let Some(service) = service.upgrade() else { return };
+        let instance_count = service.registry.count_instances();
+        if instance_count == 0 {
+            continue;
+        }
+        let free_fraction = (1.0 - instance_count as f64 / service.max_instance_count as f64)
+            .min(service.descriptors.measure_free_fraction(instance_count))
+            .min(gauge.measure_free_fraction());
+        if free_fraction < MIN_FREE_FRACTION {
+            let instances = Vec::from_iter(service.registry.0.lock().instances.values().cloned());
+            let max_count = MAX_STOPS_PER_CORE * service.core_count as usize;
+            stop_oldest_instances(&instances, service.idle_timeout / MIN_IDLE_DIVISOR, max_count);
+        }
+    }
+}
+
+fn stop_oldest_instances(instances: &[Instance], min_idle_duration: Duration, max_count: usize) {
+    let mut candidates = Vec::from_iter(instances.iter().filter_map(|instance| {
+        let state = instance.0.borrow();
+        let is_running = state.server.is_some() && state.stop_reason.is_none();
+        (is_running && state.is_idle(min_idle_duration)).then_some((state.idle_since, instance))
+    }));
+    candidates.sort_unstable_by_key(|(idle_since, _)| *idle_since);
+    for (_, instance) in &candidates[..candidates.len().div_ceil(STOPPED_DIVISOR).min(max_count)] {
+        instance.stop_if_idle(min_idle_duration);
+    }
+}
