@@ -17,8 +17,8 @@ use tokio::time::{self, Instant};
 use crate::{Service, owner_calls::call_responsive_owner, server::Server};
 
 /// With more WAL than this to replay, a fork starts a checkpoint for later forks. The measurements
-/// behind both sizes are in journal/decisions/postgres-forks.md.
-const CHECKPOINT_REDO_BYTES: u64 = 8 << 10;
+/// behind both sizes are in postgres-forks.md and postgres-lifecycle.md of journal/decisions.
+const CHECKPOINT_REDO_BYTES: u64 = 64 << 10;
 /// With more than this, the checkpoint takes less time than the replay, so the fork waits for it.
 const WAIT_REDO_BYTES: u64 = 128 << 10;
 /// A branch with more than [`WAIT_REDO_BYTES`] takes a checkpoint once it has written no WAL for the
