@@ -14,7 +14,9 @@ mod recovery;
 use std::mem;
 
 use pagefork_postgres_bindings::{bindings, global, server};
-use pagefork_postgres_runtime::{collation_probe, memory_budget, node, node_calls, system};
+use pagefork_postgres_runtime::{
+    background_processes, collation_probe, memory_budget, node, node_calls, system,
+};
 
 use crate::bindings::*;
 

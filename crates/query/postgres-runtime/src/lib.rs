@@ -16,3 +16,5 @@ pub mod system;
 mod zygote;
 
 use pagefork_postgres_bindings::{bindings, global, server};
+
+pub use self::zygote::background_processes;

@@ -2856,6 +2856,13 @@ pub struct SnapshotData {
 pub struct TableAmRoutine {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 368usize]>,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WalUsage {
+    pub wal_records: int64,
+    pub wal_fpi: int64,
+    pub wal_bytes: uint64,
+}
 pub type ParamListInfo = *mut ParamListInfoData;
 #[repr(C)]
 #[repr(align(8))]
@@ -3558,6 +3565,7 @@ unsafe extern "C" {
         elevel: ::core::ffi::c_int,
         is_reload: bool,
     ) -> ::core::ffi::c_int;
+    pub static mut pgWalUsage: WalUsage;
     pub fn AfterTriggerBeginXact();
     pub fn AfterTriggerFireDeferred();
     pub fn AfterTriggerEndXact(isCommit: bool);

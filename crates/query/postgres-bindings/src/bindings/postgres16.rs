@@ -2631,6 +2631,13 @@ pub struct SnapshotData {
 pub struct TableAmRoutine {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 368usize]>,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WalUsage {
+    pub wal_records: int64,
+    pub wal_fpi: int64,
+    pub wal_bytes: uint64,
+}
 pub type ParamListInfo = *mut ParamListInfoData;
 #[repr(C)]
 #[repr(align(8))]
@@ -3546,6 +3553,7 @@ unsafe extern "C" {
         ptr: *mut *mut RelFileLocator,
     ) -> ::core::ffi::c_int;
     pub fn PreCommit_on_commit_actions();
+    pub static mut pgWalUsage: WalUsage;
     pub fn AfterTriggerBeginXact();
     pub fn AfterTriggerFireDeferred();
     pub fn AfterTriggerEndXact(isCommit: bool);

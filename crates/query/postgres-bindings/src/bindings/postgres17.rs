@@ -2662,6 +2662,13 @@ pub struct RelationData {
 pub struct TableAmRoutine {
     pub _bindgen_opaque_blob: __BindgenOpaqueArray8<[u8; 368usize]>,
 }
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct WalUsage {
+    pub wal_records: int64,
+    pub wal_fpi: int64,
+    pub wal_bytes: uint64,
+}
 pub type ParamListInfo = *mut ParamListInfoData;
 #[repr(C)]
 #[repr(align(8))]
@@ -3581,6 +3588,7 @@ unsafe extern "C" {
     pub fn MarkBufferDirty(buffer: Buffer);
     pub fn DropDatabaseBuffers(dbid: Oid);
     pub fn LockBuffer(buffer: Buffer, mode: ::core::ffi::c_int);
+    pub static mut pgWalUsage: WalUsage;
     pub fn systable_beginscan(
         heapRelation: Relation,
         indexId: Oid,

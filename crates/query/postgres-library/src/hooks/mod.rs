@@ -34,6 +34,7 @@ use std::{
 };
 
 use crate::{
+    background_processes,
     bindings::*,
     memory_budget,
     server::{get_command_name, is_temporary_relation},
@@ -85,6 +86,7 @@ unsafe extern "C" fn handle_transaction_event(event: XactEvent, _: *mut c_void) 
             passwords::end_transaction(is_committed);
             copied_pages::end_database_copy(is_committed);
             import_commands::reset_enum_changes();
+            background_processes::count_changes();
             memory_budget::join_budget();
         }
         _ => {}
@@ -192,6 +194,9 @@ unsafe extern "C" fn process_utility(
     }
     if context != PROCESS_UTILITY_SUBCOMMAND {
         storage_quota::check_command(statement);
+    }
+    if command == c"COPY" {
+        background_processes::assume_many_changes();
     }
     if command == c"ANALYZE" {
         verifier_access::remove_verifier_statistics();

@@ -56,8 +56,8 @@ fn compute_crc32c(bytes: &[u8]) -> u32 {
     !bytes.iter().fold(!0, |crc, &byte| (0..8).fold(crc ^ u32::from(byte), shift_bit))
 }
 
-/// Replaces the placeholder's copy in shared memory with the file in the working directory.
-pub unsafe fn load_from_volume() -> io::Result<()> {
+/// Replaces the placeholder's copy in shared memory with the file in the working directory. Returns its state.
+pub unsafe fn load_from_volume() -> io::Result<DBState> {
     // Derives settings from a private copy. It exits with the server's own message if that is invalid.
     LocalProcessControlFile(true);
     // Finds that shared memory is initialized, and only switches back to the copy there.
@@ -76,5 +76,5 @@ pub unsafe fn load_from_volume() -> io::Result<()> {
         return Err(io::Error::other("shared memory has no structure named \"Control File\""));
     }
     copy.cast::<[u8; CONTROL_BYTES]>().write(bytes);
-    Ok(())
+    Ok((*copy.cast::<ControlFileData>()).state)
 }

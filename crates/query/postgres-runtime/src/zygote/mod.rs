@@ -6,7 +6,7 @@
 //! Invariant: a clone reads its volume only after it has dropped every capability, and has replaced
 //! every writable mapping and open file that it shared with the zygote.
 
-mod background_processes;
+pub mod background_processes;
 mod confinement;
 mod control_file;
 mod descriptors;
@@ -96,7 +96,10 @@ unsafe fn resume_postmaster(image: MemoryImage) -> io::Result<()> {
     descriptors::replace_server_descriptors()?;
     fs::write(&*LOCK_FILE_PATH.to_string_lossy(), format!("{}\n", std::process::id()))?;
     node::connect_to_node()?;
-    control_file::load_from_volume()?;
+    // A recovery discards the statistics.
+    if control_file::load_from_volume()? == DB_SHUTDOWNED {
+        background_processes::assume_many_changes();
+    }
     // No tenant can write this file, so it normally has only the comments of `initdb`.
     let settings = fs::read_to_string("postgresql.auto.conf")?;
     if settings.lines().any(|line| !line.starts_with('#')) {
