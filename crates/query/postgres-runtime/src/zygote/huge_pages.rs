@@ -1,7 +1,6 @@
-//! Moves the server's code to anonymous huge pages. `fork` copies their page table entries, whereas each
-//! new process would fault on every part of the executable file that it uses.
+//! Replaces the page faults of each new process with huge pages. A kernel without them uses small ones.
 
-use std::{io, ptr, slice};
+use std::{hint::black_box, io, ptr, slice};
 
 use libc::*;
 
@@ -21,6 +20,8 @@ unsafe extern "C" fn copy_first_object(
     1
 }
 
+/// Moves the server's code to anonymous memory. `fork` copies its page table entries, whereas each new process
+/// would fault on every part of the executable file that it uses.
 pub unsafe fn remap_server_code() -> io::Result<()> {
     let mut executable: (Elf64_Addr, &[Elf64_Phdr]) = (0, &[]);
     dl_iterate_phdr(Some(copy_first_object), (&raw mut executable).cast());
@@ -41,10 +42,23 @@ unsafe fn remap_code(start: usize, size_bytes: usize) -> io::Result<()> {
     // The copy has the same offset within a huge page as the original.
     let copy = (area as usize + start.wrapping_sub(area as usize) % HUGE_PAGE_BYTES) as *mut c_void;
     check_result("mprotect", mprotect(copy, size_bytes, PROT_READ | PROT_WRITE))?;
-    // It fails on a kernel without transparent huge pages.
     madvise(copy, size_bytes, MADV_HUGEPAGE);
     ptr::copy_nonoverlapping(start as *const u8, copy as *mut u8, size_bytes);
     check_result("mprotect", mprotect(copy, size_bytes, PROT_READ | PROT_EXEC))?;
     let result = mremap(copy, size_bytes, size_bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start);
     check_result("mremap", result as isize).map(drop)
+}
+
+/// Makes a new backend's next allocations, which include its catalog caches, come from one huge page.
+pub unsafe fn start_huge_heap() {
+    // glibc maps a large block separately. Once that is freed, it takes smaller ones from the heap, and
+    // leaves twice that much free space at the heap's end.
+    free(black_box(malloc(3 * HUGE_PAGE_BYTES)));
+    let block = black_box(malloc(2 * HUGE_PAGE_BYTES));
+    if !block.is_null() {
+        let page = block.map_addr(|address| (address + 1).next_multiple_of(HUGE_PAGE_BYTES));
+        madvise(page, HUGE_PAGE_BYTES, MADV_HUGEPAGE);
+        // The rest of the block precedes the huge page. It stays allocated, and is never accessed.
+        black_box(realloc(block, page.addr() - block.addr()));
+    }
 }

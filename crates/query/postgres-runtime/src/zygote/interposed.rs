@@ -10,17 +10,23 @@ use std::{
 use libc::*;
 
 use super::{
-    PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error,
+    PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error, huge_pages,
     serve_clone_requests,
     shared_memory::{self, Mapping},
 };
 use crate::{
-    files, memory_budget,
+    files,
+    global::Global,
+    memory_budget,
     system::{fail_with_errno, find_original, map_memory},
 };
 
 /// The limit of `getentropy`.
 const MAX_ENTROPY_BYTES: usize = 256;
+/// Only the first backends of an instance get a huge page, because the memory limit does not count its unused part.
+const MAX_HUGE_HEAP_COUNT: u64 = 4;
+
+static BACKEND_COUNT: Global<u64> = Global::new(0);
 
 fn is_zygote() -> bool {
     PROCESS_ROLE.get() == ProcessRole::Zygote
@@ -32,12 +38,17 @@ unsafe extern "C" fn fork() -> c_int {
     if is_zygote() {
         exit_on_error("clone the postmaster", serve_clone_requests());
     }
+    let is_backend = background_processes::HAS_ACCEPTED_CONNECTION.get();
+    BACKEND_COUNT.update(|count| count + u64::from(is_backend));
     if PROCESS_ROLE.get() == ProcessRole::ClonedPostmaster && background_processes::defer_fork() {
         return fail_with_errno(EAGAIN);
     }
     let pid = original();
     if pid == 0 {
         PROCESS_ROLE.set(ProcessRole::Other);
+        if is_backend && BACKEND_COUNT.get() <= MAX_HUGE_HEAP_COUNT {
+            huge_pages::start_huge_heap();
+        }
     }
     pid
 }
