@@ -22,6 +22,7 @@ mod file_requests;
 mod fixture;
 mod former_recovery;
 mod full_disks;
+mod idle_instances;
 mod import_properties;
 mod imports;
 mod local_server;
@@ -215,6 +216,8 @@ fn main() -> ExitCode {
         failover::keep_sessions_while_the_tenant_moves: [15, 18],
         failover::release_locks_of_killed_forwarder: [15],
         failover::recover_record_above_half_of_the_memory_limit: [15, 18],
+        idle_instances::stop_only_the_oldest_during_a_shortage: [15],
+        idle_instances::start_autovacuum_only_after_many_changes: [15, 18],
         import_properties::keep_locale_and_settings: [15, 18],
         import_properties::skip_only_named_properties: [15, 18],
         import_properties::call_no_function_on_search_path: [15, 18],

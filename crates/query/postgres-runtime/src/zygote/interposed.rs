@@ -38,9 +38,10 @@ unsafe extern "C" fn fork() -> c_int {
     if is_zygote() {
         exit_on_error("clone the postmaster", serve_clone_requests());
     }
-    let is_backend = background_processes::HAS_ACCEPTED_CONNECTION.get();
+    let is_clone = PROCESS_ROLE.get() == ProcessRole::ClonedPostmaster;
+    let is_backend = is_clone && background_processes::HAS_ACCEPTED_CONNECTION.get();
     BACKEND_COUNT.update(|count| count + u64::from(is_backend));
-    if PROCESS_ROLE.get() == ProcessRole::ClonedPostmaster && background_processes::defer_fork() {
+    if is_clone && background_processes::defer_fork() {
         return fail_with_errno(EAGAIN);
     }
     let pid = original();

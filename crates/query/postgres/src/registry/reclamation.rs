@@ -6,7 +6,7 @@ use std::{sync::Weak, time::Duration};
 use pagefork_sandbox::HeadroomGauge;
 use tokio::time;
 
-use super::Instance;
+use super::{Instance, Registry};
 use crate::Service;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -25,7 +25,7 @@ pub async fn reclaim_instances(service: Weak<Service>) {
     loop {
         time::sleep(CHECK_INTERVAL).await;
         let Some(service) = service.upgrade() else { return };
-        let instance_count = service.registry.count_instances();
+        let instance_count = count_remaining_instances(&service.registry);
         if instance_count == 0 {
             continue;
         }
@@ -38,6 +38,11 @@ pub async fn reclaim_instances(service: Weak<Service>) {
             stop_oldest_instances(&instances, service.idle_timeout / MIN_IDLE_DIVISOR, max_count);
         }
     }
+}
+
+/// An instance that is stopping is about to free its resources.
+fn count_remaining_instances(registry: &Registry) -> usize {
+    registry.0.lock().instances.values().filter(|it| it.0.borrow().stop_reason.is_none()).count()
 }
 
 fn stop_oldest_instances(instances: &[Instance], min_idle_duration: Duration, max_count: usize) {
