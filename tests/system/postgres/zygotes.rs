@@ -100,6 +100,27 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
     Ok(())
 }
 
+pub async fn keep_a_zygote_only_for_repeated_starts(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let run_fork = async |name| {
+        let (_session, postmaster) = start_fork(&fixture, name).await;
+        let address = read_program_address(postmaster);
+        fixture.admin.delete_branch(TENANT, name, false).await.unwrap();
+        wait_until(async || !fixture.list_sandboxes().contains(&postmaster), TEST_TIMEOUT).await;
+        address
+    };
+    let first_address = run_fork("first").await;
+    let has_first_address = |pid| {
+        fs::read_to_string(format!("/proc/{pid}/maps"))
+            .is_ok_and(|it| it.starts_with(&first_address))
+    };
+    wait_until(async || !fixture.list_zygotes().into_iter().any(has_first_address), TEST_TIMEOUT)
+        .await;
+    // The zygote's own expiry would make the next start a first one again.
+    assert_eq!(run_fork("second").await, run_fork("third").await);
+    Ok(())
+}
+
 pub async fn refuse_an_invalid_control_file(major_version: u8) -> TestResult {
     /// A change of this field makes the node persist the file.
     const REDO_OFFSET: usize = 40;

@@ -90,13 +90,13 @@ async fn try_run_instance(
         let request =
             CloneRequest { tenant_id: tenant.id, cgroup: cgroup.clone(), installation, command };
         let pool = runtime.get_sandbox_pool().await?;
-        let sandbox = match runtime.zygotes.create_clone(pool, request).await {
-            Some(sandbox) => sandbox,
-            None => runtime.take_sandbox().await?,
+        let (sandbox, zygote_use) = match runtime.zygotes.create_clone(pool, request).await {
+            Some((sandbox, zygote_use)) => (sandbox, Some(zygote_use)),
+            None => (runtime.take_sandbox().await?, None),
         };
-        Ok::<_, Error>((start_permit, cgroup, sandbox))
+        Ok::<_, Error>((start_permit, cgroup, sandbox, zygote_use))
     };
-    let (start_permit, cgroup, mut sandbox) = tokio::select! {
+    let (start_permit, cgroup, mut sandbox, _zygote_use) = tokio::select! {
         result = Box::pin(create_sandbox) => result?,
         () = instance.wait_until_stopping(Duration::ZERO) => return Ok(()),
     };

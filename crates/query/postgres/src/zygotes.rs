@@ -43,7 +43,9 @@ struct ZygoteKey {
 type ZygoteStart = Shared<BoxFuture<'static, Option<Arc<Zygote>>>>;
 
 struct Entry {
-    start: ZygoteStart,
+    /// Absent once the instance of the only start has ended.
+    start: Option<ZygoteStart>,
+    has_repeated_start: bool,
     /// Each clone postpones it. A failed start is not repeated before this time.
     expiry_time: Instant,
 }
@@ -53,6 +55,18 @@ type Entries = Mutex<FxHashMap<ZygoteKey, Entry>>;
 pub struct Zygotes {
     entries: Arc<Entries>,
     max_count: usize,
+}
+
+/// The instance keeps it until it ends. A zygote that no other start has used then ends too, so a
+/// rarely used tenant keeps none.
+pub struct ZygoteUse(Arc<Entries>, ZygoteKey);
+
+impl Drop for ZygoteUse {
+    fn drop(&mut self) {
+        if let Some(entry) = self.0.lock().get_mut(&self.1).filter(|it| !it.has_repeated_start) {
+            entry.start = None;
+        }
+    }
 }
 
 pub struct CloneRequest<'a> {
@@ -74,7 +88,7 @@ impl Zygotes {
         &self,
         pool: Arc<SandboxPool>,
         request: CloneRequest<'_>,
-    ) -> Option<Sandbox> {
+    ) -> Option<(Sandbox, ZygoteUse)> {
         let CloneRequest { tenant_id, cgroup, installation, command } = request;
         if !VERIFIED_MAJOR_VERSIONS.contains(&installation.major_version) {
             return None;
@@ -98,7 +112,7 @@ impl Zygotes {
         if let Some(entry) = self.entries.lock().get_mut(&key) {
             entry.expiry_time = Instant::now() + IDLE_TIMEOUT;
         }
-        Some(sandbox)
+        Some((sandbox, ZygoteUse(self.entries.clone(), key)))
     }
 
     /// Replaces a zygote only once its process has ended.
@@ -108,14 +122,22 @@ impl Zygotes {
         start_zygote: impl FnOnce() -> ZygoteStart,
     ) -> Option<ZygoteStart> {
         let mut entries = self.entries.lock();
-        match entries.get(key).map(|entry| (&entry.start, entry.start.peek())) {
-            Some((_, Some(Some(zygote)))) if !zygote.is_running() => {}
-            Some((start, _)) => return Some(start.clone()),
-            None if entries.len() >= self.max_count => return None,
-            None => {}
+        let (has_repeated_start, expiry_time) =
+            (entries.contains_key(key), Instant::now() + IDLE_TIMEOUT);
+        if let Some(entry) = entries.get_mut(key) {
+            entry.has_repeated_start = true;
+            let has_ended = |start: &&ZygoteStart| matches!(start.peek(), Some(Some(zygote)) if !zygote.is_running());
+            if let Some(start) = entry.start.as_ref().filter(|start| !has_ended(start)) {
+                return Some(start.clone());
+            }
+        } else if entries.len() >= self.max_count {
+            return None;
         }
-        let (start, expiry_time) = (start_zygote(), Instant::now() + IDLE_TIMEOUT);
-        entries.insert(key.clone(), Entry { start: start.clone(), expiry_time });
+        let start = start_zygote();
+        entries.insert(
+            key.clone(),
+            Entry { start: Some(start.clone()), has_repeated_start, expiry_time },
+        );
         Some(start)
     }
 }
