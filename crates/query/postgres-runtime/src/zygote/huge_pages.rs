@@ -4,7 +4,10 @@ use std::{hint::black_box, io, ptr, slice};
 
 use libc::*;
 
-use crate::system::{check_result, map_memory};
+use crate::{
+    bindings::BufferBlocks,
+    system::{check_result, map_memory},
+};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -35,12 +38,18 @@ pub unsafe fn remap_server_code() -> io::Result<()> {
     Ok(())
 }
 
-unsafe fn remap_code(start: usize, size_bytes: usize) -> io::Result<()> {
+/// Returns inaccessible memory whose address is congruent to `offset`, modulo the size of a huge page.
+pub unsafe fn reserve_addresses(offset: usize, size_bytes: usize) -> io::Result<*mut c_void> {
     let (area_bytes, flags) = (size_bytes + HUGE_PAGE_BYTES, MAP_PRIVATE | MAP_ANONYMOUS);
     let area =
-        check_result("mmap", map_memory(ptr::null_mut(), area_bytes, PROT_NONE, flags, -1, 0))?;
+        check_result("mmap", map_memory(ptr::null_mut(), area_bytes, PROT_NONE, flags, -1, 0))?
+            as usize;
+    Ok((area + offset.wrapping_sub(area) % HUGE_PAGE_BYTES) as *mut c_void)
+}
+
+unsafe fn remap_code(start: usize, size_bytes: usize) -> io::Result<()> {
     // The copy has the same offset within a huge page as the original.
-    let copy = (area as usize + start.wrapping_sub(area as usize) % HUGE_PAGE_BYTES) as *mut c_void;
+    let copy = reserve_addresses(start, size_bytes)?;
     check_result("mprotect", mprotect(copy, size_bytes, PROT_READ | PROT_WRITE))?;
     madvise(copy, size_bytes, MADV_HUGEPAGE);
     ptr::copy_nonoverlapping(start as *const u8, copy as *mut u8, size_bytes);
@@ -61,4 +70,14 @@ pub unsafe fn start_huge_heap() {
         // The rest of the block precedes the huge page. It stays allocated, and is never accessed.
         black_box(realloc(block, page.addr() - block.addr()));
     }
+}
+
+/// Backs the first shared buffers with a huge page, because the server uses them in order. Unlike
+/// `MADV_HUGEPAGE`, this advice of Linux 6.1 applies to shared memory by default.
+pub unsafe fn collapse_first_buffers() {
+    let page =
+        BufferBlocks.map_addr(|address| (address + HUGE_PAGE_BYTES / 2) & !(HUGE_PAGE_BYTES - 1));
+    // The kernel collapses only a range that has a page.
+    page.read_volatile();
+    madvise(page.cast(), HUGE_PAGE_BYTES, MADV_COLLAPSE);
 }

@@ -88,7 +88,10 @@ unsafe extern "C" fn mmap(
         _ => shared_memory::create_memory_file(size_bytes),
     };
     let file = exit_on_error("open shared memory", file);
-    let result = map_memory(address, size_bytes, protection, MAP_SHARED, file.as_raw_fd(), 0);
+    // A huge page needs an aligned address as well as an aligned offset.
+    let address = exit_on_error("reserve addresses", huge_pages::reserve_addresses(0, size_bytes));
+    let result =
+        map_memory(address, size_bytes, protection, MAP_SHARED | MAP_FIXED, file.as_raw_fd(), 0);
     if result != -1 {
         shared_memory::record_mapping(Mapping { address: result as *mut u8, size_bytes }, file);
     }

@@ -93,6 +93,7 @@ unsafe fn resume_postmaster(image: MemoryImage) -> io::Result<()> {
     PgStartTime = GetCurrentTimestamp();
     PgReloadTime = PgStartTime;
     image.restore()?;
+    huge_pages::collapse_first_buffers();
     descriptors::replace_server_descriptors()?;
     fs::write(&*LOCK_FILE_PATH.to_string_lossy(), format!("{}\n", std::process::id()))?;
     node::connect_to_node()?;
