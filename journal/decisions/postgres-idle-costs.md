@@ -33,6 +33,8 @@ The CPU that these changes save was not measured.
 
 ## Stopping a throwaway
 
+[postgres-lifecycle.md](postgres-lifecycle.md) has since replaced this timeout with stops during a shortage.
+
 A throwaway's instance stops after 5 s without a client, instead of 60 s. That saves memory, and costs a second start if a client returns.
 The stop is always clean. A kill would be cheaper, but sequences would then skip values whenever a test pauses for 5 s.
 They still do if the stop persists nothing, because the dirty pages are mostly the parent's.

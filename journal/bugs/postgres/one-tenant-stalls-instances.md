@@ -29,4 +29,4 @@ Only the tester's script checked the end of an abandoned start.
 One tenant can have about one session for every eight permitted files, and the default instance limit is one for every eight instead of six. About 500 throttled instances that all prefetch can still fill the queue.
 
 The overload is only reduced. With a development build on a busy machine, `tests/known_issues/postgres_overload_admits_every_fork.py` had 983 forks refused, and 443 of 497 admitted jobs still failed.
-The likely cause is that a slow start leaves the queue after 500 ms, and then no longer counts.
+A slow start left the queue after 500 ms, and then no longer counted. [slow-node-gets-slower.md](slow-node-gets-slower.md) has the fix.

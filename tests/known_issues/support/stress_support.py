@@ -1,24 +1,15 @@
 """Shared code of the load scripts: limits on CPU and bandwidth, and access to the nodes' state."""
 
-import json
 import os
 import signal
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
-
-from harness import Cluster
 
 THROTTLE_INTERVAL_SECONDS = 0.002
 THROTTLE_BURST_SECONDS = 0.1
 FIRST_GROUP_ID = 51_000
-
-
-def restrict_cores(core_count: int) -> None:
-    """Restricts this process and its later children to the last core_count of its permitted cores."""
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-core_count:])
 
 
 def get_cpu_seconds(pid: int) -> float:
@@ -66,13 +57,3 @@ def limit_cpu(pids: list[int], core_fraction: float) -> Iterator[None]:
 def create_insert_statement(megabytes: float, value: str = "randomblob(3900)") -> str:
     """Returns a statement that inserts rows of one page each into the table t."""
     return f"WITH RECURSIVE s(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM s WHERE x < {int(megabytes * 250)}) INSERT INTO t(b) SELECT {value} FROM s"
-
-
-def run_branch_jobs(cluster: Cluster, urls: list[str], *flags: str) -> tuple[dict[str, Any], list[str]]:
-    """Runs `pagefork bench branch-jobs` against urls. Returns its report and its lines about single jobs."""
-    result = cluster.run_command(
-        "bench", "branch-jobs", *(f"--url={url}" for url in urls), "--tables=5", "--depth=2", "--data-megabytes=20", *flags, check=False
-    )
-    if not result.stdout.strip():
-        raise RuntimeError(f"bench branch-jobs exited with {result.returncode}: {result.stderr[-500:]}")
-    return json.loads(result.stdout), [line for line in result.stderr.splitlines() if " job-" in line]
