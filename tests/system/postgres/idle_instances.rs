@@ -7,7 +7,8 @@ use crate::fixture::*;
 
 const READ_START_TIME: &str = "SELECT pg_postmaster_start_time()";
 
-/// The four instances fill the node. The idle ones may stop after 10 s, and must stop after 120 s.
+/// The four instances fill the node. The idle ones may stop after 10 s, and must stop after 120 s. They have
+/// no TTL, because the stop of a throwaway depends on the machine's free memory.
 pub async fn stop_only_the_oldest_during_a_shortage(major_version: u8) -> TestResult {
     let arguments = ["--postgres-max-instances=4", "--postgres-idle-timeout-seconds=120"];
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
@@ -17,8 +18,7 @@ pub async fn stop_only_the_oldest_during_a_shortage(major_version: u8) -> TestRe
     for (tenant, token) in [(TENANT, &fixture.token), ("other", &other_token)] {
         let url = fixture.format_url(0, "main").replace(TENANT, tenant);
         parent_sessions.push(connect_url(&url, token).await.unwrap());
-        let name = Some("job".into());
-        let request = CreateBranchRequest { name, ttl_seconds: Some(600), ..Default::default() };
+        let request = CreateBranchRequest { name: Some("job".into()), ..Default::default() };
         fixture.admin.create_branch(tenant, &request).await.unwrap();
         let url = url.replace("main", "job");
         let session = connect_url(&url, token).await.unwrap();

@@ -76,6 +76,7 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
         let user_ids = [a, b].map(|pid| fs::metadata(format!("/proc/{pid}")).unwrap().uid());
         assert!(!geteuid().is_root() || user_ids[0] != user_ids[1]);
     }
+    assert_eq!(read_process_file(first, "oom_score_adj"), "1000\n");
     for field in ["CapInh:", "CapPrm:", "CapEff:", "CapAmb:"] {
         assert_eq!(read_status_field(first, field).unwrap(), "0000000000000000", "{field}");
     }

@@ -36,12 +36,36 @@ impl HeadroomGauge {
         Self { cgroup_directories: ancestors.map(Path::to_owned).collect() }
     }
 
-    /// Returns the free fraction of the scarcest resource. A limit that cannot be read does not count.
-    pub fn measure_free_fraction(&self) -> f64 {
-        let cgroup_usages = (self.cgroup_directories.iter())
-            .flat_map(|directory| [read_cgroup_memory(directory), read_cgroup_tasks(directory)]);
-        let usages = cgroup_usages.chain([read_machine_memory(), read_machine_tasks()]).flatten();
-        usages.map(|usage| 1.0 - usage.used as f64 / usage.limit as f64).fold(1.0, f64::min)
+    /// A limit that cannot be read does not count.
+    pub fn measure_headroom(&self) -> Headroom {
+        let directories = self.cgroup_directories.iter();
+        Headroom {
+            memory: (directories.clone().flat_map(|it| read_cgroup_memory(it)))
+                .chain(read_machine_memory())
+                .collect(),
+            tasks: directories
+                .flat_map(|it| read_cgroup_tasks(it))
+                .chain(read_machine_tasks())
+                .collect(),
+        }
+    }
+}
+
+/// The usage of each limit.
+pub struct Headroom {
+    memory: Vec<Usage>,
+    tasks: Vec<Usage>,
+}
+
+impl Headroom {
+    /// Returns the fraction of the scarcest resource that would be free with this much more in use.
+    pub fn get_free_fraction(&self, added_bytes: u64, added_task_count: u64) -> f64 {
+        let get_fraction = |usages: &[Usage], added: u64| {
+            let fractions =
+                usages.iter().map(|it| it.used.saturating_add(added) as f64 / it.limit as f64);
+            1.0 - fractions.fold(0.0, f64::max)
+        };
+        get_fraction(&self.memory, added_bytes).min(get_fraction(&self.tasks, added_task_count))
     }
 }
 
@@ -119,9 +143,10 @@ mod tests {
         let full = create_cgroup(&[("pids.max", "64\n"), ("pids.current", "64\n")]);
         let mut gauge = HeadroomGauge::find_cgroups();
         gauge.cgroup_directories.push(unlimited.path().into());
-        let fraction = gauge.measure_free_fraction();
+        let fraction = gauge.measure_headroom().get_free_fraction(0, 0);
         assert!(fraction > 0.0 && fraction < 1.0, "fraction={fraction}");
         gauge.cgroup_directories.push(full.path().into());
-        assert_eq!(gauge.measure_free_fraction(), 0.0);
+        assert_eq!(gauge.measure_headroom().get_free_fraction(0, 0), 0.0);
+        assert_eq!(gauge.measure_headroom().get_free_fraction(0, 32), -0.5);
     }
 }

@@ -45,7 +45,7 @@ use self::{
 pub use self::{
     cgroups::{Cgroup, TenantCgroup},
     channel::{Program, SpawnerConfig},
-    headroom::HeadroomGauge,
+    headroom::{Headroom, HeadroomGauge},
     memory_gauge::MemoryGauge,
     process_tree::ProcessTree,
     root::{DATA_DIRECTORY, FILES_DIRECTORY},

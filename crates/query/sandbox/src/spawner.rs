@@ -41,6 +41,8 @@ pub fn run_sandbox_spawner(files: &[(String, Vec<u8>)]) -> Result<()> {
     let (config, _) = receive_message::<SpawnerConfig>(channel)?;
     // A signal to the node's process group must not prevent the cleanup below.
     process::setsid()?;
+    // Sandboxes inherit it. Without memory, the kernel then kills one of their processes instead of the node.
+    fs::write("/proc/self/oom_score_adj", "1000").context("cannot raise oom_score_adj")?;
     let result =
         match enter_user_namespace().and_then(|()| fork_into_namespaces(libc::CLONE_NEWPID)) {
             Ok(None) => exit(serve_requests(channel, &config, files).is_err().into()),

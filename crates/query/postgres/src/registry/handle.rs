@@ -19,6 +19,7 @@ pub struct Instance(pub(super) watch::Sender<InstanceState>);
 pub(super) struct InstanceState {
     /// Present once it accepts connections.
     pub(super) server: Option<Arc<Server>>,
+    pub(super) is_throwaway: bool,
     pub(super) lease_count: usize,
     pub(super) idle_since: Instant,
     /// Present once it accepts no more sessions.
@@ -61,9 +62,10 @@ impl InstanceLease {
 }
 
 impl Instance {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(is_throwaway: bool) -> Self {
         Self(watch::Sender::new(InstanceState {
             server: None,
+            is_throwaway,
             lease_count: 0,
             idle_since: Instant::now(),
             stop_reason: None,
@@ -161,7 +163,7 @@ mod tests {
         for (work_seconds, expected_seconds) in [(0, 60), (100, 105), (9000, 660)] {
             let start_time = Instant::now();
             let count_operations = || start_time.elapsed().as_secs().min(work_seconds);
-            Instance::new()
+            Instance::new(false)
                 .wait_until_stopping_after_work(Duration::from_secs(60), count_operations)
                 .await;
             assert_eq!(start_time.elapsed().as_secs(), expected_seconds);

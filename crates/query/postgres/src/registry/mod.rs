@@ -124,7 +124,7 @@ fn admit_session(service: &Arc<Service>, key: InstanceKey, info: &OwnerInfo) -> 
     let create_tenant = || (Tenant::new(tenant_id, service.core_count), 0);
     let (tenant, count) = registry.tenants.entry(tenant_id).or_insert_with(create_tenant);
     *count += 1;
-    let instance = Instance::new();
+    let instance = Instance::new(info.is_throwaway);
     registry.instances.insert(key, instance.clone());
     let reservation = instance.reserve_lease().expect("a new instance is not stopping");
     let (service, tenant, info) = (service.clone(), tenant.clone(), info.clone());

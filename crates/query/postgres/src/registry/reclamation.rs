@@ -1,5 +1,8 @@
 //! Stops idle instances before their idle timeout, oldest first, while the node is short of a resource. A login
 //! then need not wait for an eviction, and an instance that runs again soon need not restart.
+//!
+//! A burst of sessions takes memory faster than stops free it. So idle throwaways, of which a node can have
+//! thousands, may only use resources that such a burst would not need.
 
 use std::{sync::Weak, time::Duration};
 
@@ -12,6 +15,10 @@ use crate::Service;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A resource is short while less than this fraction of it is free.
 const MIN_FREE_FRACTION: f64 = 0.125;
+/// Throwaways stop unless this fraction would still be free after one instance has grown to its limits.
+const MIN_SPARE_FRACTION: f64 = 0.5;
+/// Its sessions, parallel workers and background processes.
+const MAX_PROCESSES_PER_INSTANCE: u64 = 128;
 /// An instance may stay idle for this fraction of the idle timeout even then. Otherwise a shortage that
 /// other programs cause would restart a busy branch between its connections.
 const MIN_IDLE_DIVISOR: u32 = 12;
@@ -29,11 +36,20 @@ pub async fn reclaim_instances(service: Weak<Service>) {
         if instance_count == 0 {
             continue;
         }
+        let (headroom, limit_bytes) =
+            (gauge.measure_headroom(), service.options.memory_limit_bytes);
+        let descriptor_fraction = service.descriptors.measure_free_fraction(instance_count);
         let free_fraction = (1.0 - instance_count as f64 / service.max_instance_count as f64)
-            .min(service.descriptors.measure_free_fraction(instance_count))
-            .min(gauge.measure_free_fraction());
-        if free_fraction < MIN_FREE_FRACTION {
-            let instances = Vec::from_iter(service.registry.0.lock().instances.values().cloned());
+            .min(descriptor_fraction)
+            .min(headroom.get_free_fraction(0, 0));
+        let spare_fraction = headroom
+            .get_free_fraction(limit_bytes, MAX_PROCESSES_PER_INSTANCE)
+            .min(descriptor_fraction);
+        let is_short = free_fraction < MIN_FREE_FRACTION;
+        if is_short || spare_fraction < MIN_SPARE_FRACTION {
+            let mut instances =
+                Vec::from_iter(service.registry.0.lock().instances.values().cloned());
+            instances.retain(|instance| is_short || instance.0.borrow().is_throwaway);
             let max_count = MAX_STOPS_PER_CORE * service.core_count as usize;
             stop_oldest_instances(&instances, service.idle_timeout / MIN_IDLE_DIVISOR, max_count);
         }
