@@ -48,12 +48,14 @@ struct Backlog {
     start_count: u64,
     /// The latest forks whose starts are expected, oldest first.
     admitted_forks: VecDeque<(TenantId, Instant)>,
-    /// Each tenant's starts and `admitted_forks`.
+    /// Each tenant's part of `start_count`.
     tenant_counts: FxHashMap<TenantId, u64>,
     /// Since when `start_count` has been at least the limit.
     saturation_time: Option<Instant>,
     /// The last refusal during a saturation.
     refusal_time: Option<Instant>,
+    /// The tenant that had all starts when a fork last found the backlog saturated.
+    only_tenant_id: Option<TenantId>,
 }
 
 impl Backlog {
@@ -65,22 +67,19 @@ impl Backlog {
 
     /// Returns how many starts would precede the tenant's next one if the tenants took turns.
     fn count_preceding_starts(&self, id: TenantId) -> u64 {
-        let round_count = self.tenant_counts.get(&id).unwrap_or(&0) + 1;
-        self.tenant_counts.values().map(|&count| count.min(round_count)).sum()
-    }
-
-    fn decrement_count(&mut self, id: TenantId) {
-        if let Some(count @ 2..) = self.tenant_counts.remove(&id) {
-            self.tenant_counts.insert(id, count - 1);
+        let mut counts = self.tenant_counts.clone();
+        for (tenant_id, _) in &self.admitted_forks {
+            *counts.entry(*tenant_id).or_default() += 1;
         }
+        let round_count = counts.get(&id).unwrap_or(&0) + 1;
+        counts.values().map(|&count| count.min(round_count)).sum()
     }
 
     fn remove_old_forks(&mut self, max_count: u64) {
-        while let Some(&(id, time)) = self.admitted_forks.front()
+        while let Some((_, time)) = self.admitted_forks.front()
             && (time.elapsed() >= LOGIN_DELAY || self.admitted_forks.len() as u64 > max_count)
         {
             self.admitted_forks.pop_front();
-            self.decrement_count(id);
         }
     }
 }
@@ -90,7 +89,9 @@ struct BacklogEntry<'a>(&'a StartQueue, TenantId);
 impl Drop for BacklogEntry<'_> {
     fn drop(&mut self) {
         let backlog = &mut *self.0.backlog.lock();
-        backlog.decrement_count(self.1);
+        if let Some(count @ 2..) = backlog.tenant_counts.remove(&self.1) {
+            backlog.tenant_counts.insert(self.1, count - 1);
+        }
         backlog.start_count -= 1;
         backlog.saturation_time.take_if(|_| backlog.start_count < self.0.backlog_limit);
     }
@@ -124,7 +125,12 @@ impl StartQueue {
     pub fn try_admit_fork(&self, id: TenantId) -> bool {
         let (mut backlog, max_burst_count) = (self.backlog.lock(), self.get_max_burst_count());
         backlog.remove_old_forks(max_burst_count);
+        if backlog.saturation_time.is_some() {
+            let counts = &backlog.tenant_counts;
+            backlog.only_tenant_id = counts.keys().next().copied().filter(|_| counts.len() == 1);
+        }
         if backlog.is_overloaded(max_burst_count)
+            && backlog.only_tenant_id.is_none_or(|only_id| only_id == id)
             && backlog.count_preceding_starts(id) >= self.backlog_limit
         {
             if backlog.saturation_time.is_some() {
@@ -133,7 +139,6 @@ impl StartQueue {
             return false;
         }
         backlog.admitted_forks.push_back((id, Instant::now()));
-        *backlog.tenant_counts.entry(id).or_default() += 1;
         true
     }
 
@@ -146,10 +151,10 @@ impl StartQueue {
 
     fn add_to_backlog(&self, id: TenantId) -> BacklogEntry<'_> {
         let mut backlog = self.backlog.lock();
-        match backlog.admitted_forks.iter().position(|fork| fork.0 == id) {
-            Some(index) => drop(backlog.admitted_forks.remove(index)),
-            None => *backlog.tenant_counts.entry(id).or_default() += 1,
+        if let Some(index) = backlog.admitted_forks.iter().position(|fork| fork.0 == id) {
+            backlog.admitted_forks.remove(index);
         }
+        *backlog.tenant_counts.entry(id).or_default() += 1;
         backlog.start_count += 1;
         if backlog.start_count == self.backlog_limit {
             backlog.saturation_time = Some(Instant::now());
@@ -219,6 +224,9 @@ mod tests {
         let count_admissions = || (0..100).filter(|_| queue.try_admit_fork(TenantId(1))).count();
         assert_eq!(count_admissions(), 100);
         let starts = [2; 4].map(|id| queue.add_to_backlog(TenantId(id)));
+        assert!(!queue.try_admit_fork(TenantId(2)));
+        assert_eq!(count_admissions(), 100);
+        let starts = (starts, queue.add_to_backlog(TenantId(3)));
         assert_eq!(count_admissions(), 0);
         drop(starts);
         time::advance(LOGIN_DELAY).await;
