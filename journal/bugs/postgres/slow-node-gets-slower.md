@@ -29,6 +29,7 @@ The wrong guess was that counting starts suffices. A fork's login follows it by 
 60 jobs meanwhile. Admitted forks count only once real starts have reached the limit, because many forks never get a connection.
 
 A fork is refused by the number of starts that would precede its own if tenants took turns. A rule on the node's total would let two throttled tenants block all others.
+A model tester showed that a tenant's unconnected forks still got it refused beside one stalled tenant, so no other tenant is refused while one has all starts.
 
 ## Test
 
@@ -38,3 +39,4 @@ The script of the known issue was removed, because its result depends on the mac
 ## Cost
 
 A cold node can refuse a few forks. Four clusters that started together on six cores, with 3 jobs a second each, refused 0 to 5 of about 90.
+A tenant whose starts wait for storage gets refusals too. An unoptimized build on the two cores still failed 17 of 64 and 41 of 104 admitted jobs, probably because the first burst is too large for it.
