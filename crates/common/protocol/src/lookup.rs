@@ -6,7 +6,8 @@ mod tenant_update;
 use std::time::Duration;
 
 use pagefork_types::{
-    BranchId, Lsn, NodeId, PageNumber, Result, TenantId, TenantLayout, TimelineId, TokenId,
+    BranchId, Lsn, NodeId, PageBatch, PageNumber, Result, TenantId, TenantLayout, TimelineId,
+    TokenId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,8 @@ pub struct LockRequest {
     pub timeout: Duration,
     /// The requesting node, if it can forward the transaction. See [`SnapshotInfo::committer_id`].
     pub node_id: Option<NodeId>,
+    /// The requesting node's last commit to the branch, if it is recent. See [`SnapshotResponse::recent_writes`].
+    pub commit_lsn: Option<Lsn>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ pub struct SnapshotResponse {
     pub snapshot: Result<SnapshotInfo>,
     /// Present if it was requested and the tenant exists, also if the lookup failed.
     pub update: Option<TenantUpdate>,
+    /// With a grant of the lock, the timeline's page writes after `LockRequest::commit_lsn`, oldest first. Any may
+    /// be missing: they only save the holder's reads from storage.
+    pub recent_writes: Vec<(Lsn, PageBatch)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -38,7 +38,18 @@ impl PartitionState {
     ) -> SnapshotResponse {
         let create_update =
             |known_lsn| self.create_update(request.tenant_id, known_lsn, event_filter);
-        SnapshotResponse { snapshot, update: request.known_lsn.and_then(create_update) }
+        let list_recent_writes = || {
+            let head = snapshot.as_ref().ok().filter(|head| head.committer_id.is_none())?;
+            let start_lsn = request.lock?.commit_lsn.filter(|&lsn| lsn < head.lsn)?;
+            let tenant = self.catalog.get_tenant(request.tenant_id)?;
+            Some(tenant.list_recent_writes(head.timeline.id, start_lsn))
+        };
+        let recent_writes = list_recent_writes().unwrap_or_default();
+        SnapshotResponse {
+            snapshot,
+            update: request.known_lsn.and_then(create_update),
+            recent_writes,
+        }
     }
 }
 

@@ -147,7 +147,7 @@ impl StoreState {
 async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<SnapshotResponse> {
     let snapshot = find_snapshot(&state, &request).await;
     let update = request.known_lsn.map(|lsn| state.lock().get_update(lsn));
-    Ok(SnapshotResponse { snapshot, update })
+    Ok(SnapshotResponse { snapshot, update, recent_writes: Vec::new() })
 }
 
 async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<SnapshotInfo> {
@@ -209,7 +209,11 @@ async fn answer_reads(state: SharedState, reads: BatchReads) -> ReadResults {
     let state = state.lock();
     let updates = reads.lookups.iter().map(|it| it.known_lsn.map(|lsn| state.get_update(lsn)));
     let responses = snapshots.into_iter().zip(updates);
-    let responses = responses.map(|(snapshot, update)| SnapshotResponse { snapshot, update });
+    let responses = responses.map(|(snapshot, update)| SnapshotResponse {
+        snapshot,
+        update,
+        recent_writes: Vec::new(),
+    });
     let confirmation = Some(Confirmation::Pending { term: 1 });
     ReadResults { lookups: responses.collect(), claims: Vec::new(), confirmation }
 }

@@ -2,6 +2,7 @@
 
 mod forwarded_writes;
 mod ownership;
+mod recent_writes;
 pub(crate) mod stage;
 mod staging;
 

@@ -36,6 +36,13 @@ impl Tenant {
         self.segments.by_changed_lsn.range(bounds).map(describe_segment).collect()
     }
 
+    /// Returns the backlog's records after `lsn`, in order within each segment.
+    pub(crate) fn list_records_after(&self, lsn: Lsn) -> impl Iterator<Item = &Arc<SegmentRecord>> {
+        let bounds = (Bound::Excluded((lsn, SegmentIndex(u32::MAX))), Bound::Unbounded);
+        (self.segments.by_changed_lsn.range(bounds))
+            .flat_map(move |(_, index)| self.segments.by_index[index].list_records_after(lsn))
+    }
+
     /// Adds a record at the tenant's last LSN to a segment, which is placed if it is new.
     pub(crate) fn append_segment_record(
         &mut self,

@@ -110,8 +110,12 @@ mod tests {
     async fn name_a_committer_at_a_conflict_and_replace_an_inactive_one() {
         let table = LockTable::default();
         let request_lock = |owner, node_id: Option<_>| {
-            let request =
-                LockRequest { owner, timeout: Duration::ZERO, node_id: node_id.map(NodeId) };
+            let request = LockRequest {
+                owner,
+                timeout: Duration::ZERO,
+                node_id: node_id.map(NodeId),
+                commit_lsn: None,
+            };
             table.lock_or_redirect(KEY, request).ok().map(|id| id.map(|id| id.0))
         };
         let replace_committer = |previous_id, node_id, is_forced| {

@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_membership::{Attempts, Cluster, Outcome};
 use pagefork_protocol::{
     batch::{Append, BatchReads, BatchSchedule, PartitionBatch, ReadResults},
-    lookup::{LockRequest, OpenSnapshot, SnapshotInfo},
+    lookup::{OpenSnapshot, SnapshotInfo},
     ownership::OwnershipClaim,
     record::AppendResponse,
     tenant::Position,
@@ -131,11 +131,7 @@ impl Client {
             principal,
             branch: name.clone(),
             position: Position::Head,
-            lock: lock.as_ref().map(|it| LockRequest {
-                owner: it.owner,
-                timeout: Duration::ZERO,
-                node_id: it.node_id,
-            }),
+            lock: lock.as_ref().map(|it| it.create_request(Duration::ZERO)),
             known_lsn: None,
         };
         let view = self.0.views.get_view(tenant_id);

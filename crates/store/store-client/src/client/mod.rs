@@ -219,7 +219,7 @@ impl Client {
     async fn wait_for_lock(&self, lock: &BranchLock, timeout: Duration) -> Result<Snapshot> {
         let (client, lock) = (self.clone(), lock.0.clone());
         let wait = Box::pin(async move {
-            let request = LockRequest { owner: lock.owner, timeout, node_id: None };
+            let request = lock.create_request(timeout);
             client.request_snapshot(&lock.branch, Position::Head, Some(request)).await
         });
         run_to_completion(&self.0.runtime, wait).await
@@ -257,6 +257,11 @@ impl Client {
     ) -> Result<SnapshotInfo> {
         if let Some(update) = response.update {
             self.0.views.apply_update(tenant_id, view, update, &self.0.cache);
+        }
+        if let Ok(head) = &response.snapshot
+            && !response.recent_writes.is_empty()
+        {
+            self.cache_recent_writes(tenant_id, view, head, &response.recent_writes);
         }
         response.snapshot
     }

@@ -277,7 +277,12 @@ fn send_only_the_commits_of_the_locked_branch_with_a_grant() {
         let mut tenant = TestTenant::create(&cluster, 1).await;
         tenant.write_pages(0..1, 1).await.unwrap();
         let BranchAddress { tenant_id, principal, name: branch } = tenant.get_main_address();
-        let lock = Some(LockRequest { owner: 1, timeout: Duration::from_secs(1), node_id: None });
+        let lock = Some(LockRequest {
+            owner: 1,
+            timeout: Duration::from_secs(1),
+            node_id: None,
+            commit_lsn: None,
+        });
         let (position, known_lsn) = (Position::Head, Some(Lsn::ZERO));
         let request = OpenSnapshot { tenant_id, principal, branch, position, lock, known_lsn };
         let node = TestNode::new(&simulation, NodeRole::Query, 1);

@@ -289,3 +289,29 @@ fn expect_failure_new_writer_overtakes_a_holder_after_an_election() {
         });
     }
 }
+
+#[test]
+fn update_the_cached_pages_of_a_writer_with_its_grant_of_the_lock() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let first = TestTenant::create(&cluster, 1).await;
+        let second = first.connect_through(&TestNode::new(&simulation, NodeRole::Query, 1)).await;
+        let (address, mut pages) = (first.get_main_address(), [0, 1].map(|_| vec![7; 4096]));
+        for (offset, tenant) in [&first, &second, &second, &first, &second].into_iter().enumerate()
+        {
+            let (head, lock) = tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+            let mut commit = CommitBuilder::new(head.clone(), address.principal, Vec::new());
+            for (page_number, page) in (0..).zip(&mut pages) {
+                match offset {
+                    0 => {}
+                    1 => assert_eq!(head.read_page(page_number).await.unwrap(), *page),
+                    _ => assert_eq!(head.get_cached_page(page_number).unwrap(), *page),
+                }
+                page[offset] = page_number as u8;
+                commit.write_page(page_number, page.clone().into()).await.unwrap();
+            }
+            let attributes = TimelineAttributes { page_count: 2, engine_tag: 0 };
+            commit.commit(attributes, Some(lock)).await.unwrap();
+        }
+    });
+}

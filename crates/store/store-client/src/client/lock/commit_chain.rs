@@ -100,9 +100,9 @@ impl Chain {
         Arc::new(Self { branch_id: head.branch_id, state: state.into(), progress: Notify::new() })
     }
 
-    pub fn get_recent_lsn(&self) -> Option<Lsn> {
+    pub fn get_recent_lsn(&self, max_age: Duration) -> Option<Lsn> {
         let state = self.state.lock();
-        (state.head_time.elapsed() < MAX_HEAD_AGE).then_some(state.head.lsn)
+        (state.head_time.elapsed() < max_age).then_some(state.head.lsn)
     }
 
     /// Returns `None` if a commit on the tip is impossible or would probably fail.

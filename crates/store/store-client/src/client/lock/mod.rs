@@ -1,15 +1,19 @@
 mod commit_chain;
 mod committer;
 pub(crate) mod forwarding;
+mod recent_writes;
 mod route;
 pub(crate) mod write_queue;
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 
-use pagefork_protocol::lookup::{LockOwner, ReleaseLock};
+use pagefork_protocol::lookup::{LockOwner, LockRequest, ReleaseLock};
 use pagefork_types::{NodeId, TimelineId};
 use parking_lot::Mutex;
 
@@ -67,6 +71,13 @@ impl BranchLock {
     /// Records that a commit has released the lock.
     pub(crate) fn mark_released(&self) {
         self.0.is_released.store(true, Ordering::Relaxed);
+    }
+}
+
+impl LockState {
+    pub fn create_request(&self, timeout: Duration) -> LockRequest {
+        let commit_lsn = self.client.0.write_queues.get_last_head_lsn(&self.branch);
+        LockRequest { owner: self.owner, timeout, node_id: self.node_id, commit_lsn }
     }
 }
 

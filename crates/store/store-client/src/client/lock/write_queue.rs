@@ -30,6 +30,8 @@ use crate::{BranchAddress, BranchLock, Client, Snapshot, commit::EncodedCommit};
 
 const MAX_QUEUE_COUNT: usize = 4096;
 const MAX_PRINCIPAL_COUNT: usize = 1024;
+/// The leader's backlog is unlikely to have the writes since an older head.
+const MAX_CACHED_HEAD_AGE: Duration = Duration::from_secs(5);
 /// The next transaction starts after this time even if its predecessor is still running. Of two that run on
 /// the same pages, the later commit fails with `HeadMoved`.
 const TURN_TIMEOUT: Duration = Duration::from_millis(50);
@@ -86,12 +88,19 @@ impl WriteQueues {
         queue
     }
 
+    /// Returns the last head that this node has written or locked, if that was recent.
+    pub(super) fn get_last_head_lsn(&self, branch: &BranchAddress) -> Option<Lsn> {
+        self.get_queue(branch).state.lock().chain.as_ref()?.get_recent_lsn(MAX_CACHED_HEAD_AGE)
+    }
+
     /// Lets the next queued writer build on a commit that held no turn. `commit_time` must not follow it.
     pub fn record_head(&self, branch: &BranchAddress, head: SnapshotInfo, commit_time: Instant) {
         let queue = self.get_queue(branch);
         let mut state = queue.state.lock();
         state.add_principal(branch.principal, head.branch_id);
-        if state.chain.as_ref().and_then(|chain| chain.get_recent_lsn()) < Some(head.lsn) {
+        if state.chain.as_ref().and_then(|chain| chain.get_recent_lsn(MAX_HEAD_AGE))
+            < Some(head.lsn)
+        {
             state.chain = Some(Chain::create_after_commit(head, commit_time));
         }
     }
@@ -128,7 +137,8 @@ impl WriteQueue {
     /// `head` is the result of a lookup by `principal` that took the branch lock.
     fn start_chain(&self, principal: Principal, head: SnapshotInfo) -> Arc<Chain> {
         let (mut state, chain) = (self.state.lock(), Chain::create_under_lock(head));
-        let previous_lsn = state.chain.replace(chain.clone()).and_then(|it| it.get_recent_lsn());
+        let previous_lsn =
+            state.chain.replace(chain.clone()).and_then(|it| it.get_recent_lsn(MAX_HEAD_AGE));
         if previous_lsn.is_some_and(|lsn| lsn != head.lsn) {
             state.contention_time = Some(Instant::now());
         }
