@@ -115,6 +115,7 @@ mod tests {
                 timeout: Duration::ZERO,
                 node_id: node_id.map(NodeId),
                 commit_lsn: None,
+                accepts_pending_writes: false,
             };
             table.lock_or_redirect(KEY, request).ok().map(|id| id.map(|id| id.0))
         };
