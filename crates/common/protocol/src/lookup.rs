@@ -50,8 +50,6 @@ pub struct LockRequest {
     pub node_id: Option<NodeId>,
     /// The requesting node's last commit to the branch, if it is recent. See [`SnapshotResponse::recent_writes`].
     pub commit_lsn: Option<Lsn>,
-    /// Whether the lock may be granted before its previous holders' commits are durable.
-    pub accepts_pending_writes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,15 +60,6 @@ pub struct SnapshotResponse {
     /// With a grant of the lock, the timeline's page writes after `LockRequest::commit_lsn`, oldest first. Any may
     /// be missing: they only save the holder's reads from storage.
     pub recent_writes: Vec<(Lsn, PageBatch)>,
-    pub pending_writes: Option<PendingWrites>,
-}
-
-/// The commits that will follow a snapshot unless one fails. The lock's holder builds on them, and sends
-/// `Lsn::MAX` as its `base_lsn`, which the leader replaces with the last one's LSN.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PendingWrites {
-    pub batches: Vec<PageBatch>,
-    pub attributes: TimelineAttributes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -161,10 +161,6 @@ pub(crate) async fn admit_and_append(
         let term_nonce = get_term_nonce(node, &partition.machine.0.read());
         *action = PinAction::CreateInTerm { term_nonce };
     }
-    let early_release = match release_lock {
-        Some(owner) => partition.locks.release_early(tenant_id, owner, &mut record).await,
-        None => None,
-    };
     let committed_timeline_id = record.list_commits().next().map(|commit| commit.timeline_id);
     let mut command =
         RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
@@ -181,7 +177,6 @@ pub(crate) async fn admit_and_append(
     fence_revoked_commits(node, partition, &mut command, &author_tokens);
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
-    early_release.iter().for_each(|it| it.record_outcome(&outcome));
     partition.confirm_staged_commits(tenant_id).await?;
     if let Some(owner) = release_lock {
         partition.locks.release_lock(owner);
@@ -192,10 +187,8 @@ pub(crate) async fn admit_and_append(
     let state = partition.machine.0.read();
     // A tenant that was purged or moved meanwhile has no update. An error would deny that the record was applied.
     let update = known_lsn.and_then(|known_lsn| {
-        let granted_lsn = early_release.as_ref().and_then(|it| it.granted_lsn);
-        let lsns = (outcome.get_commit_lsns())
-            .map(|(first_lsn, last_lsn)| (granted_lsn.unwrap_or(first_lsn), last_lsn));
-        state.create_update(tenant_id, known_lsn, EventFilter::from_commit_lsns(lsns))
+        let event_filter = EventFilter::from_commit_lsns(outcome.get_commit_lsns());
+        state.create_update(tenant_id, known_lsn, event_filter)
     });
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
 }

@@ -4,7 +4,6 @@
 //! client leaves, they delay other writers for at most one `LOCK_LEASE_DURATION` after its failure.
 
 mod committers;
-mod early_release;
 mod node_leases;
 
 use std::{collections::VecDeque, time::Duration};
@@ -43,7 +42,6 @@ struct Locks {
     /// The locks that were granted or reserved before `reservation_end`.
     known_keys: FxHashSet<LockKey>,
     committers: FxHashMap<LockKey, Committer>,
-    pending: early_release::PendingRecords,
 }
 
 struct Lock {
@@ -248,7 +246,6 @@ impl Locks {
     }
 
     fn release_lock(&mut self, owner: LockOwner) {
-        self.pending.remove_owner(owner);
         let Some(key) = self.keys.remove(&owner) else { return };
         match self.by_key.get_mut(&key) {
             Some(lock) if lock.holder != Some(owner) => {

@@ -49,7 +49,6 @@ impl PartitionState {
             snapshot,
             update: request.known_lsn.and_then(create_update),
             recent_writes,
-            pending_writes: None,
         }
     }
 }
@@ -81,11 +80,6 @@ async fn open_snapshot(
                     }
                     state.catalog.check_residence(request.tenant_id)?;
                     let mut response = state.create_response(&request, snapshot, EventFilter::All);
-                    if let (Ok(head), Some(lock)) = (&response.snapshot, lock) {
-                        let key = (request.tenant_id, head.timeline.id);
-                        response.pending_writes =
-                            partition.locks.list_pending_writes(key, lock, head.lsn);
-                    }
                     // The client's other lookups have brought it the events of the wait. Repeating them
                     // all would slow the leader the more, the longer its writers wait.
                     if let Some(update) = response.update.as_mut().filter(|_| lock.is_some()) {
@@ -98,7 +92,6 @@ async fn open_snapshot(
                 }
             }
         };
-        partition.locks.record_waiter(lock);
         let deadline = start + lock.timeout.min(MAX_LOCK_TIMEOUT);
         partition
             .locks

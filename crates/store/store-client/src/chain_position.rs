@@ -34,12 +34,6 @@ impl ChainPosition {
         }
     }
 
-    /// This node does not learn the outcome of another's commits, so the position is never confirmed.
-    pub fn from_pending_writes(attributes: TimelineAttributes) -> Self {
-        let (pages, lsn) = (OrdMap::new(), watch::channel(None).1);
-        Self { commit_count: 0, attributes, pages, lsn, successor_lsn: Arc::default() }
-    }
-
     /// Moves to the position after a new commit. The caller adds that commit's pages.
     pub fn add_commit(&mut self, attributes: TimelineAttributes) -> LsnSender {
         let (sender, receiver) = watch::channel(None);

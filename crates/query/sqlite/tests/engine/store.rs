@@ -147,7 +147,7 @@ impl StoreState {
 async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<SnapshotResponse> {
     let snapshot = find_snapshot(&state, &request).await;
     let update = request.known_lsn.map(|lsn| state.lock().get_update(lsn));
-    Ok(SnapshotResponse { snapshot, update, recent_writes: Vec::new(), pending_writes: None })
+    Ok(SnapshotResponse { snapshot, update, recent_writes: Vec::new() })
 }
 
 async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<SnapshotInfo> {
@@ -213,7 +213,6 @@ async fn answer_reads(state: SharedState, reads: BatchReads) -> ReadResults {
         snapshot,
         update,
         recent_writes: Vec::new(),
-        pending_writes: None,
     });
     let confirmation = Some(Confirmation::Pending { term: 1 });
     ReadResults { lookups: responses.collect(), claims: Vec::new(), confirmation }

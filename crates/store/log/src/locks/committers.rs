@@ -115,7 +115,6 @@ mod tests {
                 timeout: Duration::ZERO,
                 node_id: node_id.map(NodeId),
                 commit_lsn: None,
-                accepts_pending_writes: false,
             };
             table.lock_or_redirect(KEY, request).ok().map(|id| id.map(|id| id.0))
         };

@@ -54,7 +54,7 @@ impl Client {
         let mut append = match deferred_lock {
             Some(lock) => Append::WithLock(LockAndAppend {
                 branch: lock.0.branch.name.clone(),
-                node_id: None,
+                node_id: lock.0.node_id,
                 append: request,
             }),
             None => Append::Record(request),

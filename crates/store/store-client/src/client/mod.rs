@@ -71,8 +71,6 @@ pub(crate) struct ClientState {
     pub node_leases: NodeLeases,
     pub write_queues: WriteQueues,
     pub forwarding: Forwarding,
-    /// By the owner of the lock whose grant has brought them.
-    pub pending_writes: Mutex<FxHashMap<u64, pagefork_protocol::lookup::PendingWrites>>,
     batches: Batches,
     staging_window: StagingWindow,
     pub renewals: Arc<Renewals>,
@@ -127,7 +125,6 @@ impl Client {
             views: TenantViews::new(index_bytes as usize),
             write_queues: WriteQueues::new(),
             forwarding: Forwarding::new(registry),
-            pending_writes: Mutex::default(),
             renewals,
             is_write_throttling_disabled: Default::default(),
             request_ids: Mutex::default(),
@@ -243,9 +240,6 @@ impl Client {
         let wait_duration = lock.map_or(Duration::ZERO, |lock| lock.timeout);
         let send_request = async {
             let mut response = self.0.cluster.wait_on_tenant(&request, wait_duration).await?;
-            if let Some((lock, writes)) = lock.zip(response.pending_writes.take()) {
-                self.0.pending_writes.lock().insert(lock.owner, writes);
-            }
             if let Some(update) = response.update.take_if(|_| lock.is_some()) {
                 self.0.views.apply_commit_update(&view, update);
             }

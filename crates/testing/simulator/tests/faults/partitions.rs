@@ -282,7 +282,6 @@ fn send_only_the_commits_of_the_locked_branch_with_a_grant() {
             timeout: Duration::from_secs(1),
             node_id: None,
             commit_lsn: None,
-            accepts_pending_writes: false,
         });
         let (position, known_lsn) = (Position::Head, Some(Lsn::ZERO));
         let request = OpenSnapshot { tenant_id, principal, branch, position, lock, known_lsn };

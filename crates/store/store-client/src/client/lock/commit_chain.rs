@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use pagefork_protocol::lookup::{PendingWrites, SnapshotInfo};
+use pagefork_protocol::lookup::SnapshotInfo;
 use pagefork_types::{BranchId, Error, ErrorCode, Lsn, Result, TenantId, error};
 use parking_lot::Mutex;
 use tokio::{
@@ -62,8 +62,6 @@ struct ChainState {
     head_time: Instant,
     /// The position after the last commit, which may be unacknowledged.
     tip: ChainPosition,
-    /// The head at the grant of the lock, if the chain builds on other nodes' pending commits.
-    granted_lsn: Option<Lsn>,
     durable_count: u64,
     /// No transaction can build on the tip until this many commits are durable.
     min_durable_count: u64,
@@ -93,7 +91,6 @@ impl Chain {
             head,
             head_time,
             tip: ChainPosition::from_durable_head(&head),
-            granted_lsn: None,
             durable_count: 0,
             min_durable_count: 0,
             ungrouped_count: 0,
@@ -106,36 +103,6 @@ impl Chain {
     pub fn get_recent_lsn(&self, max_age: Duration) -> Option<Lsn> {
         let state = self.state.lock();
         (state.head_time.elapsed() < max_age).then_some(state.head.lsn)
-    }
-
-    pub fn get_granted_lsn(&self) -> Option<Lsn> {
-        self.state.lock().granted_lsn
-    }
-
-    /// Makes the result of `writes` the tip of this new chain, and returns its snapshot.
-    pub async fn build_on_pending_writes(
-        &self,
-        head: Snapshot,
-        writes: PendingWrites,
-    ) -> Result<Snapshot> {
-        let mut tip = ChainPosition::from_pending_writes(writes.attributes);
-        for batch in &writes.batches {
-            for write in batch.iter() {
-                let mut page = match tip.get_page(write.page_number) {
-                    Some(page) => page.to_vec(),
-                    None => head.read_page(write.page_number).await?.to_vec(),
-                };
-                write.apply_to(&mut page)?;
-                tip.pages.insert(write.page_number, (0, page.into()));
-            }
-        }
-        let SnapshotState { client, tenant_id, view, info } = &*head.0;
-        let mut state = self.state.lock();
-        (state.tip, state.granted_lsn) = (tip.clone(), Some(info.lsn));
-        let info = SnapshotInfo { attributes: writes.attributes, ..*info };
-        let (client, view) = (client.clone(), view.clone());
-        Ok(Snapshot::new(SnapshotState { client, tenant_id: *tenant_id, view, info })
-            .add_speculation(tip))
     }
 
     /// Returns `None` if a commit on the tip is impossible or would probably fail.
@@ -278,8 +245,7 @@ impl ChainState {
         });
         let length = commits.count().max(1);
         let (mut commits, completions): (Vec<_>, _) = self.unsent_commits.drain(..length).unzip();
-        let has_pending_base = self.granted_lsn.is_some() && self.durable_count == 0;
-        commits[0].record.base_lsn = if has_pending_base { Lsn::MAX } else { self.head.lsn };
+        commits[0].record.base_lsn = self.head.lsn;
         (commits, completions)
     }
 

@@ -77,13 +77,7 @@ impl BranchLock {
 impl LockState {
     pub fn create_request(&self, timeout: Duration) -> LockRequest {
         let commit_lsn = self.client.0.write_queues.get_last_head_lsn(&self.branch);
-        LockRequest {
-            owner: self.owner,
-            timeout,
-            node_id: None,
-            commit_lsn,
-            accepts_pending_writes: self.node_id.is_some(),
-        }
+        LockRequest { owner: self.owner, timeout, node_id: self.node_id, commit_lsn }
     }
 }
 

@@ -8,7 +8,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures_util::FutureExt;
 use pagefork_protocol::{
     lookup::SnapshotInfo,
     tenant::{Position, Principal},
@@ -91,8 +90,7 @@ impl WriteQueues {
 
     /// Returns the last head that this node has written or locked, if that was recent.
     pub(super) fn get_last_head_lsn(&self, branch: &BranchAddress) -> Option<Lsn> {
-        let chain = self.get_queue(branch).state.lock().chain.clone()?;
-        chain.get_granted_lsn().or(chain.get_recent_lsn(MAX_CACHED_HEAD_AGE))
+        self.get_queue(branch).state.lock().chain.as_ref()?.get_recent_lsn(MAX_CACHED_HEAD_AGE)
     }
 
     /// Lets the next queued writer build on a commit that held no turn. `commit_time` must not follow it.
@@ -223,11 +221,6 @@ impl Client {
                     return Err(create_redirect(committer_id));
                 }
                 let chain = queue.start_chain(branch.principal, *snapshot.get_info());
-                let pending_writes = self.0.pending_writes.lock().remove(&lock.0.owner);
-                let snapshot = match pending_writes {
-                    Some(writes) => chain.build_on_pending_writes(snapshot, writes).boxed().await?,
-                    None => snapshot,
-                };
                 (snapshot, lock, chain, Some(grant_time))
             }
         };
