@@ -1,4 +1,4 @@
-//! The errors of queued commits whose group or predecessor fails.
+//! The groups of queued commits, and their errors when a group or a predecessor fails.
 
 use std::time::Duration;
 
@@ -73,5 +73,36 @@ fn report_no_outage_to_commits_that_race_with_a_purge() {
         }
         assert_eq!(errors.iter().find(|error| error.code == ErrorCode::Unavailable), None);
         assert!(errors.iter().any(|error| error.code == ErrorCode::OutcomeUnknown));
+    });
+}
+
+/// A committer is one waiter for the lock, however many nodes' writes it has queued.
+#[test]
+fn commit_all_writes_that_have_queued_during_a_long_wait_for_the_lock() {
+    const WRITER_COUNT: u64 = 30;
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 0).await.unwrap();
+        let (client, address) = (&tenant.client, tenant.get_main_address());
+        let (_, first_lock) = client.lock_branch(&address, RECOVERY_TIMEOUT).await.unwrap();
+        let run_writer = async |_| {
+            let (base, lock) = client.join_write_queue(&address, RECOVERY_TIMEOUT).await.unwrap();
+            let mut attributes = base.get_info().attributes;
+            attributes.engine_tag += 1;
+            time::sleep(Duration::from_millis(2)).await;
+            let commit = CommitBuilder::new(base, address.principal, Vec::new());
+            commit.commit(attributes, Some(lock)).await.unwrap();
+        };
+        let release_lock = async {
+            time::sleep(Duration::from_millis(600)).await;
+            drop(first_lock);
+        };
+        let take_next_lock = async {
+            time::sleep(Duration::from_millis(300)).await;
+            let (head, _) = client.lock_branch(&address, RECOVERY_TIMEOUT).await.unwrap();
+            assert_eq!(head.get_info().attributes.engine_tag, WRITER_COUNT);
+        };
+        tokio::join!(biased; join_all((0..WRITER_COUNT).map(run_writer)), release_lock, take_next_lock);
     });
 }

@@ -25,9 +25,10 @@ use crate::{
 /// No transaction builds on an older head without a lookup. This duration plus the delay before a snapshot's
 /// lease is well below `RETENTION_GRACE_PERIOD`.
 pub(super) const MAX_HEAD_AGE: Duration = Duration::from_secs(1);
-/// A group that holds the branch lock admits waiting transactions for this long, and waits at most as long
-/// again for the last of them.
-const COLLECTION_DURATION: Duration = Duration::from_millis(8);
+/// A group that holds the branch lock admits waiting transactions for half as long as it has waited for that lock,
+/// within these bounds. It then waits at most the minimum for the last of them.
+const MIN_COLLECTION_DURATION: Duration = Duration::from_millis(8);
+const MAX_COLLECTION_DURATION: Duration = Duration::from_millis(250);
 const MAX_GROUP_LENGTH: usize = 256;
 /// A larger commit has a record of its own.
 const MAX_GROUP_PAGE_BYTES: usize = 256 << 10;
@@ -44,7 +45,9 @@ pub(super) struct Chain {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// The first transaction runs, and holds the branch lock.
-    Locked,
+    Locked {
+        collection_duration: Duration,
+    },
     /// The first commit still holds the lock, and waits for the queued transactions to join its group.
     Collecting {
         deadline: Instant,
@@ -77,8 +80,10 @@ struct Completion {
 }
 
 impl Chain {
-    pub fn create_under_lock(head: SnapshotInfo) -> Arc<Self> {
-        Self::new(Phase::Locked, head, Instant::now())
+    pub fn create_under_lock(head: SnapshotInfo, wait_duration: Duration) -> Arc<Self> {
+        let collection_duration =
+            (wait_duration / 2).clamp(MIN_COLLECTION_DURATION, MAX_COLLECTION_DURATION);
+        Self::new(Phase::Locked { collection_duration }, head, Instant::now())
     }
 
     pub fn create_after_commit(head: SnapshotInfo, commit_time: Instant) -> Arc<Self> {
@@ -114,7 +119,7 @@ impl Chain {
     ) -> Option<Snapshot> {
         let (view, state) = (client.0.views.get_view(tenant_id), self.state.lock());
         let is_open = match state.phase {
-            Phase::Locked | Phase::Failed => false,
+            Phase::Locked { .. } | Phase::Failed => false,
             Phase::Collecting { .. } => true,
             Phase::Appending => !is_contended && state.head_time.elapsed() < MAX_HEAD_AGE,
         };
@@ -150,7 +155,9 @@ impl Chain {
         let (now, previous_phase) = (Instant::now(), state.phase);
         state.phase = match previous_phase {
             _ if !has_waiters || state.durable_count < state.min_durable_count => Phase::Appending,
-            Phase::Locked => Phase::Collecting { deadline: now + COLLECTION_DURATION },
+            Phase::Locked { collection_duration } => {
+                Phase::Collecting { deadline: now + collection_duration }
+            }
             Phase::Collecting { deadline }
                 if now < deadline && state.unsent_commits.len() < MAX_GROUP_LENGTH =>
             {
@@ -289,7 +296,7 @@ impl Appender {
         let phase = chain.state.lock().phase;
         if let Phase::Collecting { deadline } = phase {
             let wait = chain.wait_until(|state| state.phase != phase);
-            let _ = time::timeout_at(deadline + COLLECTION_DURATION, wait).await;
+            let _ = time::timeout_at(deadline + MIN_COLLECTION_DURATION, wait).await;
             chain.close_first_group();
         }
         let ((commits, completions), send_time) = (chain.state.lock().take_group(), Instant::now());

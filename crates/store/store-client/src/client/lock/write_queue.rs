@@ -134,9 +134,14 @@ impl WriteQueue {
         Some((chain.open_speculative_snapshot(client, branch.tenant_id, is_contended)?, chain))
     }
 
-    /// `head` is the result of a lookup by `principal` that took the branch lock.
-    fn start_chain(&self, principal: Principal, head: SnapshotInfo) -> Arc<Chain> {
-        let (mut state, chain) = (self.state.lock(), Chain::create_under_lock(head));
+    /// `head` is the result of a lookup by `principal` that took the branch lock after `wait_duration`.
+    fn start_chain(
+        &self,
+        principal: Principal,
+        head: SnapshotInfo,
+        wait_duration: Duration,
+    ) -> Arc<Chain> {
+        let (mut state, chain) = (self.state.lock(), Chain::create_under_lock(head, wait_duration));
         let previous_lsn =
             state.chain.replace(chain.clone()).and_then(|it| it.get_recent_lsn(MAX_HEAD_AGE));
         if previous_lsn.is_some_and(|lsn| lsn != head.lsn) {
@@ -211,6 +216,7 @@ impl Client {
                 None,
             ),
             None => {
+                let request_time = Instant::now();
                 let acquisition =
                     self.acquire_queue_lock(&queue, branch, node_id, arrival_time, deadline);
                 let (snapshot, lock, grant_time) = Box::pin(acquisition).await?;
@@ -220,7 +226,7 @@ impl Client {
                     queue.route.lock().set_committer(committer_id, info.timeline.id);
                     return Err(create_redirect(committer_id));
                 }
-                let chain = queue.start_chain(branch.principal, *snapshot.get_info());
+                let chain = queue.start_chain(branch.principal, *info, request_time.elapsed());
                 (snapshot, lock, chain, Some(grant_time))
             }
         };
