@@ -35,17 +35,17 @@ version. It still runs until then, which is normally one heartbeat.
 [rolling-upgrades.patch](rolling-upgrades.patch) makes a next release from the commit that added this file. Its cluster version 2 has another request for page reads, a new rules version and a new field in
 the catalog's snapshot. `bench failover --faults rolling-upgrade --next-binary` upgrades 11 nodes, rolls them back, upgrades them again and finalizes: 33 restarts.
 
-The builds were `dev` builds, with 20 MB of data, on a machine whose load average was between 50 and 275. The times are therefore upper bounds.
+The builds were `dev` builds, with 20 MB of data, on a machine whose load average was between 40 and 275. The times are therefore upper bounds.
 
 | Engine, jobs/s | Failed jobs | Longest gap of a counter on each partition, ms | Slowest commit of a job, ms | Stolen time |
 |---|---|---|---|---|
 | SQLite, 50, on 26 shared cores | 0; 0 | 198; 56 | 253; 82 | 0%; 0.5% |
 | SQLite, 50, on 6 cores | 0 | 573 | 3,004 | 10% |
 | PostgreSQL, 4, on 26 shared cores | 0; 6; 1 | 282; 902; 295 | 2,092; 2,699; 2,591 | 5%; 5%; 0.1% |
-| PostgreSQL, 2, on 6 cores | 1 | 182 | 271 | 0.2% |
+| PostgreSQL, 2, on 6 cores | 1; 0 | 182; 83 | 271; 154 | 0.2%; 0.1% |
 
-The SQLite run on 6 cores was overloaded: its p99 commit exceeded 600 ms before the first restart. **PostgreSQL kept the second only in the one run on its own cores,** whose slowest commit
-without restarts took 90 ms. The runs on shared cores had no such control, so they do not show whether the restarts or the other programs caused their 2 s. They precede the removal of FUSE, as does that run.
+The SQLite run on 6 cores was overloaded: its p99 commit exceeded 600 ms before the first restart. **PostgreSQL kept the second only in the two runs on its own cores,** whose slowest commits
+without restarts took about 90 and 30 ms. The runs on shared cores had no such control, so they do not show whether the restarts or the other programs caused their 2 s. All runs precede the removal of FUSE.
 Each single error was a session that its stopping node ended. The six name an expired, deleted or lost branch: lifetimes were scaled by 0.3, which leaves a job only 3 s before its TTL.
 
 Two controls show that the benchmark can fail. With the new request sent regardless of the version, reads failed during the rollback. With the new rules installed regardless of it,
