@@ -40,7 +40,7 @@ pub(crate) struct ClusterState {
     join_addresses: Vec<String>,
     pub map: watch::Receiver<Arc<ClusterMap>>,
     pub tenant_locations: Arc<RwLock<FxHashMap<TenantId, LocationHint>>>,
-    controller_route: Arc<LeaderRoute>,
+    pub controller_route: Arc<LeaderRoute>,
     partition_routes: Arc<RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>>,
     pub stored_keys_version: Arc<AtomicU64>,
     pub load_source: OnceLock<Box<dyn Fn() -> NodeLoad + Send + Sync>>,
@@ -183,14 +183,10 @@ impl Cluster {
     }
 
     /// Like [`Self::query_controller`], for a request that every node repeats for ever, and that the
-    /// leader delays by the heartbeat interval. Its retries slow down as the cluster grows.
+    /// leader delays by the heartbeat interval.
     pub async fn wait_on_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
         let interval = self.get_map().get_heartbeat_interval();
-        let policy = RetryPolicy {
-            expected_wait: interval,
-            max_retry_delay: interval / 10,
-            ..Default::default()
-        };
+        let policy = RetryPolicy { expected_wait: interval, ..Default::default() };
         self.call_controller(request, policy).await.into_read_result()
     }
 

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 use crate::{
     Cluster, SharedBootstrapId, bootstrap_id::wait_for_upgraded_map, cell::keep_peers_alive,
-    peer_map::wait_for_newer_map,
+    controller_backoff::ControllerBackoff, peer_map::wait_for_newer_map,
 };
 
 const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 5 };
@@ -48,6 +48,8 @@ pub async fn join_cluster(
     let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
     let rpc = RpcClient::new(environment.network.clone());
     let cluster = Cluster::new(rpc, join_addresses, map_receiver);
+    let backoff = ControllerBackoff::new(cluster.subscribe_to_map(), environment.random.clone());
+    cluster.0.controller_route.backoff.get_or_init(|| backoff);
     let mut heartbeat = Heartbeat {
         environment: environment.clone(),
         cluster: cluster.clone(),

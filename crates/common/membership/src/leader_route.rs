@@ -1,7 +1,10 @@
 //! Finds the leader of a replicated group by trying its members, and reaches it through one of them if
 //! the direct link is cut.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use pagefork_protocol::{Request, record::GetSessionGeneration};
@@ -11,6 +14,7 @@ use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
 use crate::{
+    controller_backoff::{ControllerBackoff, ProbeKind},
     relay::{find_responding_address, is_reachable},
     route_search::RouteSearches,
 };
@@ -21,30 +25,19 @@ const DIRECT_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const EXTERNAL_RELAY_DELAY_INTERVALS: u32 = 4;
 /// Bounds the repetitions of a large record that an overloaded leader refuses while its outcome is unknown.
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(60);
+/// While a request is unanswered, it is also sent to another member at twice this interval. That
+/// member either names the same leader, or is the successor of a leader that is paused or cut off.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
-const RETRIES_PER_ROUTE_SEARCH: u32 = 10;
+const ROUTE_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct RetryPolicy {
     /// The leader is expected to take this long, so no other member is probed meanwhile.
     pub expected_wait: Duration,
-    /// While a request is unanswered, it is also sent to another member at twice this interval. That
-    /// member either names the same leader, or is the successor of a leader that is paused or cut off.
-    pub max_retry_delay: Duration,
     /// For a request to this partition that is large, or that its leader may delay for long. While a copy is unanswered, another goes only to a member that has
     /// answered a small request as the leader.
     pub probed_partition_id: Option<PartitionId>,
-}
-
-impl Default for RetryPolicy {
-    fn default() -> Self {
-        Self {
-            expected_wait: Duration::ZERO,
-            max_retry_delay: MAX_RETRY_DELAY,
-            probed_partition_id: None,
-        }
-    }
 }
 
 /// Succeeds if `address` leads the partition. No error is `OutcomeUnknown`.
@@ -65,9 +58,19 @@ async fn probe_leader(
 #[derive(Default)]
 pub(crate) struct LeaderRoute {
     leader_address: RwLock<Option<Arc<str>>>,
+    /// Present in a node's route to the controller.
+    pub backoff: OnceLock<ControllerBackoff>,
 }
 
 impl LeaderRoute {
+    fn generate_backoff_delay(&self) -> Duration {
+        self.backoff.get().map_or(Duration::ZERO, ControllerBackoff::generate_retry_delay)
+    }
+
+    fn try_start_probe(&self, kind: ProbeKind) -> bool {
+        self.backoff.get().is_none_or(|backoff| backoff.try_start_probe(kind))
+    }
+
     /// Returns the first definite response. `request` may reach several members, several times.
     pub async fn call_leader<R: Request>(
         self: &Arc<Self>,
@@ -78,7 +81,7 @@ impl LeaderRoute {
             impl Fn() -> Vec<String>,
         ),
         request: &R,
-        RetryPolicy { mut expected_wait, max_retry_delay, probed_partition_id }: RetryPolicy,
+        RetryPolicy { mut expected_wait, probed_partition_id }: RetryPolicy,
         &mut Attempts { start_time, timeout, ref mut may_be_applied }: &mut Attempts,
     ) -> Outcome<R::Response> {
         let probe_rpc = &route_searches.rpc;
@@ -92,19 +95,24 @@ impl LeaderRoute {
         let mut relay_probe = None;
         let (mut member_index, mut retry_delay) = (0, Duration::ZERO);
         let mut last_error = None;
+        // Whether the next attempt follows a redirect without backoff. Two in a row could be a cycle.
+        let mut is_redirected = false;
         // `relay_probe` needs a member that reaches the leader. The search finds the other routes.
-        let search_interval = max_retry_delay * RETRIES_PER_ROUTE_SEARCH;
-        let mut search_time = Instant::now() + expected_wait + search_interval;
+        let mut search_time = Instant::now() + expected_wait + ROUTE_SEARCH_INTERVAL;
         let (mut route_search, mut relayed_addresses) = (None, Vec::new());
 
         while Instant::now() < deadline {
-            if route_search.is_none() && Instant::now() >= search_time {
+            if route_search.is_none()
+                && Instant::now() >= search_time
+                && self.try_start_probe(ProbeKind::RouteSearch)
+            {
                 let elapsed_time = start_time.elapsed();
-                let relays = if elapsed_time < search_interval * EXTERNAL_RELAY_DELAY_INTERVALS {
-                    Vec::new()
-                } else {
-                    list_external_relays()
-                };
+                let relays =
+                    if elapsed_time < ROUTE_SEARCH_INTERVAL * EXTERNAL_RELAY_DELAY_INTERVALS {
+                        Vec::new()
+                    } else {
+                        list_external_relays()
+                    };
                 route_search =
                     Some(route_searches.find_member_routes(rpc, list_addresses(), relays).boxed());
             }
@@ -125,8 +133,9 @@ impl LeaderRoute {
                 }
             }
 
-            let mut wake_time =
-                Instant::now() + std::mem::take(&mut expected_wait) + max_retry_delay * 2;
+            let mut wake_time = Instant::now()
+                + std::mem::take(&mut expected_wait)
+                + (MAX_RETRY_DELAY + self.generate_backoff_delay()) * 2;
             loop {
                 let (address, result) = tokio::select! {
                     biased;
@@ -143,7 +152,7 @@ impl LeaderRoute {
                         let Some(address): Option<Arc<str>> = responding_address else { continue };
                         // A reachable leader is holding the request, so no other route is needed.
                         if pending_addresses.contains(&address) {
-                            search_time = Instant::now() + search_interval;
+                            search_time = Instant::now() + ROUTE_SEARCH_INTERVAL;
                         }
                         if split_relayed_address(&address).is_none() {
                             continue;
@@ -152,11 +161,11 @@ impl LeaderRoute {
                         break;
                     }
                     Some(routes) = OptionFuture::from(route_search.as_mut()) => {
-                        (route_search, search_time) = (None, Instant::now() + search_interval);
+                        (route_search, search_time) = (None, Instant::now() + ROUTE_SEARCH_INTERVAL);
                         relayed_addresses = routes.into_values().collect();
                         continue;
                     }
-                    () = time::sleep_until(wake_time) => break,
+                    () = time::sleep_until(wake_time.min(deadline)) => break,
                 };
                 // The refusal is not final while another copy may apply, but it shows that the leader responds.
                 if probed_partition_id.is_some()
@@ -181,21 +190,29 @@ impl LeaderRoute {
                                 || failed_addresses.contains(&leader))
                                 && relay_probe.is_none()
                                 && split_relayed_address(&address).is_none()
+                                && self.try_start_probe(ProbeKind::Relay)
                             {
                                 let probe =
                                     find_responding_address(probe_rpc, leader.clone(), address);
                                 relay_probe = Some(Box::pin(probe));
                             }
+                            is_redirected = !is_redirected && !failed_addresses.contains(&leader);
                             next_address = Some(leader);
-                        } else if !failed_addresses.contains(&address) {
-                            failed_addresses.push(address);
+                        } else {
+                            is_redirected = false;
+                            if !failed_addresses.contains(&address) {
+                                failed_addresses.push(address);
+                            }
                         }
                         if !next_address
                             .as_ref()
                             .is_some_and(|address| pending_addresses.contains(address))
                         {
                             wake_time = Instant::now() + retry_delay;
-                            retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, max_retry_delay);
+                            if !is_redirected {
+                                wake_time += self.generate_backoff_delay();
+                            }
+                            retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
                         } else {
                             next_address = None;
                         }
@@ -211,6 +228,7 @@ impl LeaderRoute {
                     }
                     outcome => {
                         *may_be_applied = is_outcome_open;
+                        self.backoff.get().inspect(|backoff| backoff.record_response());
                         if known_leader.as_ref() != Some(&address) {
                             self.set_leader_address(rpc, address);
                         }

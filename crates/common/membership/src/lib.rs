@@ -5,6 +5,7 @@
 mod bootstrap_id;
 mod cell;
 mod cluster;
+mod controller_backoff;
 mod health;
 mod heartbeat;
 mod homes;

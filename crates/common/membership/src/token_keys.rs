@@ -14,10 +14,13 @@ use pagefork_protocol::{
 use pagefork_types::{NodeId, PartitionId};
 use tokio::time;
 
-use crate::Cluster;
+use crate::{Cluster, list_cell_partitions};
 
 /// The log nodes are asked if the controller has not answered within this time.
 const CONTROLLER_HEAD_START: Duration = Duration::from_millis(100);
+/// A read asks the log nodes of other cells only after this. Otherwise a late controller would make every query
+/// node connect to every log node.
+const OWN_CELL_HEAD_START: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Precedes each read through a relay.
 const RELAY_DELAY: Duration = Duration::from_millis(200);
@@ -31,7 +34,7 @@ impl Cluster {
     pub async fn read_current_keys(&self, install_keys: impl Fn(TokenKeys)) {
         let read_from_log = async {
             time::sleep(CONTROLLER_HEAD_START).await;
-            self.poll_log_nodes(&install_keys, |versions| {
+            self.poll_log_nodes(&install_keys, OWN_CELL_HEAD_START, |versions| {
                 self.get_map().partitions.iter().any(|partition| {
                     has_majority(partition, versions, 0)
                         || partition.replicas.iter().all(|node_id| versions.contains_key(node_id))
@@ -52,13 +55,15 @@ impl Cluster {
             let partitions = &self.get_map().partitions;
             partitions.iter().all(|partition| has_majority(partition, versions, version))
         };
-        self.poll_log_nodes(drop, is_done).await
+        self.poll_log_nodes(drop, Duration::ZERO, is_done).await
     }
 
-    /// Polls every log node and installs its keys, until `is_done` accepts their stored versions.
+    /// Polls every log node and installs its keys, until `is_done` accepts their stored versions. Nodes and
+    /// relays outside the partitions of this node's cell wait for `remote_delay`.
     async fn poll_log_nodes(
         &self,
         install_keys: impl Fn(TokenKeys),
+        remote_delay: Duration,
         is_done: impl Fn(&StoredVersions) -> bool,
     ) {
         // With `relay_partition_id`, the request passes through other replicas of that partition.
@@ -71,12 +76,22 @@ impl Cluster {
             (node_id, relay_partition_id, response)
         };
         let map = self.get_map();
+        let own_address = self.0.heartbeat.get().map_or("", |(address, _)| address);
+        let cell_partitions = Vec::from_iter(list_cell_partitions(&map, own_address));
+        let get_delay = |is_local: bool| match is_local || cell_partitions.is_empty() {
+            true => Duration::ZERO,
+            false => remote_delay,
+        };
+        let is_local_node =
+            |node_id| cell_partitions.iter().any(|it| it.replicas.contains(&node_id));
         let mut responses: FuturesUnordered<_> = (map.list_nodes(NodeRole::Log))
-            .map(|node| read_from_node(node.id, None, Duration::ZERO))
+            .map(|node| read_from_node(node.id, None, get_delay(is_local_node(node.id))))
             .collect();
         for partition in map.partitions.iter() {
+            let delay =
+                RELAY_DELAY + get_delay(cell_partitions.iter().any(|it| it.id == partition.id));
             for &node_id in &partition.replicas {
-                responses.push(read_from_node(node_id, Some(partition.id), RELAY_DELAY));
+                responses.push(read_from_node(node_id, Some(partition.id), delay));
             }
         }
         let mut versions = StoredVersions::new();

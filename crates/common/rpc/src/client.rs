@@ -22,7 +22,7 @@ use crate::{
     relayed_address::open_stream,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection that is silent for this long after a request is pinged, and closed if it stays
 /// silent for as long again.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);

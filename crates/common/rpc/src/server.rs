@@ -7,9 +7,12 @@ use pagefork_types::{BootstrapId, Error, Result, codec, error};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use tokio::{
+    runtime::Handle,
     sync::{Semaphore, watch},
+    task::JoinSet,
     time,
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     counters::{GetProcessCounters, read_process_counters},
@@ -30,6 +33,8 @@ type Handler = Box<dyn Fn(&[u8], Responder) -> BoxFuture<'static, ()> + Send + S
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
     inline_methods: FxHashSet<u16>,
+    /// See [`Self::add_routes_on_runtime`].
+    runtimes: FxHashMap<u16, Handle>,
     member_requests: watch::Sender<()>,
     accepts_upgrading_peers: bool,
 }
@@ -95,6 +100,19 @@ impl Router {
         self.inline_methods.insert(R::METHOD);
     }
 
+    /// Adds the routes of `router`. A connection whose first request is for one of them moves to `runtime`, where
+    /// the work of other connections does not delay it.
+    pub fn add_routes_on_runtime(&mut self, router: Self, runtime: &Handle) {
+        self.inline_methods.extend(router.inline_methods);
+        for (method, handler) in router.handlers {
+            assert!(
+                self.handlers.insert(method, handler).is_none(),
+                "method={method} has two handlers"
+            );
+            self.runtimes.insert(method, runtime.clone());
+        }
+    }
+
     /// The receiver is notified of each request from a node with a bootstrap ID, while this server has none.
     pub fn subscribe_to_member_requests(&self) -> watch::Receiver<()> {
         self.member_requests.subscribe()
@@ -122,7 +140,7 @@ impl Router {
     ) {
         self.add_route((), async |(), GetProcessCounters| read_process_counters());
         let router = Arc::new(self);
-        let mut connections = tokio::task::JoinSet::new();
+        let mut connections = JoinSet::new();
         loop {
             match listener.accept().await {
                 Ok(stream) => {
@@ -162,19 +180,30 @@ impl Router {
         };
         let reports_requests = handshake.bootstrap_id == BootstrapId::Unknown
             && peer.bootstrap_id != BootstrapId::Unknown;
-        let (reader, writer) = split_stream(stream);
-        let frames = Arc::<FrameQueue>::default();
-        let result = tokio::try_join!(
-            biased;
-            handshake.detect_unverified_peer(&peer, bootstrap_ids),
-            self.read_requests(reader, &frames, reports_requests),
-            frames.write_frames(writer, false),
-        );
-        tracing::debug!(?result, "closed a connection");
+        let (mut reader, writer) = split_stream(stream);
+        let Ok(first_frame) = reader.read_frame().await else { return };
+        let runtime = self.runtimes.get(&first_frame.method).cloned();
+        let serve = async move {
+            let frames = Arc::<FrameQueue>::default();
+            let result = tokio::try_join!(
+                biased;
+                handshake.detect_unverified_peer(&peer, bootstrap_ids),
+                self.read_requests(Some(first_frame), reader, &frames, reports_requests),
+                frames.write_frames(writer, false),
+            );
+            tracing::debug!(?result, "closed a connection");
+        };
+        match runtime {
+            Some(runtime) => {
+                drop(AbortOnDropHandle::new(runtime.spawn(absorb_self_wakes(serve))).await)
+            }
+            None => serve.await,
+        }
     }
 
     async fn read_requests(
         &self,
+        mut first_frame: Option<Frame>,
         mut reader: FrameReader,
         frames: &Arc<FrameQueue>,
         reports_requests: bool,
@@ -185,7 +214,10 @@ impl Router {
             let has_room = inline_responses.len() < MAX_CONCURRENT_REQUESTS;
             let read_frame = async {
                 frames.wait_for_space().await;
-                reader.read_frame().await
+                match first_frame.take() {
+                    Some(frame) => Ok(frame),
+                    None => reader.read_frame().await,
+                }
             };
             let Frame { request_id, method, payload } = tokio::select! {
                 biased;

@@ -27,10 +27,10 @@ use pagefork_platform::{Environment, RandomSource};
 use pagefork_protocol::cluster_version::ClusterVersion;
 use pagefork_replication::{Group, ReplicationConfig, ReplicationHost};
 use pagefork_rpc::{Router, RpcClient};
-use pagefork_types::{BootstrapId, NodeId, Result, TenantLayout, ensure};
+use pagefork_types::{BootstrapId, NodeId, Result, TenantLayout, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
+use tokio::{runtime::Handle, sync::watch};
 
 pub use crate::partition_count::PartitionCount;
 use crate::{
@@ -65,6 +65,8 @@ pub struct ControllerConfig {
     pub replacement_timeout: Duration,
     /// Tenants move away from a partition only above this many requests a second for each core of its leader.
     pub min_balanced_request_rate: f64,
+    /// Runs Raft, so that the requests of many nodes cause no election. `None` selects the caller's runtime.
+    pub raft_runtime: Option<Handle>,
     /// Adjusts the replication settings, for tests and for the operator's override.
     pub adjust_replication: Arc<dyn Fn(&mut ReplicationConfig) + Send + Sync>,
 }
@@ -86,6 +88,7 @@ impl Default for ControllerConfig {
             failure_timeout: Duration::from_secs(5),
             replacement_timeout: Duration::from_secs(5 * 60),
             min_balanced_request_rate: 2000.0,
+            raft_runtime: None,
             adjust_replication: Arc::new(|_| ()),
         }
     }
@@ -152,14 +155,22 @@ pub async fn start_controller(
     let mut replication_config =
         ReplicationConfig::new(config.address.clone(), config.data_directory.join("replication"));
     (config.adjust_replication)(&mut replication_config);
-    let host = ReplicationHost::open(environment.clone(), replication_config, router).await?;
-    host.set_founding_check(founding_check);
     let reported_members = Arc::<Mutex<ReportedMembers>>::default();
     let (member_source, settings) = (reported_members.clone(), initial_settings.clone());
-    host.set_member_source(move || member_source.lock().list_addresses(&settings));
-    let group = host
-        .open_group(GROUP_ID, state_machine.clone(), state_machine.subscribe_to_members())
-        .await?;
+    let (raft_environment, machine) = (environment.clone(), state_machine.clone());
+    let raft_runtime = config.raft_runtime.clone().unwrap_or_else(Handle::current);
+    let start_raft = raft_runtime.spawn(async move {
+        let mut raft_router = Router::default();
+        let host =
+            ReplicationHost::open(raft_environment, replication_config, &mut raft_router).await?;
+        host.set_founding_check(founding_check);
+        host.set_member_source(move || member_source.lock().list_addresses(&settings));
+        let members = machine.subscribe_to_members();
+        host.open_group(GROUP_ID, machine, members).await.map(|group| (group, raft_router))
+    });
+    let (group, raft_router) =
+        start_raft.await.map_err(|cause| error!(Internal, "cannot start Raft: {cause}"))??;
+    router.add_routes_on_runtime(raft_router, &raft_runtime);
     let controller = Arc::new(Controller {
         cluster: Cluster::new(rpc, Vec::new(), state_machine.subscribe_to_map()),
         state_machine,

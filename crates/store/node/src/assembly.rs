@@ -15,7 +15,7 @@ use pagefork_protocol::{
     cluster::{GetCachedMap, NodeRole},
     metrics::{GetNodeMetrics, Sample},
 };
-use pagefork_rpc::Router;
+use pagefork_rpc::{HandshakeQueue, Router};
 use pagefork_types::{Result, error};
 
 use crate::{NodeConfig, identity::IdentityFile, version_file::VersionFile};
@@ -42,7 +42,8 @@ pub async fn start_node<T>(
         ..
     } = config;
     let address = descriptor.address.clone();
-    let listener = match descriptor.role {
+    let listener = Box::new(HandshakeQueue::new(listener));
+    let listener: Box<dyn Listener> = match descriptor.role {
         NodeRole::Log | NodeRole::Query => {
             Box::new(RelayListener::new(listener, environment.network.clone()))
         }
@@ -112,6 +113,7 @@ pub async fn start_controller_node(
     add_metrics_route(&mut router, environment.clone(), data_directory.clone());
     start_controller(environment.clone(), controller_config, bootstrap_id.clone(), &mut router)
         .await?;
+    let listener = Box::new(HandshakeQueue::new(listener));
     let listener = Box::new(RelayListener::new(listener, environment.network.clone()));
     let bootstrap_ids = environment.network.subscribe_to_bootstrap_id();
     tokio::spawn(router.serve_as_node(listener, descriptor.address.clone(), bootstrap_ids));

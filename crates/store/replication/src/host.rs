@@ -14,6 +14,7 @@ use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{Result, ensure, error};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
+    runtime::Handle,
     sync::{mpsc, watch},
     time::Instant,
 };
@@ -58,7 +59,8 @@ impl<S> Clone for ReplicationHost<S> {
 }
 
 impl<S: StateMachine> ReplicationHost<S> {
-    /// Recovers or creates the WAL in `config.directory`, and adds the replication routes.
+    /// Recovers or creates the WAL in `config.directory`, and adds the replication routes. Tasks and connections
+    /// run on the runtime of this call and of [`Self::open_group`].
     pub async fn open(
         environment: Environment,
         config: ReplicationConfig,
@@ -88,7 +90,8 @@ impl<S: StateMachine> ReplicationHost<S> {
             environment.run_blocking(recover).await?;
         wal.spawn_background_tasks();
 
-        let create_rpc_client = || RpcClient::new(environment.network.clone());
+        let rpc = RpcClient::new(environment.network.clone());
+        let create_rpc_client = || rpc.create_client_on_runtime(Some(Handle::current()));
         let node = Arc::new(Node {
             control_rpc: create_rpc_client(),
             append_rpc: create_rpc_client(),

@@ -25,10 +25,12 @@ pub(crate) struct Cpu {
 }
 
 impl Cpu {
-    pub fn is_throttled(&self, time: Duration) -> bool {
-        self.quota.is_some_and(|(run_duration, period)| {
-            time.as_nanos() % period.as_nanos() >= run_duration.as_nanos()
-        })
+    /// As in an event loop, no task or timer runs until the segments that have been queued are processed.
+    pub fn is_occupied(&self, time: Duration) -> bool {
+        self.queue_end_time > time + TIMER_RESOLUTION
+            || self.quota.is_some_and(|(run_duration, period)| {
+                time.as_nanos() % period.as_nanos() >= run_duration.as_nanos()
+            })
     }
 
     /// Queues the work for one segment behind all earlier work, and returns how long after `time` it ends.

@@ -1,6 +1,6 @@
 //! `pagefork node`: runs one node over the operating system, with TLS between nodes.
 
-use std::{net::SocketAddr, pin::Pin};
+use std::{mem::ManuallyDrop, net::SocketAddr, num::NonZeroUsize, pin::Pin};
 
 use anyhow::Result;
 use pagefork_launcher::{
@@ -69,6 +69,10 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         NodeRole::Controller => {
             controller_config.adjust_replication =
                 options.create_replication_adjustment(&join_secret)?;
+            // The runtime serves until the process exits.
+            let raft_runtime =
+                ManuallyDrop::new(process::create_runtime(Some(NonZeroUsize::MIN), false)?);
+            controller_config.raft_runtime = Some(raft_runtime.handle().clone());
             let cluster =
                 start_controller_node(environment, listener, config, controller_config).await?;
             exit_on_unsupported_version(cluster);
@@ -99,7 +103,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             let page_cache_bytes = options.get_page_cache_bytes();
             let sql_thread_count = options.get_worker_thread_count().get();
             // The runtime serves until the process exits.
-            let bulk_runtime = std::mem::ManuallyDrop::new(process::create_runtime(
+            let bulk_runtime = ManuallyDrop::new(process::create_runtime(
                 Some(options.get_runtime_thread_count()),
                 false,
             )?);

@@ -126,7 +126,7 @@ impl Host {
         self.cpu.lock().quota = None;
     }
 
-    /// Makes the reads of all connections wait in one queue, as the tasks of one thread do. Timers do not wait.
+    /// Makes each received segment occupy the host's one thread, which delays its other connections and its timers.
     pub fn set_cpu_costs(&self, costs: CpuCosts) {
         self.cpu.lock().costs = costs;
     }

@@ -95,8 +95,8 @@ pub fn run_simulation<T>(seed: u64, test: impl AsyncFnOnce(Simulation) -> T) -> 
             return output;
         }
         for process in &processes {
-            let is_throttled = process.process.cpu.lock().is_throttled(start_time);
-            if process.process.is_alive() && !process.host.is_paused() && !is_throttled {
+            let is_occupied = process.process.cpu.lock().is_occupied(start_time);
+            if process.process.is_alive() && !process.host.is_paused() && !is_occupied {
                 process.run_step(start_time, end_time, std::future::pending::<()>());
             }
         }

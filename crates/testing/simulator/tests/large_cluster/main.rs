@@ -2,6 +2,7 @@
 //! and traffic. `docs/internals/testing.md` explains how to run the larger sizes.
 
 mod cluster;
+mod controller_overload;
 mod growth;
 mod network;
 

@@ -1,0 +1,47 @@
+# The controllers' overload ends with its cause
+
+## The problem
+
+With 606 nodes and 1.5 times a healthy leader's CPU, a pause of 15 s left the controllers without a stable leader for 56 s in one run, and for over 30 s in two. 15,000 to 18,000
+handshakes failed. Heartbeats slowed down as the cluster grew, but the reaction to a late one did not: retries restarted at 2 ms, each request searched for relays over new TLS
+connections, clients abandoned those after 3 s, and the controller still handled them, on the thread that ran Raft.
+
+## Changes and options
+
+| Change | Rejected, by reasoning |
+|---|---|
+| Retries and probes wait 2 ms for each node beyond 50. The delay is added, so a small cluster behaves as before | Skipping searches while any member answers: that member may itself be cut off from the leader |
+| 8 handshakes at a time, the newest first. One counts for at most 20 ms | A plain semaphore: 8 silent clients would block the port. A longer timeout of the client: it also delays the reconnection after a partition |
+| Raft has its own runtime, and a connection moves there by its first request | A second port: every member list and firewall rule would change |
+| A late controller makes a query node ask its own cell's log nodes first | By reading, every query node connected to every log node after 100 ms |
+
+A moved socket stays registered with the first runtime's I/O driver, which Tokio polls at least every 61 tasks. So Raft waits for those, but not for the whole run queue.
+
+## Results
+
+The simulator charges 0.6 ms for a message and 5 ms for a handshake, and runs Raft on the same thread. 200 nodes start at once:
+
+| | All nodes serve after | Afterwards |
+|---|---|---|
+| Without backoff and handshake queue | 86 s | No 10 s of prompt answers within 30 s |
+| With both, and a joining node probes after 2 s | 12 s | 2,121 handshakes |
+| With both, and it probes after 8 s | 9 s | 1,116 handshakes. A pause and the leader's crash cost at most 0.2 s of answers later than 1 s |
+
+The last step has a price: a new node that is cut off from the leading controller joined after 17 s instead of 1.6 s.
+The two mechanisms and the thread were not measured one by one.
+
+These runs used real processes of a development build, once each, on a machine whose load average was 50 to 400:
+
+| Run | Result |
+|---|---|
+| 196 nodes, twice the leader's CPU, the leader is killed | No creation of a tenant failed from 15 s later on |
+| 606 nodes (6 for storage), 1.5 times the leader's CPU, the pause above | The first creation succeeded. No further election, and one failed handshake |
+
+## What stands in the way
+
+- With 130 storage nodes and 470 query nodes in one cell, that cluster started in only one of four attempts. One was traced: its six cores were saturated, and the joins stalled when the
+  first keepalive pings were due, which open 61,000 connections. The baseline was not run there. Those pings have no backoff.
+- Each query node reads the token keys from the controller every second, whatever the cluster's size.
+- The log has no thread for Raft. With 0.08 cores for each log node and 50 concurrent PostgreSQL loads, no load committed in 90 s, as at the baseline. Leadership changed 165 times
+  (baseline: 181), and the query nodes wrote 5.7 GB for 400 MB of rows. By reading, each lapse of the lease refuses the chunks in flight, which are then sent again. The next step is a leader that keeps
+  its proposals through a lapse while its probes show that all voters are slow, and that finishes the oldest load first.
