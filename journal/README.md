@@ -109,6 +109,10 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [A slow leader hands over](decisions/slow-leaders.md)
 - [Stored fields without a new format version](decisions/stored-extensions.md)
+- [The controllers' overload ends with its cause](decisions/controller-overload.md)
+- [A leaner SQLite request path](decisions/lean-request-path.md)
+- [The crates of the PostgreSQL library](decisions/postgres-library-crates.md)
+- [The cost of a PostgreSQL instance's lifecycle](decisions/postgres-lifecycle.md)
 
 ## Measurements and audits
 
