@@ -59,6 +59,7 @@ The quiet tenants suffer from any higher weight, so it stays.
 ## Zygotes of rarely used tenants
 
 A zygote takes 11 MiB, and stayed for a minute after a tenant's only start. It now ends with that instance, and a second start within the minute creates one that stays.
+After one fork of each of 40 tenants, no measurable memory remained. Each of those cold starts still made 105 storage requests, and a warm one 3.
 Starting the first instance without a zygote would save one clone, but would make the rare, slower path the one that every new tenant and most tests take.
 
 ## Not done

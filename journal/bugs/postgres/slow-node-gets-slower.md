@@ -24,6 +24,7 @@ The start queue counts a start until it ends. These are single runs of developme
 | Refuse once eight starts have been unfinished for a second | 37 of 127, and 11 of 211 |
 | Also refuse at once above four starts per core | 44 of 130 |
 | A limit of four, and an admitted fork counts until its login | 0 of 86 |
+| The same, after file requests had replaced FUSE | 0 of 148 |
 
 The wrong guess was that counting starts suffices. A fork's login follows it by up to seconds on an overloaded node, and the first two seconds admitted
 60 jobs meanwhile. Admitted forks count only once real starts have reached the limit, because many forks never get a connection.
