@@ -46,6 +46,41 @@ affinity, and a thread that waits for a spilled page.
 | Readahead | The kernel's is gone, so the node's own starts after 16 KiB instead of 256 KiB |
 | A request that starts a thread | It first moves to the runtime. A blocking thread that a pinned one starts would inherit its single CPU, and the runtime reuses such threads for everything |
 
+## Result
+
+`pagefork bench branch-jobs --engine postgres --tenants 40 --data-megabytes 800 --depth 10 --trial-rates 60,120 --trial-duration 12 --rate 200 --warm-up 6 --duration 12 --lifetime-scale 0.4`
+ran on a separate 32-core VM, with release builds without LTO and PostgreSQL 15. The two commits alternated three times. ef58a00b also has other changes, of which two affect this job:
+it refuses forks earlier, and a fork of a cleanly stopped branch needs no recovery. It lacks the later changes to the instances' lifecycle. No run had a wrong answer.
+
+The host took CPU time in most runs, so each row has the stolen cores. Latencies are p99 in ms, and busy cores include the load generator.
+
+| Offered jobs/s | Commit | First row | Commit latency | Busy cores | Stolen cores |
+|---|---|---|---|---|---|
+| 60 | 427a936c | 250, 2,708, 255 | 28, 444, 33 | 16.1, 17.5, 15.2 | 0.2, 8.7, 1.2 |
+| 60 | ef58a00b | 710, 198, 143 | 166, 27, 14 | 12.8, 12.4, 10.8 | 9.8, 2.2, 0.0 |
+| 120 | 427a936c | 8,106, 9,167, 6,136 | 797, 1,428, 634 | 24.4, 18.7, 23.0 | 0.5, 8.2, 0.8 |
+| 120 | ef58a00b | 3,762, 1,079, 196 | 1,113, 299, 40 | 17.4, 20.6, 20.1 | 9.0, 3.7, 0.0 |
+
+| At 200 offered jobs/s | 427a936c | ef58a00b |
+|---|---|---|
+| Completed jobs/s | 63, 13, 71 | 52, 113, 113 |
+| Jobs per core-second | 2.80, 0.81, 3.11 | 2.89, 5.34, 4.97 |
+| Admitted jobs that failed | 126, 718, 82 | 0, 0, 3 |
+| Stolen cores | 1.1, 11.5, 0.0 | 9.6, 0.1, 0.1 |
+
+Without stolen time, a core-second does about 1.7 times as many jobs. That is far from 200 jobs/s within the limits: only the quiet run kept them at 60, and at 120 it missed the commit limit.
+Stolen time hurts both commits about equally, so the guess that FUSE's spinlocks caused that sensitivity was at most partly right.
+
+In the last run at 200 jobs/s, 28% of the samples were idle. PostgreSQL had 36%, the runtimes of all nodes 24%, and the pinned threads 6.7%, against 9.7% for FUSE's threads at two thirds of the rate.
+No function of the pinned threads had over 0.5%. A job had over a hundred requests that waited, on average 4.0 ms for a page, 1.3 ms for a thread of the runtime and 0.8 ms for a commit.
+Each such wait is in series, and crosses threads at least three times.
+
+## Checks
+
+The random recovery test passed on versions 15 to 18. Version 16 was built with `_FILE_OFFSET_BITS=64`, and so called the other names of the replaced functions.
+A model tester ran eight concurrent sessions of file-heavy SQL on 15, 17 and 18, with and without root and a zygote, and found no loss or wrong answer.
+It found by reading that a long listing failed if its directory was removed meanwhile, which is fixed. A review found that `F_SETPIPE_SZ` and `O_ASYNC` act on the shared FIFOs, so the filter now refuses them.
+
 ## The requests of one job
 
 One job on PostgreSQL 15 made 799 requests, from its start to its idle stop. Eight jobs of that run made 663 to 1,208.
@@ -70,4 +105,7 @@ Opening `base/5/1259` resolved 21 pages. The file system now keeps decoded inode
   3. The file names the server's minor version, and is removed with its database. A new fork stores none.
   4. No file is stored while a node of an earlier release can run the branch, because that node would not remove it.
 - **A process that is preempted inside its write to a FIFO** holds that FIFO's lock, and delays the other writers on its CPU until it runs again. The write copies 8 bytes. It was not observed.
+- **Statements that inspect thousands of files may be slower,** because the kernel no longer caches lookups. With 5,300 files in a database, five calls of `pg_database_size` took 5.5 s instead of 0.5 s,
+  and a `file_copy` took 21 s instead of 4. That compared an unoptimized build with an optimized one on a busy machine, and was not repeated with equal builds.
+- **The requests that wait** are the next cost. Fewer of them, by fetching a tenant's catalog pages in one batch, and a storage connection on the pinned thread would both shorten a job.
 - **A cold start** reads its pages one at a time. The page index fetched them in batches, but only after four of the tenant's instances had run on the node.
