@@ -38,5 +38,6 @@ with `begin_speculation` disabled. The figures are the best rate with a p99 unde
 
 Without speculation, 64 clients reached 335 to 744 commits/s, at a p99 of 121 to 226 ms. Over WebSocket on one node, 256 clients are no faster than 128.
 
-A node forwards HTTP requests to the branch's home, but not WebSockets. Two nodes then alternate with the lock, so their SQL and their appends do not overlap.
+In these runs a node forwarded HTTP requests to the branch's home, but not WebSockets. Two nodes then alternated with the lock, so their SQL and their appends did not overlap.
+[Contended writes](contended-writes.md) describes what has replaced that.
 Before home nodes, that limited HTTP too: one run on a busy machine gave 10,112 commits/s through one node and 6,066 through two.
