@@ -36,6 +36,12 @@ These runs used real processes of a development build, once each, on a machine w
 |---|---|
 | 196 nodes, twice the leader's CPU, the leader is killed | No creation of a tenant failed from 15 s later on |
 | 606 nodes (6 for storage), 1.5 times the leader's CPU, the pause above | The first creation succeeded. No further election, and one failed handshake |
+| 1,000 nodes (3 log, 6 storage, 988 query) start at once, with one core for each controller | All joined in 14 s, in one term, and the cluster served after 29 s |
+| Then the leading controller is killed | One election. Creations of tenants succeeded again after 6.3 s, and the survivors used 0.12 and 0.22 cores |
+
+The first version of the handshake queue failed that start. It took a connection from the kernel only when it had room, or had none waiting. A handshake with a client that has left
+fails at once and frees its slot, so the queue never filled, and served the kernel's backlog oldest first. The controllers coped, but the three log nodes refused 95,000 handshakes and
+had not founded their partition after 90 s. The queue now empties the backlog before it chooses, and they refused 952. The two smaller runs used the first version.
 
 ## What stands in the way
 

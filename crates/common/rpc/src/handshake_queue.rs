@@ -17,6 +17,7 @@ use pagefork_platform::{Listener, Stream};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::{Mutex, oneshot},
+    task,
     time::{self, Instant, Timeout},
 };
 
@@ -57,23 +58,32 @@ impl Listener for HandshakeQueue {
                 .pop_front_if(|(time, _)| time.elapsed() > MAX_WAIT_DURATION)
                 .is_some()
             {}
-            if handshakes.len() < MAX_CONCURRENT_HANDSHAKES
-                && let Some((_, stream)) = waiting_streams.pop_back()
-            {
-                let (sender, receiver) = oneshot::channel();
-                handshakes.push(time::timeout(MAX_COUNTED_DURATION, receiver));
-                return Ok(Box::new(CountedStream { stream, handshake_guard: Some(sender) }));
-            }
+            let can_start =
+                handshakes.len() < MAX_CONCURRENT_HANDSHAKES && !waiting_streams.is_empty();
+            // The kernel's backlog is emptied first, because it yields the oldest connection first. `consume_budget`
+            // is pending when `accept` is only because this task has used up its budget.
             tokio::select! {
                 biased;
-                Some(_) = handshakes.next() => {}
-                stream = self.listener.accept() => {
-                    if waiting_streams.len() == MAX_WAITING_STREAMS {
-                        waiting_streams.pop_front();
+                Some(_) = handshakes.next() => continue,
+                result = self.listener.accept() => match result {
+                    Ok(stream) => {
+                        if waiting_streams.len() == MAX_WAITING_STREAMS {
+                            waiting_streams.pop_front();
+                        }
+                        waiting_streams.push_back((Instant::now(), stream));
+                        continue;
                     }
-                    waiting_streams.push_back((Instant::now(), stream?));
-                }
+                    // Without free file descriptors, the waiting streams must still be served.
+                    Err(_) if can_start => {}
+                    Err(error) => return Err(error),
+                },
+                () = task::coop::consume_budget(), if can_start => {}
             }
+            let (_, stream) =
+                waiting_streams.pop_back().expect("can_start requires a waiting stream");
+            let (sender, receiver) = oneshot::channel();
+            handshakes.push(time::timeout(MAX_COUNTED_DURATION, receiver));
+            return Ok(Box::new(CountedStream { stream, handshake_guard: Some(sender) }));
         }
     }
 

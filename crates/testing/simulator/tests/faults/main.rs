@@ -13,6 +13,7 @@ mod controllers;
 mod disks;
 mod forwarded_writes;
 mod group_commits;
+mod handshakes;
 mod late_changes;
 mod log_disk_use;
 mod moves;
