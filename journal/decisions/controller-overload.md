@@ -36,17 +36,18 @@ These runs used real processes of a development build, once each, on a machine w
 |---|---|
 | 196 nodes, twice the leader's CPU, the leader is killed | No creation of a tenant failed from 15 s later on |
 | 606 nodes (6 for storage), 1.5 times the leader's CPU, the pause above | The first creation succeeded. No further election, and one failed handshake |
+| The same with 130 storage nodes, and all nodes on six cores | Creations succeeded from 10.6 s on, without a further election or a failed handshake |
 | 1,000 nodes (3 log, 6 storage, 988 query) start at once, with one core for each controller | All joined in 14 s, in one term, and the cluster served after 29 s |
 | Then the leading controller is killed | One election. Creations of tenants succeeded again after 6.3 s, and the survivors used 0.12 and 0.22 cores |
 
 The first version of the handshake queue failed that start. It took a connection from the kernel only when it had room, or had none waiting. A handshake with a client that has left
 fails at once and frees its slot, so the queue never filled, and served the kernel's backlog oldest first. The controllers coped, but the three log nodes refused 95,000 handshakes and
-had not founded their partition after 90 s. The queue now empties the backlog before it chooses, and they refused 952. The two smaller runs used the first version.
+had not founded their partition after 90 s. The queue now empties the backlog before it chooses, and they refused 952. The table's first two runs used the first version.
 
 ## What stands in the way
 
-- With 130 storage nodes and 470 query nodes in one cell, that cluster started in only one of four attempts. One was traced: its six cores were saturated, and the joins stalled when the
-  first keepalive pings were due, which open 61,000 connections. The baseline was not run there. Those pings have no backoff.
+- The keepalive pings between the nodes of a cell have no backoff. With 130 storage nodes and 470 query nodes in one cell they open 61,000 connections. With the first version of the
+  queue, that cluster started in only one of four attempts on saturated cores. With the second it was tried once, and started.
 - Each query node reads the token keys from the controller every second, whatever the cluster's size.
 - The log has no thread for Raft. With 0.08 cores for each log node and 50 concurrent PostgreSQL loads, no load committed in 90 s, as at the baseline. Leadership changed 165 times
   (baseline: 181), and the query nodes wrote 5.7 GB for 400 MB of rows. By reading, each lapse of the lease refuses the chunks in flight, which are then sent again. The next step is a leader that keeps
