@@ -113,6 +113,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [A leaner SQLite request path](decisions/lean-request-path.md)
 - [The crates of the PostgreSQL library](decisions/postgres-library-crates.md)
 - [The cost of a PostgreSQL instance's lifecycle](decisions/postgres-lifecycle.md)
+- [Contended writes](decisions/contended-writes.md)
 
 ## Measurements and audits
 
@@ -136,6 +137,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The branch job on inputs that nobody tuned for](measurements/untuned-inputs.md)
 - [The largest runs](measurements/largest-runs.md)
 - [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
+- [An audit of forwarded writes, leader handovers and file requests together](measurements/audit-of-new-paths.md)
 
 ## Bugs
 

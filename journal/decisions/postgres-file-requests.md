@@ -109,3 +109,16 @@ Opening `base/5/1259` resolved 21 pages. The file system now keeps decoded inode
   and a `file_copy` took 21 s instead of 4. That compared an unoptimized build with an optimized one on a busy machine, and was not repeated with equal builds.
 - **The requests that wait** are the next cost. Fewer of them, by fetching a tenant's catalog pages in one batch, and a storage connection on the pinned thread would both shorten a job.
 - **A cold start** reads its pages one at a time. The page index fetched them in batches, but only after four of the tenant's instances had run on the node.
+
+## Thousands of files
+
+The kernel no longer caches lookups. One run of each development build, side by side, in a database with 5,000 sequences on PostgreSQL 18:
+
+| Seconds | 427a936c | a1945530 |
+|---|---|---|
+| 5,000 `CREATE SEQUENCE` | 7.1 | 2.7 |
+| Five calls of `pg_database_size` | 0.6 | 0.5 |
+| `CREATE DATABASE ... STRATEGY file_copy` | 2.3 | 4.2 |
+| `DROP DATABASE` | 1.4 | 0.4 |
+
+The copy is slower, and has not been profiled.
