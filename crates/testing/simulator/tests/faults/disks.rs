@@ -3,6 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use futures_util::future::join_all;
+use pagefork_catalog::{PartitionSettings, StorageNode};
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole},
@@ -12,7 +13,7 @@ use pagefork_protocol::{
 };
 use pagefork_simulated_platform::{DiskOperation, run_simulation};
 use pagefork_store_client::CommitBuilder;
-use pagefork_types::{ErrorCode, Result};
+use pagefork_types::{ErrorCode, NodeId, Result, SegmentIndex, SegmentKey};
 use tokio::time::{self, Instant};
 
 use crate::{
@@ -630,10 +631,25 @@ fn drain_a_node_whose_full_peer_has_never_flushed_a_segment() {
 fn keep_the_failure_domain_of_a_full_node_during_a_balancing_move() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
-        for index in 0..TENANT_COUNT {
-            TestTenant::create(&cluster, index).await.write_pages(0..1, 1).await.unwrap();
-        }
         let [full_node, source, _] = &cluster.storage_nodes[..] else { unreachable!() };
+        // A hash of the tenant's and the nodes' IDs decides whether a segment moves, and those vary with the trace.
+        let map = cluster.cluster.get_map();
+        let mut settings = PartitionSettings::from_map(&map, map.partitions[0].id);
+        let source_id = map.find_node(&source.config.descriptor.address).unwrap().id;
+        let source_node = settings.storage_nodes.iter().find(|node| node.id == source_id).unwrap();
+        let target_id = NodeId(map.nodes.last().unwrap().id.0 + 1);
+        settings.storage_nodes.push(StorageNode { id: target_id, ..source_node.clone() });
+        let (mut tenant_count, mut move_count) = (0, 0);
+        while tenant_count < TENANT_COUNT || move_count == 0 {
+            let mut tenant = TestTenant::create(&cluster, tenant_count).await;
+            tenant.write_pages(0..1, 1).await.unwrap();
+            let key = SegmentKey {
+                tenant_id: tenant.get_main_address().tenant_id,
+                index: SegmentIndex(0),
+            };
+            move_count += u128::from(settings.place_segment(key, true).contains(&target_id));
+            tenant_count += 1;
+        }
         full_node.host.get_disk().set_capacity(0);
         let mut target = TestNode::new(&simulation, NodeRole::Storage, 3);
         target.config.descriptor.failure_domain = source.config.descriptor.failure_domain.clone();
@@ -645,13 +661,13 @@ fn keep_the_failure_domain_of_a_full_node_during_a_balancing_move() {
         };
         for _ in 0..RECOVERY_TIMEOUT.as_secs() {
             time::sleep(Duration::from_secs(1)).await;
-            assert_eq!(count_replicas(full_node).await, TENANT_COUNT);
+            assert_eq!(count_replicas(full_node).await, tenant_count);
         }
-        assert!(count_replicas(&target).await > 0, "no move has begun");
+        assert_eq!(count_replicas(&target).await, move_count, "each move must have begun");
 
         full_node.host.get_disk().clear_faults();
         time::sleep(2 * RECOVERY_TIMEOUT).await;
-        assert_eq!(count_replicas(source).await + count_replicas(&target).await, TENANT_COUNT);
+        assert_eq!(count_replicas(source).await + count_replicas(&target).await, tenant_count);
     });
 }
 
