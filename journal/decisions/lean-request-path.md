@@ -6,7 +6,7 @@ A branch job costs the query nodes about 9 ms. A throwaway prototype (`event-loo
 one call for each statement, and no stream, session, monitor entry, lease or timer. The plan was to get that gain in the product's only path, by creating each
 of those objects at its first use.
 
-**The changes gained 4%, not 36%.** The objects were not the cost. More of it lies in which thread runs a request, and in how many requests a thread finds when it wakes.
+**The changes gained 4%, not 36%,** and a longer queue before a SQL thread wakes gained about 6% more. The objects were not the cost. More of it lies in which thread runs a request, and in how many requests a thread finds when it wakes.
 
 ## Method
 
@@ -63,8 +63,8 @@ The last seven rows are all the objects and checks that the plan named, and add 
 | One client's commit over HTTP, p50 in ms | 1.56, 1.27, 1.48 | 1.47, 1.60, 1.49 |
 | The same over WebSocket | 1.38, 1.25, 1.39 | 1.55, 1.49, 1.52 |
 
-The last four rows are `bench hot-branch --clients 1,128 --duration 1 --query-nodes 1`. The last one is worse in every round. Four alternating runs on the busy VM did not repeat that
-(2.68 to 3.03 ms, against 2.64 to 2.89 for the new build), and we found no cause, so it remains open.
+The last four rows are `bench hot-branch --clients 1,128 --duration 1 --query-nodes 1`. The last one is worse in every round, but runs of 4 s on a second quiet VM did not repeat that:
+over WebSocket 1.29, 1.30 and 1.30 ms for the old build and 1.27, 1.23 and 1.21 for the new, and over HTTP 1.41, 1.33, 1.30 and 1.37, 1.39, 1.26.
 
 The token context caches no decision. The prototype trusted a token for 2 s. Here each use compares the keys' lease and version, the expiry and the age of the revocation check,
 which costs three clock reads and needs no invalidation.
@@ -90,6 +90,23 @@ Quiet, on the new build with the temporary switches of [lean-request-path.patch]
   yield and lowers its priority for good, which works for no worker of that runtime, and its queues know no tenants. The p99 of 124 ms may be such a call; it was not examined.
   It needs runtimes that another thread can take over, as in [24cdfc81](query-event-loops.md).
 - **Moving connections to the SQL threads** would have kept that isolation, and gains nothing. The wake-up only moves to the start of the request.
+
+## Milder delays, and fewer threads for log and storage
+
+The same method on the second VM. Its host delayed the CPUs by 50, 5 and 16 s in the three rounds of 122 s. `Y_THREADS` and `Y_TICK` of the patch apply to log and storage nodes.
+
+| Variant | Query, ms | Storage and log, ms | Read p50, ms | First row p99, ms |
+|---|---|---|---|---|
+| Four queued tasks for each awake SQL thread wake another | 8.92, 8.78, 8.56 | 2.77, 2.98, 2.97 | 6.6, 3.0, 2.7 | 35, 16, 19 |
+| **Sixteen do** | 8.04, 8.07, 8.42 | 2.95, 2.97, 3.09 | 2.7, 2.7, 3.1 | 16, 15, 18 |
+| A query node's Tokio threads sleep for the rest of 300 µs before they park | 8.16, 8.30, 8.45 | 2.82, 2.80, 2.86 | 3.3, 3.4, 3.8 | 17, 17, 20 |
+| Those of log and storage nodes do | 8.88, 8.75, 8.75 | 2.88, 2.93, 2.90 | 4.3, 3.0, 3.4 | 25, 19, 19 |
+| Log and storage nodes have one thread instead of two | 8.36, 8.61, 8.65 | 2.25, 2.34, 2.35 | 2.5, 2.9, 3.0 | 18, 20, 24 |
+
+The queue of 16 saves about 6% of the query node at no visible latency, and was half of `--delay-wakeups`. It is now the only setting, so that option gains about 8% instead of 13% (7.5 against 8.1 ms, on different VMs).
+An idle pool still wakes at once, and the monitor still wakes a thread each millisecond while a task waits. `noisy-neighbor` and `hot-branch` were not timed with it.
+
+One thread saves log and storage nodes 0.6 ms, and a sleep before parking saves nothing. So their number of threads must really follow the load, which Tokio's cannot. That was not built.
 
 ## What was not kept
 

@@ -29,9 +29,8 @@ pub(crate) const FOREGROUND: PoolConfig = PoolConfig {
     thread_name: "sql",
     nice_increment: 0,
     slice: Duration::from_millis(1),
-    max_queue_length: 4,
+    max_queue_length: 16,
 };
-const DELAYED_FOREGROUND: PoolConfig = PoolConfig { max_queue_length: 16, ..FOREGROUND };
 /// A foreground thread has about nine times the weight of one of these.
 pub(crate) const BACKGROUND: PoolConfig = PoolConfig {
     thread_name: "sql-background",
@@ -66,14 +65,9 @@ struct TenantOverruns {
 
 impl Executor {
     /// Each pool has up to `thread_count` threads. Requires a Tokio runtime.
-    pub fn start(
-        isolation: Isolation,
-        thread_count: usize,
-        delays_wakeups: bool,
-    ) -> Result<Arc<Self>> {
-        let foreground = if delays_wakeups { DELAYED_FOREGROUND } else { FOREGROUND };
+    pub fn start(isolation: Isolation, thread_count: usize) -> Result<Arc<Self>> {
         let executor = Arc::new(Self {
-            foreground: ThreadPool::new(foreground, isolation, thread_count),
+            foreground: ThreadPool::new(FOREGROUND, isolation, thread_count),
             background: ThreadPool::new(BACKGROUND, isolation, thread_count),
             overruns: Mutex::default(),
             overrun_count: 0.into(),

@@ -73,8 +73,8 @@ impl Drop for CpuAccount {
 
 impl Scheduler {
     /// Requires a Tokio runtime.
-    pub fn start(isolation: Isolation, thread_count: usize, delays_wakeups: bool) -> Result<Self> {
-        Executor::start(isolation, thread_count, delays_wakeups).map(Self)
+    pub fn start(isolation: Isolation, thread_count: usize) -> Result<Self> {
+        Executor::start(isolation, thread_count).map(Self)
     }
 
     pub async fn run_task<F: Future<Output: Send> + Send + 'static>(

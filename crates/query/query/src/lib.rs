@@ -64,8 +64,6 @@ pub struct QueryConfig {
     /// Replaces the page cache's share of the memory budget.
     pub page_cache_bytes: Option<u64>,
     pub sql_thread_count: usize,
-    /// See [`EngineConfig::delays_wakeups`].
-    pub delays_wakeups: bool,
     /// Transfers the pages of scans and large commits.
     pub bulk_runtime: tokio::runtime::Handle,
     pub postgres: PostgresOptions,
@@ -93,7 +91,6 @@ pub async fn start_query_node(
         join_secret,
         page_cache_bytes,
         sql_thread_count,
-        delays_wakeups,
         bulk_runtime,
         postgres,
         run_diff_job,
@@ -115,7 +112,6 @@ pub async fn start_query_node(
     let engine_config = EngineConfig {
         isolation,
         thread_count: sql_thread_count,
-        delays_wakeups,
         ..EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE))
     };
     let authenticator =

@@ -29,8 +29,6 @@ pub struct EngineConfig {
     pub max_connection_bytes: usize,
     /// The threads that run SQL. As many more run long statements, at a low priority.
     pub thread_count: usize,
-    /// Lets more tasks queue before another thread wakes.
-    pub delays_wakeups: bool,
     pub isolation: Isolation,
 }
 
@@ -42,7 +40,6 @@ impl EngineConfig {
             pool_bytes: memory_budget_bytes / 4,
             max_connection_bytes: 512 << 20,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
-            delays_wakeups: false,
             isolation: Isolation::Enabled,
         }
     }
@@ -90,11 +87,7 @@ impl SqliteEngine {
             ),
             connections: ConnectionPool::new(config.pool_bytes as usize),
             stacks: StackPool::default(),
-            scheduler: Scheduler::start(
-                config.isolation,
-                config.thread_count,
-                config.delays_wakeups,
-            )?,
+            scheduler: Scheduler::start(config.isolation, config.thread_count)?,
             fork_admission: Mutex::new(ForkAdmission::new(Instant::now())),
         })))
     }

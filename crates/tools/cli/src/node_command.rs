@@ -115,7 +115,6 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 join_secret,
                 page_cache_bytes,
                 sql_thread_count,
-                delays_wakeups: options.delay_wakeups,
                 bulk_runtime: bulk_runtime.handle().clone(),
                 postgres: options.postgres,
                 run_diff_job: crate::diff_job::run_diff_job,

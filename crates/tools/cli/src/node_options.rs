@@ -87,7 +87,7 @@ pub struct NodeOptions {
     #[arg(long, value_name = "URL", help_heading = "Query node")]
     pub public_url: Option<String>,
     /// Under load, wake threads less often. It saves CPU and adds latency.
-    // It saves 13% of a query node's CPU at 1,500 branch jobs/s. It is off because it adds 2 ms to a typical read, and
+    // It saves about 8% of a query node's CPU at 1,500 branch jobs/s. It is off because it adds 2 ms to a typical read, and
     // took the p99 of a first row past 20 ms. Turn it on where CPU costs more than that. See
     // journal/decisions/lean-request-path.md.
     #[arg(long, help_heading = "Query node")]
