@@ -412,6 +412,50 @@ pub async fn copy_the_stored_text_of_xml(major_version: u8) -> TestResult {
     check_every_copy(major_version, &setup, query, &TEXTS.map(|text| text.repeat(4)).concat()).await
 }
 
+/// A list of that many OIDs would exceed the size limit of a startup packet.
+pub async fn export_many_domains_over_xml(major_version: u8) -> TestResult {
+    const SETUP: &str = r#"DO $$ BEGIN FOR index IN 1..1800 LOOP
+            EXECUTE format('CREATE DOMAIN page%s AS xml', index); END LOOP; END $$;
+        CREATE TABLE books AS SELECT '<?xml version="1.0"?><a/>'::page1800"#;
+    let (fixture, directory) = (Fixture::start(major_version).await?, TempDir::new().unwrap());
+    run_query(&fixture.connect(0, "main").await, SETUP).await;
+    run_pagefork(&fixture, &directory, "export acme main dump.sql").await.unwrap();
+    let script = std::fs::read_to_string(directory.path().join("dump.sql")).unwrap();
+    assert!(script.contains("\n<?xml version=\"1.0\"?><a/>\n"));
+    Ok(())
+}
+
+pub async fn print_raw_xml_only_with_the_setting(major_version: u8) -> TestResult {
+    const STORED_TEXT: &str = "<?xml version='1.0'?><a/>";
+    // `rename_domain` invalidates the domain's entry in the catalog cache before `concat` reads it.
+    const READ_AFTER_DDL: &str = "SELECT concat(rename_domain(), body) FROM books";
+    const READ_OUTPUT_FUNCTION: &str = "SELECT typoutput::text FROM pg_type WHERE typname = 'leaf'";
+    let fixture = Fixture::start(major_version).await?;
+    let main = fixture.connect(0, "main").await;
+    let setup = format!(
+        "CREATE DOMAIN page AS xml; CREATE TABLE books AS SELECT $${STORED_TEXT}$$::page AS body;
+        CREATE FUNCTION rename_domain() RETURNS void LANGUAGE sql AS 'ALTER DOMAIN page RENAME TO leaf';
+        CREATE FUNCTION read_body() RETURNS text LANGUAGE plpgsql
+            AS 'DECLARE value xml := (TABLE books); BEGIN RETURN concat(value); END'"
+    );
+    run_query(&main, &setup).await;
+    // PL/pgSQL keeps the `FmgrInfo` of a simple expression until the transaction ends.
+    run_query(&main, "BEGIN").await;
+    assert_eq!(run_query(&main, "SELECT read_body()").await, "<a/>");
+    run_query(&main, "SET pagefork.raw_xml = on").await;
+    assert_eq!(run_query(&main, "SELECT read_body()").await, STORED_TEXT);
+    assert_eq!(run_query(&main, READ_AFTER_DDL).await, STORED_TEXT);
+    run_query(&main, "COMMIT").await;
+    assert_eq!(run_query(&main, READ_OUTPUT_FUNCTION).await, "xml_out");
+
+    let setting = if major_version == 15 { "force_parallel_mode" } else { "debug_parallel_query" };
+    run_query(&main, &format!("SET {setting} = on")).await;
+    assert_eq!(run_query(&main, "SELECT concat(body) FROM books").await, STORED_TEXT);
+    run_query(&main, "RESET pagefork.raw_xml").await;
+    assert_eq!(run_query(&main, "SELECT concat(body) FROM books").await, "<a/>");
+    Ok(())
+}
+
 /// `flags` has the same values in other rows, and `rate` reads a table that an import loads later.
 pub async fn name_each_column_that_would_change(major_version: u8) -> TestResult {
     const SETUP: &str = r"CREATE FUNCTION get_tax(integer) RETURNS integer IMMUTABLE RETURN $1 / 10;

@@ -179,6 +179,8 @@ fn main() -> ExitCode {
         copies::keep_the_operators_of_row_comparisons: [15, 18],
         copies::copy_literals_that_run_a_domain_check: [15, 18],
         copies::copy_the_stored_text_of_xml: [15, 18],
+        copies::export_many_domains_over_xml: [18],
+        copies::print_raw_xml_only_with_the_setting: [15, 18],
         copies::keep_the_xml_newline_of_an_earlier_export: [18],
         copies::name_each_column_that_would_change: [15, 18],
         copies::accept_derived_columns_under_other_settings: [15, 18],

@@ -29,7 +29,7 @@ use crate::{
         mark_archive,
     },
     row_hashes::dump_row_hashes,
-    xml_columns::{RAW_XML_SETTING, list_xml_types},
+    xml_columns::RAW_XML_SETTING,
 };
 
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -230,7 +230,7 @@ async fn start_dump(
         // Only such a session can read the large objects of every role.
         let mut options = env::var_os("PGOPTIONS").unwrap_or_default();
         options.push(" -c pagefork.read_only=on");
-        options.push(format!(" -c {RAW_XML_SETTING}={}", list_xml_types(&connection).await?));
+        options.push(format!(" -c {RAW_XML_SETTING}=on"));
         command.env("PGOPTIONS", options);
         client.set_libpq_target(command.as_std_mut(), source.url);
         connection.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;

@@ -8,19 +8,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use tokio_postgres::Client;
 
-use crate::{session::convert_error, splitter::list_tokens};
+use crate::splitter::list_tokens;
 
 const DIRECTIVE_PREFIX: &str = "-- Pagefork XML column: ";
-pub const RAW_XML_SETTING: &str = "pagefork.raw_xml_types";
-
-/// Returns the value of [`RAW_XML_SETTING`]. The `search_path` of `client` must be `pg_catalog`.
-pub async fn list_xml_types(client: &Client) -> Result<String> {
-    // A domain has the output function of its base type.
-    let sql = "SELECT string_agg(oid::text, ',') FROM pg_type WHERE typoutput = 'xml_out'::regproc";
-    Ok(client.query_typed_one(sql, &[]).await.map_err(convert_error)?.try_get(0)?)
-}
+pub const RAW_XML_SETTING: &str = "pagefork.raw_xml";
 
 /// The directives of the dump that an import is reading: the quoted names of columns, by that of their table.
 #[derive(Default)]

@@ -15,7 +15,7 @@ use tokio_postgres::{Client, types::Type};
 use crate::{
     name_resolution::{decode_pairs, list_differing_keys, set_local_setting},
     session::convert_error,
-    xml_columns::{RAW_XML_SETTING, list_xml_types},
+    xml_columns::RAW_XML_SETTING,
 };
 
 const DIRECTIVE_PREFIX: &str = "-- Pagefork row hash: ";
@@ -66,7 +66,7 @@ impl SourceSettings {
         scope: Scope,
     ) -> Result<BTreeMap<String, String>> {
         client.batch_execute(SET_OUTPUT_FORMAT).await.map_err(convert_error)?;
-        set_local_setting(client, RAW_XML_SETTING, &list_xml_types(client).await?).await?;
+        set_local_setting(client, RAW_XML_SETTING, "on").await?;
         let scope = format!("{scope:?}");
         let parameters =
             [&scope, &self.search_path, &self.encoding].map(|it| (it as _, Type::TEXT));

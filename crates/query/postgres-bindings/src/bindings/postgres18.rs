@@ -578,7 +578,6 @@ pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
 pub const SECURITY_LOCAL_USERID_CHANGE: u32 = 1;
 pub const GUC_NO_SHOW_ALL: u32 = 4;
-pub const F_TEXTOUT: u32 = 47;
 pub const F_PG_CLIENT_ENCODING: u32 = 810;
 pub const F_NEXTVAL: u32 = 1574;
 pub const F_XML_OUT: u32 = 2894;
@@ -2482,39 +2481,6 @@ pub struct FormData_pg_proc {
     pub proargtypes: oidvector,
 }
 #[repr(C)]
-#[derive(Copy, Clone)]
-pub struct FormData_pg_type {
-    pub oid: Oid,
-    pub typname: NameData,
-    pub typnamespace: Oid,
-    pub typowner: Oid,
-    pub typlen: int16,
-    pub typbyval: bool,
-    pub typtype: ::core::ffi::c_char,
-    pub typcategory: ::core::ffi::c_char,
-    pub typispreferred: bool,
-    pub typisdefined: bool,
-    pub typdelim: ::core::ffi::c_char,
-    pub typrelid: Oid,
-    pub typsubscript: regproc,
-    pub typelem: Oid,
-    pub typarray: Oid,
-    pub typinput: regproc,
-    pub typoutput: regproc,
-    pub typreceive: regproc,
-    pub typsend: regproc,
-    pub typmodin: regproc,
-    pub typmodout: regproc,
-    pub typanalyze: regproc,
-    pub typalign: ::core::ffi::c_char,
-    pub typstorage: ::core::ffi::c_char,
-    pub typnotnull: bool,
-    pub typbasetype: Oid,
-    pub typtypmod: int32,
-    pub typndims: int32,
-    pub typcollation: Oid,
-}
-#[repr(C)]
 #[repr(align(8))]
 #[derive(Copy, Clone)]
 pub struct SMgrRelationData {
@@ -3486,6 +3452,16 @@ pub type planner_hook_type = ::core::option::Option<
 >;
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct FmgrBuiltin {
+    pub foid: Oid,
+    pub nargs: ::core::ffi::c_short,
+    pub strict: bool,
+    pub retset: bool,
+    pub funcName: *const ::core::ffi::c_char,
+    pub func: PGFunction,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ResourceOwnerData {
     pub _address: u8,
 }
@@ -3736,6 +3712,8 @@ unsafe extern "C" {
     );
     pub fn CreateCommandTag(parsetree: *mut Node) -> CommandTag;
     pub fn GetCommandLogLevel(parsetree: *mut Node) -> LogStmtLevel;
+    pub fn textout(fcinfo: FunctionCallInfo) -> Datum;
+    pub fn xml_out(fcinfo: FunctionCallInfo) -> Datum;
     pub fn pg_trigger_depth(fcinfo: FunctionCallInfo) -> Datum;
     pub fn get_attnum(relid: Oid, attname: *const ::core::ffi::c_char) -> AttrNumber;
     pub fn get_func_name(funcid: Oid) -> *mut ::core::ffi::c_char;
@@ -3821,4 +3799,6 @@ unsafe extern "C" {
         cursorOptions: ::core::ffi::c_int,
         boundParams: ParamListInfo,
     ) -> *mut PlannedStmt;
+    pub static fmgr_builtins: [FmgrBuiltin; 0usize];
+    pub static fmgr_nbuiltins: ::core::ffi::c_int;
 }

@@ -58,7 +58,7 @@ pub unsafe fn install_hooks() {
     object_access_hook = Some(handle_object_access);
     shmem_request_hook = Some(import_commands::request_spare_shared_memory);
     message_boundaries::install_message_hook();
-    raw_xml::define_setting();
+    raw_xml::install_output_function();
     read_only::define_setting();
     passwords::define_settings();
 }
@@ -141,7 +141,6 @@ unsafe extern "C" fn run_executor(
             runs_once,
         )
     };
-    let execute = || raw_xml::run_statement(execute);
     storage_quota::run_query(|| page_pruning::run_query(get_operation(query), execute));
 }
 
@@ -182,7 +181,6 @@ unsafe extern "C" fn process_utility(
     early_cancellation::check_cancellation();
     let command = get_command_name(statement);
     let execute = || page_pruning::run_command(command, execute);
-    let execute = || if command == c"COPY" { raw_xml::run_statement(execute) } else { execute() };
     if bulk_writes::handle_persist_request((*statement).utilityStmt) {
         return;
     }
