@@ -138,6 +138,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The largest runs](measurements/largest-runs.md)
 - [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
 - [An audit of forwarded writes, leader handovers and file requests together](measurements/audit-of-new-paths.md)
+- [The PostgreSQL branch job without FUSE](measurements/postgres-job-without-fuse.md)
 
 ## Bugs
 
