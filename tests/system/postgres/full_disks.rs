@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use pagefork_sdk::{ResetBranchRequest, UndeleteBranchRequest};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use tokio::{process::Command, time};
@@ -184,6 +185,28 @@ async fn fill_the_disk_under_a_new_fork(fixture: &Fixture, disk: &SmallDisk) -> 
     let filler = disk.create_filler_file();
     wait_until_refused(&session).await;
     (session, filler)
+}
+
+/// The pages of `carts` exist only in the WAL of the timeline that the reset replaces.
+pub async fn keep_commits_of_a_branch_that_is_reset_on_a_full_disk(
+    major_version: u8,
+) -> TestResult {
+    const COUNT_CARTS: &str = "SELECT count(*) FROM carts";
+    let fixture = Fixture::start(major_version).await?;
+    let disk = SmallDisk::mount_disk(&fixture).await?;
+    let (session, filler) = fill_the_disk_under_a_new_fork(&fixture, &disk).await;
+    let request = ResetBranchRequest { lsn: Some(1 << 50), ..Default::default() };
+    fixture.admin.reset_branch(TENANT, "staging", &request).await.unwrap_err();
+    assert_eq!(run_query(&session, COUNT_CARTS).await, "240000");
+
+    let request = ResetBranchRequest { source: Some("first".into()), ..Default::default() };
+    fixture.admin.reset_branch(TENANT, "staging", &request).await.unwrap();
+    assert_eq!(run_query(&fixture.connect(1, "staging").await, COUNT_CARTS).await, "80000");
+    filler.set_len(0).unwrap();
+    let request = UndeleteBranchRequest { new_name: Some("former".into()), ..Default::default() };
+    fixture.admin.undelete_branch(TENANT, "staging", &request).await.unwrap();
+    assert_eq!(run_query(&fixture.connect(1, "former").await, COUNT_CARTS).await, "240000");
+    Ok(())
 }
 
 /// The fork's checkpoint begins a persist that has the pages of `carts`, and no later one can overtake it.

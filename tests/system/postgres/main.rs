@@ -35,6 +35,7 @@ mod random_recovery;
 mod recovery;
 mod regression;
 mod relation_files;
+mod removals;
 mod roles;
 mod sandbox;
 mod sequences;
@@ -104,6 +105,7 @@ fn main() -> ExitCode {
         access::discard_in_concurrent_readers: [15, 18],
         autovacuum::apply_hooks_to_index_expressions: [15, 18],
         full_disks::log_in_while_another_program_fills_the_disk: [15, 18],
+        full_disks::keep_commits_of_a_branch_that_is_reset_on_a_full_disk: [18],
         full_disks::prune_no_rows_during_a_scan: [15, 18],
         full_disks::drop_a_table_whose_load_has_filled_the_disk: [18],
         full_disks::recover_and_truncate_after_a_load_has_filled_the_disk: [18],
@@ -262,6 +264,10 @@ fn main() -> ExitCode {
         passwords::accept_a_password_through_thirty_forks: [18],
         passwords::keep_passwords_disabled_after_a_restore: [18],
         former_recovery::start_unrecoverable_positions: [15, 18],
+        removals::keep_sessions_after_a_refused_removal: [15],
+        removals::keep_sessions_after_a_replayed_tenant_deletion: [15],
+        removals::keep_commits_after_a_tenant_deletion_during_logins: [15, 18],
+        removals::keep_commits_after_a_deletion_during_an_outage: [18],
         random_recovery::fork_every_position_of_a_random_load: [15, 18],
         recovery::recover_a_truncation_during_a_checkpoint: [15, 18],
         recovery::recover_a_reused_heap_page: [15, 18],
