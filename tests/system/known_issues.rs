@@ -46,7 +46,7 @@ fn run_script(
         Some(EXIT_CODE_INCONCLUSIVE) => {
             Ok(Completion::ignored_with(format!("inconclusive: {last_line}")))
         }
-        Some(0) => Err("the bug is gone; remove its script and its entry in README.md".into()),
+        Some(0) => Err("the bug is gone; remove its script and its row of the known issues".into()),
         _ => Err(format!("setup failure, {}:\n{stdout}{stderr}", output.status).into()),
     }
 }

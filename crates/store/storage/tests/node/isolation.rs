@@ -130,7 +130,7 @@ fn keep_quiet_reads_fast_during_floods_of_large_and_small_reads() {
     }
 }
 
-/// An expected failure; see "Known issues" in README.md. The rate of bulk work drops only after quiet reads were
+/// An expected failure; see docs/reference/known-issues.md. The rate of bulk work drops only after quiet reads were
 /// slow, and a pause of 20 s lifts the limit again.
 #[test]
 #[should_panic(expected = "worst_p99=")]
