@@ -46,7 +46,9 @@ pub async fn join_cluster(
     let cached_map = read_cached_map(environment, &map_path).await.unwrap_or_default();
     bootstrap_id.adopt_id(cached_map.bootstrap_id)?;
     let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
-    let rpc = RpcClient::new(environment.network.clone());
+    // A shared connection must not run in the bulk class, even if a bulk task opens it.
+    let rpc = RpcClient::new(environment.network.clone())
+        .create_client_on_runtime(Some(tokio::runtime::Handle::current()));
     let cluster = Cluster::new(rpc, join_addresses, map_receiver);
     let backoff = ControllerBackoff::new(cluster.subscribe_to_map(), environment.random.clone());
     cluster.0.controller_route.backoff.get_or_init(|| backoff);

@@ -4,6 +4,7 @@
 //! [`Environment`], and measures durations with `tokio::time`, so that it runs unchanged in a
 //! seeded simulation.
 
+mod bulk_transfers;
 mod file_system;
 mod gradual_removal;
 mod metadata_file;
@@ -11,6 +12,7 @@ mod network;
 mod os_async_reader;
 mod os_file;
 mod os_file_system;
+mod thread_class;
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -19,6 +21,9 @@ pub use metadata_file::MetadataFormat;
 pub use network::{Listener, Network, Stream, TcpNetwork};
 pub use os_file_system::OsFileSystem;
 use pagefork_types::Timestamp;
+pub use thread_class::ThreadClass;
+use tokio::{runtime::Handle, task::JoinHandle};
+use tokio_util::task::AbortOnDropHandle;
 
 pub trait Clock: Send + Sync + 'static {
     fn get_time(&self) -> Timestamp;
@@ -40,6 +45,8 @@ pub struct Environment {
     pub network: Arc<dyn Network>,
     pub file_system: Arc<dyn FileSystem>,
     pub blocking_executor: Arc<dyn BlockingExecutor>,
+    /// The runtime of [`ThreadClass::Bulk`]. With `None`, as in a simulation, bulk work shares the caller's runtime.
+    pub bulk_runtime: Option<Handle>,
 }
 
 impl Environment {
@@ -51,24 +58,74 @@ impl Environment {
             network: Arc::new(TcpNetwork),
             file_system: Arc::new(OsFileSystem),
             blocking_executor: Arc::new(Os),
+            bulk_runtime: None,
         }
     }
 
-    /// Runs `job` on the blocking executor. The job completes even if this future is dropped, and it
-    /// must not wait for an asynchronous task.
+    pub fn get_bulk_runtime(&self) -> Handle {
+        self.bulk_runtime.clone().unwrap_or_else(Handle::current)
+    }
+
+    /// Spawns `task` in the bulk class. Its own tasks and blocking jobs are in that class too.
+    pub fn spawn_bulk<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.get_bulk_runtime().spawn(task)
+    }
+
+    /// Like [`Self::spawn_bulk`], and returns the result. Dropping the future cancels `task`.
+    pub fn run_bulk<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let task = AbortOnDropHandle::new(self.spawn_bulk(task));
+        async move {
+            match task.await.map_err(|error| error.try_into_panic()) {
+                Ok(value) => value,
+                Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                // The runtime shuts down, as the caller's does.
+                Err(Err(_)) => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Like [`Self::run_blocking`], in the bulk class.
+    pub async fn run_bulk_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let result = {
+            let _runtime_guard = self.bulk_runtime.as_ref().map(Handle::enter);
+            self.spawn_blocking(job)
+        };
+        result.await
+    }
+
+    /// Runs `job` on the blocking executor, in the caller's class. The job completes even if this future is
+    /// dropped, and it must not wait for an asynchronous task.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        self.spawn_blocking(job).await
+    }
+
+    fn spawn_blocking<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        job: F,
+    ) -> impl Future<Output = T> + use<T, F> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.blocking_executor.spawn_job(Box::new(move || {
             let _ = sender.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(job)));
         }));
-        match receiver.await {
-            Ok(Ok(value)) => value,
-            Ok(Err(panic)) => std::panic::resume_unwind(panic),
-            // The executor drops a job only while the runtime shuts down, which cancels this task.
-            Err(_) => std::future::pending().await,
+        async move {
+            match receiver.await {
+                Ok(Ok(value)) => value,
+                Ok(Err(panic)) => std::panic::resume_unwind(panic),
+                // The executor drops a job only while the runtime shuts down, which cancels this task.
+                Err(_) => std::future::pending().await,
+            }
         }
     }
 }

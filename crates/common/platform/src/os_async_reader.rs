@@ -29,6 +29,7 @@ use tokio::{
 
 use crate::{
     AlignedBuffer, AsyncReader, File,
+    bulk_transfers::admit_transfer,
     os_file::{OsFile, add_path},
 };
 
@@ -83,6 +84,7 @@ impl AsyncReader for OsAsyncReader {
     ) -> io::Result<AlignedBuffer> {
         let file: Arc<dyn Any + Send + Sync> = file;
         let file = file.downcast().expect("the file is from the reader's file system");
+        let _permit = admit_transfer(buffer.len()).await;
         let (sender, receiver) = oneshot::channel();
         self.driver.queue.lock().waiting_reads.push_back(Read { file, buffer, offset, sender });
         // Lets the requests that are ready add their reads to this submission.

@@ -9,11 +9,25 @@ use std::{
 
 use rustix::fs::FallocateFlags;
 
-use crate::{File, gradual_removal::release_handle};
+use crate::{File, IoMode, bulk_transfers::transfer_in_parts, gradual_removal::release_handle};
 
 pub(crate) struct OsFile {
     pub file: fs::File,
     pub path: PathBuf,
+    pub mode: IoMode,
+}
+
+impl OsFile {
+    fn transfer_bytes(
+        &self,
+        length: usize,
+        mut transfer: impl FnMut(Range<usize>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        match self.mode {
+            IoMode::Direct => transfer_in_parts(length, transfer),
+            IoMode::Buffered => transfer(0..length),
+        }
+    }
 }
 
 impl Drop for OsFile {
@@ -38,11 +52,17 @@ pub(crate) fn add_path<T>(result: io::Result<T>, operation: &str, path: &Path) -
 
 impl File for OsFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        add_path(self.file.read_exact_at(buffer, offset), "read", &self.path)
+        let result = self.transfer_bytes(buffer.len(), |range| {
+            self.file.read_exact_at(&mut buffer[range.clone()], offset + range.start as u64)
+        });
+        add_path(result, "read", &self.path)
     }
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        add_path(self.file.write_all_at(buffer, offset), "write", &self.path)
+        let result = self.transfer_bytes(buffer.len(), |range| {
+            self.file.write_all_at(&buffer[range.clone()], offset + range.start as u64)
+        });
+        add_path(result, "write", &self.path)
     }
 
     fn sync_data(&self) -> io::Result<()> {

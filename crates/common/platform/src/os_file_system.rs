@@ -28,7 +28,7 @@ fn open_os_file(path: &Path, mode: IoMode, create: bool) -> io::Result<Arc<dyn F
     for _ in 0..MAX_OPEN_ATTEMPTS {
         let file = add_path(options.open(path), "open", path)?;
         if add_path(register_handle(&file), "lock", path)? {
-            return Ok(Arc::new(OsFile { file, path: path.to_owned() }));
+            return Ok(Arc::new(OsFile { file, path: path.to_owned(), mode }));
         }
     }
     add_path(Err(io::Error::other("the opened file has a link count of 0")), "open", path)

@@ -23,13 +23,13 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, routed: Routed<DescribePin>| {
         let tenant = read_tenant(&node, &routed, Principal::Admin).await?;
         let describe_pin = move || tenant.describe_pin(routed.request.pin_id);
-        node.context.environment.run_blocking(describe_pin).await
+        node.context.environment.run_bulk_blocking(describe_pin).await
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, routed| {
         let tenant = read_tenant(&node, &routed, Principal::Admin).await?;
         let ListPinnedTimelines { pin_id, start_id, .. } = routed.request;
         let list_timelines = move || tenant.list_pinned_timelines(pin_id, start_id);
-        node.context.environment.run_blocking(list_timelines).await
+        node.context.environment.run_bulk_blocking(list_timelines).await
     });
     router.add_route(node.clone(), get_tenant_statuses);
     router.add_route(node.clone(), get_revocations);
@@ -58,7 +58,7 @@ async fn get_tenant_statuses(
             .map_or(TenantStatus::Absent, |tenant| tenant.compute_backup_status())
     };
     let compute_statuses = || tenant_ids.into_iter().map(compute_status).collect();
-    Ok(node.context.environment.run_blocking(compute_statuses).await)
+    Ok(node.context.environment.run_bulk_blocking(compute_statuses).await)
 }
 
 async fn get_revocations(
@@ -73,5 +73,5 @@ async fn get_revocations(
             catalog.get_tenant(tenant_id).filter(|it| !it.get_info().settings.is_restoring);
         tenant.map(|tenant| tenant.describe_revocations())
     };
-    Ok(node.context.environment.run_blocking(describe_revocations).await)
+    Ok(node.context.environment.run_bulk_blocking(describe_revocations).await)
 }

@@ -254,7 +254,7 @@ async fn get_retention(
         },
     };
     let describe_tenants = || request.tenants.into_iter().map(describe_retention).collect();
-    let retentions = node.context.environment.run_blocking(describe_tenants).await;
+    let retentions = node.context.environment.run_bulk_blocking(describe_tenants).await;
     Ok((retentions, node.context.cluster.get_map().get_partition(partition_id).cloned()))
 }
 
@@ -281,5 +281,5 @@ async fn get_statistics(
         backlog_bytes: catalog.get_backlog_bytes(),
         snapshot_bytes: codec::encode(&catalog).len() as u64,
     };
-    Ok(node.context.environment.run_blocking(measure).await)
+    Ok(node.context.environment.run_bulk_blocking(measure).await)
 }

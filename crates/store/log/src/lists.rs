@@ -42,7 +42,7 @@ impl ListBuilder {
             .node
             .context
             .environment
-            .run_blocking(move || list_entries(&tenant, routed.request))
+            .run_bulk_blocking(move || list_entries(&tenant, routed.request))
             .await?;
         permit.add_cost(entries.len() as u64);
         Ok(entries)
@@ -53,7 +53,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, ListLiveTenants { partition_id }| {
         let partition = node.confirm_partition(partition_id).await?;
         let catalog = partition.machine.0.read().catalog.clone();
-        Ok(node.context.environment.run_blocking(move || catalog.list_live_tenants()).await)
+        Ok(node.context.environment.run_bulk_blocking(move || catalog.list_live_tenants()).await)
     });
     let config =
         SemaphoreConfig::new(node.context.isolation, MAX_CONCURRENT_LISTS, MAX_WAITER_COUNT);

@@ -72,7 +72,7 @@ async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<Se
         flush_errors.retain(|&node_id, _| statuses.keys().any(|&(id, _)| id == node_id));
         count_replicas(&catalog, &settings, &statuses, flush_errors)
     };
-    Ok(environment.run_blocking(count).await)
+    Ok(environment.run_bulk_blocking(count).await)
 }
 
 /// Omits the nodes that are not healthy.

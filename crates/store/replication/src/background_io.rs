@@ -19,7 +19,7 @@ pub(crate) async fn write_paced_chunk(
     offset: u64,
 ) -> Result<()> {
     let file = file.clone();
-    environment.run_blocking(move || file.write_all_at(&chunk, offset)).await?;
+    environment.run_bulk_blocking(move || file.write_all_at(&chunk, offset)).await?;
     tokio::time::sleep(BACKGROUND_WRITE_PAUSE).await;
     Ok(())
 }

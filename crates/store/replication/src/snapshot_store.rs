@@ -182,7 +182,7 @@ impl SnapshotStore {
                 digest.update(&chunk[HEADER_BYTES.saturating_sub(offset)..length]);
                 Ok(digest)
             };
-            digest = self.node.environment.run_blocking(add_chunk).await?;
+            digest = self.node.environment.run_bulk_blocking(add_chunk).await?;
             wait_for_next_read().await;
         }
         ensure!(digest.finalize() == u64::from(checksum), Corrupt, "checksum mismatch");

@@ -43,7 +43,7 @@ pub struct StorageConfig {
     /// A flush or merge continues with older snapshots if the log takes longer to answer.
     pub retention_timeout: Duration,
 
-    /// The steps of bulk work that run at once. `None` selects one for each thread of the runtime, from
+    /// The steps of bulk work that run at once. `None` selects one for each bulk thread, from
     /// 2 to 8.
     pub bulk_slot_count: Option<u64>,
     /// Bulk work slows down when the disk reads of light tenants take longer than this.

@@ -3,7 +3,8 @@
 //!
 //! Invariants:
 //! - Small cached reads run on the connection's task. No read blocks a thread on a data block.
-//! - All other work runs in steps of bounded cost, and tenants take turns.
+//! - Apart from the log's deliveries, all other work runs on bulk threads, in steps of bounded cost, and
+//!   tenants take turns.
 //! - The number of tasks and timers does not depend on the number of segments, branches or idle
 //!   tenants.
 //! - Flushes and reads of known timelines do not depend on the log being available.

@@ -68,7 +68,9 @@ pub(crate) struct Node {
     pub collection_limits: Mutex<BTreeMap<TenantId, u64>>,
     pub counters: Counters,
     pub scheduler: WorkScheduler,
-    pub disk_reader: Box<dyn AsyncReader>,
+    /// Each reports its completions to the runtime of its class.
+    pub latency_disk_reader: Box<dyn AsyncReader>,
+    pub bulk_disk_reader: Box<dyn AsyncReader>,
     pub waiting_reads: WaitingReads,
     pub provided_ancestries: ProvidedAncestries,
     pub flush_queue: FlushQueue,

@@ -7,14 +7,12 @@ use std::{
 
 use futures_util::future::join_all;
 use pagefork_layers::{FileRange, PageRead, ReadError, Segment, convert_read_error};
-use pagefork_platform::AlignedBuffer;
+use pagefork_platform::{AlignedBuffer, ThreadClass};
 use pagefork_protocol::{
     retention::GetAncestry,
     storage::{MAX_PAGES_PER_READ, ReadPages, RequestDelivery, create_lag_error},
 };
-use pagefork_types::{
-    Error, ErrorCode, Lsn, PageBatch, Result, TenantId, TimelineId, ensure, error,
-};
+use pagefork_types::{Error, ErrorCode, Lsn, PageBatch, Result, TenantId, TimelineId, ensure};
 
 use crate::{congestion::OPERATION_COST_BYTES, node::Node};
 
@@ -31,8 +29,7 @@ impl Node {
         if !request.is_bulk() {
             return self.read_pages(request).await;
         }
-        let result = tokio::spawn(self.read_pages(request)).await;
-        result.map_err(|cause| error!(Unavailable, "the task of a bulk read ended: {cause}"))?
+        self.environment.run_bulk(self.clone().read_pages(request)).await
     }
 
     pub async fn read_pages(self: Arc<Self>, request: ReadPages) -> Result<PageBatch> {
@@ -163,7 +160,11 @@ impl Node {
             }
         };
         let buffer = AlignedBuffer::new_for_read(range.length as usize);
-        let result = self.disk_reader.read_exact_at(file, buffer, range.offset).await;
+        let disk_reader = match ThreadClass::get_current() {
+            ThreadClass::Latency => &self.latency_disk_reader,
+            ThreadClass::Bulk => &self.bulk_disk_reader,
+        };
+        let result = disk_reader.read_exact_at(file, buffer, range.offset).await;
         result.map_err(convert_read_error)
     }
 

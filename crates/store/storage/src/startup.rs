@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use pagefork_layers::Store;
 use pagefork_membership::NodeContext;
-use pagefork_protocol::metrics::GetRoleMetrics;
 use pagefork_protocol::storage::{FenceSegments, IngestRecords};
+use pagefork_protocol::{Request, metrics::GetRoleMetrics};
 use pagefork_rpc::Router;
 use pagefork_types::Result;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{runtime::Handle, sync::Notify};
 
 use crate::{
     StorageConfig,
@@ -72,6 +72,11 @@ pub async fn start_storage_node(
     let max_unflushed_bytes = config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4);
     let file_system = environment.file_system.clone();
     let ledger = SpaceLedger::new(store.clone(), file_system, data_directory, max_unflushed_bytes);
+    let bulk_runtime = environment.get_bulk_runtime();
+    let create_disk_reader = |runtime: &Handle| {
+        let _runtime_guard = runtime.enter();
+        environment.file_system.create_async_reader(config.disk_queue_depth)
+    };
     let node = Arc::new(Node {
         store,
         max_unflushed_bytes,
@@ -79,8 +84,9 @@ pub async fn start_storage_node(
         disk_space: DiskSpace::default(),
         collection_limits: Mutex::default(),
         counters: Counters::default(),
-        scheduler: WorkScheduler::new(&config),
-        disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
+        scheduler: WorkScheduler::new(&config, &bulk_runtime),
+        latency_disk_reader: create_disk_reader(&Handle::current())?,
+        bulk_disk_reader: create_disk_reader(&bulk_runtime)?,
         waiting_reads: WaitingReads::default(),
         provided_ancestries: ProvidedAncestries::new(),
         flush_queue: FlushQueue::default(),
@@ -106,16 +112,16 @@ pub async fn start_storage_node(
     add_routes(&node, router);
     node.start_load_reports();
     if node.store.has_quarantined_files() {
-        tokio::spawn(node.clone().run_quarantine());
+        node.environment.spawn_bulk(node.clone().run_quarantine());
     }
-    tokio::spawn(node.clone().run_flushes());
-    tokio::spawn(node.clone().run_compactions());
-    tokio::spawn(node.clone().run_sweeps());
-    tokio::spawn(node.clone().run_scrubs());
-    tokio::spawn(node.clone().run_cleanup());
-    tokio::spawn(node.clone().monitor_disk_space());
+    node.environment.spawn_bulk(node.clone().run_flushes());
+    node.environment.spawn_bulk(node.clone().run_compactions());
+    node.environment.spawn_bulk(node.clone().run_sweeps());
+    node.environment.spawn_bulk(node.clone().run_scrubs());
+    node.environment.spawn_bulk(node.clone().run_cleanup());
+    node.environment.spawn_bulk(node.clone().monitor_disk_space());
     if isolation.is_enabled() {
-        tokio::spawn(node.clone().monitor_garbage_backlog());
+        node.environment.spawn_bulk(node.clone().monitor_garbage_backlog());
     }
     Ok(StorageNode(node))
 }
@@ -136,13 +142,13 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
         node.provided_ancestries.publish_ancestry(request);
         Ok(())
     });
-    router.add_route(node.clone(), Node::scrub_segment);
-    router.add_route(node.clone(), Node::compute_digests);
-    router.add_route(node.clone(), Node::list_versions);
-    router.add_route(node.clone(), Node::read_blocks);
-    router.add_route(node.clone(), Node::compare_positions);
-    router.add_route(node.clone(), Node::begin_export);
-    router.add_route(node.clone(), Node::read_export);
+    add_bulk_route(node, router, Node::scrub_segment);
+    add_bulk_route(node, router, Node::compute_digests);
+    add_bulk_route(node, router, Node::list_versions);
+    add_bulk_route(node, router, Node::read_blocks);
+    add_bulk_route(node, router, Node::compare_positions);
+    add_bulk_route(node, router, Node::begin_export);
+    add_bulk_route(node, router, Node::read_export);
     router.add_route(node.clone(), async |node, EndExport { export_id }| {
         node.exports.remove_export(export_id);
         Ok(())
@@ -153,6 +159,17 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
         node.store.drop_cache();
         Ok(())
     });
-    router.add_route(node.clone(), async |node, CompactEverything| node.compact_everything().await);
-    router.add_route(node.clone(), async |node, FlushEverything| node.flush_everything().await);
+    add_bulk_route(node, router, async |node, CompactEverything| node.compact_everything().await);
+    add_bulk_route(node, router, async |node, FlushEverything| node.flush_everything().await);
+}
+
+/// The handler runs in the bulk class, whichever connection its request arrives on.
+fn add_bulk_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'static>(
+    node: &Arc<Node>,
+    router: &mut Router,
+    handler: impl Fn(Arc<Node>, R) -> F + Send + Sync + 'static,
+) {
+    router.add_route(node.clone(), move |node: Arc<Node>, request| {
+        node.environment.run_bulk(handler(node.clone(), request))
+    });
 }

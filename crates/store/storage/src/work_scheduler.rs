@@ -7,12 +7,16 @@
 //! Invariant: a permit covers one step, and is never held while waiting for the network, for the log
 //! or for a segment's lock.
 
+use pagefork_platform::ThreadClass;
 use pagefork_scheduler::{
     FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig,
 };
 use pagefork_types::{Result, TenantId};
 use parking_lot::Mutex;
-use tokio::time::{self, Instant};
+use tokio::{
+    runtime::Handle,
+    time::{self, Instant},
+};
 
 use crate::{
     StorageConfig,
@@ -48,9 +52,9 @@ pub(crate) struct BulkSlot<'a> {
 }
 
 impl WorkScheduler {
-    pub fn new(config: &StorageConfig) -> Self {
+    pub fn new(config: &StorageConfig, bulk_runtime: &Handle) -> Self {
         let (isolation, queue_depth) = (config.store.isolation, config.disk_queue_depth as u64);
-        let worker_count = tokio::runtime::Handle::current().metrics().num_workers() as u64;
+        let worker_count = bulk_runtime.metrics().num_workers() as u64;
         let slot_count = match isolation {
             Isolation::Enabled => config.bulk_slot_count.unwrap_or(worker_count.clamp(2, 8)),
             Isolation::Disabled => queue_depth,
@@ -95,7 +99,8 @@ impl WorkScheduler {
         let _permit = self.disk_permits.acquire_permit(request).await?;
         let start = Instant::now();
         let result = reads.await;
-        if self.isolation.is_enabled() {
+        // A bulk thread's read also waits for the CPU and for other bulk transfers.
+        if self.isolation.is_enabled() && ThreadClass::get_current() == ThreadClass::Latency {
             self.congestion.lock().record_reads(tenant_id, read_count, start, Instant::now());
         }
         Ok(result)

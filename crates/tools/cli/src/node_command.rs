@@ -9,7 +9,7 @@ use pagefork_launcher::{
 use pagefork_log::start_log_node;
 use pagefork_membership::Cluster;
 use pagefork_node::{get_role_name, start_controller_node, start_node};
-use pagefork_platform::{Environment, TcpNetwork};
+use pagefork_platform::{Environment, TcpNetwork, ThreadClass};
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_query::{QueryConfig, start_query_node};
 use pagefork_storage::start_storage_node;
@@ -52,7 +52,12 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let _lock = DirectoryLock::lock_directory(&config.data_directory).await?;
     replace_corrupt_inodes(&config.data_directory)?;
     let network = create_node_network(&options.secret_file, &join_secret)?;
-    let environment = Environment { network, ..Environment::from_os() };
+    // The runtime serves until the process exits.
+    let bulk_runtime = (options.role != NodeRole::Controller)
+        .then(|| ThreadClass::Bulk.create_runtime(options.get_runtime_thread_count()))
+        .transpose()?
+        .map(|runtime| ManuallyDrop::new(runtime).handle().clone());
+    let environment = Environment { network, bulk_runtime, ..Environment::from_os() };
     let listener = environment.network.listen(&options.listen).await?;
     let (role, address) = (get_role_name(options.role), config.descriptor.address.clone());
     tracing::info!(role, address, version = env!("CARGO_PKG_VERSION"), "starting");
@@ -102,11 +107,6 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             config.descriptor.public_url = options.public_url.clone().or(Some(direct_url));
             let page_cache_bytes = options.get_page_cache_bytes();
             let sql_thread_count = options.get_worker_thread_count().get();
-            // The runtime serves until the process exits.
-            let bulk_runtime = ManuallyDrop::new(process::create_runtime(
-                Some(options.get_runtime_thread_count()),
-                false,
-            )?);
             let public_url = options.public_url;
             let query_config = QueryConfig {
                 http_listener,
@@ -115,7 +115,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 join_secret,
                 page_cache_bytes,
                 sql_thread_count,
-                bulk_runtime: bulk_runtime.handle().clone(),
+                bulk_runtime: environment.get_bulk_runtime(),
                 postgres: options.postgres,
                 run_diff_job: crate::diff_job::run_diff_job,
             };

@@ -49,7 +49,10 @@ pub fn create_runtime(
 ) -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     if let Some(count) = worker_thread_count {
-        builder.worker_threads(count.get());
+        builder.worker_threads(count.get()).thread_name("latency");
+        builder.on_thread_start(|| {
+            drop(pagefork_platform::ThreadClass::Latency.apply_to_current_thread())
+        });
         if delays_wakeups {
             builder.on_thread_park(move || pagefork_query::delay_park_if_busy(count.get()));
         }

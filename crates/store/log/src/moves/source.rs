@@ -128,7 +128,7 @@ async fn perform_move(
         "an upgrade was finalized during the move; repeat it"
     );
     let chunks =
-        environment.run_blocking(move || catalog.encode_frozen_tenant(tenant_move)).await?;
+        environment.run_bulk_blocking(move || catalog.encode_frozen_tenant(tenant_move)).await?;
     let size_bytes: usize = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
     let store_chunk = |chunk| async move { query_peer(cluster, target_id, &chunk).await };
     stream::iter(chunks).map(Ok).try_for_each_concurrent(MAX_CHUNKS_IN_FLIGHT, store_chunk).await?;

@@ -63,7 +63,8 @@ async fn store_chunk(node: Arc<LogNode>, chunk: StoreTenantChunk) -> Result<()> 
     if partition.machine.0.read().catalog.get_tenant(tenant_move.tenant_id).is_none() {
         partition.accounts.remove_tenant(tenant_move.tenant_id);
     }
-    let decoding = node.context.environment.run_blocking(move || copy.decode_tenant().map(drop));
+    let decoding =
+        node.context.environment.run_bulk_blocking(move || copy.decode_tenant().map(drop));
     tokio::try_join!(biased; decoding, wait_for_replication(&partition)).map(drop)
 }
 

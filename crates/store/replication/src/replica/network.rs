@@ -160,7 +160,7 @@ impl Peer {
                 let mut buffer = AlignedBuffer::new(length as usize);
                 file.read_exact_at(&mut buffer, offset).map(|()| Bytes::copy_from_slice(&buffer))
             };
-            let bytes = (node.environment.run_blocking(read).await)
+            let bytes = (node.environment.run_bulk_blocking(read).await)
                 .map_err(|cause| error!(Corrupt, "cannot read the snapshot: {cause}"))?;
             let generations = self.replica.get_entry_generations(vote.leader_id.term)?;
             generation = generations.get_generation(self.target.replica_id);

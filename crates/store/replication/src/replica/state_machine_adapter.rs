@@ -132,10 +132,10 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
         let placeholder = SnapshotFile::create_placeholder(partial.file.clone());
         let history = self.history.clone();
         let encode = move || snapshots.encode_snapshot(&meta, &history, encoder);
-        let bytes = node.environment.run_blocking(encode).await;
+        let bytes = node.environment.run_bulk_blocking(encode).await;
         let result = self.replica.snapshots.write_snapshot(partial, &self.meta, &bytes).await;
         // Unmapping a large buffer would block the runtime's thread for tens of milliseconds.
-        node.environment.run_blocking(move || drop(bytes)).await;
+        node.environment.run_bulk_blocking(move || drop(bytes)).await;
         if let Err(error) = &result {
             tracing::warn!(%error, "cannot write a snapshot; retrying");
             self.replica.snapshots.remove_partial(BUILDING_EXTENSION).await;

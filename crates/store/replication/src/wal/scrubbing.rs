@@ -88,7 +88,7 @@ impl Wal {
         while offset < synced_length {
             let (wal, path) = (self.clone(), get_segment_path(&self.directory, number));
             let verify = move || wal.verify_batches(&path, number, offset..synced_length);
-            offset += self.environment.run_blocking(verify).await?;
+            offset += self.environment.run_bulk_blocking(verify).await?;
             wait_for_next_read().await;
         }
         Ok(())

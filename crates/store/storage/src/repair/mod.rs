@@ -82,7 +82,7 @@ impl Node {
             return Ok(());
         }
         let node = self.clone();
-        tokio::spawn(async move {
+        self.environment.spawn_bulk(async move {
             if let Err(error) = node.copy_from_any_source(key, min_lsn, &sources, is_move).await {
                 tracing::warn!(%error, %key, "cannot repair a segment");
             }

@@ -73,6 +73,7 @@ impl Host {
             network: Arc::new(ProcessNetwork { network: self.simulation.network.clone(), process }),
             file_system: self.disk.get_file_system(),
             blocking_executor: Arc::new(InlineExecutor { disk: self.disk.clone(), handle }),
+            bulk_runtime: None,
         }
     }
 
