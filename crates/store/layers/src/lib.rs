@@ -22,6 +22,7 @@ mod dead_space;
 mod delta_bases;
 mod detached_merge;
 mod discard;
+mod disjoint_layers;
 #[cfg(test)]
 mod fault;
 mod file_layer;

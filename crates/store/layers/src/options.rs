@@ -29,6 +29,10 @@ pub struct StoreOptions {
     /// A layer stores, and a segment keeps in memory, the links of this many of its newest timelines and
     /// of their ancestors. The retention snapshot or the log supplies the others.
     pub max_leaf_links: usize,
+    /// A segment's oldest layers stay unmerged if they share almost no pages, and have this average size.
+    pub min_disjoint_layer_bytes: u64,
+    /// The most layers of one segment that stay unmerged in that way. The first read of a page loads their roots.
+    pub max_disjoint_layers: usize,
     /// The manifest's log is replaced by a snapshot when it exceeds both this size and the snapshot's.
     pub min_manifest_log_bytes: u64,
     /// Gives each segment of a rewrite its own file, which leaves no dead space to relocate. Off
@@ -51,6 +55,8 @@ impl Default for StoreOptions {
             max_folded_images: 1,
             max_batch_runs: 16_384,
             max_leaf_links: 1024,
+            min_disjoint_layer_bytes: 6 << 20,
+            max_disjoint_layers: 32,
             min_manifest_log_bytes: 1 << 20,
             file_per_segment: false,
         }

@@ -155,6 +155,8 @@ pub struct Segment {
     pub(crate) lineage: RwLock<Lineage>,
     /// The newest input layer of each detached merge.
     pub(crate) reserved_locations: Mutex<Vec<Location>>,
+    /// See [`Self::count_disjoint_layers`].
+    pub(crate) last_disjoint_location: Mutex<Option<Location>>,
     /// The pages of recent small reads that preferred this replica.
     pub(crate) read_page_count: AtomicUsize,
     is_locked: AtomicBool,
@@ -203,7 +205,7 @@ impl Segment {
     ) -> Self {
         let lineage = Lineage::new(&files.metadata_memory);
         let (state, lineage) = (RwLock::new(state), RwLock::new(lineage));
-        let (reserved_locations, read_page_count) = Default::default();
+        let (reserved_locations, last_disjoint_location, read_page_count) = Default::default();
         let (is_locked, is_being_removed, is_fenced) = Default::default();
         Self {
             key,
@@ -212,6 +214,7 @@ impl Segment {
             state,
             lineage,
             reserved_locations,
+            last_disjoint_location,
             read_page_count,
             is_locked,
             is_being_removed,

@@ -4,15 +4,15 @@
 //! always describes the segment at one LSN. Ingest continues above the captured layers.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque, btree_map},
     ops::Range,
     sync::Arc,
 };
 
-use pagefork_types::{Lsn, Result, StageId};
+use pagefork_types::{Lsn, PageNumber, Result, StageId};
 
 use crate::{
-    FileId, MergedLayers, RetentionRules, SegmentGuard, SegmentManifest,
+    FileId, MergedLayers, RetentionRules, Segment, SegmentGuard, SegmentManifest,
     block_reader::{BlockReader, ReadPurpose},
     data_file::{FileWriter, Object},
     file_layer::FileLayer,
@@ -47,6 +47,32 @@ enum Task {
     Relocate(Object),
 }
 
+/// Writes the chunks that a stage has in memory as one layer.
+struct StageFlush {
+    images: btree_map::IntoIter<PageNumber, Version>,
+    writer: LayerWriter,
+}
+
+impl StageFlush {
+    fn new(segment: &Segment, stage: &Stage, file: &mut FileWriter) -> Self {
+        let batches = stage.chunks.iter().map(|chunk| &chunk.pages);
+        let writes = batches.flat_map(|batch| batch.iter().map(move |write| (batch, write)));
+        let images: BTreeMap<_, _> = writes
+            .map(|(batch, write)| (write.page_number, Version::from_write(Lsn::ZERO, batch, write)))
+            .collect();
+        let writer = LayerWriter::new(file, &segment.files.options, segment.layout.page_size);
+        Self { images: images.into_iter(), writer }
+    }
+
+    /// Returns `false` if no page is left.
+    fn write_next_page(&mut self, file: &mut FileWriter) -> bool {
+        let Some((page_number, image)) = self.images.next() else { return false };
+        self.writer.begin_run(VersionKey::create_page_start(page_number), &image, 1);
+        self.writer.finish_page(file);
+        true
+    }
+}
+
 pub(crate) struct SegmentRewrite {
     pub request: RewriteRequest,
     lsn: Lsn,
@@ -59,6 +85,8 @@ pub(crate) struct SegmentRewrite {
     tasks: VecDeque<Task>,
     /// The state of the first task, if it is a merge that has begun.
     merge: Option<Box<Merge>>,
+    /// The state of the first task, if it is a stage's flush that has begun.
+    stage_flush: Option<Box<StageFlush>>,
     /// The progress of the first task, if it is a relocation.
     copied_bytes: u64,
     /// The positions that the request's `merged_layers` made unreadable.
@@ -126,6 +154,7 @@ impl SegmentRewrite {
             stages,
             tasks,
             merge: None,
+            stage_flush: None,
             copied_bytes: 0,
             detached_ranges,
             collected_ranges: Vec::new(),
@@ -169,8 +198,15 @@ impl SegmentRewrite {
                 self.merge = None;
             }
             &Task::FlushStage(stage_id) => {
-                let layer = self.write_stage_layer(stage_id, file);
+                let begin_flush =
+                    || Box::new(StageFlush::new(segment, &self.stages[&stage_id], file));
+                let flush = self.stage_flush.get_or_insert_with(begin_flush);
+                if flush.write_next_page(file) {
+                    return Ok(0);
+                }
+                let layer = flush.writer.finish_layer(file, Vec::new(), &[]);
                 self.new_stage_layers.extend(layer.map(|layer| (stage_id, layer)));
+                self.stage_flush = None;
             }
             Task::WriteCollectedSet => {
                 let (previous, ranges) =
@@ -205,21 +241,6 @@ impl SegmentRewrite {
         }
         self.tasks.pop_front();
         Ok(cost_bytes)
-    }
-
-    fn write_stage_layer(&self, stage_id: StageId, file: &mut FileWriter) -> Option<FileLayer> {
-        let segment = &self.request.segment;
-        let batches = self.stages[&stage_id].chunks.iter().map(|chunk| &chunk.pages);
-        let writes = batches.flat_map(|batch| batch.iter().map(move |write| (batch, write)));
-        let images: BTreeMap<_, _> = writes
-            .map(|(batch, write)| (write.page_number, Version::from_write(Lsn::ZERO, batch, write)))
-            .collect();
-        let mut writer = LayerWriter::new(file, &segment.files.options, segment.layout.page_size);
-        for (page_number, image) in images {
-            writer.begin_run(VersionKey::create_page_start(page_number), &image, 1);
-            writer.finish_page(file);
-        }
-        writer.finish_layer(file, Vec::new(), &[])
     }
 
     /// Returns the copy of `object` if it was relocated, else `object`.

@@ -79,6 +79,8 @@ pub fn create_storage_config(scenario: &Scenario, random: &mut SeededRandom) -> 
         max_run_deltas: choose_value(&[2, 5, 64], random),
         max_chain_runs: choose_value(&[2, 4], random),
         min_manifest_log_bytes: 4096,
+        min_disjoint_layer_bytes: scenario.layout.page_size.into(),
+        max_disjoint_layers: 4,
         ..StoreOptions::default()
     };
     // A scenario with small index blocks also has small batches of runs and discards, and few stored links.

@@ -32,7 +32,7 @@ impl Node {
         }
     }
 
-    /// Chooses among the first `layer_count` layers, above those that are being merged.
+    /// Chooses among the first `layer_count` layers, above those that are being merged or are disjoint.
     pub fn plan_merge(&self, segment: &Segment, layer_count: usize) -> Option<RewritePlan> {
         self.plan_bounded_merge(segment, layer_count, u64::MAX)
     }
@@ -44,8 +44,8 @@ impl Node {
         layer_count: usize,
         limit_bytes: u64,
     ) -> Option<RewritePlan> {
-        let (key, mut floor, mut sizes) =
-            (segment.key, segment.get_merge_floor(), segment.list_layer_sizes());
+        let mut floor = segment.get_merge_floor().max(segment.count_disjoint_layers());
+        let (key, mut sizes) = (segment.key, segment.list_layer_sizes());
         sizes.truncate(layer_count);
         while sizes.get(floor..)?.iter().sum::<u64>() >= limit_bytes {
             floor += 1;
@@ -98,6 +98,7 @@ impl Node {
         };
         let (kind, space_use, plan) = match job {
             SegmentJob::Compaction => {
+                self.find_disjoint_layers(&segment).await?;
                 (RewriteKind::Compaction, SpaceUse::Compaction, plan_compaction())
             }
             SegmentJob::Collection => {
@@ -176,6 +177,16 @@ impl Node {
         request.merged_layers = Some(merged_layers);
         let tenant_id = Some(tenant_id).filter(|_| self.is_large_rewrite(&plan));
         self.run_rewrite(kind, tenant_id, vec![request], Arc::default()).await
+    }
+
+    async fn find_disjoint_layers(&self, segment: &Arc<Segment>) -> Result<()> {
+        if segment.count_disjoint_candidates() <= segment.count_disjoint_layers() {
+            return Ok(());
+        }
+        let (key, segment) = (segment.key, segment.clone());
+        let step = move || Ok((segment.find_disjoint_layers()?, 0));
+        let result = self.run_step(&self.compaction_pacer, Some(key.tenant_id), step).await;
+        result.inspect_err(|error| self.report_error(key, error))
     }
 
     fn report_merge_error(&self, kind: RewriteKind, key: SegmentKey, error: &Error) {

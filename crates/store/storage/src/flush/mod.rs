@@ -108,8 +108,10 @@ impl Node {
         });
         if self.config.store.isolation.is_enabled() {
             candidates.retain(|(queued, _, segment)| {
-                let delay = compute_flush_delay(segment.count_leading_file_layers(), &self.config);
-                now - queued.first_write_time >= delay
+                let layer_count = segment
+                    .count_leading_file_layers()
+                    .saturating_sub(segment.count_disjoint_layers());
+                now - queued.first_write_time >= compute_flush_delay(layer_count, &self.config)
             });
         }
         candidates.sort_by_key(|(queued, ..)| queued.first_write_time);

@@ -238,3 +238,48 @@ fn discard_a_collection_during_which_the_log_has_lost_a_purge() {
         cluster.check_retained_positions(0, 0).await;
     });
 }
+
+#[test]
+fn merge_only_the_layers_that_share_pages_or_exceed_the_limit() {
+    const DISJOINT_LAYER_COUNT: u32 = 14;
+    const LAYER_PAGE_COUNT: u32 = 16;
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |config| {
+            (config.small_rewrite_bytes, config.store.min_disjoint_layer_bytes) =
+                (8 << 10, 12 << 10);
+            config.store.max_disjoint_layers = DISJOINT_LAYER_COUNT as usize;
+        })
+        .await;
+        let write_range = async |tenant, range_index: u32| {
+            let start = range_index * LAYER_PAGE_COUNT;
+            // Like the header of a database, which every transaction writes.
+            cluster.overwrite_pages(tenant, 0..1);
+            cluster.overwrite_pages(tenant, start..start + LAYER_PAGE_COUNT);
+            cluster.deliver_records(0, tenant).await;
+            cluster.wait_until_durable(0, tenant).await;
+            time::sleep(Duration::from_millis(100)).await;
+        };
+        for range_index in 0..DISJOINT_LAYER_COUNT {
+            write_range(0, range_index).await;
+        }
+        cluster.restart_node(0).await;
+        write_range(0, DISJOINT_LAYER_COUNT).await;
+        let statistics = cluster.get_statistics(0).await;
+        assert_eq!(statistics.store.layer_count, u64::from(DISJOINT_LAYER_COUNT) + 1);
+        assert_eq!(statistics.compaction_count, 0);
+
+        for _ in 0..40 {
+            write_range(0, DISJOINT_LAYER_COUNT + 1).await;
+        }
+        let max_count = u64::from(DISJOINT_LAYER_COUNT) + cluster.config.max_layers as u64;
+        let layer_count = count_layers(&cluster).await;
+        assert!(layer_count <= max_count, "layer_count={layer_count}");
+        cluster.check_retained_positions(0, 0).await;
+
+        for _ in 0..DISJOINT_LAYER_COUNT {
+            write_range(1, 0).await;
+        }
+        let overlapping_count = count_layers(&cluster).await - layer_count;
+        assert!(overlapping_count <= 6, "overlapping_count={overlapping_count}");
+    });
+}
