@@ -12,6 +12,7 @@ mod network;
 mod os_async_reader;
 mod os_file;
 mod os_file_system;
+mod tcp_connection;
 mod thread_class;
 
 use std::{sync::Arc, time::SystemTime};

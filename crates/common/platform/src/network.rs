@@ -8,6 +8,8 @@ use tokio::{
     sync::watch,
 };
 
+use crate::tcp_connection::TcpConnection;
+
 const LISTEN_BACKLOG: u32 = 4096;
 
 /// A reliable, ordered byte stream.
@@ -56,9 +58,7 @@ impl TcpNetwork {
 #[async_trait]
 impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        Ok(Box::new(stream))
+        Ok(Box::new(TcpConnection::new(TcpStream::connect(address).await?)?))
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
@@ -70,8 +70,7 @@ impl Network for TcpNetwork {
 impl Listener for TcpListener {
     async fn accept(&self) -> io::Result<Box<dyn Stream>> {
         let (stream, _) = TcpListener::accept(self).await?;
-        stream.set_nodelay(true)?;
-        Ok(Box::new(stream))
+        Ok(Box::new(TcpConnection::new(stream)?))
     }
 
     fn get_address(&self) -> io::Result<String> {

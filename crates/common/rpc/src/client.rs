@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::{runtime::Handle, sync::oneshot, time};
 
 use crate::{
-    frame::{FrameQueue, FrameReader, PING_METHOD, split_stream},
+    frame::{BULK_METHOD, FrameQueue, FrameReader, PING_METHOD, split_stream},
     handshake::{Handshake, check_handshakes},
     relayed_address::open_stream,
 };
@@ -34,7 +34,7 @@ const MIN_PACED_REQUEST_COUNT: usize = 4;
 const PING_REQUEST_ID: u64 = 0;
 
 /// Sends requests over one lazily opened connection per address. Clones share the connections; use
-/// a separate client for bulk traffic that must not delay other requests.
+/// [`Self::create_bulk_client`] for traffic that must not delay other requests.
 ///
 /// An address is the one that the peer advertises, or a result of [`crate::format_relayed_address`].
 #[derive(Clone)]
@@ -44,6 +44,7 @@ pub struct RpcClient {
     /// The last handshake from each address, if it did not match.
     refused_peers: Arc<Mutex<FxHashMap<String, Handshake>>>,
     is_paced: bool,
+    is_bulk: bool,
     idle_timeout: Duration,
     /// Runs the connections. `None` selects the runtime of each connection's first request.
     runtime: Option<Handle>,
@@ -87,6 +88,7 @@ impl RpcClient {
             connections: Arc::default(),
             refused_peers: Arc::default(),
             is_paced: false,
+            is_bulk: false,
             idle_timeout: IDLE_TIMEOUT,
             runtime: None,
         }
@@ -95,6 +97,12 @@ impl RpcClient {
     /// Returns a client of the same network that opens connections of its own.
     pub fn create_separate_client(&self) -> Self {
         Self::new(self.network.clone())
+    }
+
+    /// Like [`Self::create_separate_client`], for large messages and long requests. Its connections run on
+    /// `bulk_runtime` if that is `Some`, and on the bulk runtime of each server.
+    pub fn create_bulk_client(&self, bulk_runtime: Option<Handle>) -> Self {
+        Self { is_bulk: true, ..self.create_client_on_runtime(bulk_runtime) }
     }
 
     /// Like [`Self::create_separate_client`], for many small requests. While several are outstanding on a
@@ -204,6 +212,10 @@ impl RpcClient {
         let mut connections = self.connections.write();
         let connection = connections.entry(address.to_owned()).or_insert_with(|| {
             let connection = Arc::<Connection>::default();
+            if self.is_bulk {
+                let result = connection.frames.push_frame(PING_REQUEST_ID, BULK_METHOD, &());
+                result.expect("an empty frame is within the limit");
+            }
             let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
             runtime.spawn(self.clone().run_connection(address.to_owned(), connection.clone()));
             connection

@@ -26,6 +26,8 @@ use crate::counters::{SENT_FRAME_COUNT, SENT_REQUEST_COUNT, SOCKET_WRITE_COUNT};
 pub const MAX_FRAME_BYTES: usize = 128 * 1024 * 1024;
 /// The method of an empty request that shows whether the peer is alive.
 pub(crate) const PING_METHOD: u16 = 0;
+/// The method of an empty first request that moves its connection to the server's bulk runtime.
+pub(crate) const BULK_METHOD: u16 = u16::MAX;
 
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = 10;

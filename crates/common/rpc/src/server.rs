@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     counters::{GetProcessCounters, read_process_counters},
-    frame::{Frame, FrameQueue, FrameReader, PING_METHOD, split_stream},
+    frame::{BULK_METHOD, Frame, FrameQueue, FrameReader, PING_METHOD, split_stream},
     handshake::{Handshake, check_handshakes},
     self_wake::absorb_self_wakes,
 };
@@ -111,6 +111,11 @@ impl Router {
             );
             self.runtimes.insert(method, runtime.clone());
         }
+    }
+
+    /// Serves the connections of [`crate::RpcClient::create_bulk_client`] on `runtime`, with all their requests.
+    pub fn set_bulk_runtime(&mut self, runtime: Handle) {
+        self.runtimes.insert(BULK_METHOD, runtime);
     }
 
     /// The receiver is notified of each request from a node with a bootstrap ID, while this server has none.
@@ -239,7 +244,9 @@ impl Router {
                         tokio::spawn(response.map(|()| drop(permit)));
                     }
                 }
-                None if method == PING_METHOD => responder.send_response(&Ok(())),
+                None if matches!(method, PING_METHOD | BULK_METHOD) => {
+                    responder.send_response(&Ok(()))
+                }
                 // The address may have passed to a node of another role, so the caller must try elsewhere.
                 None => responder.send_error(error!(
                     Unavailable,

@@ -1,7 +1,7 @@
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
-use pagefork_platform::{Network, TcpNetwork};
+use pagefork_platform::{Network, TcpNetwork, ThreadClass};
 use pagefork_protocol::{PROTOCOL_VERSION, define_request};
 use pagefork_rpc::{JoinSecret, Router, RpcClient, TlsNetwork};
 use pagefork_types::{BootstrapId, ErrorCode, Result, codec};
@@ -124,4 +124,23 @@ async fn close_only_an_idle_connection() {
     }
     assert_eq!(client.count_connections(), 0);
     assert_eq!(send_echo().await, "x");
+}
+
+#[tokio::test]
+async fn serve_only_a_bulk_clients_connection_on_the_bulk_runtime() {
+    let bulk_runtime = ThreadClass::Bulk.create_runtime(NonZeroUsize::MIN).unwrap();
+    let listener = create_network("a").listen("127.0.0.1:0").await.unwrap();
+    let (address, mut router) = (listener.get_address().unwrap(), Router::default());
+    router.set_bulk_runtime(bulk_runtime.handle().clone());
+    router.add_route((), async |(), Echo(_)| Ok(format!("{:?}", ThreadClass::get_current())));
+    tokio::spawn(router.serve(listener));
+    let client = RpcClient::new(create_network("a"));
+    for (client, expected_class) in [(client.create_bulk_client(None), "Bulk"), (client, "Latency")]
+    {
+        for text in ["", &"x".repeat(1 << 20)] {
+            let response = client.call(&address, &Echo(text.into()), TIMEOUT).await;
+            assert_eq!(response.unwrap(), expected_class);
+        }
+    }
+    bulk_runtime.shutdown_background();
 }

@@ -64,6 +64,7 @@ pub async fn start_node<T>(
     version_file.clone().raise_version(cluster.get_map().get_cluster_version()).await?;
 
     let mut router = Router::default();
+    router.set_bulk_runtime(environment.get_bulk_runtime());
     version_file.add_routes(&mut router);
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
     add_metrics_route(&mut router, environment.clone(), data_directory.clone());

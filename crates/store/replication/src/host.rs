@@ -95,7 +95,7 @@ impl<S: StateMachine> ReplicationHost<S> {
         let node = Arc::new(Node {
             control_rpc: create_rpc_client(),
             append_rpc: create_rpc_client(),
-            snapshot_rpc: create_rpc_client(),
+            snapshot_rpc: rpc.create_bulk_client(Some(environment.get_bulk_runtime())),
             ping_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),
             low_space_start_time: Mutex::default(),

@@ -43,7 +43,8 @@ impl Repairs {
             write_limits: RepairLimits::new(config.repair_bytes_per_second),
             copy_queue: CopyQueue::default(),
             scrub_slots: Semaphore::new(config.repair_concurrency),
-            rpc: RpcClient::new(environment.network.clone()),
+            rpc: RpcClient::new(environment.network.clone())
+                .create_bulk_client(environment.bulk_runtime.clone()),
         }
     }
 }

@@ -101,7 +101,7 @@ impl Client {
         let renewals = Arc::<Renewals>::default();
         tokio::spawn(Renewals::run_sweeps(Arc::downgrade(&renewals)));
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
-        let bulk_rpc = cluster.get_rpc_client().create_client_on_runtime(bulk_runtime.clone());
+        let bulk_rpc = cluster.get_rpc_client().create_bulk_client(bulk_runtime.clone());
         let bulk_cluster = cluster.with_rpc_client(bulk_rpc);
         let paced_rpc = cluster.get_rpc_client().create_paced_client();
         let cluster = cluster.with_rpc_client(paced_rpc);
