@@ -55,6 +55,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Named admin tokens and audited reads](decisions/admin-tokens.md)
 - [Group commit](decisions/group-commit.md)
 - [Home nodes](decisions/home-nodes.md)
+- [Placement by delay](decisions/placement-by-delay.md)
 - [The query node's page cache](decisions/page-cache.md)
 - [The page file system and its mount](decisions/page-file-system.md)
 - [Which panics end a query node](decisions/panics.md)
@@ -136,6 +137,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [What a page read costs a storage node](measurements/storage-read-cost.md)
 - [The branch job on inputs that nobody tuned for](measurements/untuned-inputs.md)
 - [The largest runs](measurements/largest-runs.md)
+- [Placement by delay on separate machines](measurements/placement-on-machines.md)
 - [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
 - [An audit of forwarded writes, leader handovers and file requests together](measurements/audit-of-new-paths.md)
 - [The PostgreSQL branch job without FUSE](measurements/postgres-job-without-fuse.md)

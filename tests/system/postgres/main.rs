@@ -42,6 +42,7 @@ mod sequences;
 mod sessions;
 mod shutdown;
 mod spilling;
+mod start_placement;
 mod storage;
 mod storage_quota;
 mod templates;
@@ -319,6 +320,7 @@ fn main() -> ExitCode {
         spilling::keep_running_when_pages_cannot_spill: [15, 18],
         spilling::leave_the_disk_reserve_free: [15],
         spilling::expect_failure_one_tenant_takes_all_temporary_space: [18],
+        start_placement::start_on_a_peer_while_local_starts_wait: [15],
         storage::fork_deeply_under_load: [15, 18],
         storage::write_little_in_a_fork_without_recorded_versions: [15, 18],
         storage::write_little_in_a_fork_of_a_busy_parent: [15, 18],

@@ -29,7 +29,7 @@ pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth, ProblemKind};
 pub use heartbeat::{MAP_FILE_NAME, join_cluster};
-pub use homes::{ForkHome, Homes, LocalNode, QueryLoad};
+pub use homes::{ForkHome, ForkWork, Homes, LocalNode, QueryLoad};
 use pagefork_platform::Environment;
 pub use pagefork_rpc::{Attempts, Outcome};
 use pagefork_scheduler::Isolation;

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole};
+use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, PartitionInfo};
 use pagefork_types::{NodeId, PartitionId, TenantId, mix_bits};
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,29 @@ pub struct QueryRoutes {
 struct PartitionRoute {
     node_ids: Vec<NodeId>,
     tenant_node_count: usize,
+    /// The other assignable nodes, those of the partition's cell first.
+    foreign_node_ids: Vec<NodeId>,
+}
+
+/// All query nodes, in the order in which a tenant uses them as its load grows.
+#[derive(Default)]
+pub(crate) struct NodeOrder<'a> {
+    pub partition_node_ids: Vec<NodeId>,
+    /// The same for all tenants of a partition, so that its leader gets few further peers.
+    pub foreign_node_ids: &'a [NodeId],
+}
+
+impl NodeOrder<'_> {
+    pub fn count_nodes(&self) -> usize {
+        self.partition_node_ids.len() + self.foreign_node_ids.len()
+    }
+
+    pub fn get_node(&self, index: usize) -> NodeId {
+        match index.checked_sub(self.partition_node_ids.len()) {
+            Some(foreign_index) => self.foreign_node_ids[foreign_index],
+            None => self.partition_node_ids[index],
+        }
+    }
 }
 
 impl QueryRoutes {
@@ -40,32 +63,53 @@ impl QueryRoutes {
         let total_rate: f64 = partitions.iter().map(|&(_, rate)| f64::from(rate)).sum();
         let max_load = total_rate / loads.len() as f64 * MAX_LOAD_RATIO;
 
-        let routes = partitions.into_iter().map(|(partition, rate)| {
+        let create_route = |&(partition, rate): &(&PartitionInfo, u32)| {
             let is_in_cell = |node: &NodeInfo| node.assignment.cell_id == partition.cell_id;
             let mut candidates: Vec<_> = loads.iter_mut().collect();
+            let hash = mix_bits(partition.id.0.into());
+            candidates.sort_by_cached_key(|it| (!is_in_cell(it.0), hash_node(hash, it.0.id)));
+            let foreign_node_ids = candidates.iter().map(|it| it.0.id).collect();
             let cell_size = candidates.iter().filter(|it| is_in_cell(it.0)).count();
             if cell_size >= MIN_NODE_COUNT && cell_size as f64 * max_load >= rate.into() {
-                candidates.retain(|it| is_in_cell(it.0));
+                candidates.truncate(cell_size);
             }
-            let hash = mix_bits(partition.id.0.into());
-            candidates.sort_by_key(|it| (!is_in_cell(it.0), hash_node(hash, it.0.id)));
-            let route = PartitionRoute {
+            PartitionRoute {
                 node_ids: add_load(candidates, rate.into(), max_load),
                 tenant_node_count: MIN_NODE_COUNT + (rate / REQUESTS_PER_NODE) as usize,
-            };
-            (partition.id, route)
-        });
-        Self { routes: routes.collect(), map: map.clone() }
+                foreign_node_ids,
+            }
+        };
+        let mut routes: Vec<_> = partitions.iter().map(create_route).collect();
+        // Each node that is left over joins the partition with the most load for each node.
+        for (node, _) in loads.iter().filter(|(_, load)| *load == 0.0) {
+            let busiest_route = routes.iter_mut().zip(&partitions).max_by_key(|(route, it)| {
+                (it.0.cell_id == node.assignment.cell_id, it.1 / route.node_ids.len() as u32)
+            });
+            busiest_route.into_iter().for_each(|(route, _)| route.node_ids.push(node.id));
+        }
+        for PartitionRoute { node_ids, foreign_node_ids, .. } in &mut routes {
+            node_ids.sort_unstable();
+            foreign_node_ids.retain(|id| node_ids.binary_search(id).is_err());
+        }
+        Self { routes: partitions.iter().map(|it| it.0.id).zip(routes).collect(), map: map.clone() }
     }
 
     /// Returns the query nodes that should serve the tenant, best first.
     pub fn list_nodes(&self, tenant_id: TenantId) -> Vec<NodeId> {
-        let partition_id = self.map.locate_tenant(tenant_id).partition_id;
-        let Some(route) = self.routes.get(&partition_id) else { return Vec::new() };
-        let mut node_ids = route.node_ids.clone();
-        node_ids.sort_by_key(|&node_id| hash_node(mix_bits(tenant_id.0), node_id));
-        node_ids.truncate(route.tenant_node_count);
+        let mut node_ids = self.order_nodes(tenant_id).partition_node_ids;
+        node_ids.truncate(self.find_route(tenant_id).map_or(0, |route| route.tenant_node_count));
         node_ids
+    }
+
+    pub(crate) fn order_nodes(&self, tenant_id: TenantId) -> NodeOrder<'_> {
+        let Some(route) = self.find_route(tenant_id) else { return NodeOrder::default() };
+        let mut partition_node_ids = route.node_ids.clone();
+        partition_node_ids.sort_by_cached_key(|&id| hash_node(mix_bits(tenant_id.0), id));
+        NodeOrder { partition_node_ids, foreign_node_ids: &route.foreign_node_ids }
+    }
+
+    fn find_route(&self, tenant_id: TenantId) -> Option<&PartitionRoute> {
+        self.routes.get(&self.map.locate_tenant(tenant_id).partition_id)
     }
 }
 
@@ -95,12 +139,12 @@ fn add_load(candidates: Vec<&mut (&NodeInfo, f64)>, rate: f64, max_load: f64) ->
 }
 
 #[cfg(test)]
-mod tests {
-    use pagefork_protocol::cluster::{NodeDescriptor, NodeState, PartitionInfo};
+pub(crate) mod tests {
+    use pagefork_protocol::cluster::{NodeDescriptor, NodeState};
 
     use super::*;
 
-    fn create_map(node_count: u32, rates: &[u32]) -> ClusterMap {
+    pub fn create_map(node_count: u32, rates: &[u32]) -> ClusterMap {
         let create_node = |id: u32| {
             let (address, failure_domain) = (id.to_string(), id.to_string());
             let role = NodeRole::Query;
@@ -137,6 +181,19 @@ mod tests {
             let pair_count = node_lists.concat().len() as u32;
             assert!(pair_count <= node_count * 5 / 4 + 2 * partition_count, "{node_lists:?}");
         }
+    }
+
+    #[test]
+    fn give_every_node_a_partition() {
+        let map = create_map(330, &Vec::from_iter((1..=24).map(|rank| 1500 + 30_000 / rank)));
+        let routes = QueryRoutes::compute(&map);
+        let mut used_node_ids = rustc_hash::FxHashSet::default();
+        for partition in &map.partitions {
+            let order = routes.order_nodes(TenantId::new(partition.id, 7));
+            assert_eq!(order.count_nodes(), 330);
+            used_node_ids.extend(order.partition_node_ids);
+        }
+        assert_eq!(used_node_ids.len(), 330);
     }
 
     #[test]

@@ -287,6 +287,7 @@ mod tests {
         fuzz_request::<ReceiveResponseBytes>();
         fuzz_request::<RenewSessions>();
         fuzz_request::<PrepareFork>();
+        fuzz_request::<crate::start_placement::StartInstance>();
         fuzz_request::<CancelStatements>();
         fuzz_request::<WatchSession>();
         fuzz_request::<pagefork_protocol::ownership::RenewNodeLease>();

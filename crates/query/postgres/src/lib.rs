@@ -40,6 +40,7 @@ mod runtime;
 mod server;
 mod session;
 mod session_request;
+mod start_placement;
 mod start_queue;
 mod templates;
 mod tenant;
@@ -50,11 +51,16 @@ mod verifier_publication;
 mod wire;
 mod zygotes;
 
-use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    net::IpAddr,
+    path::PathBuf,
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
 
 use futures_util::FutureExt;
 use pagefork_auth::{Authenticator, PublicCertificate};
-use pagefork_membership::Cluster;
+use pagefork_membership::{Cluster, Homes};
 use pagefork_platform::Stream;
 use pagefork_protocol::{
     lookup::GetBranch,
@@ -127,6 +133,7 @@ struct Service {
     max_instance_count: usize,
     core_count: u64,
     start_queue: StartQueue,
+    homes: OnceLock<Weak<Homes>>,
     descriptors: DescriptorBudget,
     runtime: OnceCell<Runtime>,
     registry: Registry,
@@ -147,19 +154,34 @@ impl Service {
 }
 
 impl PostgresService {
-    /// Returns the unfinished starts for each core, beyond those that can run at once.
+    /// See [`pagefork_membership::QueryLoad::start_level`].
     pub fn measure_load(&self) -> f64 {
         self.0.start_queue.measure_load()
+    }
+
+    /// Returns the number of instances divided by its limit.
+    pub fn measure_instance_share(&self) -> f32 {
+        self.0.registry.count_instances() as f32 / self.0.max_instance_count as f32
     }
 
     pub fn may_refuse_forks(&self) -> bool {
         self.0.start_queue.may_refuse_forks()
     }
 
-    /// Returns false if a new instance of the tenant would wait too long for its start.
-    pub fn try_admit_fork(&self, tenant_id: TenantId) -> bool {
+    /// Returns false if a new instance of the tenant would wait too long for its start, or exceed a limit.
+    pub fn try_admit_fork(&self, tenant_id: TenantId, has_free_cores: bool) -> bool {
+        self.0.registry.has_room(tenant_id, self.0.max_instance_count)
+            && self.0.start_queue.try_admit_fork(tenant_id, has_free_cores)
+    }
+
+    /// Returns false before this node's first fork for the tenant.
+    pub fn is_known_as_sqlite(&self, tenant_id: TenantId) -> bool {
         self.0.sqlite_tenants.contains_key(&tenant_id)
-            || self.0.start_queue.try_admit_fork(tenant_id)
+    }
+
+    /// From now on, `homes` can move starts to other nodes.
+    pub fn set_homes(&self, homes: &Arc<Homes>) {
+        self.0.homes.get_or_init(|| Arc::downgrade(homes));
     }
 
     pub fn new(
@@ -174,6 +196,7 @@ impl PostgresService {
             max_instance_count,
             core_count,
             start_queue: StartQueue::new(config.isolation, core_count, max_instance_count),
+            homes: OnceLock::new(),
             descriptors: DescriptorBudget::new(options::get_descriptor_limit()),
             options: config.options,
             client: config.client,
@@ -201,6 +224,7 @@ impl PostgresService {
         commit_visibility::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
+        session::add_routes(&service, router);
         Self(service)
     }
 

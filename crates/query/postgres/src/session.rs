@@ -9,6 +9,7 @@ use std::{
 use futures_util::{FutureExt, TryFutureExt};
 use pagefork_platform::Stream;
 use pagefork_protocol::ownership::NodeLeaseState;
+use pagefork_rpc::Router;
 use pagefork_scheduler::{RequestKind, Stage, StageFutureExt};
 use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{Error, ErrorCode, Result, ensure, error};
@@ -29,6 +30,7 @@ use crate::{
     remote_session::RemoteSession,
     server::{Login, Role},
     session_request::SessionRequest,
+    start_placement::{StartInstance, move_start},
     token_lease::TokenLease,
     verifier_publication::publish_verifiers,
     wire::close_stream,
@@ -64,6 +66,12 @@ struct LocalSession {
     login: Login,
     start_time: Instant,
     permits: (ConnectionPermit, DescriptorPermit, OwnedSemaphorePermit),
+}
+
+pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    router.add_route(service.clone(), |service, StartInstance(request)| async move {
+        route_session(&service, &request).await.map(drop)
+    });
 }
 
 /// Serves `client` until either side closes the connection or the token becomes invalid.
@@ -229,6 +237,11 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
             None => {}
         }
         attempt_count += 1;
+        if attempt_count == 1
+            && Box::pin(move_start(service, request, &info)).count_as(Stage::InstanceStart).await
+        {
+            continue;
+        }
         let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
         let token_identity = request.token.as_ref().map(|(_, identity)| *identity);

@@ -24,8 +24,20 @@ const MAX_PERMIT_DURATION: Duration = Duration::from_millis(500);
 /// A tenant that is at most this many starts ahead of its share can use the reserved permits.
 const MAX_LIGHT_START_COUNT: u64 = 2;
 
-/// The backlog is saturated with one start for each core, but at least this many.
+/// The backlog is never saturated with less than one start for each core, or than this many.
 const MIN_BACKLOG_LIMIT: u64 = 4;
+/// Beyond that, it is saturated with the starts that the node finishes in this time. While it has free cores, its
+/// starts wait for storage nodes and the log, and more of them at once complete more.
+const MAX_BACKLOG_SECONDS: f64 = 0.25;
+const MAX_BACKLOG_SECONDS_WITH_FREE_CORES: f64 = 1.0;
+/// The time constant of the rate at which starts finish.
+const FINISH_RATE_SECONDS: f64 = 1.0;
+/// This many starts for each core mostly wait for other nodes, so they are no load.
+const WAITING_STARTS_PER_CORE: f64 = 0.5;
+/// A tenant's forks are refused while it has [`MIN_BACKLOG_LIMIT`] starts that are older than this.
+const MAX_START_AGE: Duration = Duration::from_secs(1);
+/// For placement, an admitted fork counts as a start for only this long, because most clients log in at once.
+const PROMPT_LOGIN_DELAY: Duration = Duration::from_millis(200);
 /// A burst that saturates the backlog for less than this causes no refusal, unless it exceeds the next limit.
 const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
 /// The jobs of this many starts need about a second of CPU time.
@@ -38,7 +50,6 @@ const LOGIN_DELAY: Duration = Duration::from_secs(2);
 pub struct StartQueue {
     semaphore: FairSemaphore,
     core_count: u64,
-    backlog_limit: u64,
     backlog: Mutex<Backlog>,
 }
 
@@ -48,9 +59,13 @@ struct Backlog {
     start_count: u64,
     /// The latest forks whose starts are expected, oldest first.
     admitted_forks: VecDeque<(TenantId, Instant)>,
-    /// Each tenant's part of `start_count`.
-    tenant_counts: FxHashMap<TenantId, u64>,
-    /// Since when `start_count` has been at least the limit.
+    /// When each of those was requested, oldest first.
+    start_times: FxHashMap<TenantId, Vec<Instant>>,
+    /// As of the last fork.
+    limit: u64,
+    /// Starts a second, and the time at which the rate had that value.
+    finish_rate: Option<(f64, Instant)>,
+    /// Since when `start_count` has been at least `limit`.
     saturation_time: Option<Instant>,
     /// The last refusal during a saturation.
     refusal_time: Option<Instant>,
@@ -59,6 +74,17 @@ struct Backlog {
 }
 
 impl Backlog {
+    fn get_finish_rate(&self) -> f64 {
+        self.finish_rate.map_or(0.0, |(rate, time)| {
+            rate * (-time.elapsed().as_secs_f64() / FINISH_RATE_SECONDS).exp()
+        })
+    }
+
+    fn update_saturation(&mut self) {
+        self.saturation_time = (self.start_count >= self.limit)
+            .then(|| self.saturation_time.unwrap_or_else(Instant::now));
+    }
+
     fn is_overloaded(&self, max_burst_count: u64) -> bool {
         let is_large = self.start_count + self.admitted_forks.len() as u64 > max_burst_count;
         self.saturation_time.is_some_and(|time| is_large || time.elapsed() >= MAX_BURST_DURATION)
@@ -67,12 +93,19 @@ impl Backlog {
 
     /// Returns how many starts would precede the tenant's next one if the tenants took turns.
     fn count_preceding_starts(&self, id: TenantId) -> u64 {
-        let mut counts = self.tenant_counts.clone();
+        let counts = self.start_times.iter().map(|(id, times)| (*id, times.len() as u64));
+        let mut counts = FxHashMap::from_iter(counts);
         for (tenant_id, _) in &self.admitted_forks {
             *counts.entry(*tenant_id).or_default() += 1;
         }
         let round_count = counts.get(&id).unwrap_or(&0) + 1;
         counts.values().map(|&count| count.min(round_count)).sum()
+    }
+
+    /// The starts of one tenant can be slow while the others' are not, as when its storage nodes lag.
+    fn has_late_starts(&self, id: TenantId) -> bool {
+        let time = self.start_times.get(&id).and_then(|it| it.get(MIN_BACKLOG_LIMIT as usize - 1));
+        time.is_some_and(|time| time.elapsed() > MAX_START_AGE)
     }
 
     fn remove_old_forks(&mut self, max_count: u64) {
@@ -84,23 +117,34 @@ impl Backlog {
     }
 }
 
-struct BacklogEntry<'a>(&'a StartQueue, TenantId);
+struct BacklogEntry<'a>(&'a StartQueue, TenantId, Instant);
 
 impl Drop for BacklogEntry<'_> {
     fn drop(&mut self) {
         let backlog = &mut *self.0.backlog.lock();
-        if let Some(count @ 2..) = backlog.tenant_counts.remove(&self.1) {
-            backlog.tenant_counts.insert(self.1, count - 1);
+        let times = backlog.start_times.get_mut(&self.1).expect("the start is in the backlog");
+        times.remove(times.partition_point(|&time| time < self.2));
+        if times.is_empty() {
+            backlog.start_times.remove(&self.1);
         }
         backlog.start_count -= 1;
-        backlog.saturation_time.take_if(|_| backlog.start_count < self.0.backlog_limit);
+        backlog.update_saturation();
     }
 }
 
 /// Counts in the backlog until it is dropped. It delays other starts for at most [`MAX_PERMIT_DURATION`].
 pub struct StartPermit<'a> {
-    _entry: BacklogEntry<'a>,
+    entry: BacklogEntry<'a>,
     _sender: oneshot::Sender<()>,
+}
+
+/// A start that is abandoned in the queue does not count as finished.
+impl Drop for StartPermit<'_> {
+    fn drop(&mut self) {
+        let backlog = &mut *self.entry.0.backlog.lock();
+        let rate = backlog.get_finish_rate() + 1.0 / FINISH_RATE_SECONDS;
+        backlog.finish_rate = Some((rate, Instant::now()));
+    }
 }
 
 impl StartQueue {
@@ -110,8 +154,8 @@ impl StartQueue {
             max_light_cost: MAX_LIGHT_START_COUNT,
             ..SemaphoreConfig::new(isolation, STARTS_PER_CORE * core_count, max_instance_count)
         });
-        let backlog_limit = core_count.max(MIN_BACKLOG_LIMIT);
-        Self { semaphore, core_count, backlog_limit, backlog: Mutex::default() }
+        let backlog = Backlog { limit: core_count.max(MIN_BACKLOG_LIMIT), ..Backlog::default() };
+        Self { semaphore, core_count, backlog: backlog.into() }
     }
 
     fn get_max_burst_count(&self) -> u64 {
@@ -122,16 +166,25 @@ impl StartQueue {
         self.backlog.lock().is_overloaded(self.get_max_burst_count())
     }
 
-    pub fn try_admit_fork(&self, id: TenantId) -> bool {
+    pub fn try_admit_fork(&self, id: TenantId, has_free_cores: bool) -> bool {
         let (mut backlog, max_burst_count) = (self.backlog.lock(), self.get_max_burst_count());
         backlog.remove_old_forks(max_burst_count);
+        let seconds =
+            if has_free_cores { MAX_BACKLOG_SECONDS_WITH_FREE_CORES } else { MAX_BACKLOG_SECONDS };
+        backlog.limit = ((backlog.get_finish_rate() * seconds) as u64)
+            .max(self.core_count)
+            .max(MIN_BACKLOG_LIMIT);
+        backlog.update_saturation();
         if backlog.saturation_time.is_some() {
-            let counts = &backlog.tenant_counts;
-            backlog.only_tenant_id = counts.keys().next().copied().filter(|_| counts.len() == 1);
+            let times = &backlog.start_times;
+            backlog.only_tenant_id = times.keys().next().copied().filter(|_| times.len() == 1);
+        }
+        if backlog.has_late_starts(id) {
+            return false;
         }
         if backlog.is_overloaded(max_burst_count)
             && backlog.only_tenant_id.is_none_or(|only_id| only_id == id)
-            && backlog.count_preceding_starts(id) >= self.backlog_limit
+            && backlog.count_preceding_starts(id) >= backlog.limit
         {
             if backlog.saturation_time.is_some() {
                 backlog.refusal_time = Some(Instant::now());
@@ -142,11 +195,13 @@ impl StartQueue {
         true
     }
 
-    /// Returns the starts for each core beyond those that can run at once.
+    /// Returns the unfinished and the expected starts for each core, beyond [`WAITING_STARTS_PER_CORE`].
     pub fn measure_load(&self) -> f64 {
-        let start_count = self.backlog.lock().start_count;
-        start_count.saturating_sub(STARTS_PER_CORE * self.core_count) as f64
-            / self.core_count as f64
+        let backlog = self.backlog.lock();
+        let forks = backlog.admitted_forks.iter().rev();
+        let fork_count = forks.take_while(|(_, time)| time.elapsed() < PROMPT_LOGIN_DELAY).count();
+        let count = backlog.start_count as f64 + fork_count as f64;
+        (count / self.core_count as f64 - WAITING_STARTS_PER_CORE).max(0.0)
     }
 
     fn add_to_backlog(&self, id: TenantId) -> BacklogEntry<'_> {
@@ -154,12 +209,11 @@ impl StartQueue {
         if let Some(index) = backlog.admitted_forks.iter().position(|fork| fork.0 == id) {
             backlog.admitted_forks.remove(index);
         }
-        *backlog.tenant_counts.entry(id).or_default() += 1;
+        let now = Instant::now();
+        backlog.start_times.entry(id).or_default().push(now);
         backlog.start_count += 1;
-        if backlog.start_count == self.backlog_limit {
-            backlog.saturation_time = Some(Instant::now());
-        }
-        BacklogEntry(self, id)
+        backlog.update_saturation();
+        BacklogEntry(self, id, now)
     }
 
     pub async fn acquire_permit(
@@ -174,7 +228,7 @@ impl StartQueue {
             let _ = time::timeout(MAX_PERMIT_DURATION, receiver).await;
             drop(permit);
         });
-        Ok(StartPermit { _entry: entry, _sender: sender })
+        Ok(StartPermit { entry, _sender: sender })
     }
 }
 
@@ -190,7 +244,7 @@ mod tests {
         let starts = (0..40).map(|index| queue.acquire_permit(TenantId(index % 2), Priority::Low));
         // No start waits for a permit any more.
         let permits = try_join_all(starts).await.unwrap();
-        let list_admissions = || [0, 1, 2].map(|id| queue.try_admit_fork(TenantId(id)));
+        let list_admissions = || [0, 1, 2].map(|id| queue.try_admit_fork(TenantId(id), false));
         assert_eq!(list_admissions(), [false, false, true]);
         drop(permits);
         assert_eq!(list_admissions(), [true; 3]);
@@ -200,7 +254,7 @@ mod tests {
     async fn admit_a_small_burst_unless_it_follows_a_refusal() {
         let queue = StartQueue::new(Isolation::Enabled, 16, 1000);
         let add_starts = || Vec::from_iter((0..20).map(|id| queue.add_to_backlog(TenantId(id))));
-        let try_admit_fork = || queue.try_admit_fork(TenantId(99));
+        let try_admit_fork = || queue.try_admit_fork(TenantId(99), false);
         let starts = add_starts();
         assert!(try_admit_fork());
         time::advance(MAX_BURST_DURATION).await;
@@ -221,10 +275,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn count_admitted_forks_only_during_an_overload() {
         let queue = StartQueue::new(Isolation::Enabled, 4, 1000);
-        let count_admissions = || (0..100).filter(|_| queue.try_admit_fork(TenantId(1))).count();
+        let count_admissions =
+            || (0..100).filter(|_| queue.try_admit_fork(TenantId(1), false)).count();
         assert_eq!(count_admissions(), 100);
         let starts = [2; 4].map(|id| queue.add_to_backlog(TenantId(id)));
-        assert!(!queue.try_admit_fork(TenantId(2)));
+        assert!(!queue.try_admit_fork(TenantId(2), false));
         assert_eq!(count_admissions(), 100);
         let starts = (starts, queue.add_to_backlog(TenantId(3)));
         assert_eq!(count_admissions(), 0);
@@ -233,6 +288,34 @@ mod tests {
         assert_eq!(count_admissions(), 4);
         time::advance(OVERLOAD_DURATION - LOGIN_DELAY).await;
         assert_eq!(count_admissions(), 100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn admit_forks_while_many_starts_wait_only_for_other_nodes() {
+        let queue = StartQueue::new(Isolation::Enabled, 8, 1000);
+        // 40 starts a second, each of which takes 400 ms.
+        let mut permits = VecDeque::new();
+        for id in (0..200).map(TenantId) {
+            assert!(queue.try_admit_fork(id, true), "id={id:?}");
+            permits.push_back(queue.acquire_permit(id, Priority::Low).await.unwrap());
+            time::advance(Duration::from_millis(25)).await;
+            permits.drain(..permits.len().saturating_sub(15));
+        }
+        assert!(queue.try_admit_fork(TenantId(200), false));
+        time::advance(MAX_BURST_DURATION).await;
+        assert!(!queue.try_admit_fork(TenantId(201), false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refuse_a_tenant_whose_starts_are_late_on_an_idle_node() {
+        let queue = StartQueue::new(Isolation::Enabled, 32, 1000);
+        let list_admissions = || [1, 2].map(|id| queue.try_admit_fork(TenantId(id), true));
+        let mut starts = Vec::from([1, 1, 1, 1, 2].map(|id| queue.add_to_backlog(TenantId(id))));
+        assert_eq!(list_admissions(), [true, true]);
+        time::advance(2 * MAX_START_AGE).await;
+        assert_eq!(list_admissions(), [false, true]);
+        starts[0] = queue.add_to_backlog(TenantId(1));
+        assert_eq!(list_admissions(), [true, true]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 //! Invariant: a query node keeps nothing that matters, so any of them can serve any request.
 
 mod console;
+mod cpu_probe;
 mod forwarded_writes;
 mod limited_input;
 mod local_connector;
@@ -34,6 +35,7 @@ use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 use crate::{
+    cpu_probe::CpuProbe,
     forwarded_writes::Committer,
     node_load::NodeLoadSource,
     readiness::Readiness,
@@ -145,9 +147,12 @@ pub async fn start_query_node(
         readiness: readiness.clone(),
         client: client.clone(),
         engine: engine.clone(),
+        cpu_probe: CpuProbe::start()?.into(),
     };
+    registry.register_collector(Box::new(load_source.clone()));
     let homes =
         Homes::new(environment.clone(), cluster.clone(), address.clone(), load_source, router);
+    postgres.set_homes(&homes);
     let hrana_config = HranaConfig {
         activity: Activity::new(&mut registry, router),
         homes: homes.clone(),

@@ -162,29 +162,52 @@ mod tests {
         }
     }
 
-    /// Returns the reads of each replica, whose latency in microseconds is `latencies`.
-    async fn count_reads(read_interval: Duration, latencies: [u64; 3]) -> [u32; 3] {
-        let (mut policy, mut read_counts) = (HedgePolicy::default(), [0; 3]);
-        for index in 0..3000 {
-            let request = ReadPages { page_numbers: vec![index * 20], ..create_request() };
+    /// Returns the reads of each replica among the last 3,000 of 6,000. `compute_micros` returns a replica's latency
+    /// from its index and its share of the recent reads.
+    async fn count_reads(
+        read_interval: Duration,
+        compute_micros: impl Fn(usize, f64) -> f64,
+    ) -> [u32; 3] {
+        let (mut policy, mut read_counts, mut shares) = (HedgePolicy::default(), [0; 3], [0.0; 3]);
+        for index in 0..6000 {
+            let request = ReadPages { page_numbers: vec![index * 64], ..create_request() };
             let (_, node_id) = policy.begin_read(&request, &mut REPLICAS.clone(), Instant::now());
-            let latency = Duration::from_micros(latencies[node_id.0 as usize - 1]);
-            policy.record_response(&request, node_id, Instant::now() - latency);
-            read_counts[node_id.0 as usize - 1] += 1;
+            let replica_index = node_id.0 as usize - 1;
+            shares = shares.map(|share| share * 0.98);
+            shares[replica_index] += 0.02;
+            let latency = compute_micros(replica_index, shares[replica_index]) / 1e6;
+            policy.record_response(
+                &request,
+                node_id,
+                Instant::now() - Duration::from_secs_f64(latency),
+            );
+            read_counts[replica_index] += u32::from(index >= 3000);
             tokio::time::advance(read_interval).await;
         }
         read_counts
     }
 
     #[tokio::test(start_paused = true)]
-    async fn share_only_a_hot_segment_of_a_slow_replica() {
-        let [hot_interval, quiet_interval] = [1, 100].map(Duration::from_millis);
-        assert_eq!(count_reads(quiet_interval, [4000, 300, 300]).await, [3000, 0, 0]);
-        assert_eq!(count_reads(hot_interval, [400, 200, 200]).await, [3000, 0, 0]);
-        let read_counts = count_reads(hot_interval, [4000, 300, 300]).await;
-        assert!(read_counts.iter().all(|&count| count > 800), "{read_counts:?}");
-        let read_counts = count_reads(hot_interval, [4000, 4000, 300]).await;
-        assert!(read_counts[1] < 10 && read_counts[2] > 1600, "{read_counts:?}");
+    async fn move_only_frequent_reads_of_a_slow_replica() {
+        let count_reads = async |interval_ms, latencies: [f64; 3]| {
+            count_reads(Duration::from_millis(interval_ms), |index, _| latencies[index]).await
+        };
+        assert_eq!(count_reads(2000, [4000.0, 300.0, 300.0]).await, [3000, 0, 0]);
+        let read_counts = count_reads(1, [400.0, 200.0, 200.0]).await;
+        assert!(read_counts[0] > 2950, "{read_counts:?}");
+        let read_counts = count_reads(1, [3000.0; 3]).await;
+        assert!(read_counts[0] > 2950, "{read_counts:?}");
+        let read_counts = count_reads(1, [4000.0, 300.0, 300.0]).await;
+        assert!((150..450).contains(&read_counts[0]), "{read_counts:?}");
+        assert!(read_counts[1..].iter().all(|&count| count > 1200), "{read_counts:?}");
+    }
+
+    /// Each of many query nodes sends 25 reads a second, and one replica saturates at 45% of all.
+    #[tokio::test(start_paused = true)]
+    async fn spread_a_segment_that_is_hot_only_on_its_storage_node() {
+        let compute_micros = |_, share: f64| 2500.0 + 500.0 / (1.0 - share / 0.45).max(0.01);
+        let read_counts = count_reads(Duration::from_millis(40), compute_micros).await;
+        assert!(read_counts.iter().all(|count| (750..1350).contains(count)), "{read_counts:?}");
     }
 
     #[tokio::test(start_paused = true)]

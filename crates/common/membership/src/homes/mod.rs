@@ -1,9 +1,12 @@
-//! Chooses the query node that should serve a branch, its *home*. See journal/decisions/home-nodes.md.
+//! Chooses the query node that should serve a branch, its *home*. See placement-by-delay.md in journal/decisions.
 //!
 //! Invariants:
 //! - A home has no authority. Nodes that disagree about one lose only cache hits.
 //! - No fork is placed on a peer without a recent report from it.
 
+mod candidates;
+#[cfg(test)]
+mod model_tests;
 mod placement;
 mod rate_window;
 mod reports;
@@ -15,10 +18,10 @@ use pagefork_protocol::cluster::{ClusterMap, NodeRole};
 use pagefork_rpc::Router;
 use pagefork_types::{NodeId, TenantId};
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
 pub use self::placement::ForkHome;
-use self::{rate_window::RateWindow, reports::Peer};
+use self::{candidates::TenantWidths, rate_window::RateWindow, reports::Peers};
 use crate::{
     Cluster, QueryRoutes,
     query_routes::{MIN_NODE_COUNT, hash_node},
@@ -28,8 +31,6 @@ use crate::{
 const MAX_SMALL_CLUSTER_SIZE: usize = 3;
 /// A node lists all of a tenant's nodes if it receives this many of its requests in a [`RateWindow`].
 const MIN_SPREAD_REQUEST_COUNT: u32 = 100;
-/// A node whose load exceeds another's by more than this loses work to it, although that costs cache misses.
-const LOAD_TOLERANCE: f32 = 0.3;
 
 /// The state of the query node that owns a [`Homes`].
 pub trait LocalNode: Send + Sync {
@@ -37,16 +38,36 @@ pub trait LocalNode: Send + Sync {
     fn measure_load(&self) -> Option<QueryLoad>;
 
     /// Returns whether the node has capacity for the work on another fork, and counts the fork if so.
-    fn try_admit_fork(&self, tenant_id: TenantId) -> bool;
+    fn try_admit_fork(&self, work: ForkWork) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct ForkWork {
+    pub tenant_id: TenantId,
+    /// Whether the fork may start a PostgreSQL instance. That costs far more than asking its home first.
+    pub needs_instance: bool,
+}
+
+/// Each level is 0 if nothing waits, and 1 more is about twice the delay.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct QueryLoad {
-    /// 0 if no work is queued, and 1 at the queueing delay above which the node is overloaded.
-    pub level: f32,
+    /// The wait for a free core. It does not depend on other nodes, and rises before any request queues.
+    pub cpu_level: f32,
+    /// The queueing delay of SQLite reads, also at the log. Above 1 the node is overloaded.
+    pub read_level: f32,
+    /// The unfinished and the expected PostgreSQL starts for each core, beyond half a start.
+    pub start_level: f32,
+    /// Rises as the node nears its limit of PostgreSQL instances, at which idle ones stop and must start again.
+    pub instance_level: f32,
     pub may_refuse_forks: bool,
     /// Without recent reads, the other fields do not show a queue at the log.
     pub has_reads: bool,
+}
+
+impl QueryLoad {
+    fn sum_levels(self) -> f32 {
+        self.cpu_level + self.read_level + self.start_level + self.instance_level
+    }
 }
 
 pub struct Homes {
@@ -55,9 +76,8 @@ pub struct Homes {
     address: String,
     local_node: Box<dyn LocalNode>,
     routes: RwLock<Arc<MapRoutes>>,
-    peers: Mutex<FxHashMap<NodeId, Peer>>,
-    /// By tenant ID.
-    forks: Mutex<RateWindow>,
+    peers: Mutex<Peers>,
+    widths: Mutex<TenantWidths>,
     /// By tenant ID. A small cluster counts none.
     requests: Mutex<RateWindow>,
 }
@@ -68,14 +88,17 @@ struct MapRoutes {
     routes: QueryRoutes,
     /// `None` after the node's removal.
     own_id: Option<NodeId>,
+    node_count: usize,
     is_small_cluster: bool,
 }
 
 impl MapRoutes {
     fn compute(map: Arc<ClusterMap>, address: &str) -> Arc<Self> {
         let own_id = map.find_node(address).map(|node| node.id);
-        let is_small_cluster = map.list_nodes(NodeRole::Query).count() <= MAX_SMALL_CLUSTER_SIZE;
-        Arc::new(Self { routes: QueryRoutes::compute(&map), map, own_id, is_small_cluster })
+        let node_count = map.list_nodes(NodeRole::Query).count();
+        let (routes, is_small_cluster) =
+            (QueryRoutes::compute(&map), node_count <= MAX_SMALL_CLUSTER_SIZE);
+        Arc::new(Self { routes, map, own_id, node_count, is_small_cluster })
     }
 }
 
@@ -104,7 +127,7 @@ impl Homes {
             address,
             local_node: Box::new(local_node),
             peers: Mutex::default(),
-            forks: Mutex::default(),
+            widths: Mutex::default(),
             requests: Mutex::default(),
         });
         router.add_route(homes.clone(), |homes, request| {
@@ -132,7 +155,7 @@ impl Homes {
         if let Some(branch_name) = branch_name {
             sort_nodes_for_branch(&mut node_ids, hash_branch(tenant_id, branch_name));
             let peers = self.peers.lock();
-            node_ids.sort_by_key(|id| peers.get(id).is_some_and(Peer::has_recently_failed));
+            node_ids.sort_by_key(|&id| peers.has_recently_failed(id));
         } else if self.requests.lock().get_count(tenant_id.0) < MIN_SPREAD_REQUEST_COUNT {
             // The other nodes take a quiet tenant's forks only when these are loaded, so their caches are cold.
             node_ids.truncate(MIN_NODE_COUNT);

@@ -1,96 +1,28 @@
-//! Chooses a fork's home among its tenant's nodes, and has that node admit the fork.
+//! Chooses the node for a fork or a PostgreSQL start, and has that node admit it.
 
 use std::sync::Arc;
 
 use pagefork_types::{NodeId, TenantId};
+use tokio::time::Instant;
 
-use super::{Homes, LOAD_TOLERANCE, MapRoutes, QueryLoad, hash_branch, sort_nodes_for_branch};
+use super::{
+    ForkWork, Homes, MapRoutes, QueryLoad,
+    candidates::{Candidate, choose_candidate, draw_candidates, poll_loads},
+    reports::{Admission, ForkRequest},
+};
 
-/// The least total of a rate window against which a tenant's forks are compared.
-const MIN_TOTAL_FORK_COUNT: u32 = 32;
-/// A tenant is *busy* if it has more than one in this many of a node's forks.
-const BUSY_TENANT_DIVISOR: u32 = 10;
-/// A busy tenant is warm on all its nodes, so its forks move first.
-const BUSY_TENANT_LOAD_TOLERANCE: f32 = 0.05;
 /// Bounds the round trips of a refusal.
 const MAX_REFUSAL_COUNT: usize = 2;
-
-/// A node and its load, unless that is unknown.
-type Candidate = (NodeId, Option<QueryLoad>);
-
-impl Homes {
-    /// Returns the home that has admitted a fork, or `None` if the tenant's nodes are overloaded.
-    ///
-    /// A fork with a `permanent_name` prefers that name's home. Any other prefers its tenant's first node, or its
-    /// parent's home if the tenant is busy.
-    pub async fn place_fork(
-        self: &Arc<Self>,
-        tenant_id: TenantId,
-        parent_name: &str,
-        permanent_name: Option<&str>,
-    ) -> Option<ForkHome> {
-        let (fork_count, total_count) = {
-            let mut forks = self.forks.lock();
-            (forks.add_event(tenant_id.0), forks.get_total_count())
-        };
-        let routes = self.get_routes();
-        let MapRoutes { routes, own_id, is_small_cluster, .. } = &*routes;
-        let own_load = self.local_node.measure_load();
-        let admit_locally = || self.local_node.try_admit_fork(tenant_id).then_some(ForkHome::Local);
-        // The clients of a small cluster may reach only this node, as through a tunnel or a container's port.
-        if *is_small_cluster
-            && own_load.is_some_and(|load| load.level <= 1.0 && !load.may_refuse_forks)
-        {
-            return admit_locally();
-        }
-        let is_busy = fork_count * BUSY_TENANT_DIVISOR > total_count.max(MIN_TOTAL_FORK_COUNT);
-        let mut node_ids = routes.list_nodes(tenant_id);
-        if let Some(name) = permanent_name.or(is_busy.then_some(parent_name)) {
-            sort_nodes_for_branch(&mut node_ids, hash_branch(tenant_id, name));
-        }
-        node_ids.extend(own_id.filter(|id| *is_small_cluster && !node_ids.contains(id)));
-        let create_candidate = |node_id| {
-            if Some(node_id) == *own_id {
-                return own_load.map(|load| (node_id, Some(load)));
-            }
-            let load = self.poll_candidate_load(node_id);
-            let has_failed = load.is_none() && self.has_recently_failed(node_id);
-            (!has_failed).then_some((node_id, load))
-        };
-        let mut candidates: Vec<_> = node_ids.into_iter().filter_map(create_candidate).collect();
-        // Reports are up to an interval old. With a fixed tolerance, all forks would move at once.
-        let jitter = 1.0 + f32::from(self.environment.random.generate_u64() as u8) / 128.0;
-        let tolerance = if is_busy { BUSY_TENANT_LOAD_TOLERANCE } else { LOAD_TOLERANCE };
-        order_candidates(&mut candidates, tolerance * jitter);
-
-        // This node's overload may be the log's. Its limit also applies to a peer that cannot measure the log yet.
-        let is_limited = own_load.is_some_and(|load| load.may_refuse_forks);
-        let is_within_own_limit = |peer_load: QueryLoad| {
-            !is_limited || peer_load.has_reads || self.local_node.try_admit_fork(tenant_id)
-        };
-        let mut refusal_count = 0;
-        for (node_id, load) in candidates {
-            let home = if Some(node_id) == *own_id {
-                admit_locally()
-            } else if let Some(load) = load.filter(|load| !load.may_refuse_forks) {
-                is_within_own_limit(load).then(|| {
-                    self.record_placed_fork(node_id, tenant_id);
-                    ForkHome::Peer(node_id)
-                })
-            } else if let Some(report) = self.fetch_report(node_id, Some(tenant_id)).await {
-                (report.is_fork_admitted && is_within_own_limit(report.load))
-                    .then_some(ForkHome::Peer(node_id))
-            } else {
-                continue;
-            };
-            refusal_count += 1;
-            if home.is_some() || refusal_count == MAX_REFUSAL_COUNT {
-                return home;
-            }
-        }
-        if refusal_count == 0 { admit_locally() } else { None }
-    }
-}
+/// After this many nodes have had more load than expected, the next one takes the fork at any level.
+const MAX_DECLINE_COUNT: usize = 2;
+/// Added to the level up to which a node takes a fork, because a small gain is not worth another round trip.
+const DECLINE_TOLERANCE: f32 = 0.25;
+/// A permanent branch outlives any delay, and getting it names its name's home.
+const PERMANENT_MOVE_PENALTY: f32 = 1.0;
+/// The sessions of a moved start pass through two nodes.
+const START_MOVE_PENALTY: f32 = 1.0;
+/// A node with a lower [`QueryLoad::start_level`] keeps its starts, whatever other programs do to its CPUs.
+const MIN_MOVING_START_LEVEL: f32 = 0.25;
 
 #[derive(Clone, Copy)]
 pub enum ForkHome {
@@ -98,40 +30,155 @@ pub enum ForkHome {
     Peer(NodeId),
 }
 
-/// Moves the first candidate whose load is within `tolerance` of the lowest to the front. The others follow,
-/// those that are most likely to admit a fork first.
-fn order_candidates(candidates: &mut [Candidate], tolerance: f32) {
-    let get_level = |(_, load): &Candidate| load.map_or(0.0, |load| load.level);
-    let may_refuse = |(_, load): &Candidate| load.is_some_and(|load| load.may_refuse_forks);
-    let max_level = candidates.iter().map(get_level).fold(f32::INFINITY, f32::min) + tolerance;
-    let Some(index) = candidates.iter().position(|it| get_level(it) <= max_level) else { return };
-    candidates[..=index].rotate_right(1);
-    candidates[1..].sort_by(|left, right| {
-        may_refuse(left).cmp(&may_refuse(right)).then(get_level(left).total_cmp(&get_level(right)))
-    });
+impl MapRoutes {
+    /// The clients of a small cluster may reach only this node, as through a tunnel or a container's port.
+    fn keeps_work(&self, own_load: Option<QueryLoad>) -> bool {
+        self.is_small_cluster
+            && own_load.is_some_and(|load| load.read_level <= 1.0 && !load.may_refuse_forks)
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// The inputs of one placement.
+struct Placement {
+    routes: Arc<MapRoutes>,
+    own_load: Option<QueryLoad>,
+    work: ForkWork,
+    candidates: Vec<Candidate>,
+    /// Whether [`QueryLoad::cpu_level`] is ignored.
+    is_permanent: bool,
+}
 
-    fn order_levels<const N: usize>(levels: [f32; N]) -> [u32; N] {
-        let mut candidates: [Candidate; N] = std::array::from_fn(|index| {
-            let level = levels[index];
-            (
-                NodeId(index as u32),
-                Some(QueryLoad { level, may_refuse_forks: level > 1.0, has_reads: true }),
-            )
+impl Homes {
+    /// Returns the home that has admitted a fork, or `None` if the nodes that were asked are overloaded.
+    /// A fork with a `permanent_name` prefers that name's home.
+    pub async fn place_fork(
+        self: &Arc<Self>,
+        work: ForkWork,
+        permanent_name: Option<&str>,
+    ) -> Option<ForkHome> {
+        let (routes, own_load) = (self.get_routes(), self.local_node.measure_load());
+        let admit_locally = || self.local_node.try_admit_fork(work);
+        if routes.keeps_work(own_load) {
+            return self.admit_local_fork(work);
+        }
+        let mut candidates = self.draw_tenant_candidates(&routes, work.tenant_id);
+        if let Some(&home_id) = permanent_name
+            .map(|name| self.list_nodes(work.tenant_id, Some(name)))
+            .unwrap_or_default()
+            .first()
+        {
+            prefer_node(&mut candidates, home_id, PERMANENT_MOVE_PENALTY);
+        }
+        if let Some(own_id) = routes.own_id.filter(|_| routes.is_small_cluster) {
+            prefer_node(&mut candidates, own_id, 0.0);
+        }
+        let is_permanent = permanent_name.is_some();
+        self.find_home(
+            Placement { routes, own_load, work, candidates, is_permanent },
+            admit_locally,
+        )
+        .await
+    }
+
+    /// For a client that cannot reach the other nodes.
+    pub fn admit_local_fork(&self, work: ForkWork) -> Option<ForkHome> {
+        self.local_node.try_admit_fork(work).then_some(ForkHome::Local)
+    }
+
+    /// Returns the address of the peer that should start a PostgreSQL instance for a login that this node has received.
+    pub async fn place_start(self: &Arc<Self>, tenant_id: TenantId) -> Option<String> {
+        let (routes, own_load) = (self.get_routes(), self.local_node.measure_load());
+        if routes.keeps_work(own_load) || own_load?.start_level < MIN_MOVING_START_LEVEL {
+            return None;
+        }
+        let mut candidates = self.draw_tenant_candidates(&routes, tenant_id);
+        prefer_node(&mut candidates, routes.own_id?, START_MOVE_PENALTY);
+        let work = ForkWork { tenant_id, needs_instance: true };
+        let placement = Placement { routes, own_load, work, candidates, is_permanent: false };
+        let ForkHome::Peer(node_id) = self.find_home(placement, || true).await? else {
+            return None;
+        };
+        Some(self.cluster.get_map().get_node(node_id)?.descriptor.address.clone())
+    }
+
+    fn draw_tenant_candidates(&self, routes: &MapRoutes, tenant_id: TenantId) -> Vec<Candidate> {
+        let width = self.widths.lock().get_width(tenant_id, Instant::now());
+        let draw_fraction = || f32::from(self.environment.random.generate_u64() as u16) / 65536.0;
+        draw_candidates(&routes.routes.order_nodes(tenant_id), width, draw_fraction)
+    }
+
+    async fn find_home(
+        self: &Arc<Self>,
+        Placement { routes, own_load, work, mut candidates, is_permanent }: Placement,
+        admit_locally: impl Fn() -> bool,
+    ) -> Option<ForkHome> {
+        let is_local = |node_id| Some(node_id) == routes.own_id;
+        let typical_level = {
+            let peers = self.peers.lock();
+            candidates.retain(|it| match is_local(it.node_id) {
+                true => own_load.is_some(),
+                false => !peers.has_recently_failed(it.node_id),
+            });
+            if is_permanent { 0.0 } else { peers.get_typical_level() }
+        };
+        let select_levels = |load: QueryLoad| match is_permanent {
+            true => QueryLoad { cpu_level: 0.0, ..load },
+            false => load,
+        };
+        poll_loads(&mut candidates, typical_level, |node_id| {
+            if is_local(node_id) { own_load } else { self.poll_peer_load(node_id) }
+                .map(select_levels)
         });
-        order_candidates(&mut candidates, LOAD_TOLERANCE);
-        candidates.map(|(node_id, _)| node_id.0)
-    }
 
-    #[test]
-    fn keep_the_preferred_node_within_the_tolerance() {
-        assert_eq!(order_levels([0.3, 0.2, 0.1]), [0, 2, 1]);
-        assert_eq!(order_levels([0.9, 0.2, 0.1]), [1, 2, 0]);
-        assert_eq!(order_levels([1.1, 2.0, 0.9]), [0, 2, 1]);
-        assert!(order_levels([]).is_empty());
+        // This node's overload may be the log's. Its limit also applies to a peer that cannot measure the log yet.
+        let is_limited = !work.needs_instance && own_load.is_some_and(|it| it.may_refuse_forks);
+        let is_within_own_limit =
+            |peer_load: QueryLoad| !is_limited || peer_load.has_reads || admit_locally();
+        let (mut refusal_count, mut decline_count) = (0, 0);
+        while let Some((index, max_level)) = choose_candidate(&candidates, typical_level) {
+            let Candidate { node_id, load, is_beyond_width, .. } = candidates[index];
+            let home = if is_local(node_id) {
+                admit_locally().then_some(ForkHome::Local)
+            } else if let Some(load) =
+                load.filter(|it| !it.may_refuse_forks && !work.needs_instance)
+            {
+                is_within_own_limit(load).then(|| {
+                    self.record_placed_fork(node_id, work);
+                    ForkHome::Peer(node_id)
+                })
+            } else {
+                let may_decline = !is_permanent && decline_count < MAX_DECLINE_COUNT;
+                let max_level = may_decline.then_some(max_level + DECLINE_TOLERANCE);
+                let report =
+                    self.fetch_report(node_id, Some(ForkRequest { work, max_level })).await;
+                let Some(report) = report else {
+                    candidates.remove(index);
+                    continue;
+                };
+                if report.admission == Admission::Declined {
+                    (candidates[index].load, decline_count) =
+                        (Some(report.load), decline_count + 1);
+                    continue;
+                }
+                (report.admission == Admission::Admitted && is_within_own_limit(report.load))
+                    .then_some(ForkHome::Peer(node_id))
+            };
+            if home.is_some() && is_beyond_width {
+                self.widths.lock().grow_width(work.tenant_id, routes.node_count, Instant::now());
+            }
+            refusal_count += 1;
+            if home.is_some() || refusal_count == MAX_REFUSAL_COUNT {
+                return home;
+            }
+            candidates.remove(index);
+        }
+        (refusal_count == 0 && admit_locally()).then_some(ForkHome::Local)
     }
+}
+
+/// Makes `node_id` the first candidate, and adds `penalty` to the others.
+fn prefer_node(candidates: &mut Vec<Candidate>, node_id: NodeId, penalty: f32) {
+    candidates.retain(|it| it.node_id != node_id);
+    candidates.iter_mut().for_each(|it| it.penalty += penalty);
+    candidates.insert(0, Candidate::new(node_id, 0.0));
 }

@@ -11,12 +11,11 @@ const INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct RateWindow {
     interval_start: Instant,
     counts: FxHashMap<u64, [u32; 2]>,
-    total_counts: [u32; 2],
 }
 
 impl Default for RateWindow {
     fn default() -> Self {
-        Self { interval_start: Instant::now(), counts: FxHashMap::default(), total_counts: [0; 2] }
+        Self { interval_start: Instant::now(), counts: FxHashMap::default() }
     }
 }
 
@@ -24,7 +23,6 @@ impl RateWindow {
     /// Returns the count of `key`, including this event.
     pub fn add_event(&mut self, key: u64) -> u32 {
         self.advance_interval();
-        self.total_counts[0] += 1;
         let counts = self.counts.entry(key).or_default();
         counts[0] += 1;
         counts[0] + counts[1]
@@ -33,11 +31,6 @@ impl RateWindow {
     pub fn get_count(&mut self, key: u64) -> u32 {
         self.advance_interval();
         self.counts.get(&key).map_or(0, |counts| counts[0] + counts[1])
-    }
-
-    /// Returns the count of all keys as of the last event.
-    pub fn get_total_count(&self) -> u32 {
-        self.total_counts[0] + self.total_counts[1]
     }
 
     fn advance_interval(&mut self) {
@@ -50,7 +43,6 @@ impl RateWindow {
             *counts = [0, if elapsed < 2 * INTERVAL { counts[0] } else { 0 }];
             counts[1] > 0
         };
-        shift_counts(&mut self.total_counts);
         self.counts.retain(|_, counts| shift_counts(counts));
     }
 }
@@ -64,7 +56,7 @@ mod tests {
         let mut window = RateWindow::default();
         assert_eq!([1, 1, 2].map(|key| window.add_event(key)), [1, 2, 1]);
         tokio::time::advance(INTERVAL).await;
-        assert_eq!((window.add_event(1), window.get_total_count()), (3, 4));
+        assert_eq!(window.add_event(1), 3);
         assert_eq!([1, 2, 3].map(|key| window.get_count(key)), [3, 1, 0]);
         tokio::time::advance(INTERVAL * 2).await;
         assert_eq!([1, 2].map(|key| window.get_count(key)), [0, 0]);

@@ -1,4 +1,3 @@
-mod base_images;
 mod behavior;
 mod fixture;
 mod fuzzing;

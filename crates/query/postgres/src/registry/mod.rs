@@ -28,6 +28,10 @@ use crate::{Service, instance::run_instance, server::Server, tenant::Tenant};
 /// A quota or an outage can delay a stop without a limit, so a login then evicts another instance.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Forks are refused once less than this fraction of an instance limit has no connection. The rest is for the
+/// logins to the forks that have been admitted.
+const RESERVED_INSTANCE_DIVISOR: usize = 16;
+
 pub type InstanceKey = (TenantId, TimelineId);
 
 #[derive(Default)]
@@ -156,6 +160,25 @@ impl RegistryState {
 impl Registry {
     pub fn count_instances(&self) -> usize {
         self.0.lock().instances.len()
+    }
+
+    /// Returns whether a login to a new branch of the tenant will probably find an instance to take or to evict.
+    pub fn has_room(&self, tenant_id: TenantId, max_count: usize) -> bool {
+        let registry = self.0.lock();
+        let is_within_limit = |count: usize, limit: usize, tenant_id: Option<TenantId>| {
+            let limit = limit - limit / RESERVED_INSTANCE_DIVISOR;
+            let connected_instances = registry.instances.iter().filter(|(key, instance)| {
+                tenant_id.is_none_or(|id| id == key.0) && instance.0.borrow().lease_count > 0
+            });
+            count <= limit || connected_instances.count() <= limit
+        };
+        let tenant_count = registry.tenants.get(&tenant_id).map_or(0, |(_, count)| *count);
+        is_within_limit(registry.instances.len(), max_count, None)
+            && is_within_limit(tenant_count, max_count / 2, Some(tenant_id))
+    }
+
+    pub fn has_instance(&self, key: InstanceKey) -> bool {
+        self.0.lock().instances.contains_key(&key)
     }
 
     pub fn find_server(&self, key: InstanceKey) -> Option<Arc<Server>> {

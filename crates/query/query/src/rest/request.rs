@@ -11,7 +11,7 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use pagefork_api::{OVERLOADED_CODE, PRECONDITION_HEADER, Precondition};
 use pagefork_auth::{Access, TokenLease, parse_bearer_token};
 use pagefork_hrana::format_branch_path;
-use pagefork_membership::ForkHome;
+use pagefork_membership::{ForkHome, ForkWork};
 use pagefork_protocol::{
     directory::{
         CheckTenantsAreLive, DirectoryEntry, ResolveTenant, StoreTenantRefusal, check_tenant_id,
@@ -428,10 +428,13 @@ impl RequestContext {
         let reaches_peers = state.is_published_url(&self.get_base_url());
         let permanent_name = fork.name.as_deref().filter(|_| fork.ttl_seconds.is_none());
         let find_home = |access @ Access { tenant_id, .. }| async move {
+            let work = ForkWork {
+                tenant_id,
+                needs_instance: !state.postgres.is_known_as_sqlite(tenant_id),
+            };
             let home = match reaches_peers {
-                true => state.homes.place_fork(tenant_id, &fork.parent, permanent_name).await,
-                false if !state.postgres.try_admit_fork(tenant_id) => None,
-                false => state.engine.try_admit_fork(tenant_id).then_some(ForkHome::Local),
+                true => state.homes.place_fork(work, permanent_name).await,
+                false => state.homes.admit_local_fork(work),
             };
             // A replay adds no load, so an overload neither refuses it nor moves it to a small cluster's peer.
             let is_overloaded = home.is_none_or(|home| {

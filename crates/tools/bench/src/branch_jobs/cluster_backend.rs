@@ -444,6 +444,15 @@ impl postgres::PostgresServer for ClusterBackend {
         Backend::create_tenant(self, name).await
     }
 
+    fn choose_node(
+        &self,
+        tenant: &str,
+        random_index: usize,
+        excluded_index: Option<usize>,
+    ) -> usize {
+        Backend::choose_node(self, tenant, random_index, excluded_index)
+    }
+
     async fn fork_branch(
         &self,
         branch: BranchRef<'_>,

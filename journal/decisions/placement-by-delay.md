@@ -1,0 +1,58 @@
+# Placement by delay
+
+## Problem
+
+On 12 query machines, PostgreSQL kept the limits at no rate: one node needed 5 s for a start while half of them needed under 0.2 s. On 484 machines, 22 SQLite query nodes
+idled while the busiest had 3.3 times the median load, and single storage nodes were saturated. By the code, [home nodes](home-nodes.md) had these causes:
+
+- A node had no load until its queue had formed: over two starts for each core, or reads that already waited. A slow machine looked idle until it was overloaded.
+- A tenant could use only a number of nodes that followed from its partition's log requests, and never a node of another partition. The division left some nodes without any partition.
+- A busy tenant's forks went by the hash of their parent, and all overflow went to the first acceptable node, on a report that was up to a second old.
+- Page ranges moved only from a segment that one query node read 50 times a second. Among hundreds of query nodes, none does.
+
+## The signal
+
+| Option | Result |
+|---|---|
+| The delay of requests alone | Kept as one term. It includes the log, so a slow leader makes all of its query nodes look loaded, and an idle node has no samples |
+| CPU use from `/proc/stat`, or pressure stall information | Only reasoned about. Neither describes one node's quota or affinity on cgroup v1 |
+| The duration of PostgreSQL starts | Only reasoned about. A cold tenant's start takes four times as long on any node |
+| **The lateness of a sleeping thread with the lowest priority** | Chosen. It needs no privilege, and includes other programs and the hypervisor |
+
+A test program slept for 10 ms at a time beside processes with random bursts of 2 ms, on 8 cores:
+
+| Offered share of the cores | 0 | 25% | 50% | 75% | 94% | 150% |
+|---|---|---|---|---|---|---|
+| Mean lateness at nice 19, ms | 0.09 | 0.11 | 0.15 | 0.46 | 1.3 | 36 |
+| With `SCHED_IDLE`, ms | 0.15 | 0.18 | 0.21 | 0.64 | 1.1 | 40 |
+
+On separate machines the level followed the time that the host withheld: 0.4 at 1%, 0.9 at 20% and 2 at 50%. PostgreSQL instances raise it only to about 1, because their cgroup has a low weight.
+So the unfinished starts are a term of their own. A first version counted all of them. Most only wait for storage nodes, and that noise moved forks to cold nodes, so half a start for each core is free.
+
+## The choice
+
+Each tenant has a fixed order of all query nodes: its partition's, and then the others. Its *width* is the number that share its forks. A placement compares two random nodes within the width,
+two beyond it and one of another partition, each with a random penalty. The width grows by 15% when a node beyond it wins, and decays with a time constant of 30 s.
+
+| Alternative | Why not |
+|---|---|
+| Walk the order until a node has little delay | Reasoned only. All overflow of a tenant with 1,000 jobs/s would reach one node until its next report |
+| A width from the tenant's rate | Reasoned only. A node sees an unknown share of the forks, and knows neither a job's cost nor a machine's speed |
+| Ask the home before each fork | Chosen for PostgreSQL, where a round trip is 1% of the job. The home counts the forks of all senders, and declines if it has become worse than the sender's second choice. SQLite uses cached reports |
+| Gossip, or levels in the controller's heartbeats | Not needed: the reports for each job stay bounded in the model below |
+
+Locality matters more than expected. With all penalties at 0.4 times their value, a PostgreSQL job made 129 page reads instead of 56, and the p99 first row rose from 0.8 to 4 s.
+The log's leader changed in the same period, so that is not the penalties' effect alone.
+
+A start moves by a request that makes the peer the owner, after which the login is forwarded as any other. Forwarding the login itself would have needed a second way to notice a failed peer.
+
+## Admission of PostgreSQL forks
+
+The limit was one unfinished start for each core. With round trips of 3 ms a start takes 110 to 250 ms, mostly without a CPU, so a half idle node reached it. The limit is now the number of starts that the
+node finishes in 1 s, or in 250 ms while it has no free core. In [the first run on machines](../measurements/placement-on-machines.md), one tenant's starts took 7 s while the node's others were
+prompt, and 156 of its admitted jobs failed. A tenant with four starts older than 1 s is therefore refused too.
+
+## Page reads
+
+A proportional rule needs a large difference to move much: the former one moved two thirds of the ranges only at three times the latency. Now each storage node has a penalty that integrates its excess over
+1.3 times the latency of the segment's other replicas. It applies to all of the node's segments, so quiet segments make room for a hot one.

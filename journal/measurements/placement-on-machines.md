@@ -1,0 +1,8 @@
+# Placement by delay on separate machines
+
+## Questions
+
+Each was written before its run. Processes on one machine share a kernel and its locks, pay little for a packet, and have no 96 cores.
+
+1. On 12 query machines of 8 cores: do PostgreSQL starts still queue on a few nodes while others idle? Which penalties and how many concurrent starts suit a network
+   with round trips of 3 ms? What happens to the limits when one machine has a third of its speed?
