@@ -13,7 +13,11 @@ pub async fn restore_running_branches(major_version: u8) -> TestResult {
     };
     let source = Fixture::start(major_version).await?;
     let main = source.connect(0, "main").await;
-    let script = "CREATE TABLE items (id integer PRIMARY KEY, name text);
+    let script = "CREATE TABLE unchanged WITH (fillfactor = 10, autovacuum_enabled = off)
+        AS SELECT repeat('x', 1000) FROM generate_series(1, 3000);
+        CHECKPOINT;
+        SET pagefork.debug_persist_files = on;
+        CREATE TABLE items (id integer PRIMARY KEY, name text);
         INSERT INTO items SELECT id, md5(id::text) FROM generate_series(1, 20000) id;
         CREATE TABLE dropped AS TABLE items";
     run_query(&main, script).await;

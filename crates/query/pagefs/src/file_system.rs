@@ -7,7 +7,9 @@ use pagefork_types::PageNumber;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, SpillBatch,
+    BaseImageCache, ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget,
+    SpillBatch,
+    base_image::BaseLayer,
     format::{Inode, PAGE_BYTES},
 };
 
@@ -31,9 +33,11 @@ impl Layers {
 }
 
 pub struct FileSystem {
-    budget: Arc<MemoryBudget>,
+    pub(crate) budget: Arc<MemoryBudget>,
     /// Indexed by domain.
     pub(crate) layers: [Layers; 3],
+    /// Absent in a tenant of an earlier release.
+    pub(crate) base_layer: Option<BaseLayer>,
     pub(crate) added_page_count: u64,
     /// The inodes that operations have used, as of the last one that succeeded. Reading one takes two pages.
     pub(crate) cached_inodes: RefCell<FxHashMap<InodeId, Inode>>,
@@ -57,11 +61,16 @@ pub struct Changes {
 impl FileSystem {
     /// Opens the file system in `source`, or creates one if its `Data` domain has never been committed.
     /// The number of pages that it reads does not depend on the number of files.
-    pub fn open(budget: Arc<MemoryBudget>, source: PageSource<'_>) -> FileResult<Self> {
+    pub fn open(
+        budget: Arc<MemoryBudget>,
+        images: &BaseImageCache,
+        source: PageSource<'_>,
+    ) -> FileResult<Self> {
         let create_layers = |_| Layers { active: DirtyPages::new(budget.clone()), frozen: None };
         let mut file_system = Self {
             layers: Domain::ALL.map(create_layers),
             budget,
+            base_layer: None,
             added_page_count: 0,
             cached_inodes: RefCell::default(),
             reference_counts: FxHashMap::default(),
@@ -69,7 +78,7 @@ impl FileSystem {
             written_wal: None,
             is_new: false,
         };
-        file_system.run_transaction(source, |transaction| transaction.load_domains())?;
+        file_system.run_transaction(source, |transaction| transaction.load_domains(images))?;
         Ok(file_system)
     }
 
@@ -134,12 +143,16 @@ impl FileSystem {
         let (mut used_page_count, mut removed_wal_names) = (0, Vec::new());
         let active = DirtyPages::new(self.budget.clone());
         if domain == Domain::Data {
-            self.run_transaction(source, |transaction| {
-                used_page_count = transaction.read_superblock(domain)?.used_page_count;
+            let superblock = self.run_transaction(source, |transaction| {
                 let entries = transaction.list_all_entries(InodeId::REMOVED_WAL)?;
                 removed_wal_names.extend(entries.into_iter().map(|entry| entry.name));
-                Ok(())
+                transaction.read_superblock(domain)
             })?;
+            used_page_count = superblock.used_page_count;
+            let changes = &mut self.layers[domain as usize].active;
+            if let Some(base_layer) = self.base_layer.as_mut().filter(|_| !changes.is_empty()) {
+                base_layer.record_changes(&superblock, changes);
+            }
         }
         let layers = &mut self.layers[domain as usize];
         let pages = layers.frozen.insert(std::mem::replace(&mut layers.active, active).into());

@@ -1,4 +1,4 @@
-//! The stored format, version 1. Pages have 8 KiB, integers are little-endian, and every page or byte
+//! The stored format. Pages have 8 KiB, integers are little-endian, and every page or byte
 //! that is not described here is zero.
 //!
 //! | Pages | Domain |
@@ -20,6 +20,7 @@
 //! - `free_extents[k]` heads a list of free extents of extent `k`'s length, linked by their first four
 //!   bytes. `free_inode` heads a list of free inodes, linked by `link`. Both end with 0.
 //! - Directories are specified in `directories.rs`.
+//! - `version` is 1, or 2 for a `Data` domain that has a base image. `base_image.rs` specifies that.
 
 use std::ops::Range;
 
@@ -37,7 +38,8 @@ pub(crate) const MAX_FILE_BYTES: u64 = PAGE_BYTES << (EXTENT_COUNT - 1);
 pub(crate) const MAX_INODE_COUNT: u32 = 1 << 26;
 
 const MAGIC: [u8; 8] = *b"pagefs\0\0";
-const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const BASE_IMAGE_FORMAT_VERSION: u32 = 2;
 
 /// A set of files that is committed as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -231,11 +233,15 @@ pub(crate) struct Superblock {
 }
 
 impl Superblock {
-    pub fn encode(&self, mut page: &mut [u8]) {
+    pub fn encode(&self, version: u32, mut page: &mut [u8]) {
         page.put_slice(&MAGIC);
-        let fields = [FORMAT_VERSION, self.next_page, self.used_page_count, self.free_inode];
+        let fields = [version, self.next_page, self.used_page_count, self.free_inode];
         fields.iter().chain(&self.free_extents).for_each(|&value| page.put_u32_le(value));
         self.inode_table.encode(page);
+    }
+
+    pub fn decode_version(page: &[u8]) -> u32 {
+        (&page[MAGIC.len()..]).get_u32_le()
     }
 
     /// Returns `None` if the domain has never been committed.
@@ -246,8 +252,9 @@ impl Superblock {
         }
         let version = page.get_u32_le();
         ensure_valid!(
-            magic == MAGIC && version == FORMAT_VERSION,
-            "the superblock has magic={magic:02x?} and version={version}, expected version {FORMAT_VERSION}"
+            magic == MAGIC && (FORMAT_VERSION..=BASE_IMAGE_FORMAT_VERSION).contains(&version),
+            "the superblock has magic={magic:02x?} and version={version}, expected version \
+             {FORMAT_VERSION} to {BASE_IMAGE_FORMAT_VERSION}"
         );
         let [next_page, used_page_count, free_inode] = [(); 3].map(|()| page.get_u32_le());
         ensure_valid!(

@@ -9,6 +9,7 @@
 //! so PostgreSQL recovers from it however old the instant is.
 
 mod allocation;
+mod base_image;
 mod directories;
 mod dirty_pages;
 mod error;
@@ -16,12 +17,14 @@ mod file_system;
 mod files;
 mod format;
 mod init_forks;
+mod initialization;
 mod namespace;
 mod postgres;
 mod spill_file;
 mod startup;
 mod transaction;
 
+pub use base_image::{BaseImage, BaseImageCache};
 pub use directories::DirectoryEntry;
 pub use dirty_pages::{DirtyPages, MemoryBudget};
 pub use error::{FileError, FileResult};

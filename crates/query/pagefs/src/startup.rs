@@ -3,11 +3,12 @@
 use bytes::Bytes;
 
 use crate::{
-    ControlState, Domain, FileError, FileResult, InodeId, Transaction, format::PAGE_BYTES, postgres,
+    BaseImageCache, ControlState, Domain, FileError, FileResult, InodeId, Transaction,
+    base_image::BaseLayer, format::PAGE_BYTES, postgres,
 };
 
 impl Transaction<'_> {
-    pub(crate) fn load_domains(&mut self) -> FileResult<()> {
+    pub(crate) fn load_domains(&mut self, images: &BaseImageCache) -> FileResult<()> {
         let stored_domains = [Domain::Wal, Domain::Data];
         self.read_pages(
             stored_domains.map(|domain| Some(domain.get_superblock_page())).into_iter(),
@@ -22,6 +23,9 @@ impl Transaction<'_> {
             self.file_system.is_new = true;
             return stored_domains.into_iter().try_for_each(|domain| self.format_domain(domain));
         }
+        let superblock = self.read_page(Domain::Data.get_superblock_page())?;
+        self.file_system.base_layer =
+            BaseLayer::load(&superblock, images, |numbers| self.read_pages(numbers.map(Some)))?;
         for domain in stored_domains {
             for orphan in self.list_all_entries(InodeId::get_orphan_directory(domain))? {
                 self.free_orphan(orphan.inode_id)?;

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Domain, FileError, FileResult, FileSystem, InodeId, PageSource,
     dirty_pages::ZERO_PAGE,
-    format::{Inode, Superblock},
+    format::{FORMAT_VERSION, Inode, Superblock},
 };
 
 pub struct Transaction<'a> {
@@ -71,7 +71,10 @@ impl Transaction<'_> {
             if domain == Domain::Local {
                 Some(ZERO_PAGE.clone())
             } else {
-                (self.source)(page_number)
+                let base_layer = self.file_system.base_layer.as_ref();
+                base_layer
+                    .and_then(|it| it.find_page(page_number))
+                    .or_else(|| (self.source)(page_number))
             }
         }))
     }
@@ -136,7 +139,10 @@ impl Transaction<'_> {
             .ok_or_else(|| FileError::Corrupt(format!("domain={domain:?} has no superblock")))
     }
 
+    /// A base image is added to it by [`FileSystem::freeze_changes`].
     pub(crate) fn write_superblock(&mut self, domain: Domain, superblock: &Superblock) {
-        self.edit_page(domain.get_superblock_page(), &ZERO_PAGE, |page| superblock.encode(page));
+        self.edit_page(domain.get_superblock_page(), &ZERO_PAGE, |page| {
+            superblock.encode(FORMAT_VERSION, page)
+        });
     }
 }

@@ -14,7 +14,7 @@ const INITDB_TIMEOUT: Duration = Duration::from_secs(600);
 /// The last line of `assets/initialize.sh`.
 const SUCCESS_MARKER: &str = "initdb succeeded";
 
-/// By major version. Each takes about 25 MB.
+/// By major version. Each takes about 10 MB.
 #[derive(Default)]
 pub struct Templates(Mutex<BTreeMap<u8, Arc<Template>>>);
 
@@ -56,5 +56,5 @@ async fn create_template(installation: &Installation, mut sandbox: Sandbox) -> R
         let path = format!("/proc/self/fd/{}/data", temporary_directory.as_raw_fd());
         Template::read_directory(path.as_ref())
     };
-    Ok(task::spawn_blocking(read_template).await.map_err(std::io::Error::from)??)
+    task::spawn_blocking(read_template).await.map_err(std::io::Error::from)?
 }

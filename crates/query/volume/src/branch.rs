@@ -1,14 +1,14 @@
 //! An attached branch: its file system, and the committed pages under it.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use pagefork_pagefs::{
-    Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource,
-    Transaction,
+    BaseImageCache, Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE,
+    PageSource, Transaction,
 };
 use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
 use pagefork_store_client::{Client, OwnerWriter, Snapshot, TenantQuota};
@@ -30,6 +30,9 @@ use crate::{
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// An image is identified by its content, so all users in the process share it.
+pub(crate) static BASE_IMAGES: LazyLock<BaseImageCache> = LazyLock::new(Default::default);
 
 pub(crate) struct Branch {
     pub client: Client,
@@ -89,7 +92,9 @@ pub(crate) async fn open_file_system(
     }
     let mut fetched = FetchedPages::default();
     loop {
-        match FileSystem::open(budget.clone(), &|number| fetched.find_page(head, number)) {
+        match FileSystem::open(budget.clone(), &BASE_IMAGES, &|number| {
+            fetched.find_page(head, number)
+        }) {
             Err(FileError::MissingPages(numbers)) => {
                 let pages = head.snapshot.read_pages(numbers.iter().copied()).await?;
                 fetched.add_pages(&head.snapshot, &numbers, pages);

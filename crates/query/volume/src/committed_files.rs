@@ -10,7 +10,7 @@ use pagefork_store_client::Snapshot;
 use pagefork_types::Result;
 use rustc_hash::FxHashMap;
 
-use crate::branch::convert_file_error;
+use crate::branch::{BASE_IMAGES, convert_file_error};
 
 /// Returns up to one page of each file, or `None` for a missing one. `paths` are relative to the data directory.
 pub async fn read_committed_files<const N: usize>(
@@ -36,7 +36,7 @@ fn read_files<const N: usize>(
 ) -> FileResult<[Option<Bytes>; N]> {
     // Opening a file system writes only the few pages of its empty domains, so nothing spills.
     let budget = Arc::new(MemoryBudget::new(u64::MAX, PathBuf::new()));
-    FileSystem::open(budget, source)?.run_transaction(source, |files| {
+    FileSystem::open(budget, &BASE_IMAGES, source)?.run_transaction(source, |files| {
         let mut contents = [const { None }; N];
         for (content, path) in contents.iter_mut().zip(paths) {
             *content = read_file(files, path)?;

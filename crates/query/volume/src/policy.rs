@@ -151,7 +151,7 @@ mod tests {
         const IN_PRODUCTION: u8 = 6;
         let source = &|_| Some(vec![0; PAGE_SIZE].into());
         let budget = MemoryBudget::new(1 << 30, std::env::temp_dir());
-        let mut file_system = FileSystem::open(budget.into(), source).unwrap();
+        let mut file_system = FileSystem::open(budget.into(), &Default::default(), source).unwrap();
         let mut policy = PersistPolicy::new(&file_system, BranchHistory::Restarted);
         policy.phase = Phase::Persisting;
         let [control_id, table_id] = ["pg_control", "16384"].map(|name| {

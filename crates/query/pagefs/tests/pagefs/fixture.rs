@@ -7,8 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use pagefork_pagefs::{
-    Changes, Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE,
-    PageSource, Transaction,
+    BaseImage, BaseImageCache, Changes, Domain, FileError, FileResult, FileSystem, InodeId,
+    MemoryBudget, PAGE_SIZE, PageSource, Transaction,
 };
 use pagefork_types::PageNumber;
 
@@ -20,6 +20,14 @@ const MEMORY_BYTES: u64 = 256 << 10;
 pub type Pages = BTreeMap<PageNumber, Bytes>;
 /// Each file's content by path. `None` is a directory.
 pub type Tree = BTreeMap<String, Option<Vec<u8>>>;
+
+/// The directories of [`Fixture::create`], and four files of `byte` with up to 20 pages.
+pub fn create_image_tree(byte: u8) -> Tree {
+    let directories = ["base", "global", "pg_wal"].map(|path| (path.into(), None));
+    let files = [("base/x", 20), ("base/y", 0), ("global/x", 2), ("global/y", 7)]
+        .map(|(path, page_count)| (path.into(), Some(vec![byte; page_count * PAGE_SIZE + 100])));
+    directories.into_iter().chain(files).collect()
+}
 
 pub struct Fixture {
     pub pages: Pages,
@@ -73,9 +81,17 @@ impl Fixture {
     }
 
     pub fn open_with_budget(pages: Pages, budget: MemoryBudget) -> FileResult<Self> {
+        Self::open_with_images(pages, budget, &BaseImageCache::default())
+    }
+
+    pub fn open_with_images(
+        pages: Pages,
+        budget: MemoryBudget,
+        images: &BaseImageCache,
+    ) -> FileResult<Self> {
         let budget = Arc::new(budget);
         let mut read_count = 0;
-        let open = |source: PageSource<'_>| FileSystem::open(budget.clone(), source);
+        let open = |source: PageSource<'_>| FileSystem::open(budget.clone(), images, source);
         let file_system = run_with_pages(&pages, &mut read_count, open)?;
         Ok(Self { pages, file_system, budget, read_count, is_storage_full: false })
     }
@@ -86,6 +102,21 @@ impl Fixture {
         for path in ["base", "global", "pg_wal"] {
             fixture.create_file(path, true).unwrap();
         }
+        fixture.commit_all();
+        fixture
+    }
+
+    /// Has committed a base image with `tree`.
+    pub fn create_from_image(tree: &Tree) -> Self {
+        let image = BaseImage::create(|files| {
+            tree.iter().try_for_each(|(path, content)| {
+                let (parent, name) = find_parent(files, path)?;
+                let id = files.create_file(parent, name, content.is_none())?.inode_id;
+                content.iter().try_for_each(|content| files.write_file(id, 0, content))
+            })
+        });
+        let mut fixture = Self::open(Pages::new()).unwrap();
+        fixture.file_system.install_base_image(image.unwrap().into()).unwrap();
         fixture.commit_all();
         fixture
     }

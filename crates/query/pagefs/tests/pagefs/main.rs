@@ -1,3 +1,4 @@
+mod base_images;
 mod behavior;
 mod fixture;
 mod fuzzing;

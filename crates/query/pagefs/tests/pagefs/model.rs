@@ -4,7 +4,7 @@ use pagefork_fuzz::Random;
 use pagefork_pagefs::{Changes, Domain, PAGE_SIZE};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
-use crate::fixture::{Fixture, Tree, split_path};
+use crate::fixture::{Fixture, Tree, create_image_tree, split_path};
 
 const DIRECTORY_PATHS: [&str; 5] =
     ["base/a", "base/a/b", "base/pgsql_tmp", "pg_snapshots", "pg_wal/archive_status"];
@@ -44,6 +44,19 @@ struct Model {
 }
 
 impl Model {
+    fn new(seed: u64, mut fixture: Fixture) -> Self {
+        println!("seed={seed}");
+        let tree = fixture.read_tree().unwrap();
+        Self {
+            random: Random::seed_from_u64(seed),
+            fixture,
+            committed_tree: tree.clone(),
+            tree,
+            hidden_segments: Tree::new(),
+            commits_in_flight: [None, None],
+        }
+    }
+
     fn choose_file_path(&mut self) -> String {
         let directories = [&DIRECTORY_PATHS[..], &FIXED_DIRECTORY_PATHS].concat();
         let directory = directories.choose(&mut self.random).unwrap();
@@ -153,19 +166,19 @@ impl Model {
 }
 
 #[test]
+fn match_model_on_a_base_image() {
+    let tree = create_image_tree(0xab);
+    for seed in 0..40 {
+        let mut model = Model::new(seed, Fixture::create_from_image(&tree));
+        assert!(model.tree == tree);
+        (0..300).for_each(|_| model.run_step());
+    }
+}
+
+#[test]
 fn match_model_with_a_crash_after_every_commit() {
     for seed in 0..20 {
-        println!("seed={seed}");
-        let mut fixture = Fixture::create();
-        let tree = fixture.read_tree().unwrap();
-        let mut model = Model {
-            random: Random::seed_from_u64(seed),
-            fixture,
-            committed_tree: tree.clone(),
-            tree,
-            hidden_segments: Tree::new(),
-            commits_in_flight: [None, None],
-        };
+        let mut model = Model::new(seed, Fixture::create());
         (0..1500).for_each(|_| model.run_step());
 
         for (path, content) in model.tree.clone().into_iter().rev() {
