@@ -13,6 +13,8 @@ pub struct TenantPolicy {
     pub allows_nested_names: bool,
     /// Whether a snapshot may still be read after later commits have superseded it.
     pub needs_snapshot_leases: bool,
+    /// Whether the engine has buffers of its own, so that a query node's cache has few hits for each miss.
+    pub caches_compressed_pages: bool,
     /// The bit of a commit's `engine_tag` that marks a client's transaction, or 0 without background commits.
     transaction_mask: u64,
     decode_fields: fn(TimelineAttributes) -> CommitFields,
@@ -35,6 +37,7 @@ impl Engine {
                 // `@libsql/client` drops the last segment of a URL without a trailing slash.
                 allows_nested_names: false,
                 needs_snapshot_leases: true,
+                caches_compressed_pages: false,
                 transaction_mask: 0,
                 decode_fields: |attributes| CommitFields {
                     used_page_count: attributes.page_count,
@@ -47,6 +50,7 @@ impl Engine {
                 allows_nested_names: true,
                 // Only its owner reads a branch, at the head or the fork point.
                 needs_snapshot_leases: false,
+                caches_compressed_pages: true,
                 transaction_mask: PostgresTag::TRANSACTION_BIT,
                 decode_fields: |attributes| {
                     let tag = PostgresTag::from(attributes.engine_tag);

@@ -27,6 +27,9 @@ const ACTIVITY_INTERVAL: Duration = Duration::from_secs(60);
 /// Protected entries are examined only while less than this fraction of the bytes is on probation.
 const PROBATION_DIVISOR: u64 = 8;
 const MAX_READ_COUNT: u8 = 3;
+/// A miss costs about the same at any size. So the use of an entry with a fraction of this size counts several times.
+const FULL_ENTRY_BYTES: u32 = 4096;
+const MAX_READ_WEIGHT: u32 = 8;
 /// Once space is contended, a read in this first fraction of an entry's probation belongs to the use that inserted it.
 const FIRST_USE_DIVISOR: usize = 8;
 /// The cache remembers one evicted key per this many bytes of capacity: four for each typical entry.
@@ -64,6 +67,10 @@ struct Entry<V> {
     /// Each examination takes one away.
     read_count: AtomicU8,
     is_protected: bool,
+}
+
+fn get_read_weight(size_bytes: u32) -> u8 {
+    (FULL_ENTRY_BYTES / size_bytes.max(1)).clamp(1, MAX_READ_WEIGHT) as u8
 }
 
 impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
@@ -109,8 +116,9 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
         let is_new_use = entry.is_protected
             || shard.size_bytes < shard.capacity_bytes / 2
             || age >= shard.queues[0].len() / FIRST_USE_DIVISOR;
-        if read_count < MAX_READ_COUNT && is_new_use {
-            entry.read_count.store(read_count + 1, Relaxed);
+        let weight = get_read_weight(entry.size_bytes);
+        if read_count < MAX_READ_COUNT * weight && is_new_use {
+            entry.read_count.store(read_count + weight, Relaxed);
         }
         if entry.interval_number.load(Relaxed) != shard.interval_number {
             entry.interval_number.store(shard.interval_number, Relaxed);
@@ -129,7 +137,7 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
             (shard.interval_start, shard.interval_number) = (now, shard.interval_number + 1);
         }
         let (slot, hash) = shard.find_evicted_hash(&key);
-        let read_count = u8::from(*slot == hash).into();
+        let read_count = ((1 + u8::from(*slot == hash)) * get_read_weight(size_bytes) - 1).into();
         shard.insertion_count = shard.insertion_count.wrapping_add(1);
         let (interval_number, insertion_number) =
             (shard.interval_number.into(), shard.insertion_count);
@@ -275,6 +283,16 @@ mod tests {
         }
         read_new_keys_twice(4 * CAPACITY);
         assert!(read_keys(&cache, 1, 0..1000) < 100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_small_entries_longer_than_large_ones() {
+        let cache = create_cache();
+        for key in 0..100 {
+            cache.insert((TenantId(1), key), (), if key < 50 { 256 } else { 4096 });
+        }
+        read_keys(&cache, 1, 1000..1000 + 3 * CAPACITY);
+        assert_eq!([0..50, 50..100].map(|keys| read_keys(&cache, 1, keys)), [0, 50]);
     }
 
     #[tokio::test(start_paused = true)]

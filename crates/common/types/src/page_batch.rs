@@ -62,9 +62,13 @@ pub struct PageWrite<'a> {
     pub payload: &'a [u8],
 }
 
-impl PageWrite<'_> {
+impl<'a> PageWrite<'a> {
     pub fn is_image(&self) -> bool {
         self.encoding != PageEncoding::Delta
+    }
+
+    pub fn get_compressed_image(&self) -> Option<&'a [u8]> {
+        (self.encoding == PageEncoding::CompressedImage).then_some(self.payload)
     }
 
     /// Applies the write to `page`, which for a delta holds the previous version. Does not verify

@@ -23,7 +23,7 @@ use rustc_hash::FxHashSet;
 use tokio::{sync::watch, task::JoinSet, time::Instant};
 
 use crate::{
-    BranchLock, Client, Snapshot,
+    BranchLock, CachedPage, Client, Snapshot,
     change_index::PagePosition,
     client::{appends::RetryPolicy, renewal::renew_stage, snapshot::SnapshotState},
     completion::run_to_completion,
@@ -422,10 +422,17 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
     // No lookup of the head finds a position inside a group, so only the last version of a page is cached.
     let mut later_page_numbers = FxHashSet::default();
     for (commit, &lsn) in commits.iter().zip(&lsns).rev() {
-        for &(page_number, ref page) in &commit.images {
+        for (&(page_number, ref page), write) in
+            commit.images.iter().zip(commit.record.pages.iter())
+        {
             if lsns.len() == 1 || later_page_numbers.insert(page_number) {
                 let position = PagePosition { timeline_id: info.timeline.id, lsn, page_number };
-                client.0.cache.insert((*tenant_id, position), page.clone());
+                let block =
+                    write.get_compressed_image().filter(|_| write.page_number == page_number);
+                client
+                    .0
+                    .cache
+                    .insert((*tenant_id, position), CachedPage::new(info.engine, page, block));
             }
         }
     }

@@ -30,4 +30,5 @@ pub use client::snapshot::{PageMiss, Snapshot};
 pub use client::{BranchAddress, Client};
 pub use commit::CommitBuilder;
 pub use owner_writer::OwnerWriter;
+pub use page_cache::CachedPage;
 pub use quota::{ConnectionPermit, ListPermit, TenantQuota};

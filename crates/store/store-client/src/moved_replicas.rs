@@ -14,7 +14,10 @@ use pagefork_types::{ErrorCode, NodeId, Result};
 use smallvec::SmallVec;
 use tokio::time;
 
-use crate::{Snapshot, storage_reader::PageDecoder};
+use crate::{
+    Snapshot,
+    storage_reader::{DecodedPage, PageDecoder},
+};
 
 /// While a read is unanswered, the log is asked for the segment's replicas this often.
 const CHECK_INTERVAL: Duration = Duration::from_millis(300);
@@ -28,7 +31,7 @@ impl Snapshot {
         request: &ReadPages,
         base_pages: &[Option<Bytes>],
         mut replicas: Replicas,
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<Vec<DecodedPage>> {
         let reader = &self.0.client.0.storage_reader;
         let decoder = PageDecoder { layout: self.0.info.layout, base_pages };
         loop {

@@ -1,6 +1,7 @@
 //! The pages that a node caches for all its tenants.
 
 use bytes::Bytes;
+use pagefork_protocol::tenant::Engine;
 use pagefork_scheduler::TenantCache;
 use pagefork_types::TenantId;
 
@@ -11,23 +12,89 @@ const ENTRY_OVERHEAD_BYTES: u32 = 192;
 
 pub(crate) type PageKey = (TenantId, PagePosition);
 
-pub(crate) struct PageCache(TenantCache<PagePosition, Bytes>);
+#[derive(Clone)]
+pub struct CachedPage {
+    content: Bytes,
+    page_size: u32,
+}
+
+impl CachedPage {
+    /// `compressed_page` is `page` as an LZ4 block, if the caller has one.
+    pub(crate) fn new(engine: Engine, page: &Bytes, compressed_page: Option<&[u8]>) -> Self {
+        let copy_if_smaller = |block: &[u8]| {
+            (block.len() <= page.len() - page.len() / 8).then(|| Bytes::copy_from_slice(block))
+        };
+        let block = match compressed_page {
+            _ if !engine.get_policy().caches_compressed_pages => None,
+            Some(block) => copy_if_smaller(block),
+            None => copy_if_smaller(&lz4_flex::block::compress(page)),
+        };
+        Self { content: block.unwrap_or_else(|| page.clone()), page_size: page.len() as u32 }
+    }
+
+    pub(crate) fn from_uncompressed(page: Bytes) -> Self {
+        Self { page_size: page.len() as u32, content: page }
+    }
+
+    /// Returns the page, or an LZ4 block that is shorter.
+    pub fn get_content(&self) -> &Bytes {
+        &self.content
+    }
+
+    pub(crate) fn decode_page(self) -> Bytes {
+        if self.content.len() == self.page_size as usize {
+            return self.content;
+        }
+        let page = lz4_flex::block::decompress(&self.content, self.page_size as usize);
+        page.expect("the block was verified or created by this node").into()
+    }
+}
+
+pub(crate) struct PageCache(TenantCache<PagePosition, CachedPage>);
 
 pub(crate) fn create_page_cache(capacity_bytes: u64) -> PageCache {
     PageCache(TenantCache::new(capacity_bytes))
 }
 
 impl PageCache {
-    pub fn get(&self, key: &PageKey) -> Option<Bytes> {
+    pub fn get_entry(&self, key: &PageKey) -> Option<CachedPage> {
         self.0.get(key)
     }
 
-    pub fn insert(&self, key: PageKey, page: Bytes) {
-        let size_bytes = page.len() as u32 + ENTRY_OVERHEAD_BYTES;
+    pub fn get(&self, key: &PageKey) -> Option<Bytes> {
+        self.get_entry(key).map(CachedPage::decode_page)
+    }
+
+    pub fn insert(&self, key: PageKey, page: CachedPage) {
+        let size_bytes = page.content.len() as u32 + ENTRY_OVERHEAD_BYTES;
         self.0.insert(key, page, size_bytes);
     }
 
     pub fn remove(&self, key: &PageKey) {
         self.0.remove(key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compress_only_the_compressible_pages_of_postgres() {
+        let postgres = Engine::Postgres { major_version: 18 };
+        let hashes = (0..2048u32).map(|index| index.wrapping_mul(index).wrapping_mul(0x9e37_79b1));
+        let random_page = Bytes::from_iter(hashes.flat_map(u32::to_le_bytes));
+        let sparse_page = Bytes::from([&random_page[..100], &[0; 8092]].concat());
+        for (engine, page, is_compressed) in [
+            (postgres, &sparse_page, true),
+            (postgres, &random_page, false),
+            (Engine::Sqlite, &sparse_page, false),
+        ] {
+            for block in [None, Some(lz4_flex::block::compress(page))] {
+                let entry = CachedPage::new(engine, page, block.as_deref());
+                assert_eq!(entry.get_content().len() < 200, is_compressed);
+                assert!(entry.decode_page() == page);
+            }
+        }
     }
 }

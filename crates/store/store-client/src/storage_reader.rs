@@ -40,6 +40,18 @@ pub(crate) fn get_zero_page(layout: TenantLayout) -> Bytes {
     Bytes::from_static(&ZERO_BYTES[..layout.page_size as usize])
 }
 
+pub(crate) struct DecodedPage {
+    pub page: Bytes,
+    /// The LZ4 block that the page was sent as. It keeps the whole response in memory.
+    pub compressed_page: Option<Bytes>,
+}
+
+impl DecodedPage {
+    pub fn create_zero_page(layout: TenantLayout) -> Self {
+        Self { page: get_zero_page(layout), compressed_page: None }
+    }
+}
+
 pub(crate) struct StorageReader {
     small_reads: ReadChannel,
     bulk_reads: ReadChannel,
@@ -75,7 +87,7 @@ impl StorageReader {
         request: &ReadPages,
         decoder: PageDecoder<'_>,
         replicas: &mut [NodeId],
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<Vec<DecodedPage>> {
         replicas.sort_unstable();
         replicas.rotate_left(compute_replica_offset(request) % replicas.len());
         let channel = if request.is_bulk() { &self.bulk_reads } else { &self.small_reads };
@@ -120,7 +132,7 @@ impl ReadChannel {
         request: &ReadPages,
         decoder: PageDecoder<'_>,
         replicas: &mut [NodeId],
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<Vec<DecodedPage>> {
         let start_time = Instant::now();
         let (hedge_delay, caching_id) =
             self.policy.lock().begin_read(request, replicas, start_time);
@@ -172,7 +184,7 @@ impl ReadChannel {
         first_attempt: Attempt,
         start_time: Instant,
         hedge_delay: Duration,
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<Vec<DecodedPage>> {
         let mut attempts = FuturesUnordered::from_iter([first_attempt]);
         // The node and the send time of each attempt, oldest first.
         let mut pending_sends = SmallVec::<[_; 4]>::from_iter([(replicas[0], start_time)]);
@@ -300,13 +312,13 @@ pub(crate) struct PageDecoder<'a> {
 }
 
 impl PageDecoder<'_> {
-    fn decode_pages(self, request: &ReadPages, batch: &PageBatch) -> Result<Vec<Bytes>> {
+    fn decode_pages(self, request: &ReadPages, batch: &PageBatch) -> Result<Vec<DecodedPage>> {
         batch.validate(self.layout.page_size)?;
         let mut writes = batch.iter().peekable();
         let mut pages = Vec::with_capacity(request.page_numbers.len());
         for (index, &page_number) in request.page_numbers.iter().enumerate() {
             let Some(write) = writes.next_if(|write| write.page_number == page_number) else {
-                pages.push(get_zero_page(self.layout));
+                pages.push(DecodedPage::create_zero_page(self.layout));
                 continue;
             };
             let mut page = match self.base_pages.get(index) {
@@ -315,7 +327,9 @@ impl PageDecoder<'_> {
             };
             write.apply_to(&mut page)?;
             verify_page_checksum(request.segment.tenant_id, page_number, &page, write.checksum)?;
-            pages.push(page.into());
+            let compressed_page =
+                write.get_compressed_image().map(|it| batch.as_bytes().slice_ref(it));
+            pages.push(DecodedPage { page: page.into(), compressed_page });
         }
         ensure!(
             writes.next().is_none(),

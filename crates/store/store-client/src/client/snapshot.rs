@@ -14,10 +14,10 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::{
-    Client, TenantQuota,
+    CachedPage, Client, TenantQuota,
     chain_position::ChainPosition,
     change_index::{PagePosition, Resolution},
-    storage_reader::get_zero_page,
+    storage_reader::{DecodedPage, get_zero_page},
     tenant_view::SharedTenantView,
 };
 
@@ -151,6 +151,11 @@ impl Snapshot {
         self.look_up_page(page_number).ok()
     }
 
+    /// Like [`Self::get_cached_page`], and does not decompress the page.
+    pub fn get_cache_entry(&self, page_number: PageNumber) -> Option<CachedPage> {
+        self.look_up_entry(page_number).ok()
+    }
+
     /// Like [`Self::get_cached_page`]. The error saves [`Self::read_missing_page`] a second search.
     pub fn find_cached_page(&self, page_number: PageNumber) -> Result<Bytes, PageMiss> {
         self.look_up_page(page_number).map_err(PageMiss)
@@ -260,10 +265,12 @@ impl Snapshot {
         let last_change_lsn =
             positions.iter().map(|position| position.lsn).max().unwrap_or_default();
         let pages = self.read_from_storage(page_numbers, last_change_lsn, true).await?;
-        for (&position, page) in positions.iter().zip(&pages) {
-            self.0.client.0.cache.insert((self.0.tenant_id, position), page.clone());
-        }
-        Ok(pages)
+        let cache_page = |(&position, DecodedPage { page, compressed_page })| {
+            let entry = CachedPage::new(self.0.info.engine, &page, compressed_page.as_deref());
+            self.0.client.0.cache.insert((self.0.tenant_id, position), entry);
+            page
+        };
+        Ok(positions.iter().zip(pages).map(cache_page).collect())
     }
 
     /// Reads the page from a storage node, bypassing the cache. Only a page in a segment that has
@@ -271,7 +278,7 @@ impl Snapshot {
     pub async fn read_page_uncached(&self, page_number: PageNumber) -> Result<Bytes> {
         self.get_quota().admit_work(Rate::ReadPages, 1, self.get_priority()).await?;
         let read = self.read_from_storage(vec![page_number], self.0.info.lsn, false);
-        Ok(read.count_as(Stage::PageRead).await?.remove(0))
+        Ok(read.count_as(Stage::PageRead).await?.remove(0).page)
     }
 
     /// Reads the pages from storage nodes, bypassing the cache. The read quota only slows it.
@@ -290,21 +297,25 @@ impl Snapshot {
             .flat_map(|page_numbers| page_numbers.chunks(MAX_PAGES_PER_READ));
         let reads: Vec<_> =
             reads.map(|numbers| self.read_from_storage(numbers.to_vec(), lsn, false)).collect();
-        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+        Ok(try_join_all(reads).await?.into_iter().flatten().map(|it| it.page).collect())
     }
 
     /// Returns the page, or on a miss the position under which to cache it.
     fn look_up_page(&self, page_number: PageNumber) -> Result<Bytes, Resolution> {
+        self.look_up_entry(page_number).map(CachedPage::decode_page)
+    }
+
+    fn look_up_entry(&self, page_number: PageNumber) -> Result<CachedPage, Resolution> {
         let SnapshotState { client, tenant_id, view, info } = &*self.0;
         if page_number >= info.attributes.page_count {
-            return Ok(get_zero_page(info.layout));
+            return Ok(CachedPage::from_uncompressed(get_zero_page(info.layout)));
         }
         if let Some(page) = self.get_speculation().and_then(|it| it.get_page(page_number)) {
-            return Ok(page);
+            return Ok(CachedPage::from_uncompressed(page));
         }
         let resolution =
             view.read().changes.resolve_position(&info.timeline, info.lsn, page_number);
-        client.0.cache.get(&(*tenant_id, resolution.position)).ok_or(resolution)
+        client.0.cache.get_entry(&(*tenant_id, resolution.position)).ok_or(resolution)
     }
 
     /// Learns which pages the timelines wrote at which the resolution of `page_number` stops. A request outlasts
@@ -335,12 +346,15 @@ impl Snapshot {
         page_numbers: Vec<PageNumber>,
         last_change_lsn: Lsn,
         may_use_cache: bool,
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<Vec<DecodedPage>> {
         let SnapshotState { tenant_id, view, info, .. } = &*self.0;
         let index = info.layout.get_segment_index(page_numbers[0]);
         let segment = view.read().segments.get(&index).cloned();
         let Some(segment) = segment.filter(|_| last_change_lsn > Lsn::ZERO) else {
-            return Ok(vec![get_zero_page(info.layout); page_numbers.len()]);
+            return Ok(page_numbers
+                .iter()
+                .map(|_| DecodedPage::create_zero_page(info.layout))
+                .collect());
         };
         let mut request = ReadPages {
             segment: SegmentKey { tenant_id: *tenant_id, index },

@@ -5,7 +5,7 @@ use pagefork_protocol::lookup::SnapshotInfo;
 use pagefork_types::{Lsn, PageBatch, TenantId, compute_page_checksum};
 use rustc_hash::FxHashMap;
 
-use crate::{Client, change_index::PagePosition, tenant_view::SharedTenantView};
+use crate::{CachedPage, Client, change_index::PagePosition, tenant_view::SharedTenantView};
 
 struct PageVersion {
     position: PagePosition,
@@ -51,7 +51,10 @@ impl Client {
         }
         for PageVersion { position, page, checksum } in versions.into_values() {
             if compute_page_checksum(tenant_id, position.page_number, &page) == checksum {
-                self.0.cache.insert((tenant_id, position), page.into());
+                self.0.cache.insert(
+                    (tenant_id, position),
+                    CachedPage::new(head.engine, &page.into(), None),
+                );
             }
         }
     }
