@@ -1,11 +1,17 @@
-//! Detects sequential reads of a file, and selects the ranges to fetch ahead of them.
+//! Selects the pages to fetch before they are read: the neighbors of a missing page, and those ahead of a scan.
 
 use std::ops::Range;
 
-use pagefork_pagefs::InodeId;
+use bytes::Bytes;
+use pagefork_pagefs::{Domain, FileError, FileResult, InodeId, PAGE_SIZE, Transaction};
 
-/// A scan is prefetched once it has read this much.
-const MIN_SCAN_BYTES: u64 = 16 << 10;
+/// A file of up to this size is fetched whole. A free space map has three pages, and a search reads them all.
+const SMALL_FILE_BYTES: u32 = 4 * PAGE_SIZE as u32;
+/// A recovery reads a segment's header, and then the WAL from its checkpoint on, which is usually short.
+const WAL_FETCH_BYTES: u32 = 8 * PAGE_SIZE as u32;
+
+/// A scan is prefetched once it has read this much. Two adjacent pages are common in an index scan.
+const MIN_SCAN_BYTES: u64 = 32 << 10;
 /// A prefetch is as far ahead as the scan has read, up to this distance. A scan that ends early thus
 /// fetches at most as much again.
 const MAX_DISTANCE_BYTES: u64 = 16 << 20;
@@ -16,6 +22,24 @@ const MIN_PREFETCH_BYTES: u64 = 1 << 20;
 const MAX_GAP_BYTES: u64 = 256 << 10;
 /// The workers of a parallel query scan different parts of one file.
 const MAX_SCAN_COUNT: usize = 16;
+
+/// Like [`Transaction::read_file`], but `MissingPages` also lists the pages that are likely to be read next.
+pub(crate) fn read_with_neighbors(
+    files: &Transaction<'_>,
+    id: InodeId,
+    offset: u64,
+    length: u32,
+) -> FileResult<Vec<Bytes>> {
+    let result = files.read_file(id, offset, length);
+    if let Err(FileError::MissingPages(_)) = result {
+        if files.get_metadata(id)?.size <= SMALL_FILE_BYTES.into() {
+            files.read_file(id, 0, SMALL_FILE_BYTES)?;
+        } else if id.domain == Domain::Wal && offset > 0 {
+            files.read_file(id, offset, length.max(WAL_FETCH_BYTES))?;
+        }
+    }
+    result
+}
 
 /// The recent scans of one branch, the most recently continued last.
 #[derive(Default)]

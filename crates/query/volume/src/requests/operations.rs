@@ -10,7 +10,7 @@ use pagefork_pagefs::{Domain, FileError, FileResult, InodeId, Metadata, PAGE_SIZ
 use pagefork_types::PageNumber;
 
 use super::{channel::Channel, open_files::OpenFile, paths::VolumePath};
-use crate::{branch::OperationResult, commits::Flush};
+use crate::{branch::OperationResult, commits::Flush, prefetch::read_with_neighbors};
 
 /// A read-only file in the data directory. Opening it commits all WAL written so far, and its content
 /// is the resulting LSN in decimal.
@@ -293,7 +293,8 @@ impl Channel {
             }
         };
         self.start_prefetch(self.branch.list_prefetch_pages(id, offset, length));
-        let slices = self.run_transaction(|files| files.read_file(id, offset, length)).await?;
+        let slices =
+            self.run_transaction(|files| read_with_neighbors(files, id, offset, length)).await?;
         Ok(create_data_reply(slot, slices.iter().map(|slice| &slice[..])))
     }
 
