@@ -27,7 +27,8 @@ The simulator charges 0.6 ms for a message and 5 ms for a handshake, and runs Ra
 | With both, and a joining node probes after 2 s | 12 s | 2,121 handshakes |
 | With both, and it probes after 8 s | 9 s | 1,116 handshakes. A pause and the leader's crash cost at most 0.2 s of answers later than 1 s |
 
-The last step has a price: a new node that is cut off from the leading controller joined after 17 s instead of 1.6 s.
+The last step had a price: a new node that is cut off from the leading controller joined after 17 s instead of 1.6 s. Such a node now asks the follower that has redirected it
+whether it may probe at once, and each controller permits one such probe a second. It joins after 1.5 s. The mass start takes 8.4 s and 1,179 handshakes.
 The two mechanisms and the thread were not measured one by one.
 
 These runs used real processes of a development build, once each, on a machine whose load average was 50 to 400:

@@ -6,3 +6,5 @@ Each was written before its run. Processes on one machine share a kernel and its
 
 1. On 12 query machines of 8 cores: do PostgreSQL starts still queue on a few nodes while others idle? Which penalties and how many concurrent starts suit a network
    with round trips of 3 ms? What happens to the limits when one machine has a third of its speed?
+2. On 100 small machines with the standard SQLite data and the default segments: does any query node idle, and does any storage node saturate while others do not?
+   Do all shards load at once? Which role ends the rate below 2,000 jobs/s?

@@ -6,8 +6,11 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_platform::RandomSource;
-use pagefork_protocol::cluster::ClusterMap;
+use pagefork_protocol::{cluster::ClusterMap, define_request};
+use pagefork_rpc::Router;
+use pagefork_scheduler::TokenBucket;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::Instant};
 
 /// A cluster of up to this many nodes has no backoff.
@@ -20,6 +23,24 @@ const MAX_JOINING_INTERVAL: Duration = Duration::from_secs(2);
 const JOINING_TIME_DIVISOR: u32 = 8;
 /// The interval between probes doubles this often.
 const MAX_PROBE_DOUBLING_COUNT: u32 = 4;
+/// Each controller permits this many probes ahead of their schedule.
+const EARLY_PROBES_PER_SECOND: u64 = 1;
+const EARLY_PROBE_BURST_DURATION: Duration = Duration::from_secs(4);
+
+/// A joining node asks a controller that has redirected it whether it may probe the leader through it now. Only that
+/// controller can tell one node that is cut off from many that overload the leader.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReserveProbe;
+define_request!(189, ReserveProbe => bool);
+
+/// For every controller, also a follower.
+pub fn add_probe_route(router: &mut Router) {
+    let bucket =
+        TokenBucket::new(EARLY_PROBES_PER_SECOND, EARLY_PROBE_BURST_DURATION, Instant::now());
+    router.add_route(Arc::new(Mutex::new(bucket)), |bucket, ReserveProbe| {
+        std::future::ready(Ok(bucket.lock().try_reserve(1, Duration::ZERO, Instant::now()).is_ok()))
+    });
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum ProbeKind {
@@ -68,6 +89,10 @@ impl ControllerBackoff {
             *time = now + interval * (1 << *count);
         }
         is_due
+    }
+
+    pub fn is_joining(&self) -> bool {
+        self.map.borrow().nodes.is_empty()
     }
 
     pub fn record_response(&self) {

@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
 use crate::{
-    controller_backoff::{ControllerBackoff, ProbeKind},
+    controller_backoff::{ControllerBackoff, ProbeKind, ReserveProbe},
     relay::{find_responding_address, is_reachable},
     route_search::RouteSearches,
 };
@@ -29,6 +29,7 @@ const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(60);
 /// member either names the same leader, or is the successor of a leader that is paused or cut off.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const PROBE_RESERVATION_TIMEOUT: Duration = Duration::from_millis(200);
 const ROUTE_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
@@ -69,6 +70,20 @@ impl LeaderRoute {
 
     fn try_start_probe(&self, kind: ProbeKind) -> bool {
         self.backoff.get().is_none_or(|backoff| backoff.try_start_probe(kind))
+    }
+
+    /// Returns the address at which `leader` responds, unless the backoff postpones the probe.
+    async fn probe_through_relay(
+        &self,
+        rpc: &RpcClient,
+        probe_rpc: &RpcClient,
+        leader: Arc<str>,
+        relay: Arc<str>,
+    ) -> Option<Arc<str>> {
+        let is_permitted = self.try_start_probe(ProbeKind::Relay)
+            || self.backoff.get().is_some_and(ControllerBackoff::is_joining)
+                && rpc.call(&relay, &ReserveProbe, PROBE_RESERVATION_TIMEOUT).await == Ok(true);
+        if is_permitted { find_responding_address(probe_rpc, leader, relay).await } else { None }
     }
 
     /// Returns the first definite response. `request` may reach several members, several times.
@@ -190,10 +205,13 @@ impl LeaderRoute {
                                 || failed_addresses.contains(&leader))
                                 && relay_probe.is_none()
                                 && split_relayed_address(&address).is_none()
-                                && self.try_start_probe(ProbeKind::Relay)
                             {
-                                let probe =
-                                    find_responding_address(probe_rpc, leader.clone(), address);
+                                let probe = self.probe_through_relay(
+                                    rpc,
+                                    probe_rpc,
+                                    leader.clone(),
+                                    address,
+                                );
                                 relay_probe = Some(Box::pin(probe));
                             }
                             is_redirected = !is_redirected && !failed_addresses.contains(&leader);

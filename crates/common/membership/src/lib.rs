@@ -27,6 +27,7 @@ use std::path::PathBuf;
 pub use bootstrap_id::SharedBootstrapId;
 pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
+pub use controller_backoff::add_probe_route;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth, ProblemKind};
 pub use heartbeat::{MAP_FILE_NAME, join_cluster};
 pub use homes::{ForkHome, ForkWork, Homes, LocalNode, QueryLoad};

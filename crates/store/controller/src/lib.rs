@@ -191,6 +191,7 @@ pub async fn start_controller(
     membership_service::add_routes(&controller, router);
     directory_service::add_routes(&controller, router);
     access_service::add_routes(&controller, router);
+    pagefork_membership::add_probe_route(router);
     router.add_route(controller.clone(), Controller::issue_ticket);
     tokio::spawn(controller.clone().fetch_reported_maps());
     tokio::spawn(run_leader_tasks(controller));

@@ -131,3 +131,21 @@ fn join_through_another_name_of_a_controller() {
         }
     });
 }
+
+#[test]
+fn join_without_backoff_while_one_controller_is_unreachable() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        // One of them leads.
+        for (index, controller) in cluster.controllers.iter().enumerate() {
+            let node = TestNode::new(&simulation, NodeRole::Query, 1 + index);
+            simulation.block_link(&node.host, &controller.host);
+            simulation.block_link(&controller.host, &node.host);
+            let start_time = time::Instant::now();
+            node.start_process().await.unwrap();
+            // In simulated time. The first scheduled probe is due after 4 to 12 s.
+            let duration = start_time.elapsed();
+            assert!(duration < Duration::from_secs(3), "index={index} duration={duration:?}");
+        }
+    });
+}
