@@ -4,15 +4,23 @@ use std::{io, mem, os::fd::RawFd, ptr};
 
 use libc::*;
 
-/// Returns the definition that this library hides.
+/// Returns the definition that this library hides. The postmaster looks it up when it loads the library, because a
+/// lookup faults on the symbol table of every other library.
 macro_rules! find_original {
     ($name:literal, $signature:ty) => {{
         use std::{ffi::c_void, mem, ptr};
 
         use $crate::global::Global;
         static ADDRESS: Global<*mut c_void> = Global::new(ptr::null_mut());
-        if ADDRESS.get().is_null() {
+        #[used]
+        #[unsafe(link_section = ".init_array")]
+        static CONSTRUCTOR: unsafe extern "C" fn() = look_up_address;
+        unsafe extern "C" fn look_up_address() {
             ADDRESS.set(::libc::dlsym(::libc::RTLD_NEXT, $name.as_ptr()));
+        }
+        // The constructor of another library can run first.
+        if ADDRESS.get().is_null() {
+            look_up_address();
         }
         mem::transmute::<*mut c_void, $signature>(ADDRESS.get())
     }};

@@ -22,7 +22,7 @@ pub struct ResourceUsage {
     /// Includes the processes that have exited.
     pub cpu_time: Duration,
     /// The sum of the processes' resident anonymous memory. The program's own counts once, because its
-    /// children share those pages, which include the code of a zygote's clone.
+    /// children share those pages.
     pub private_bytes: u64,
 }
 

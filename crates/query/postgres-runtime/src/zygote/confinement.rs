@@ -2,7 +2,7 @@
 //! `no_new_privs` and user namespace.
 
 use std::{
-    ffi::CString,
+    ffi::{CStr, CString},
     fs::File,
     io,
     os::fd::{AsRawFd, FromRawFd, RawFd},
@@ -35,7 +35,7 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     check_result("unshare", unshare(CLONE_NEWNS | CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS))?;
     let user_id = u32::from_le_bytes(take_bytes(&mut request)?);
     let group_id = u32::from_le_bytes(take_bytes(&mut request)?);
-    replace_temporary_directory(u64::from_le_bytes(take_bytes(&mut request)?))?;
+    cover_temporary_directory(u64::from_le_bytes(take_bytes(&mut request)?))?;
     let pidfd = syscall(SYS_pidfd_open, process::id() as usize, 0usize);
     let pidfd = File::from_raw_fd(check_result("pidfd_open", pidfd)? as RawFd);
     send_success(channel, [pidfd.as_raw_fd(), File::open("/tmp")?.as_raw_fd()])?;
@@ -60,12 +60,22 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     Ok(nice_increment)
 }
 
-unsafe fn replace_temporary_directory(size_bytes: u64) -> io::Result<()> {
+/// Without capabilities, nothing can uncover the zygote's. Its `umount` would wait for all CPUs.
+unsafe fn cover_temporary_directory(size_bytes: u64) -> io::Result<()> {
+    mount_temporary_directory(0, &CString::new(format!("size={size_bytes}"))?)
+}
+
+unsafe fn mount_temporary_directory(flags: c_ulong, options: &CStr) -> io::Result<()> {
     let (path, tmpfs) = (c"/tmp".as_ptr(), c"tmpfs".as_ptr());
-    let options = CString::new(format!("size={size_bytes}"))?;
-    check_result("umount of /tmp", umount2(path, MNT_DETACH))?;
-    let result = mount(tmpfs, path, tmpfs, MS_NOSUID | MS_NODEV, options.as_ptr().cast());
+    let result = mount(tmpfs, path, tmpfs, flags | MS_NOSUID | MS_NODEV, options.as_ptr().cast());
     check_result("mount of /tmp", result).map(drop)
+}
+
+/// Runs in the zygote, whose `/tmp` has the shared memory of all its clones.
+pub unsafe fn prepare_temporary_directory() -> io::Result<()> {
+    // A kernel without huge pages refuses the option.
+    let _ = mount_temporary_directory(MS_REMOUNT, c"huge=advise");
+    mount_temporary_directory(MS_REMOUNT, c"size=0")
 }
 
 /// Runs in the zygote, whose clones would share that writable directory. It uncovers the empty one.

@@ -69,6 +69,13 @@ unsafe extern "C" fn kill(pid: c_int, signal: c_int) -> c_int {
     syscall(SYS_kill, pid, signal) as c_int
 }
 
+/// Each child of the postmaster calls it, so that one signal reaches its own children too. A session would also get
+/// a scheduler group of its own, whose creation visits every CPU, and in which `nice` has no effect.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn setsid() -> pid_t {
+    if setpgid(0, 0) == 0 { getpid() } else { -1 }
+}
+
 /// Backs the zygote's anonymous shared memory with a file, whose holes can be found.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mmap(
@@ -89,7 +96,7 @@ unsafe extern "C" fn mmap(
     };
     let file = exit_on_error("open shared memory", file);
     // A huge page needs an aligned address as well as an aligned offset.
-    let address = exit_on_error("reserve addresses", huge_pages::reserve_addresses(0, size_bytes));
+    let address = exit_on_error("reserve addresses", huge_pages::reserve_addresses(size_bytes));
     let result =
         map_memory(address, size_bytes, protection, MAP_SHARED | MAP_FIXED, file.as_raw_fd(), 0);
     if result != -1 {

@@ -12,6 +12,7 @@ mod control_file;
 mod descriptors;
 mod huge_pages;
 mod interposed;
+mod library_data;
 mod messages;
 mod shared_memory;
 
@@ -20,9 +21,10 @@ use std::{
     fs::{self, File},
     io,
     os::fd::AsRawFd,
+    ptr,
 };
 
-use libc::{_exit, PR_SET_NAME, STDIN_FILENO, prctl};
+use libc::{_exit, LC_COLLATE_MASK, LC_CTYPE_MASK, PR_SET_NAME, STDIN_FILENO, newlocale, prctl};
 
 use self::{messages::*, shared_memory::MemoryImage};
 use crate::{bindings::*, collation_probe, files::LOCK_FILE_PATH, global::Global, node};
@@ -63,9 +65,11 @@ unsafe fn exit_on_error<T>(operation: &str, result: io::Result<T>) -> T {
 unsafe fn serve_clone_requests() -> io::Result<()> {
     PROCESS_ROLE.set(ProcessRole::ClonedPostmaster);
     let image = MemoryImage::capture()?;
-    huge_pages::remap_server_code()?;
+    load_default_locale();
+    library_data::remap_library_data()?;
     descriptors::check_all_are_replaceable()?;
     confinement::remove_placeholder()?;
+    confinement::prepare_temporary_directory()?;
     prctl(PR_SET_NAME, c"postgres-zygote".as_ptr());
     send_success(STDIN_FILENO, [])?;
     loop {
@@ -74,16 +78,23 @@ unsafe fn serve_clone_requests() -> io::Result<()> {
         let Ok([channel, output]) = <[File; 2]>::try_from(files) else { continue };
         if confinement::fork_into_pid_namespace() == 0 {
             descriptors::replace_standard_streams(output)?;
+            let memory_files = MemoryImage::create_files()?;
             // Only the instance of an unprotected branch has a lower priority.
             if confinement::enter_sandbox(&request, channel.as_raw_fd())? > 0 {
                 background_processes::enable_deferral()?;
             }
-            return resume_postmaster(image);
+            image.restore(memory_files)?;
+            return resume_postmaster();
         }
     }
 }
 
-unsafe fn resume_postmaster(image: MemoryImage) -> io::Result<()> {
+/// Each backend selects its database's locale. glibc reads the files of one that is in use only once.
+unsafe fn load_default_locale() {
+    newlocale(LC_COLLATE_MASK | LC_CTYPE_MASK, c"C.UTF-8".as_ptr(), ptr::null_mut());
+}
+
+unsafe fn resume_postmaster() -> io::Result<()> {
     MyProcPid = std::process::id() as _;
     PostmasterPid = MyProcPid;
     // Seeds the server's random generators.
@@ -92,8 +103,6 @@ unsafe fn resume_postmaster(image: MemoryImage) -> io::Result<()> {
     InitProcessLocalLatch();
     PgStartTime = GetCurrentTimestamp();
     PgReloadTime = PgStartTime;
-    image.restore()?;
-    huge_pages::collapse_first_buffers();
     descriptors::replace_server_descriptors()?;
     fs::write(&*LOCK_FILE_PATH.to_string_lossy(), format!("{}\n", std::process::id()))?;
     node::connect_to_node()?;

@@ -3,18 +3,20 @@
 //! Invariant: the image is in private memory, so no clone can change what a later clone starts from.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io,
     ops::Range,
     os::{
         fd::{AsRawFd, FromRawFd, RawFd},
-        unix::fs::FileExt,
+        unix::fs::{FileExt, OpenOptionsExt},
     },
     slice,
 };
 
 use libc::*;
 
+use super::huge_pages::{self, HUGE_PAGE_BYTES};
 use crate::{
     bindings::*,
     global::Global,
@@ -24,6 +26,8 @@ use crate::{
 const BLOCK_BYTES: usize = 4096;
 /// The main segment, and the control segment of dynamic shared memory.
 const MAPPING_COUNT: usize = 2;
+/// With this much of the image, one huge page takes less time than the small ones.
+const MIN_HUGE_PAGE_CONTENT_BYTES: usize = HUGE_PAGE_BYTES / 4;
 
 /// The zygote's shared mappings.
 static MAPPINGS: Global<Vec<(Mapping, File)>> = Global::new(Vec::new());
@@ -35,10 +39,16 @@ pub struct Mapping {
 }
 
 pub struct MemoryImage {
-    /// Each mapping with the offsets of its blocks that are not zero.
-    mappings: Vec<(Mapping, Vec<Range<usize>>)>,
-    /// The concatenation of those blocks.
-    content: Vec<u8>,
+    mappings: Vec<CapturedMapping>,
+    /// The concatenation of the mappings' `ranges`.
+    content: &'static mut [u8],
+}
+
+struct CapturedMapping {
+    mapping: Mapping,
+    /// The offsets of its blocks that are not zero.
+    ranges: Vec<Range<usize>>,
+    huge_page_indexes: Vec<usize>,
 }
 
 pub unsafe fn create_memory_file(size_bytes: usize) -> io::Result<File> {
@@ -72,49 +82,91 @@ unsafe fn find_data(file: &File, offset: usize) -> io::Result<Option<Range<usize
     Ok(Some(start as usize..end as usize))
 }
 
+impl CapturedMapping {
+    unsafe fn find_content(mapping: Mapping, file: &File) -> io::Result<Self> {
+        let memory = slice::from_raw_parts(mapping.address, mapping.size_bytes);
+        let (mut ranges, mut offset) = (Vec::<Range<usize>>::new(), 0);
+        // By the index of a huge page.
+        let mut content_bytes = BTreeMap::<usize, usize>::new();
+        while let Some(data_range) = find_data(file, offset)? {
+            offset = data_range.start;
+            for block in memory[data_range].chunks(BLOCK_BYTES) {
+                if *block != [0; BLOCK_BYTES][..block.len()] {
+                    *content_bytes.entry(offset / HUGE_PAGE_BYTES).or_default() += block.len();
+                    match ranges.last_mut() {
+                        Some(range) if range.end == offset => range.end += block.len(),
+                        _ => ranges.push(offset..offset + block.len()),
+                    }
+                }
+                offset += block.len();
+            }
+        }
+        // The server uses its buffers in order, so each instance fills most of their first huge page.
+        if memory.as_ptr_range().contains(&BufferBlocks.cast_const().cast()) {
+            let offset = BufferBlocks.addr() - mapping.address.addr() + HUGE_PAGE_BYTES / 2;
+            content_bytes.insert(offset / HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
+        }
+        content_bytes.retain(|_, size_bytes| *size_bytes >= MIN_HUGE_PAGE_CONTENT_BYTES);
+        Ok(Self { mapping, ranges, huge_page_indexes: content_bytes.into_keys().collect() })
+    }
+}
+
 impl MemoryImage {
     /// Also frees the shared memory, and keeps its addresses reserved.
     pub unsafe fn capture() -> io::Result<Self> {
-        let mut image = Self { mappings: Vec::new(), content: Vec::new() };
-        for (mapping, file) in MAPPINGS.take() {
+        let mappings = MAPPINGS.take().into_iter();
+        let mappings =
+            mappings.map(|(mapping, file)| CapturedMapping::find_content(mapping, &file));
+        let mappings = mappings.collect::<io::Result<Vec<_>>>()?;
+        // Clones would share a mapping that was not recorded.
+        if mappings.len() != MAPPING_COUNT {
+            let count = mappings.len();
+            let message = format!("expected {MAPPING_COUNT} shared mappings, found {count}");
+            return Err(io::Error::other(message));
+        }
+        let size_bytes = mappings.iter().flat_map(|it| &it.ranges).map(Range::len).sum();
+        let content = huge_pages::allocate_memory(size_bytes)?;
+        let mut unwritten_content = &mut *content;
+        for CapturedMapping { mapping, ranges, .. } in &mappings {
             let memory = slice::from_raw_parts(mapping.address, mapping.size_bytes);
-            let (mut ranges, mut offset) = (Vec::<Range<usize>>::new(), 0);
-            while let Some(data_range) = find_data(&file, offset)? {
-                offset = data_range.start;
-                for block in memory[data_range].chunks(BLOCK_BYTES) {
-                    if *block != [0; BLOCK_BYTES][..block.len()] {
-                        image.content.extend_from_slice(block);
-                        match ranges.last_mut() {
-                            Some(range) if range.end == offset => range.end += block.len(),
-                            _ => ranges.push(offset..offset + block.len()),
-                        }
-                    }
-                    offset += block.len();
-                }
+            for range in ranges {
+                io::Write::write_all(&mut unwritten_content, &memory[range.clone()])?;
             }
             mapping.replace_pages(PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1)?;
-            image.mappings.push((mapping, ranges));
         }
-        // Clones would share a mapping that was not recorded.
-        match image.mappings.len() {
-            MAPPING_COUNT => Ok(image),
-            count => Err(io::Error::other(format!(
-                "expected {MAPPING_COUNT} shared mappings, found {count}"
-            ))),
-        }
+        Ok(Self { mappings, content })
     }
 
-    pub unsafe fn restore(self) -> io::Result<()> {
+    /// Returns an empty file without a name for each mapping. They are in the zygote's `/tmp`, so that the
+    /// limit of the clone's own does not count them.
+    pub fn create_files() -> io::Result<[File; MAPPING_COUNT]> {
+        let create_file = || {
+            File::options()
+                .read(true)
+                .write(true)
+                .custom_flags(O_TMPFILE | O_EXCL)
+                .mode(0o600)
+                .open("/tmp")
+        };
+        Ok([create_file()?, create_file()?])
+    }
+
+    pub unsafe fn restore(self, files: [File; MAPPING_COUNT]) -> io::Result<()> {
         let mut content = &self.content[..];
-        for (mapping, ranges) in self.mappings {
-            let file = create_memory_file(mapping.size_bytes)?;
+        for (captured, file) in self.mappings.into_iter().zip(files) {
+            let CapturedMapping { mapping, ranges, huge_page_indexes } = captured;
+            file.set_len(mapping.size_bytes as u64)?;
+            mapping.replace_pages(PROT_READ | PROT_WRITE, MAP_SHARED, file.as_raw_fd())?;
+            for index in huge_page_indexes {
+                huge_pages::allocate_shared_page(mapping.address.add(index * HUGE_PAGE_BYTES));
+            }
             for range in ranges {
                 let blocks;
                 (blocks, content) = content.split_at(range.len());
                 file.write_all_at(blocks, range.start as u64)?;
             }
-            mapping.replace_pages(PROT_READ | PROT_WRITE, MAP_SHARED, file.as_raw_fd())?;
         }
+        check_result("munmap", munmap(self.content.as_mut_ptr().cast(), self.content.len()))?;
         replace_system_v_segment()
     }
 }
