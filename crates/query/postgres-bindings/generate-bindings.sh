@@ -20,7 +20,7 @@ headers=(
   utils/builtins catalog/pg_namespace catalog/pg_statistic utils/selfuncs utils/syscache
   access/brin_xlog access/heapam_xlog access/xlogreader access/xlogutils catalog/storage_xlog
   storage/reinit utils/snapmgr catalog/pg_subscription storage/procarray tcop/tcopprot
-  optimizer/planner utils/rel utils/fmgrtab
+  optimizer/planner utils/rel utils/fmgrtab access/heapam utils/relmapper
 )
 # The library only passes pointers to these, and their fields would add most of the server's types.
 opaque_types=(

@@ -35,6 +35,7 @@ mod random_recovery;
 mod recovery;
 mod regression;
 mod relation_files;
+mod relcache_files;
 mod removals;
 mod roles;
 mod sandbox;
@@ -286,6 +287,9 @@ fn main() -> ExitCode {
         roles::hide_verifiers_from_the_tokens_of_a_fork: [15, 18],
         roles::hide_the_statistics_of_an_earlier_release: [15, 18],
         roles::match_the_password_after_a_killed_owner: [18],
+        relcache_files::follow_changes_of_the_catalogs: [15, 18],
+        relcache_files::log_in_during_rewrites_of_the_catalogs: [15, 18],
+        relcache_files::publish_files_without_a_new_tenant: [15],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::create_no_tenant_if_initdb_fails: [15],

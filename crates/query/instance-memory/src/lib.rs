@@ -25,3 +25,6 @@ pub use messages::{
 };
 pub use rustix::io::Errno;
 pub use slot::{DATA_BYTES, Slot};
+
+/// In a sandbox, it has the relcache files that the node has published.
+pub const RELCACHE_DIRECTORY: &str = "/pagefork/relcache";

@@ -18,6 +18,8 @@ pub const INSUFFICIENT_PRIVILEGE: c_int = encode_sqlstate(b"42501");
 pub const DISK_FULL: c_int = encode_sqlstate(b"53100");
 pub const OBJECT_IN_USE: c_int = encode_sqlstate(b"55006");
 pub const IO_ERROR: c_int = encode_sqlstate(b"58030");
+/// The owner of a relation that is not temporary.
+pub const NO_BACKEND_NUMBER: c_int = -1;
 const MAX_MESSAGE_BYTES: usize = 1023;
 
 /// `MAKE_SQLSTATE`
@@ -148,10 +150,15 @@ pub unsafe fn inspect_created_files<T>(inspect: impl Fn(&[RelFileLocator]) -> T 
     result
 }
 
+/// `BufferGetPage` for a shared buffer.
+pub unsafe fn get_buffer_page(buffer: Buffer) -> *mut c_char {
+    BufferBlocks.add((buffer - 1) as usize * BLCKSZ as usize)
+}
+
 /// Changes the page of a pinned shared buffer without WAL, and releases the buffer.
 pub unsafe fn edit_buffer(buffer: Buffer, edit: impl Fn(*mut c_char) + Copy) {
     LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE as c_int);
-    edit(BufferBlocks.add((buffer - 1) as usize * BLCKSZ as usize));
+    edit(get_buffer_page(buffer));
     MarkBufferDirty(buffer);
     UnlockReleaseBuffer(buffer);
 }

@@ -12,6 +12,7 @@ mod files;
 pub mod memory_budget;
 pub mod node;
 pub mod node_calls;
+mod relcache_files;
 pub mod system;
 mod zygote;
 

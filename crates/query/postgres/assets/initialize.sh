@@ -13,6 +13,9 @@ run_sql postgres </pagefork/create_roles.sql
 for database in template0 template1 postgres; do
     run_sql "$database" </pagefork/prepare_database.sql
 done
+postgres -C server_version_num -D /tmp/data >/tmp/server_version_num
 # No role has a password yet. See src/role_login/mod.rs.
 : >/tmp/data/pg_wal/pagefork.verifiers.complete
-echo initdb succeeded
+# The node logs in once, and then stops the server. See src/relcache_files.rs.
+exec postgres -D /tmp/data --listen_addresses= --unix_socket_directories=/tmp \
+    --hba_file=/pagefork/pg_hba.conf --autovacuum=off --lc_messages=C --log_line_prefix=

@@ -3,7 +3,6 @@
 //! Invariant: the volume is detached only after every process of the sandbox has exited.
 
 use std::{
-    collections::VecDeque,
     ffi::OsString,
     io::ErrorKind::{BrokenPipe, ConnectionReset},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,15 +10,10 @@ use std::{
 };
 
 use pagefork_protocol::ownership::OwnerInfo;
-use pagefork_sandbox::{EXTRA_RECOVERY_BYTES, Program, Sandbox};
+use pagefork_sandbox::{EXTRA_RECOVERY_BYTES, Program};
 use pagefork_scheduler::Priority;
 use pagefork_types::{Error, ErrorCode, Result, error};
-use rustix::process::Signal;
-use tokio::{
-    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
-    net::unix::pipe,
-    time::{self, Instant},
-};
+use tokio::time::{self, Instant};
 
 use crate::{
     Service,
@@ -32,25 +26,18 @@ use crate::{
     installation::Installation,
     pacing::pace_processes,
     registry::Instance,
-    server::Server,
+    server::{SOCKET_NAME, Server},
+    server_log::{READY_LINE, ServerLog, stop_server},
     tenant::Tenant,
     unlogged_conversion::UnloggedConversion,
     zygotes::CloneRequest,
 };
 
-const READY_LINE: &str = "LOG:  database system is ready to accept connections";
-const CLEAN_STOP_LINE: &str = "LOG:  database system is shut down";
-const SOCKET_NAME: &str = ".s.PGSQL.5432";
 /// A start fails after this long without a file operation. An interrupted recovery begins anew, and a
 /// quota can slow it arbitrarily, so its total duration has no limit.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
-/// A new session waits for the stop. Killing the instance instead only costs it a recovery.
-const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Within a tenant, an unprotected branch gets a third of the CPU weight of a protected one.
 const UNPROTECTED_NICE_INCREMENT: i32 = 5;
-const MAX_LINE_BYTES: u64 = 2000;
-const RETAINED_LINE_COUNT: usize = 6;
-const MAX_LINES_PER_MILLISECOND: u64 = 32;
 
 /// Returns after it has set the instance's stop reason.
 pub async fn run_instance(
@@ -90,6 +77,7 @@ async fn try_run_instance(
         let request =
             CloneRequest { tenant_id: tenant.id, cgroup: cgroup.clone(), installation, command };
         let pool = runtime.get_sandbox_pool().await?;
+        runtime.templates.record_start(installation, &pool);
         let (sandbox, zygote_use) = match runtime.zygotes.create_clone(pool, request).await {
             Some((sandbox, zygote_use)) => (sandbox, Some(zygote_use)),
             None => (runtime.take_sandbox().await?, None),
@@ -134,7 +122,7 @@ async fn try_run_instance(
         };
         let Some(collation_versions) = collation_versions else {
             // A server that exits by itself logs the cause.
-            return Err(match log.last_lines.is_empty() {
+            return Err(match log.is_empty() {
                 true => create_killed_error(),
                 false => log.create_error("PostgreSQL did not start"),
             });
@@ -244,72 +232,6 @@ fn create_program(service: &Service, installation: &Installation, info: &OwnerIn
         command: create_command(service, installation, info),
         environment: installation.create_server_environment(),
         nice_increment: if info.snapshot.is_protected { 0 } else { UNPROTECTED_NICE_INCREMENT },
-    }
-}
-
-/// Performs a fast shutdown, and returns whether it completed.
-async fn stop_server(sandbox: &Sandbox, log: &mut ServerLog) -> bool {
-    sandbox.send_signal(Signal::INT);
-    let has_exited = time::timeout(STOP_TIMEOUT, log.forward_lines(|_| {})).await.is_ok();
-    has_exited && log.last_lines.back().is_some_and(|line| line == CLEAN_STOP_LINE)
-}
-
-/// The server's output. A tenant can write to it, so only its last lines are kept, for error messages
-/// to that tenant.
-struct ServerLog {
-    reader: BufReader<pipe::Receiver>,
-    last_lines: VecDeque<String>,
-}
-
-impl ServerLog {
-    fn new(output: pipe::Receiver) -> Self {
-        Self { reader: BufReader::with_capacity(1024, output), last_lines: VecDeque::new() }
-    }
-
-    /// Returns `None` once every process has exited. A long line is returned in parts.
-    async fn read_line(&mut self) -> Option<&str> {
-        let mut line = Vec::new();
-        let mut reader = (&mut self.reader).take(MAX_LINE_BYTES);
-        reader.read_until(b'\n', &mut line).await.ok().filter(|&byte_count| byte_count > 0)?;
-        let line = String::from_utf8_lossy(line.trim_ascii_end()).into_owned();
-        if self.last_lines.len() == RETAINED_LINE_COUNT {
-            self.last_lines.pop_front();
-        }
-        Some(self.last_lines.push_back_mut(line))
-    }
-
-    /// Returns the rest of the first line that starts with `prefix`.
-    async fn read_until(&mut self, prefix: &str) -> Option<String> {
-        loop {
-            if let Some(rest) = self.read_line().await?.strip_prefix(prefix) {
-                return Some(rest.to_owned());
-            }
-        }
-    }
-
-    /// Returns once every process has exited. A full pipe slows a server that floods its log.
-    async fn forward_lines(&mut self, handle_line: impl Fn(&str)) {
-        for line_count in 1u64.. {
-            let Some(line) = self.read_line().await else { return };
-            handle_line(line);
-            if line_count % MAX_LINES_PER_MILLISECOND == 0 {
-                time::sleep(Duration::from_millis(1)).await;
-            }
-        }
-    }
-
-    /// The last lines can have the statements of any session, so only `branch logs` shows them.
-    fn create_exit_error(&mut self) -> Error {
-        self.last_lines.retain(|line| {
-            line.starts_with("PANIC:  ") || line.starts_with("LOG:  ") && line.contains(" (PID ")
-        });
-        self.create_error("PostgreSQL exited")
-    }
-
-    fn create_error(&mut self, summary: &str) -> Error {
-        let lines = self.last_lines.make_contiguous().join("\n");
-        tracing::warn!(?lines, "{summary}");
-        error!(Unavailable, "{summary}:\n{lines}")
     }
 }
 

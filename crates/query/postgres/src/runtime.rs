@@ -13,6 +13,7 @@ use crate::{
     extensions::list_control_file_suffixes,
     host_restrictions::{add_apparmor_hint, check_id_maps},
     installation::{Installation, find_installations, list_sandbox_paths, select_installation},
+    relcache_files::create_relcache_directory,
     templates::Templates,
     zygotes::Zygotes,
 };
@@ -22,7 +23,7 @@ pub struct Runtime {
     /// The major versions whose servers have passed [`Installation::check_server`].
     checked_versions: Mutex<BTreeSet<u8>>,
     pub file_server: FileServer,
-    templates: Templates,
+    pub templates: Arc<Templates>,
     pub zygotes: Zygotes,
     /// Absent if the node is not permitted to create cgroups.
     pub cgroup: Option<Cgroup>,
@@ -36,9 +37,11 @@ impl Runtime {
         let installations = task::spawn_blocking(move || find_installations(&bin_directories));
         let installations = installations.await.map_err(io::Error::from)??;
         check_id_maps()?;
-        let [root_directory, doorbell_directory, spill_directory] =
-            ["sandbox-root", "doorbells", "spill"].map(|name| service.directory.join(name));
+        let [root_directory, doorbell_directory, spill_directory, relcache_directory] =
+            ["sandbox-root", "doorbells", "spill", "relcache"]
+                .map(|name| service.directory.join(name));
         fs::create_dir_all(&root_directory)?;
+        create_relcache_directory(&relcache_directory)?;
         let file_server_config = FileServerConfig {
             doorbell_directory: doorbell_directory.clone(),
             spill_directory,
@@ -64,11 +67,12 @@ impl Runtime {
                 &service.options.list_extensions(),
             ),
             doorbell_directory,
+            relcache_directory: relcache_directory.clone(),
             memory_limit_bytes: service.options.memory_limit_bytes,
             cgroup_directories: cgroup.iter().flat_map(Cgroup::list_directories).collect(),
         };
         Ok(Self {
-            templates: Templates::default(),
+            templates: Templates::new(relcache_directory),
             zygotes: Zygotes::new(service.max_instance_count),
             installations,
             checked_versions: Mutex::default(),

@@ -20,6 +20,8 @@ use crate::{
     wire::{self, CancelKey, Parameters, send_bytes},
 };
 
+/// In the `/tmp` of a sandbox.
+pub const SOCKET_NAME: &str = ".s.PGSQL.5432";
 /// A tenant can neither drop nor configure this database.
 const ADMIN_DATABASE: &str = "template1";
 /// These override a tenant's `ALTER DATABASE ... SET`.

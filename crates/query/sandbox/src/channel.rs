@@ -31,6 +31,8 @@ pub struct SpawnerConfig {
     pub file_suffixes: Vec<(PathBuf, String)>,
     /// Has the FIFOs through which an instance announces its requests.
     pub doorbell_directory: PathBuf,
+    /// Has the descriptors of the system catalogs. The node can add files to it later.
+    pub relcache_directory: PathBuf,
     /// Bounds `/tmp` and each process's private memory.
     pub memory_limit_bytes: u64,
     /// Removed with their descendants once the node and every sandbox have ended.

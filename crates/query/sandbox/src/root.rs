@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use pagefork_instance_memory::DOORBELL_DIRECTORY;
+use pagefork_instance_memory::{DOORBELL_DIRECTORY, RELCACHE_DIRECTORY};
 use rustix::{
     fs::Mode,
     mount::{self, MountFlags, MountPropagationFlags, UnmountFlags},
@@ -48,12 +48,17 @@ pub fn enter_root(config: &SpawnerConfig, files: &[(String, Vec<u8>)]) -> Result
         mount_extended_copy(path, suffix)
             .with_context(|| format!("cannot replace {}", path.display()))?;
     }
-    let doorbell_directory = strip_root(DOORBELL_DIRECTORY.as_ref());
-    fs::create_dir(doorbell_directory)?;
-    mount::mount_bind(&config.doorbell_directory, doorbell_directory)
-        .context("cannot mount the doorbells")?;
-    // A sandbox of an unprivileged node owns them, and could otherwise make them readable.
-    set_read_only(doorbell_directory, 0)?;
+    for (source, target) in [
+        (&config.doorbell_directory, DOORBELL_DIRECTORY),
+        (&config.relcache_directory, RELCACHE_DIRECTORY),
+    ] {
+        let target = strip_root(target.as_ref());
+        fs::create_dir(target)?;
+        mount::mount_bind(source, target)
+            .with_context(|| format!("cannot mount {}", source.display()))?;
+        // A sandbox of an unprivileged node owns their files, and could otherwise change them or their modes.
+        set_read_only(target, 0)?;
+    }
     process::pivot_root(".", ".").context("cannot change the root directory")?;
     mount::unmount(".", UnmountFlags::DETACH)?;
     process::chdir("/")?;

@@ -532,6 +532,7 @@ pub const FMGR_ABI_EXTRA: &::core::ffi::CStr = c"PostgreSQL";
 pub const INDEX_MAX_KEYS: u32 = 32;
 pub const NOTICE: u32 = 18;
 pub const ERROR: u32 = 21;
+pub const LP_NORMAL: u32 = 1;
 pub const FirstGenbkiObjectId: u32 = 10000;
 pub const FirstNormalObjectId: u32 = 16384;
 pub const TypeRelationId: u32 = 1247;
@@ -557,6 +558,7 @@ pub const CHECKPOINT_CAUSE_XLOG: u32 = 128;
 pub const CHECKPOINT_CAUSE_TIME: u32 = 256;
 pub const RelationRelationId: u32 = 1259;
 pub const RELKIND_RELATION: u8 = 114u8;
+pub const RELKIND_INDEX: u8 = 105u8;
 pub const RELKIND_SEQUENCE: u8 = 83u8;
 pub const RELKIND_PARTITIONED_TABLE: u8 = 112u8;
 pub const RELKIND_PARTITIONED_INDEX: u8 = 73u8;
@@ -576,6 +578,7 @@ pub const XLOG_DBASE_CREATE_FILE_COPY: u32 = 0;
 pub const XLOG_DBASE_DROP: u32 = 32;
 pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const SECURITY_LOCAL_USERID_CHANGE: u32 = 1;
+pub const BUFFER_LOCK_SHARE: u32 = 1;
 pub const BUFFER_LOCK_EXCLUSIVE: u32 = 2;
 pub const GUC_NO_SHOW_ALL: u32 = 4;
 pub const F_PG_CLIENT_ENCODING: u32 = 810;
@@ -1530,6 +1533,12 @@ pub struct XLogRecord {
     pub xl_crc: pg_crc32c,
 }
 pub type Buffer = ::core::ffi::c_int;
+#[repr(C)]
+#[derive(Debug)]
+pub struct BufferAccessStrategyData {
+    _unused: [u8; 0],
+}
+pub type BufferAccessStrategy = *mut BufferAccessStrategyData;
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct WALOpenSegment {
@@ -3396,6 +3405,11 @@ pub struct FmgrBuiltin {
     pub func: PGFunction,
 }
 #[repr(C)]
+#[derive(Debug)]
+pub struct GlobalVisState {
+    _unused: [u8; 0],
+}
+#[repr(C)]
 #[derive(Copy, Clone)]
 pub struct ResourceOwnerData {
     pub _address: u8,
@@ -3418,11 +3432,6 @@ pub struct FdwRoutine {
 #[repr(C)]
 #[derive(Copy, Clone)]
 pub struct PgStat_TableStatus {
-    pub _address: u8,
-}
-#[repr(C)]
-#[derive(Copy, Clone)]
-pub struct GlobalVisState {
     pub _address: u8,
 }
 unsafe extern "C" {
@@ -3558,6 +3567,7 @@ unsafe extern "C" {
     pub static mut MyProcPid: ::core::ffi::c_int;
     pub static mut pkglib_path: [::core::ffi::c_char; 0usize];
     pub static mut MyDatabaseId: Oid;
+    pub static mut MyDatabaseTableSpace: Oid;
     pub fn InitProcessLocalLatch();
     pub static mut MyBackendType: BackendType;
     pub fn GetUserNameFromId(roleid: Oid, noerr: bool) -> *mut ::core::ffi::c_char;
@@ -3570,9 +3580,20 @@ unsafe extern "C" {
     pub static mut shmem_request_hook: shmem_request_hook_type;
     pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
     pub fn RequestCheckpoint(flags: ::core::ffi::c_int);
+    pub fn GetCatalogSnapshot(relid: Oid) -> Snapshot;
+    pub fn RegisterSnapshot(snapshot: Snapshot) -> Snapshot;
+    pub fn UnregisterSnapshot(snapshot: Snapshot);
     pub fn GlobalVisTestFor(rel: Relation) -> *mut GlobalVisState;
     pub static mut BufferBlocks: *mut ::core::ffi::c_char;
     pub fn ReadBuffer(reln: Relation, blockNum: BlockNumber) -> Buffer;
+    pub fn ReadBufferWithoutRelcache(
+        rlocator: RelFileLocator,
+        forkNum: ForkNumber,
+        blockNum: BlockNumber,
+        mode: ReadBufferMode,
+        strategy: BufferAccessStrategy,
+        permanent: bool,
+    ) -> Buffer;
     pub fn UnlockReleaseBuffer(buffer: Buffer);
     pub fn MarkBufferDirty(buffer: Buffer);
     pub fn DropDatabaseBuffers(dbid: Oid);
@@ -3694,6 +3715,8 @@ unsafe extern "C" {
         read_only: bool,
         tcount: ::core::ffi::c_long,
     ) -> ::core::ffi::c_int;
+    pub fn LockRelationOid(relid: Oid, lockmode: LOCKMODE);
+    pub fn UnlockRelationOid(relid: Oid, lockmode: LOCKMODE);
     pub fn LockSharedObject(classid: Oid, objid: Oid, objsubid: uint16, lockmode: LOCKMODE);
     pub fn UnlockSharedObject(classid: Oid, objid: Oid, objsubid: uint16, lockmode: LOCKMODE);
     pub fn has_privs_of_role(member: Oid, role: Oid) -> bool;
@@ -3746,4 +3769,10 @@ unsafe extern "C" {
     ) -> *mut PlannedStmt;
     pub static fmgr_builtins: [FmgrBuiltin; 0usize];
     pub static fmgr_nbuiltins: ::core::ffi::c_int;
+    pub fn HeapTupleSatisfiesVisibility(
+        htup: HeapTuple,
+        snapshot: Snapshot,
+        buffer: Buffer,
+    ) -> bool;
+    pub fn RelationMapOidToFilenumber(relationId: Oid, shared: bool) -> RelFileNumber;
 }

@@ -6,7 +6,7 @@
 //! Invariant: if a checkpoint begins during such a command, the files are persisted before its commit.
 //! If full disks refuse that, `TRUNCATE` logs its few pages again, because it must free space.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::CStr;
 
 use super::read_only;
 use crate::{
@@ -14,7 +14,8 @@ use crate::{
     global::Global,
     node_calls::{persist_files, try_persist_files},
     server::{
-        find_relation_id, inspect_created_files, matches_any_pattern, run_with_error_handler,
+        NO_BACKEND_NUMBER, find_relation_id, inspect_created_files, matches_any_pattern,
+        run_with_error_handler,
     },
 };
 
@@ -30,9 +31,6 @@ const EXEMPT_COMMANDS: &[&CStr] = &[
     c"FETCH",
     c"LOCK TABLE",
 ];
-
-/// Selects the files of a relation that is not temporary.
-const NO_BACKEND_NUMBER: c_int = -1;
 
 /// During a command: the redo position at its start, or at its last persist.
 static REDO_POSITION: Global<Option<XLogRecPtr>> = Global::new(None);

@@ -6,7 +6,7 @@ use libc::*;
 use pagefork_instance_memory::{Errno, MAX_HANDLE_COUNT, OpenFlags};
 
 use super::{convert_pointer, convert_result, find_volume_path, open_files::OpenFile};
-use crate::{global::Global, system::find_original};
+use crate::{global::Global, relcache_files::open_relcache_file, system::find_original};
 
 /// A larger buffer needs fewer requests, and more page faults.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -91,7 +91,7 @@ replace_functions! {
     fn [fopen, fopen64](path: *const c_char, mode: *const c_char) -> *mut FILE {
         type Signature = unsafe extern "C" fn(*const c_char, *const c_char) -> *mut FILE;
         match find_volume_path(path) {
-            Some(path) => convert_pointer(open_stream(path, mode)),
+            Some(path) => open_relcache_file(path).unwrap_or_else(|| convert_pointer(open_stream(path, mode))),
             None => find_original!(c"fopen", Signature)(path, mode),
         }
     }
