@@ -226,6 +226,8 @@ impl Installation {
         if major_version >= 18 {
             // Saves three worker processes. The page file system reads ahead by itself.
             command.push("--io_method=sync".into());
+            // That method has one read in progress, and each start initializes the handles of all processes.
+            command.push("--io_max_concurrency=2".into());
         }
         command
     }

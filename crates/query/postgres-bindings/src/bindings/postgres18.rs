@@ -1897,6 +1897,14 @@ pub struct FormData_pg_class {
     pub relminmxid: TransactionId,
 }
 pub type Form_pg_class = *mut FormData_pg_class;
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct ShmemIndexEnt {
+    pub key: [::core::ffi::c_char; 48usize],
+    pub location: *mut ::core::ffi::c_void,
+    pub size: Size,
+    pub allocated_size: Size,
+}
 pub type fmNodePtr = *mut Node;
 pub type FunctionCallInfo = *mut FunctionCallInfoBaseData;
 pub type PGFunction =
@@ -3602,6 +3610,7 @@ unsafe extern "C" {
     pub fn RegisterSnapshot(snapshot: Snapshot) -> Snapshot;
     pub fn UnregisterSnapshot(snapshot: Snapshot);
     pub fn GlobalVisTestFor(rel: Relation) -> *mut GlobalVisState;
+    pub static mut NBuffers: ::core::ffi::c_int;
     pub static mut BufferBlocks: *mut ::core::ffi::c_char;
     pub fn ReadBuffer(reln: Relation, blockNum: BlockNumber) -> Buffer;
     pub fn ReadBufferWithoutRelcache(
@@ -3647,6 +3656,8 @@ unsafe extern "C" {
     pub static mut InterruptHoldoffCount: uint32;
     pub static mut CritSectionCount: uint32;
     pub static mut PostmasterPid: pid_t;
+    pub static mut IsPostmasterEnvironment: bool;
+    pub static mut IsUnderPostmaster: bool;
     pub static mut MyProcPid: ::core::ffi::c_int;
     pub static mut pkglib_path: [::core::ffi::c_char; 0usize];
     pub static mut MyDatabaseId: Oid;
@@ -3662,6 +3673,7 @@ unsafe extern "C" {
     pub fn superuser_arg(roleid: Oid) -> bool;
     pub static mut shmem_request_hook: shmem_request_hook_type;
     pub static mut post_parse_analyze_hook: post_parse_analyze_hook_type;
+    pub fn InitSync();
     pub fn RequestCheckpoint(flags: ::core::ffi::c_int);
     pub static mut proc_exit_inprogress: bool;
     pub static mut lo_compat_privileges: bool;

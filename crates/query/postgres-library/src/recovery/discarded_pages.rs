@@ -46,7 +46,7 @@ static ORIGINAL_REDO_FUNCTIONS: [Global<RedoFunction>; RM_NEXT_ID as usize] =
     [const { Global::new(None) }; _];
 
 /// Precedes the replay of the first record.
-pub unsafe extern "C" fn prepare_replay() {
+pub unsafe fn prepare_replay() {
     let Some(checkpoint) = read_checkpoint() else {
         raise_error(IO_ERROR, "cannot read global/pg_control")
     };

@@ -6,7 +6,11 @@ use libc::*;
 use pagefork_instance_memory::{Errno, decode_entry};
 
 use super::{convert_pointer, convert_result, find_volume_path};
-use crate::{node::get_client, system::find_original};
+use crate::{
+    bindings::{B_STARTUP, MyBackendType},
+    node::get_client,
+    system::find_original,
+};
 
 /// Set in the pointer to a [`Directory`]. The address of glibc's own stream is even.
 const TAG_BIT: usize = 1;
@@ -20,9 +24,20 @@ struct Directory {
     entry: dirent64,
 }
 
+/// A recovery lists every database four times, to find unlogged relations, and once to remove a relcache file. No
+/// branch stores the latter, and one with this file has none of the former; see `unlogged_conversion.rs`.
+unsafe fn is_futile_search(path: &[u8]) -> bool {
+    path == b"base"
+        && MyBackendType == B_STARTUP
+        && access(c"pagefork.conversion".as_ptr(), F_OK) == 0
+}
+
 impl Directory {
     unsafe fn open_path(path: &[u8]) -> Result<*mut DIR, Errno> {
-        let (entries, next_position) = get_client().list_directory(path, 0)?;
+        let (entries, next_position) = match is_futile_search(path) {
+            true => Default::default(),
+            false => get_client().list_directory(path, 0)?,
+        };
         let directory =
             Self { path: path.into(), entries, offset: 0, next_position, entry: mem::zeroed() };
         Ok(Box::into_raw(directory.into()).map_addr(|address| address | TAG_BIT).cast())

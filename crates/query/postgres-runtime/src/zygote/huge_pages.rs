@@ -1,12 +1,15 @@
 //! Replaces the page faults of each new process with huge pages. A kernel without them uses small ones.
 
-use std::{hint::black_box, io, ptr, slice};
+use std::{hint::black_box, io, ptr};
 
 use libc::*;
 
-use crate::system::{check_result, map_memory};
+use crate::{
+    bindings::{BLCKSZ, BufferBlocks, NBuffers},
+    system::{check_result, map_memory},
+};
 
-pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Returns inaccessible memory at the address of a huge page.
 pub unsafe fn reserve_addresses(size_bytes: usize) -> io::Result<*mut c_void> {
@@ -14,14 +17,6 @@ pub unsafe fn reserve_addresses(size_bytes: usize) -> io::Result<*mut c_void> {
     let area =
         check_result("mmap", map_memory(ptr::null_mut(), area_bytes, PROT_NONE, flags, -1, 0))?;
     Ok((area as usize).next_multiple_of(HUGE_PAGE_BYTES) as *mut c_void)
-}
-
-/// Returns private memory, of which `fork` copies few page table entries.
-pub unsafe fn allocate_memory(size_bytes: usize) -> io::Result<&'static mut [u8]> {
-    let address = reserve_addresses(size_bytes)?;
-    check_result("mprotect", mprotect(address, size_bytes, PROT_READ | PROT_WRITE))?;
-    madvise(address, size_bytes, MADV_HUGEPAGE);
-    Ok(slice::from_raw_parts_mut(address.cast(), size_bytes))
 }
 
 /// Makes a new backend's next allocations, which include its catalog caches, come from one huge page.
@@ -38,9 +33,11 @@ pub unsafe fn start_huge_heap() {
     }
 }
 
-/// Allocates the huge page at `address`, in a mapping of a file on a tmpfs with `huge=advise`. `MADV_COLLAPSE` would
-/// need no such mount, but each call waits for all CPUs while it holds a machine-wide lock.
-pub unsafe fn allocate_shared_page(address: *mut u8) {
-    madvise(address.cast(), HUGE_PAGE_BYTES, MADV_HUGEPAGE);
-    address.read_volatile();
+/// The server uses its buffers in order, so at most one of their huge pages is partly unused. This needs a tmpfs with
+/// `huge=advise`. `MADV_COLLAPSE` would not, but each call waits for all CPUs while it holds a machine-wide lock.
+pub unsafe fn use_huge_buffers() {
+    let start =
+        BufferBlocks.map_addr(|address| (address + HUGE_PAGE_BYTES / 2) & !(HUGE_PAGE_BYTES - 1));
+    let end = (BufferBlocks.addr() + NBuffers as usize * BLCKSZ as usize) & !(HUGE_PAGE_BYTES - 1);
+    madvise(start.cast(), end.saturating_sub(start.addr()), MADV_HUGEPAGE);
 }

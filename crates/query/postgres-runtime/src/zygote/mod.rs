@@ -14,6 +14,7 @@ mod huge_pages;
 mod interposed;
 mod library_data;
 mod messages;
+mod predicate_locks;
 mod shared_memory;
 
 use std::{

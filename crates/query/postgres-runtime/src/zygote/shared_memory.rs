@@ -3,7 +3,6 @@
 //! Invariant: the image is in private memory, so no clone can change what a later clone starts from.
 
 use std::{
-    collections::BTreeMap,
     fs::File,
     io,
     ops::Range,
@@ -16,7 +15,7 @@ use std::{
 
 use libc::*;
 
-use super::huge_pages::{self, HUGE_PAGE_BYTES};
+use super::{huge_pages, predicate_locks::PredicateLockTables};
 use crate::{
     bindings::*,
     global::Global,
@@ -26,8 +25,6 @@ use crate::{
 const BLOCK_BYTES: usize = 4096;
 /// The main segment, and the control segment of dynamic shared memory.
 const MAPPING_COUNT: usize = 2;
-/// With this much of the image, one huge page takes less time than the small ones.
-const MIN_HUGE_PAGE_CONTENT_BYTES: usize = HUGE_PAGE_BYTES / 4;
 
 /// The zygote's shared mappings.
 static MAPPINGS: Global<Vec<(Mapping, File)>> = Global::new(Vec::new());
@@ -39,16 +36,11 @@ pub struct Mapping {
 }
 
 pub struct MemoryImage {
-    mappings: Vec<CapturedMapping>,
-    /// The concatenation of the mappings' `ranges`.
-    content: &'static mut [u8],
-}
-
-struct CapturedMapping {
-    mapping: Mapping,
-    /// The offsets of its blocks that are not zero.
-    ranges: Vec<Range<usize>>,
-    huge_page_indexes: Vec<usize>,
+    /// Each mapping with the offsets of its blocks that are not zero.
+    mappings: Vec<(Mapping, Vec<Range<usize>>)>,
+    /// The concatenation of those blocks.
+    content: Vec<u8>,
+    predicate_lock_tables: PredicateLockTables,
 }
 
 pub unsafe fn create_memory_file(size_bytes: usize) -> io::Result<File> {
@@ -82,59 +74,38 @@ unsafe fn find_data(file: &File, offset: usize) -> io::Result<Option<Range<usize
     Ok(Some(start as usize..end as usize))
 }
 
-impl CapturedMapping {
-    unsafe fn find_content(mapping: Mapping, file: &File) -> io::Result<Self> {
-        let memory = slice::from_raw_parts(mapping.address, mapping.size_bytes);
-        let (mut ranges, mut offset) = (Vec::<Range<usize>>::new(), 0);
-        // By the index of a huge page.
-        let mut content_bytes = BTreeMap::<usize, usize>::new();
-        while let Some(data_range) = find_data(file, offset)? {
-            offset = data_range.start;
-            for block in memory[data_range].chunks(BLOCK_BYTES) {
-                if *block != [0; BLOCK_BYTES][..block.len()] {
-                    *content_bytes.entry(offset / HUGE_PAGE_BYTES).or_default() += block.len();
-                    match ranges.last_mut() {
-                        Some(range) if range.end == offset => range.end += block.len(),
-                        _ => ranges.push(offset..offset + block.len()),
-                    }
-                }
-                offset += block.len();
-            }
-        }
-        // The server uses its buffers in order, so each instance fills most of their first huge page.
-        if memory.as_ptr_range().contains(&BufferBlocks.cast_const().cast()) {
-            let offset = BufferBlocks.addr() - mapping.address.addr() + HUGE_PAGE_BYTES / 2;
-            content_bytes.insert(offset / HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
-        }
-        content_bytes.retain(|_, size_bytes| *size_bytes >= MIN_HUGE_PAGE_CONTENT_BYTES);
-        Ok(Self { mapping, ranges, huge_page_indexes: content_bytes.into_keys().collect() })
-    }
-}
-
 impl MemoryImage {
     /// Also frees the shared memory, and keeps its addresses reserved.
     pub unsafe fn capture() -> io::Result<Self> {
-        let mappings = MAPPINGS.take().into_iter();
-        let mappings =
-            mappings.map(|(mapping, file)| CapturedMapping::find_content(mapping, &file));
-        let mappings = mappings.collect::<io::Result<Vec<_>>>()?;
         // Clones would share a mapping that was not recorded.
-        if mappings.len() != MAPPING_COUNT {
+        let mappings = <[_; MAPPING_COUNT]>::try_from(MAPPINGS.take()).map_err(|mappings| {
             let count = mappings.len();
-            let message = format!("expected {MAPPING_COUNT} shared mappings, found {count}");
-            return Err(io::Error::other(message));
-        }
-        let size_bytes = mappings.iter().flat_map(|it| &it.ranges).map(Range::len).sum();
-        let content = huge_pages::allocate_memory(size_bytes)?;
-        let mut unwritten_content = &mut *content;
-        for CapturedMapping { mapping, ranges, .. } in &mappings {
+            io::Error::other(format!("expected {MAPPING_COUNT} shared mappings, found {count}"))
+        })?;
+        let Mapping { address, size_bytes } = mappings[0].0;
+        let predicate_lock_tables =
+            PredicateLockTables::take_from_segment(slice::from_raw_parts(address, size_bytes))?;
+        let mut image = Self { mappings: Vec::new(), content: Vec::new(), predicate_lock_tables };
+        for (mapping, file) in mappings {
             let memory = slice::from_raw_parts(mapping.address, mapping.size_bytes);
-            for range in ranges {
-                io::Write::write_all(&mut unwritten_content, &memory[range.clone()])?;
+            let (mut ranges, mut offset) = (Vec::<Range<usize>>::new(), 0);
+            while let Some(data_range) = find_data(&file, offset)? {
+                offset = data_range.start;
+                for block in memory[data_range].chunks(BLOCK_BYTES) {
+                    if *block != [0; BLOCK_BYTES][..block.len()] {
+                        image.content.extend_from_slice(block);
+                        match ranges.last_mut() {
+                            Some(range) if range.end == offset => range.end += block.len(),
+                            _ => ranges.push(offset..offset + block.len()),
+                        }
+                    }
+                    offset += block.len();
+                }
             }
             mapping.replace_pages(PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1)?;
+            image.mappings.push((mapping, ranges));
         }
-        Ok(Self { mappings, content })
+        Ok(image)
     }
 
     /// Returns an empty file without a name for each mapping. They are in the zygote's `/tmp`, so that the
@@ -153,20 +124,17 @@ impl MemoryImage {
 
     pub unsafe fn restore(self, files: [File; MAPPING_COUNT]) -> io::Result<()> {
         let mut content = &self.content[..];
-        for (captured, file) in self.mappings.into_iter().zip(files) {
-            let CapturedMapping { mapping, ranges, huge_page_indexes } = captured;
+        for ((mapping, ranges), file) in self.mappings.into_iter().zip(files) {
             file.set_len(mapping.size_bytes as u64)?;
             mapping.replace_pages(PROT_READ | PROT_WRITE, MAP_SHARED, file.as_raw_fd())?;
-            for index in huge_page_indexes {
-                huge_pages::allocate_shared_page(mapping.address.add(index * HUGE_PAGE_BYTES));
-            }
             for range in ranges {
                 let blocks;
                 (blocks, content) = content.split_at(range.len());
                 file.write_all_at(blocks, range.start as u64)?;
             }
         }
-        check_result("munmap", munmap(self.content.as_mut_ptr().cast(), self.content.len()))?;
+        self.predicate_lock_tables.restore_on_access()?;
+        huge_pages::use_huge_buffers();
         replace_system_v_segment()
     }
 }
