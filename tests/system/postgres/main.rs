@@ -367,6 +367,8 @@ fn main() -> ExitCode {
         zygote_faults::start_a_fork_whose_clone_is_killed_or_paused: [15, 18],
         zygote_faults::log_in_right_after_the_crash_of_a_backend: [18],
         zygotes::share_no_state_between_clones: [15, 18],
+        zygotes::detect_write_skew_in_new_clones: [15, 18],
+        zygotes::reuse_only_the_network_namespace_of_an_ended_clone: [15],
         zygotes::keep_a_zygote_only_for_repeated_starts: [15],
         zygotes::refuse_an_invalid_control_file: [15, 18],
         zygotes::replace_zygote_after_an_upgrade: [15],

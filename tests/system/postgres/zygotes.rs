@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::PathBuf};
 
+use futures_util::future::join_all;
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tokio_postgres::Client;
@@ -98,6 +99,53 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
     let (fourth_session, fourth) = start_fork(&fixture, "fourth").await;
     assert_eq!(read_program_address(fourth), read_program_address(third));
     assert_eq!(run_query(&fourth_session, "SELECT count(*) FROM items").await, "1");
+    Ok(())
+}
+
+pub async fn reuse_only_the_network_namespace_of_an_ended_clone(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (_first_session, first) = start_fork(&fixture, "first").await;
+    let (_second_session, second) = start_fork(&fixture, "second").await;
+    // The kernel reuses the number of a namespace that nothing refers to.
+    let _open_namespace = fs::File::open(format!("/proc/{first}/ns/net")).unwrap();
+    let [first_namespace, second_namespace] = [first, second].map(|pid| read_namespace(pid, "net"));
+    fixture.admin.delete_branch(TENANT, "first", false).await.unwrap();
+    let (mut sessions, mut namespaces) = (Vec::new(), BTreeSet::from([second_namespace]));
+    let start_until_reuse = async {
+        while !namespaces.contains(&first_namespace) {
+            let (session, pid) = start_fork(&fixture, &format!("fork-{}", sessions.len())).await;
+            assert!(namespaces.insert(read_namespace(pid, "net")));
+            sessions.push(session);
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, start_until_reuse).await.unwrap();
+    let (_last_session, last) = start_fork(&fixture, "last").await;
+    assert!(!namespaces.contains(&read_namespace(last, "net")));
+    Ok(())
+}
+
+/// A clone gets the tables of `SERIALIZABLE` at their first access.
+pub async fn detect_write_skew_in_new_clones(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let parent_session = fixture.connect(0, "main").await;
+    run_query(&parent_session, "CREATE TABLE items AS SELECT generate_series(1, 8) AS id").await;
+    for name in ["first", "second"] {
+        fixture.fork_branch("main", name, None).await;
+        let observer = fixture.connect(0, name).await;
+        let sessions = join_all((0..8).map(|_| fixture.connect(0, name))).await;
+        let read_and_write = async |(session, id)| {
+            run_query(session, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT sum(id) FROM items")
+                .await;
+            run_query(session, &format!("UPDATE items SET id = -id WHERE id = {id}")).await;
+        };
+        join_all(sessions.iter().zip(1..).map(read_and_write)).await;
+        let count_holders = "SELECT count(DISTINCT pid) FROM pg_locks WHERE mode = 'SIReadLock'";
+        assert_eq!(run_query(&observer, count_holders).await, "8");
+        run_query(&sessions[0], "COMMIT").await;
+        for session in &sessions[1..] {
+            assert_contains(&describe_error(try_query(session, "COMMIT").await), "40001");
+        }
+    }
     Ok(())
 }
 

@@ -1,6 +1,11 @@
 //! Calls of libc that the library needs in several places.
 
-use std::{io, mem, os::fd::RawFd, ptr};
+use std::{
+    fs::File,
+    io, mem,
+    os::fd::{FromRawFd, RawFd},
+    ptr,
+};
 
 use libc::*;
 
@@ -58,6 +63,12 @@ pub unsafe fn map_memory(
 ) -> isize {
     let [protection, flags, descriptor] = [protection, flags, descriptor].map(c_long::from);
     syscall(SYS_mmap, address, size_bytes, protection, flags, descriptor, offset) as isize
+}
+
+pub unsafe fn create_memory_file(size_bytes: usize) -> io::Result<File> {
+    let descriptor = check_result("memfd_create", memfd_create(c"postgres".as_ptr(), 0))?;
+    let file = File::from_raw_fd(descriptor);
+    file.set_len(size_bytes as u64).map(|()| file)
 }
 
 /// Maps the start of `file`, or else zeros. Child processes share the result.

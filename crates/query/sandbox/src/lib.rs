@@ -9,6 +9,7 @@ mod cgroups;
 mod channel;
 mod headroom;
 mod memory_gauge;
+mod namespace_pool;
 mod process_tree;
 mod root;
 mod spawner;
@@ -20,7 +21,7 @@ use std::{
     os::fd::{AsFd, OwnedFd},
     pin::pin,
     process::Stdio,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -41,6 +42,7 @@ use tokio::{
 use self::{
     cgroups::InstanceCgroup,
     channel::{AsyncChannel, CreateSandbox, convert_to_array, create_channel, register_descriptor},
+    namespace_pool::{NamespacePool, open_network_namespace},
 };
 pub use self::{
     cgroups::{Cgroup, TenantCgroup},
@@ -179,7 +181,7 @@ impl SandboxPool {
     async fn create_sandbox(&self) -> io::Result<Sandbox> {
         let slot = Slot::allocate(self.slots.clone());
         let request = CreateSandbox { user_id: slot.get_user_id(), is_zygote: false };
-        self.request_sandbox(&self.channel, &request.encode(), slot).await
+        self.request_sandbox(&self.channel, &request.encode(), slot, None).await
     }
 
     /// `parent` is the channel of the spawner or of a zygote.
@@ -188,11 +190,15 @@ impl SandboxPool {
         parent: &AsyncChannel,
         request: &[u8],
         slot: Slot,
+        network_namespace: Option<OwnedFd>,
     ) -> io::Result<Sandbox> {
         let (channel, sandbox_socket) = create_channel()?;
         let (output, output_writer) = io::pipe()?;
-        parent.send_bytes(request, &[sandbox_socket.as_fd(), output_writer.as_fd()]).await?;
-        drop((sandbox_socket, output_writer));
+        let files = Vec::from_iter(
+            [sandbox_socket, output_writer.into()].into_iter().chain(network_namespace),
+        );
+        parent.send_bytes(request, &Vec::from_iter(files.iter().map(AsFd::as_fd))).await?;
+        drop(files);
         let [pidfd, temporary_directory] = convert_to_array(channel.receive_status().await?)?;
         Ok(Sandbox {
             launcher: Some((channel, pipe::Receiver::from_owned_fd(output.into())?)),
@@ -200,7 +206,7 @@ impl SandboxPool {
             temporary_directory: Some(temporary_directory),
             memory_limit_bytes: self.memory_limit_bytes,
             cgroup: None,
-            is_clone: false,
+            zygote_namespaces: None,
             slot,
         })
     }
@@ -216,7 +222,8 @@ pub struct Sandbox {
     temporary_directory: Option<OwnedFd>,
     memory_limit_bytes: u64,
     cgroup: Option<InstanceCgroup>,
-    is_clone: bool,
+    /// Present in a clone.
+    zygote_namespaces: Option<Weak<NamespacePool>>,
     slot: Slot,
 }
 
@@ -253,7 +260,7 @@ impl Sandbox {
             (cgroup, member_files) = tokio::task::spawn_blocking(create_cgroup).await??;
             self.cgroup = Some(cgroup);
         }
-        let message = match self.is_clone {
+        let message = match self.zygote_namespaces.is_some() {
             true => program.nice_increment.to_le_bytes().into(),
             false => codec::encode(program),
         };
@@ -325,8 +332,11 @@ impl Sandbox {
 
     /// Kills its processes, and returns once they have exited.
     pub async fn destroy(self) {
+        let pool = self.zygote_namespaces.as_ref().and_then(Weak::upgrade);
+        let namespace = pool.as_ref().and_then(|_| open_network_namespace(&self).ok());
         self.send_signal(Signal::KILL);
         self.wait_for_exit().await;
+        pool.zip(namespace).into_iter().for_each(|(pool, namespace)| pool.add_namespace(namespace));
         // Removing a cgroup takes a machine-wide lock.
         tokio::task::spawn_blocking(|| drop(self));
     }

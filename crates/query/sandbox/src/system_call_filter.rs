@@ -85,6 +85,8 @@ fn compile_filter() -> Result<BpfProgram> {
     for (number, conditions) in [
         (SYS_clone, &[(0, MaskedEq(CLONE_NEWUSER as u64), 0)][..]),
         (SYS_unshare, &[(0, MaskedEq(CLONE_NEWUSER as u64), 0)]),
+        // Like `unshare`, it needs a capability.
+        (SYS_setns, &[(1, Eq, CLONE_NEWNET as u64)]),
         (SYS_socket, &[(0, Eq, AF_UNIX as u64)]),
         (SYS_socketpair, &[(0, Eq, AF_UNIX as u64)]),
         (SYS_fcntl, &[(1, Ne, F_SETPIPE_SZ as u64), (1, Ne, F_SETFL as u64)]),
@@ -114,6 +116,7 @@ mod tests {
                 (SYS_clone, CLONE_FS | CLONE_NEWNS, EINVAL),
                 (SYS_clone, CLONE_FS | CLONE_NEWUSER, ENOSYS),
                 (SYS_unshare, -1, ENOSYS),
+                (SYS_setns, -1, ENOSYS),
                 (SYS_ptrace, -1, ENOSYS),
                 (SYS_io_uring_setup, 0, ENOSYS),
                 (SYS_splice, -1, ENOSYS),

@@ -24,6 +24,15 @@ pub unsafe fn fork_into_pid_namespace() -> c_long {
     syscall(SYS_clone, flags, 0usize, 0usize, 0usize, 0usize)
 }
 
+/// `network_namespace` is that of an earlier clone, whose processes have exited.
+pub unsafe fn enter_namespaces(network_namespace: Option<File>) -> io::Result<()> {
+    match network_namespace {
+        Some(file) => check_result("setns", setns(file.as_raw_fd(), CLONE_NEWNET))?,
+        None => check_result("unshare", unshare(CLONE_NEWNET))?,
+    };
+    check_result("unshare", unshare(CLONE_NEWNS | CLONE_NEWIPC | CLONE_NEWUTS)).map(drop)
+}
+
 fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     io::Read::read_exact(message, &mut bytes).map(|()| bytes)
@@ -32,7 +41,6 @@ fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {
 /// Waits on `channel` until the node sends the files of a volume. `zygote.rs` of `pagefork-sandbox` specifies both
 /// messages. Returns the `nice_increment`.
 pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i32> {
-    check_result("unshare", unshare(CLONE_NEWNS | CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS))?;
     let user_id = u32::from_le_bytes(take_bytes(&mut request)?);
     let group_id = u32::from_le_bytes(take_bytes(&mut request)?);
     cover_temporary_directory(u64::from_le_bytes(take_bytes(&mut request)?))?;

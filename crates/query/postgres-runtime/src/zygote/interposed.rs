@@ -18,7 +18,7 @@ use crate::{
     files,
     global::Global,
     memory_budget,
-    system::{fail_with_errno, find_original, map_memory},
+    system::{create_memory_file, fail_with_errno, find_original, map_memory},
 };
 
 /// The limit of `getentropy`.
@@ -92,7 +92,7 @@ unsafe extern "C" fn mmap(
     assert_eq!(offset, 0, "a zygote's shared mapping must cover its file");
     let file = match flags & MAP_ANONYMOUS {
         0 => BorrowedFd::borrow_raw(descriptor).try_clone_to_owned().map(File::from),
-        _ => shared_memory::create_memory_file(size_bytes),
+        _ => create_memory_file(size_bytes),
     };
     let file = exit_on_error("open shared memory", file);
     // A huge page needs an aligned address as well as an aligned offset.

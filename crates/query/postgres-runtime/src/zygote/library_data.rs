@@ -12,8 +12,7 @@ use std::{
 
 use libc::*;
 
-use super::shared_memory::create_memory_file;
-use crate::system::{check_result, map_memory};
+use crate::system::{check_result, create_memory_file, map_memory};
 
 struct LoadedObject {
     base_address: usize,

@@ -74,12 +74,14 @@ unsafe fn serve_clone_requests() -> io::Result<()> {
     prctl(PR_SET_NAME, c"postgres-zygote".as_ptr());
     send_success(STDIN_FILENO, [])?;
     loop {
-        let Some((request, files)) = receive_message(STDIN_FILENO)? else { _exit(0) };
+        let Some((request, mut files)) = receive_message(STDIN_FILENO)? else { _exit(0) };
+        let network_namespace = (files.len() > 2).then(|| files.remove(2));
         // If a step fails, the node reads the end of the clone's channel.
         let Ok([channel, output]) = <[File; 2]>::try_from(files) else { continue };
         if confinement::fork_into_pid_namespace() == 0 {
             descriptors::replace_standard_streams(output)?;
             let memory_files = MemoryImage::create_files()?;
+            confinement::enter_namespaces(network_namespace)?;
             // Only the instance of an unprotected branch has a lower priority.
             if confinement::enter_sandbox(&request, channel.as_raw_fd())? > 0 {
                 background_processes::enable_deferral()?;

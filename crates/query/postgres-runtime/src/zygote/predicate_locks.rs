@@ -15,11 +15,10 @@ use std::{
 
 use libc::*;
 
-use super::shared_memory::create_memory_file;
 use crate::{
     bindings::ShmemIndexEnt,
     global::Global,
-    system::{check_result, map_memory, map_shared_memory},
+    system::{check_result, create_memory_file, map_memory, map_shared_memory},
 };
 
 /// The tables are between these structures. Each page split and each dropped table reads the second.

@@ -7,7 +7,7 @@ use std::{
     io,
     ops::Range,
     os::{
-        fd::{AsRawFd, FromRawFd, RawFd},
+        fd::{AsRawFd, RawFd},
         unix::fs::{FileExt, OpenOptionsExt},
     },
     slice,
@@ -41,12 +41,6 @@ pub struct MemoryImage {
     /// The concatenation of those blocks.
     content: Vec<u8>,
     predicate_lock_tables: PredicateLockTables,
-}
-
-pub unsafe fn create_memory_file(size_bytes: usize) -> io::Result<File> {
-    let descriptor = check_result("memfd_create", memfd_create(c"postgres".as_ptr(), 0))?;
-    let file = File::from_raw_fd(descriptor);
-    file.set_len(size_bytes as u64).map(|()| file)
 }
 
 pub fn record_mapping(mapping: Mapping, file: File) {
