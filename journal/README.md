@@ -114,6 +114,8 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [A leaner SQLite request path](decisions/lean-request-path.md)
 - [The crates of the PostgreSQL library](decisions/postgres-library-crates.md)
 - [The cost of a PostgreSQL instance's lifecycle](decisions/postgres-lifecycle.md)
+- [The cost of a PostgreSQL instance's processes](decisions/postgres-process-costs.md)
+- [Relcache files without a stored format](decisions/postgres-relcache-files.md)
 - [Contended writes](decisions/contended-writes.md)
 
 ## Measurements and audits
