@@ -32,14 +32,25 @@ So the unfinished starts are a term of their own. A first version counted all of
 ## The choice
 
 Each tenant has a fixed order of all query nodes: its partition's, and then the others. Its *width* is the number that share its forks. A placement compares two random nodes within the width,
-two beyond it and one of another partition, each with a random penalty. The width grows by 15% when a node beyond it wins, and decays with a time constant of 30 s.
+two beyond it and one of another partition, each with a random penalty. The width integrates the difference between the levels within it and beyond it.
+
+The first version multiplied the width by 1.15 whenever a node beyond it won. That was a wrong guess: on busy one-core machines noise alone wins a tenth of the placements, at any width,
+so every tenant with a few forks a second spread over the cluster. A job then made 35 page reads. `homes/model_tests.rs` is a queue model in which a tenth of the nodes have a third of the speed,
+one tenant has a fifth of the jobs, and reports are as old as the real ones. At 60% of its capacity:
+
+| Nodes | Rule | Small tenants' jobs on their first two nodes | p99 backlog, ms | Reports for each job |
+|---|---|---|---|---|
+| 100 | Growth by wins | 70% | 75 | 1.6 |
+| 100 | **Integration, and penalties that grow with the typical level** | 85% | 79 | 1.2 |
+| 1,000 | Growth by wins | 55% | 28 | 2.3 |
+| 1,000 | **Integration** | 66% | 55 | 1.7 |
 
 | Alternative | Why not |
 |---|---|
 | Walk the order until a node has little delay | Reasoned only. All overflow of a tenant with 1,000 jobs/s would reach one node until its next report |
 | A width from the tenant's rate | Reasoned only. A node sees an unknown share of the forks, and knows neither a job's cost nor a machine's speed |
 | Ask the home before each fork | Chosen for PostgreSQL, where a round trip is 1% of the job. The home counts the forks of all senders, and declines if it has become worse than the sender's second choice. SQLite uses cached reports |
-| Gossip, or levels in the controller's heartbeats | Not needed: the reports for each job stay bounded in the model below |
+| Gossip, or levels in the controller's heartbeats | Not needed: the reports for each job stay bounded in the model |
 
 Locality matters more than expected. With all penalties at 0.4 times their value, a PostgreSQL job made 129 page reads instead of 56, and the p99 first row rose from 0.8 to 4 s.
 The log's leader changed in the same period, so that is not the penalties' effect alone.

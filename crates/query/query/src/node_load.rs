@@ -12,7 +12,7 @@ use crate::{cpu_probe::CpuProbe, readiness::Readiness};
 
 /// From this [`QueryLoad::cpu_level`] on, work often waits for a core. Instances have a low CPU weight,
 /// so they raise the level only to about 1.
-const SATURATED_CPU_LEVEL: f32 = 0.75;
+const BUSY_CPU_LEVEL: f32 = 0.75;
 /// At half of the instance limit, the level is an eighth of this.
 const MAX_INSTANCE_LEVEL: f32 = 3.0;
 
@@ -43,7 +43,7 @@ impl LocalNode for NodeLoadSource {
     }
 
     fn try_admit_fork(&self, ForkWork { tenant_id, needs_instance }: ForkWork) -> bool {
-        let has_free_cores = self.cpu_probe.measure_level() < SATURATED_CPU_LEVEL;
+        let has_free_cores = self.cpu_probe.measure_level() < BUSY_CPU_LEVEL;
         (!needs_instance || self.postgres.try_admit_fork(tenant_id, has_free_cores))
             && self.engine.try_admit_fork(tenant_id)
     }

@@ -1,7 +1,7 @@
 //! Draws the few nodes that one placement compares, and ranks them. It performs no I/O.
 //!
-//! A tenant's *width* is the number of nodes, from the start of its [`NodeOrder`], that share its forks. It grows
-//! whenever a node beyond it wins a placement, and decays with time.
+//! A tenant's *width* is the number of nodes, from the start of its [`NodeOrder`], that share its forks. It integrates
+//! the difference between the levels within it and beyond it, so noise does not raise it.
 //!
 //! Invariants:
 //! - A placement compares at most five nodes, in a cluster of any size.
@@ -16,9 +16,12 @@ use tokio::time::Instant;
 use super::QueryLoad;
 use crate::query_routes::NodeOrder;
 
-/// With these two, a width is constant while one of the tenant's forks in 4 s goes beyond it.
-const WIDTH_GROWTH_FACTOR: f32 = 1.15;
-const WIDTH_DECAY_SECONDS: f32 = 30.0;
+/// A width grows while the levels within it exceed those beyond it by more than this, and shrinks otherwise.
+const WIDTH_MARGIN: f32 = 0.4;
+/// Each placement adds this times the excess over that margin to the width's logarithm.
+const WIDTH_GAIN: f32 = 0.08;
+const MAX_WIDTH_EXCESS: f32 = 2.0;
+const WIDTH_DECAY_SECONDS: f32 = 60.0;
 const WIDTH_EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Each penalty is drawn from a range. The share of forks that leaves a node thus grows gradually with its delay,
 /// whereas a fixed penalty would move all of them at once.
@@ -26,6 +29,8 @@ const WARM_PENALTIES: Range<f32> = 0.0..1.0;
 /// The next nodes get most of what exceeds the width, so they stay partly warm.
 const NEXT_PENALTIES: Range<f32> = 0.5..1.5;
 const COLD_PENALTIES: Range<f32> = 1.25..2.25;
+/// The penalties beyond the width double at this typical level, because higher levels also vary more.
+const PENALTY_DOUBLING_LEVEL: f32 = 4.0;
 /// Added for a node of another partition, whose requests would form small batches.
 const FOREIGN_PENALTY: f32 = 0.25;
 /// One in this many of a partition's nodes can be replaced by a foreign node that is beyond every width.
@@ -47,9 +52,33 @@ impl TenantWidths {
         self.widths.get(&tenant_id).map_or(1.0, |entry| decay_width(entry, now))
     }
 
-    pub fn grow_width(&mut self, tenant_id: TenantId, node_count: usize, now: Instant) {
-        let width = (self.get_width(tenant_id, now) * WIDTH_GROWTH_FACTOR).min(node_count as f32);
-        self.widths.insert(tenant_id, (width, now));
+    /// Does nothing unless `candidates` have a load on each side of the width.
+    pub fn update_width(
+        &mut self,
+        tenant_id: TenantId,
+        candidates: &[Candidate],
+        node_count: usize,
+        now: Instant,
+    ) {
+        let log_level = find_log_level(candidates);
+        let compute_mean_level = |is_beyond_width| {
+            let members = candidates.iter().filter(|it| it.is_beyond_width == is_beyond_width);
+            let levels = members.filter_map(|it| {
+                let is_penalized = it.is_foreign && is_beyond_width;
+                Some(it.compute_level(log_level)? + FOREIGN_PENALTY * f32::from(is_penalized))
+            });
+            let count = levels.clone().count();
+            (count > 0).then(|| levels.sum::<f32>() / count as f32)
+        };
+        let (Some(inner_level), Some(outer_level)) =
+            (compute_mean_level(false), compute_mean_level(true))
+        else {
+            return;
+        };
+        let excess =
+            (inner_level - outer_level - WIDTH_MARGIN).clamp(-MAX_WIDTH_EXCESS, MAX_WIDTH_EXCESS);
+        let width = self.get_width(tenant_id, now) * (WIDTH_GAIN * excess).exp();
+        self.widths.insert(tenant_id, (width.min(node_count as f32), now));
         if self.expiry_time.is_none_or(|time| time <= now) {
             self.expiry_time = Some(now + WIDTH_EXPIRY_INTERVAL);
             self.widths.retain(|_, entry| decay_width(entry, now) > 1.0);
@@ -72,6 +101,17 @@ impl Candidate {
     pub fn new(node_id: NodeId, penalty: f32) -> Self {
         Self { node_id, penalty, is_beyond_width: false, is_foreign: false, load: None }
     }
+
+    fn compute_level(&self, log_level: f32) -> Option<f32> {
+        let load = self.load?;
+        Some(QueryLoad { read_level: load.read_level.max(log_level), ..load }.sum_levels())
+    }
+}
+
+/// The delay that all of the partition's nodes have may be its leader's, which a foreign node would get too.
+fn find_log_level(candidates: &[Candidate]) -> f32 {
+    let own_loads = candidates.iter().filter(|it| !it.is_foreign).filter_map(|it| it.load);
+    own_loads.map(|load| load.read_level).reduce(f32::min).unwrap_or(0.0)
 }
 
 /// Returns two nodes within `width`, two beyond it and a foreign one, as far as they exist. The first has no penalty.
@@ -79,6 +119,7 @@ impl Candidate {
 pub(super) fn draw_candidates(
     order: &NodeOrder,
     width: f32,
+    typical_level: f32,
     draw_fraction: impl Fn() -> f32,
 ) -> Vec<Candidate> {
     let (node_count, own_count) = (order.count_nodes(), order.partition_node_ids.len());
@@ -100,16 +141,14 @@ pub(super) fn draw_candidates(
         let Some(index) = indexes.clone().skip(offset).chain(indexes).find(is_new) else {
             continue;
         };
-        let penalty = penalties.start + draw_fraction() * (penalties.end - penalties.start);
         let (is_beyond_width, is_foreign) = (index >= width, index >= own_count);
-        candidates.push(Candidate {
-            is_beyond_width,
-            is_foreign,
-            ..Candidate::new(
-                order.get_node(index),
-                penalty + if is_foreign && is_beyond_width { FOREIGN_PENALTY } else { 0.0 },
-            )
-        });
+        let mut penalty = penalties.start + draw_fraction() * (penalties.end - penalties.start);
+        if is_beyond_width {
+            penalty += FOREIGN_PENALTY * f32::from(is_foreign);
+            penalty *= 1.0 + typical_level / PENALTY_DOUBLING_LEVEL;
+        }
+        let node_id = order.get_node(index);
+        candidates.push(Candidate { node_id, penalty, is_beyond_width, is_foreign, load: None });
     }
     candidates
 }
@@ -137,14 +176,9 @@ pub(super) fn choose_candidate(
     candidates: &[Candidate],
     typical_level: f32,
 ) -> Option<(usize, f32)> {
-    // The delay that all of the partition's nodes have may be its leader's, which a foreign node would get too.
-    let own_loads = candidates.iter().filter(|it| !it.is_foreign).filter_map(|it| it.load);
-    let log_level = own_loads.map(|load| load.read_level).reduce(f32::min).unwrap_or(0.0);
-    let compute_cost = |candidate: &Candidate| {
-        let level = candidate.load.map_or(typical_level.max(log_level), |load| {
-            QueryLoad { read_level: load.read_level.max(log_level), ..load }.sum_levels()
-        });
-        level + candidate.penalty
+    let log_level = find_log_level(candidates);
+    let compute_cost = |it: &Candidate| {
+        it.compute_level(log_level).unwrap_or(typical_level.max(log_level)) + it.penalty
     };
     let costs = candidates.iter().map(compute_cost).enumerate();
     let (index, _) = costs.clone().min_by(|left, right| left.1.total_cmp(&right.1))?;
@@ -165,7 +199,7 @@ mod tests {
             let node_ids = Vec::from_iter((0..node_count).map(NodeId));
             let (own_ids, foreign_node_ids) = node_ids.split_at(node_ids.len().min(2));
             let order = NodeOrder { partition_node_ids: own_ids.to_vec(), foreign_node_ids };
-            let candidates = draw_candidates(&order, width, || fraction);
+            let candidates = draw_candidates(&order, width, 0.0, || fraction);
             let drawn_ids =
                 rustc_hash::FxHashSet::from_iter(candidates.iter().map(|it| it.node_id));
             assert_eq!(drawn_ids.len(), candidates.len());
@@ -189,12 +223,24 @@ mod tests {
         assert_eq!(choose_index(QueryLoad { cpu_level: 5.0, ..QueryLoad::default() }), 1);
     }
 
+    fn update_width(widths: &mut TenantWidths, id: u64, levels: [f32; 2], now: Instant) {
+        let candidates = [0, 1].map(|index| Candidate {
+            is_beyond_width: index == 1,
+            load: Some(QueryLoad { cpu_level: levels[index], ..QueryLoad::default() }),
+            ..Candidate::new(NodeId(index as u32), 0.0)
+        });
+        widths.update_width(TenantId(id), &candidates, 8, now);
+    }
+
     #[test]
-    fn forget_a_width_that_has_decayed() {
+    fn grow_a_width_for_a_lasting_difference_but_not_for_noise() {
         let (mut widths, now) = (TenantWidths::default(), Instant::now());
-        (0..100).for_each(|_| widths.grow_width(TenantId(1), 8, now));
-        assert_eq!(widths.get_width(TenantId(1), now), 8.0);
-        widths.grow_width(TenantId(2), 8, now + Duration::from_secs(120));
-        assert_eq!(Vec::from_iter(widths.widths.into_keys()), [TenantId(2)]);
+        for levels in [[4.0, 2.0], [2.0, 4.0]].repeat(100) {
+            update_width(&mut widths, 1, levels, now);
+            update_width(&mut widths, 2, [3.0, 2.0], now);
+        }
+        assert_eq!([1, 2].map(|id| widths.get_width(TenantId(id), now)), [1.0, 8.0]);
+        update_width(&mut widths, 3, [3.0, 2.0], now + Duration::from_secs(300));
+        assert_eq!(Vec::from_iter(widths.widths.into_keys()), [TenantId(3)]);
     }
 }

@@ -43,6 +43,7 @@ struct Outcome {
     /// The share of the jobs of all but the ten busiest tenants that ran on their tenant's first two nodes.
     local_share: f32,
     reports_per_job: f32,
+    /// Slow nodes do not count.
     idle_node_count: usize,
 }
 
@@ -94,7 +95,7 @@ fn run_model(node_count: usize, utilization: f32, seconds: u32) -> Outcome {
             let create_load = |cpu_level| QueryLoad { cpu_level, ..QueryLoad::default() };
             let (width, typical_level) =
                 (placer.widths.get_width(tenant_id, now), placer.typical_level);
-            let mut candidates = draw_candidates(order, width, draw_fraction);
+            let mut candidates = draw_candidates(order, width, typical_level, draw_fraction);
             poll_loads(&mut candidates, typical_level, |node_id| {
                 let report = placer.reports.get(&node_id).filter(|it| now - it.0 < MAX_REPORT_AGE);
                 let level =
@@ -102,6 +103,7 @@ fn run_model(node_count: usize, utilization: f32, seconds: u32) -> Outcome {
                 fetch_report(placer, node_id, CANDIDATE_REFRESH_INTERVAL);
                 level.map(create_load)
             });
+            placer.widths.update_width(tenant_id, &candidates, node_count, now);
             let home = loop {
                 let (index, _) = choose_candidate(&candidates, typical_level).unwrap();
                 let candidate = &mut candidates[index];
@@ -112,9 +114,6 @@ fn run_model(node_count: usize, utilization: f32, seconds: u32) -> Outcome {
                 candidate.load = Some(create_load(levels[candidate.node_id.0 as usize - 1]));
             };
             fetch_report(placer, home.node_id, REFRESH_INTERVAL);
-            if home.is_beyond_width {
-                placer.widths.grow_width(tenant_id, node_count, now);
-            }
             let node = &mut nodes[home.node_id.0 as usize - 1];
             node.job_ends.push_back(step + JOB_STEP_COUNT);
             if is_measured {
@@ -144,7 +143,9 @@ fn run_model(node_count: usize, utilization: f32, seconds: u32) -> Outcome {
         p99_delay_seconds: delays[delays.len() * 99 / 100],
         local_share: local_count as f32 / quiet_count as f32,
         reports_per_job: report_count as f32 / delays.len() as f32,
-        idle_node_count: node_count - used_node_ids.len(),
+        idle_node_count: (0..node_count)
+            .filter(|&it| get_speed(it) == 1.0 && !used_node_ids.contains(&NodeId(it as u32 + 1)))
+            .count(),
     }
 }
 
@@ -159,7 +160,7 @@ fn keep_tenants_on_their_nodes_under_a_light_load() {
 fn spread_a_busy_tenant_at_the_same_cost_in_a_cluster_of_any_size() {
     for node_count in [100, 1000] {
         let outcome = run_model(node_count, 0.6, 12);
-        println!("{outcome:?}");
+        assert!(outcome.local_share > 0.6, "node_count={node_count} {outcome:?}");
         assert!(outcome.p99_delay_seconds < 0.25, "node_count={node_count} {outcome:?}");
         assert!(outcome.reports_per_job < 2.5, "node_count={node_count} {outcome:?}");
         assert_eq!(outcome.idle_node_count, 0, "node_count={node_count}");

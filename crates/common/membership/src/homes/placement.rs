@@ -23,6 +23,8 @@ const PERMANENT_MOVE_PENALTY: f32 = 1.0;
 const START_MOVE_PENALTY: f32 = 1.0;
 /// A node with a lower [`QueryLoad::start_level`] keeps its starts, whatever other programs do to its CPUs.
 const MIN_MOVING_START_LEVEL: f32 = 0.25;
+/// A node with at least this [`QueryLoad::cpu_level`] almost never has a free core.
+const SATURATED_CPU_LEVEL: f32 = 3.0;
 
 #[derive(Clone, Copy)]
 pub enum ForkHome {
@@ -104,7 +106,8 @@ impl Homes {
     fn draw_tenant_candidates(&self, routes: &MapRoutes, tenant_id: TenantId) -> Vec<Candidate> {
         let width = self.widths.lock().get_width(tenant_id, Instant::now());
         let draw_fraction = || f32::from(self.environment.random.generate_u64() as u16) / 65536.0;
-        draw_candidates(&routes.routes.order_nodes(tenant_id), width, draw_fraction)
+        let typical_level = self.peers.lock().get_typical_level();
+        draw_candidates(&routes.routes.order_nodes(tenant_id), width, typical_level, draw_fraction)
     }
 
     async fn find_home(
@@ -130,13 +133,24 @@ impl Homes {
                 .map(select_levels)
         });
 
-        // This node's overload may be the log's. Its limit also applies to a peer that cannot measure the log yet.
+        self.widths.lock().update_width(
+            work.tenant_id,
+            &candidates,
+            routes.node_count,
+            Instant::now(),
+        );
+
+        // This node's limit also applies to a peer that cannot measure the log yet, whose queue may be the cause. And it
+        // applies to a saturated peer, because a tenant's other requests keep arriving here, wherever its forks go.
         let is_limited = !work.needs_instance && own_load.is_some_and(|it| it.may_refuse_forks);
-        let is_within_own_limit =
-            |peer_load: QueryLoad| !is_limited || peer_load.has_reads || admit_locally();
+        let is_within_own_limit = |peer_load: QueryLoad| {
+            let is_saturated =
+                !routes.is_small_cluster && peer_load.cpu_level >= SATURATED_CPU_LEVEL;
+            !is_limited || peer_load.has_reads && !is_saturated || admit_locally()
+        };
         let (mut refusal_count, mut decline_count) = (0, 0);
         while let Some((index, max_level)) = choose_candidate(&candidates, typical_level) {
-            let Candidate { node_id, load, is_beyond_width, .. } = candidates[index];
+            let Candidate { node_id, load, .. } = candidates[index];
             let home = if is_local(node_id) {
                 admit_locally().then_some(ForkHome::Local)
             } else if let Some(load) =
@@ -163,9 +177,6 @@ impl Homes {
                 (report.admission == Admission::Admitted && is_within_own_limit(report.load))
                     .then_some(ForkHome::Peer(node_id))
             };
-            if home.is_some() && is_beyond_width {
-                self.widths.lock().grow_width(work.tenant_id, routes.node_count, Instant::now());
-            }
             refusal_count += 1;
             if home.is_some() || refusal_count == MAX_REFUSAL_COUNT {
                 return home;
