@@ -163,6 +163,7 @@ fn spread_a_busy_tenant_at_the_same_cost_in_a_cluster_of_any_size() {
         assert!(outcome.local_share > 0.6, "node_count={node_count} {outcome:?}");
         assert!(outcome.p99_delay_seconds < 0.25, "node_count={node_count} {outcome:?}");
         assert!(outcome.reports_per_job < 2.5, "node_count={node_count} {outcome:?}");
-        assert_eq!(outcome.idle_node_count, 0, "node_count={node_count}");
+        // One node in e^7 is no tenant's first, and stays idle while its partition's others have little delay.
+        assert!(outcome.idle_node_count <= node_count / 500, "node_count={node_count} {outcome:?}");
     }
 }
