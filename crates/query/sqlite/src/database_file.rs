@@ -221,6 +221,15 @@ impl Transaction {
         self.read_range(buffer, offset, Self::read_snapshot_page)
     }
 
+    /// Like [`Self::read_snapshot_at`], and also without the transaction's truncations.
+    pub fn read_original_at(&mut self, buffer: &mut [u8], offset: u64) -> SqlResult<()> {
+        self.read_range(buffer, offset, |this, page_number| {
+            (page_number < this.get_info().attributes.page_count)
+                .then(|| this.read_ahead.read_page(&this.snapshot, page_number))
+                .transpose()
+        })
+    }
+
     fn read_range(
         &mut self,
         buffer: &mut [u8],
@@ -338,7 +347,6 @@ impl Transaction {
         };
         let regrown_pages =
             self.visible_page_count..base_attributes.page_count.min(attributes.page_count);
-        let discards = Vec::from_iter((!regrown_pages.is_empty()).then_some(regrown_pages));
         let Some(WriteAccess { client, branch, lock, commit_slot, .. }) = self.write_access.take()
         else {
             return Err(error!(Internal, "SQLite committed a read-only transaction").into());
@@ -351,11 +359,14 @@ impl Transaction {
         if !may_change_schema {
             self.omit_counter_change()?;
         }
-        let mut builder = CommitBuilder::new(self.snapshot.clone(), branch.principal, discards);
+        let mut discards = self.dirty_pages.choose_discards()?;
+        discards.extend((!regrown_pages.is_empty()).then_some(regrown_pages));
+        let mut builder =
+            CommitBuilder::new(self.snapshot.clone(), branch.principal, discards.clone());
         if !self.may_add_data {
             builder.allow_storage_reserve();
         }
-        self.dirty_pages.drain_into(&mut builder)?;
+        self.dirty_pages.drain_into(&mut builder, &discards)?;
         coroutine::block_until_interrupted(builder.prepare_commit())??;
         if let Some(slot) = commit_slot {
             slot.store_commit(DeferredCommit { builder, attributes, lock });

@@ -1,11 +1,12 @@
 //! The pages that a transaction has written. Memory holds a bounded number of them. The others are
-//! in a sparse unlinked file, each at its offset in the database.
+//! in a sparse unlinked file, each at its offset in the database. Those of zeros, which SQLite writes when it frees
+//! a page, are only a bitmap.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
 use pagefork_store_client::CommitBuilder;
-use pagefork_types::{PageNumber, TenantId};
+use pagefork_types::{PageNumber, PageRange, TenantId};
 use roaring::RoaringBitmap;
 
 use crate::{
@@ -17,6 +18,9 @@ use crate::{
 const MAX_MEMORY_BYTES: usize = 2 << 20;
 /// The most consecutive pages in one system call.
 const MAX_PAGES_PER_TRANSFER: usize = 64;
+/// Each query node's change index searches a commit's discards one by one. Other pages of zeros take 40 bytes each.
+const MAX_DISCARD_COUNT: usize = 48;
+const MIN_DISCARDED_PAGE_COUNT: u64 = 64;
 
 pub(crate) struct DirtyPages {
     space: Arc<ScratchSpace>,
@@ -27,6 +31,8 @@ pub(crate) struct DirtyPages {
     memory_permit: Permit,
     file: Option<SpillFile>,
     spilled_pages: RoaringBitmap,
+    /// Those of `spilled_pages` that are all zeros, whatever `file` holds.
+    zero_pages: RoaringBitmap,
     /// While it is `Some`, receives the number of each page that is written or modified.
     pub change_log: Option<RoaringBitmap>,
 }
@@ -41,6 +47,7 @@ impl DirtyPages {
             memory: BTreeMap::new(),
             file: None,
             spilled_pages: RoaringBitmap::new(),
+            zero_pages: RoaringBitmap::new(),
             change_log: None,
         }
     }
@@ -58,8 +65,8 @@ impl DirtyPages {
         self.memory.keys().copied().chain(&self.spilled_pages)
     }
 
-    /// Passes every page to `modify`, which returns whether it has changed it. Copies no page that is in
-    /// memory.
+    /// Passes the pages to `modify`, which returns whether it has changed one. May skip pages of zeros. Copies no
+    /// page that is in memory.
     pub fn modify_pages(
         &mut self,
         modify: impl Fn(PageNumber, &mut [u8]) -> bool,
@@ -78,7 +85,7 @@ impl DirtyPages {
         }
         let Some(file) = &mut self.file else { return Ok(()) };
         let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
-        for run in split_into_runs(self.spilled_pages.iter()) {
+        for run in split_into_runs((&self.spilled_pages - &self.zero_pages).into_iter()) {
             coroutine::move_to_background()?;
             let offset = u64::from(run.start) * self.page_size as u64;
             let buffer = &mut buffer[..run.len() * self.page_size];
@@ -100,9 +107,11 @@ impl DirtyPages {
         else {
             return Ok(None);
         };
-        coroutine::move_to_background()?;
         let mut page = vec![0; self.page_size];
-        file.read_exact_at(&mut page, self.get_offset(page_number))?;
+        if !self.zero_pages.contains(page_number) {
+            coroutine::move_to_background()?;
+            file.read_exact_at(&mut page, self.get_offset(page_number))?;
+        }
         Ok(Some(page.into()))
     }
 
@@ -123,6 +132,7 @@ impl DirtyPages {
     pub fn remove_page(&mut self, page_number: PageNumber) {
         self.memory.remove(&page_number);
         self.spilled_pages.remove(page_number);
+        self.zero_pages.remove(page_number);
     }
 
     pub fn clear(&mut self) {
@@ -135,19 +145,57 @@ impl DirtyPages {
     pub fn truncate(&mut self, page_count: PageNumber) {
         self.memory.split_off(&page_count);
         self.spilled_pages.remove_range(page_count..);
+        self.zero_pages.remove_range(page_count..);
     }
 
-    /// Passes every page to `builder`, in ascending order.
-    pub fn drain_into(&mut self, builder: &mut CommitBuilder) -> SqlResult<()> {
+    /// Returns the ranges of written pages that a commit should discard, because most of them are zeros.
+    pub fn choose_discards(&mut self) -> SqlResult<Vec<PageRange>> {
+        if self.file.is_none() {
+            return Ok(Vec::new());
+        }
+        self.spill_pages()?;
+        let (mut discards, mut pages) = (Vec::new(), self.spilled_pages.iter());
+        while let Some(run) = pages.next_range() {
+            let range = *run.start()..run.end() + 1;
+            if (range.len() as u64) < MIN_DISCARDED_PAGE_COUNT {
+                continue;
+            }
+            let zero_count = self.zero_pages.range_cardinality(range.clone());
+            if zero_count >= MIN_DISCARDED_PAGE_COUNT.max(range.len() as u64 / 2) {
+                discards.push((Reverse(zero_count), range));
+            }
+        }
+        discards.sort_by_key(|(zero_count, _)| *zero_count);
+        Ok(discards.into_iter().take(MAX_DISCARD_COUNT).map(|(_, range)| range).collect())
+    }
+
+    /// Passes the pages to `builder` in ascending order, except those of zeros that `discards` cover.
+    pub fn drain_into(
+        &mut self,
+        builder: &mut CommitBuilder,
+        discards: &[PageRange],
+    ) -> SqlResult<()> {
         if self.file.is_none() {
             return write_pages(builder, std::mem::take(&mut self.memory));
         }
         self.spill_pages()?;
+        let mut discarded_pages = RoaringBitmap::new();
+        for range in discards {
+            discarded_pages.insert_range(range.clone());
+        }
+        let page_numbers = &self.spilled_pages - (discarded_pages & &self.zero_pages);
         let file = self.file.as_ref().expect("pages were spilled");
         let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
-        for run in split_into_runs(self.spilled_pages.iter()) {
+        for run in split_into_runs(page_numbers.into_iter()) {
             let buffer = &mut buffer[..run.len() * self.page_size];
-            file.read_exact_at(buffer, self.get_offset(run.start))?;
+            if self.zero_pages.range_cardinality(run.clone()) > 0 {
+                buffer.fill(0);
+            }
+            for part in split_into_runs(run.clone().filter(|&it| !self.zero_pages.contains(it))) {
+                let start = (part.start - run.start) as usize * self.page_size;
+                let buffer = &mut buffer[start..][..part.len() * self.page_size];
+                file.read_exact_at(buffer, self.get_offset(part.start))?;
+            }
             // Separate allocations, because the page cache may keep any one of them.
             let pages = buffer.chunks(self.page_size).map(Bytes::copy_from_slice);
             write_pages(builder, run.zip(pages))?;
@@ -161,15 +209,21 @@ impl DirtyPages {
         if self.file.is_none() {
             self.file = Some(self.space.create_file(self.tenant_id)?);
         }
-        let page_count = self.spilled_pages.len() + self.memory.len() as u64;
+        let mut buffer = vec![0; self.page_size];
+        for (page_number, _) in self.memory.extract_if(.., |_, page| *page == buffer) {
+            self.spilled_pages.insert(page_number);
+            self.zero_pages.insert(page_number);
+        }
+        let page_count =
+            self.spilled_pages.len() - self.zero_pages.len() + self.memory.len() as u64;
         let file = self.file.as_mut().expect("the file exists");
         file.reserve_space(page_count * self.page_size as u64)?;
-        let mut buffer = Vec::new();
         for run in split_into_runs(self.memory.keys().copied()) {
             buffer.clear();
             self.memory.range(run.clone()).for_each(|(_, page)| buffer.extend_from_slice(page));
             let offset = self.get_offset(run.start);
             self.file.as_mut().expect("the file exists").write_all_at(&buffer, offset)?;
+            self.zero_pages.remove_range(run.clone());
             self.spilled_pages.insert_range(run);
         }
         self.memory.clear();
@@ -197,7 +251,7 @@ fn write_pages(
 /// Groups ascending page numbers into ranges of at most `MAX_PAGES_PER_TRANSFER`.
 fn split_into_runs(
     page_numbers: impl Iterator<Item = PageNumber>,
-) -> impl Iterator<Item = std::ops::Range<PageNumber>> {
+) -> impl Iterator<Item = PageRange> {
     let mut page_numbers = page_numbers.peekable();
     std::iter::from_fn(move || {
         let start = page_numbers.next()?;

@@ -33,6 +33,7 @@ mod import_writer;
 mod index_allowlist;
 mod index_repair;
 mod interrupt;
+mod journal_file;
 mod limiter;
 mod memory;
 mod overflow_scan;

@@ -20,8 +20,10 @@ use crate::{
     context::{Context, get_active_context},
     coroutine,
     counters::locate_counter_fields,
+    database_file::DatabaseFile,
     erasure::erase_free_space,
     functions::provide_math_functions,
+    journal_file::JournalFile,
     page_cache_hook::install_page_cache_hook,
     schema_edits::SchemaPages,
     temporary_file::TemporaryFile,
@@ -79,8 +81,28 @@ pub(crate) fn initialize_sqlite() -> Result<()> {
 struct OpenFile {
     base: sqlite3_file,
     context: *const Context,
-    /// `None` for the main database.
-    temporary_file: Option<TemporaryFile>,
+    content: FileContent,
+}
+
+enum FileContent {
+    /// The context has its state.
+    Database,
+    Journal(JournalFile),
+    Temporary(TemporaryFile),
+}
+
+impl FileContent {
+    fn is_database(&self) -> bool {
+        matches!(self, Self::Database)
+    }
+
+    fn get_size_bytes(&self, database: &mut DatabaseFile) -> SqlResult<u64> {
+        Ok(match self {
+            Self::Database => database.get_transaction()?.get_size_bytes(),
+            Self::Journal(file) => file.get_size_bytes(),
+            Self::Temporary(file) => file.get_size_bytes(),
+        })
+    }
 }
 
 static FILE_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
@@ -118,15 +140,19 @@ unsafe extern "C" fn open_file(
         let Some((context, _)) = get_active_context() else {
             return ffi::SQLITE_CANTOPEN;
         };
-        let temporary_file = if name.is_null() || flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 {
-            Some(TemporaryFile::new(context.scratch_space.clone(), context.tenant_id))
+        let create_file = || TemporaryFile::new(context.scratch_space.clone(), context.tenant_id);
+        // The journal of a temporary database has no name.
+        let content = if name.is_null() {
+            FileContent::Temporary(create_file())
+        } else if flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 {
+            FileContent::Journal(JournalFile::new(create_file()))
         } else if CStr::from_ptr(name) == DATABASE_NAME {
-            None
+            FileContent::Database
         } else {
             return ffi::SQLITE_CANTOPEN;
         };
         let base = sqlite3_file { pMethods: &FILE_METHODS };
-        file.cast::<OpenFile>().write(OpenFile { base, context, temporary_file });
+        file.cast::<OpenFile>().write(OpenFile { base, context, content });
         context.open_files.borrow_mut().push(file);
         if !output_flags.is_null() {
             *output_flags = flags;
@@ -175,14 +201,14 @@ pub(crate) unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
 unsafe fn run_method(
     file: *mut sqlite3_file,
     error_code: c_int,
-    method: impl FnOnce(&Context, Option<&mut TemporaryFile>) -> SqlResult<c_int>,
+    method: impl FnOnce(&Context, &mut FileContent) -> SqlResult<c_int>,
 ) -> c_int {
     // SAFETY: `open_file` initialized the file, and a context outlives its connection's files.
-    let (context, temporary_file) = unsafe {
+    let (context, content) = unsafe {
         let file = &mut *file.cast::<OpenFile>();
-        (&*file.context, file.temporary_file.as_mut())
+        (&*file.context, &mut file.content)
     };
-    method(context, temporary_file).unwrap_or_else(|error| {
+    method(context, content).unwrap_or_else(|error| {
         context.record_error(error);
         error_code
     })
@@ -197,26 +223,26 @@ unsafe extern "C" fn read_file(
     // SAFETY: `buffer` has `length` bytes, which are only written.
     let buffer = unsafe { slice::from_raw_parts_mut(buffer.cast::<u8>(), length as usize) };
     let offset = offset as u64;
-    let read = |context: &Context, temporary_file: Option<&mut TemporaryFile>| {
+    let read = |context: &Context, content: &mut FileContent| {
         // Some opcodes read a whole table without calling the progress handler.
         coroutine::yield_if_due()?;
         let mut database = context.file.borrow_mut();
-        let size_bytes = match &temporary_file {
-            Some(file) => file.get_size_bytes(),
-            None if (offset, buffer.len()) == CACHE_CHECK_READ => {
-                match database.update_pager_position()? {
-                    true => buffer.fill(INVALID_HEADER_BYTE),
-                    false => buffer.copy_from_slice(&database.pager_version),
-                }
-                return Ok(ffi::SQLITE_OK);
+        if content.is_database() && (offset, buffer.len()) == CACHE_CHECK_READ {
+            match database.update_pager_position()? {
+                true => buffer.fill(INVALID_HEADER_BYTE),
+                false => buffer.copy_from_slice(&database.pager_version),
             }
-            None => database.get_transaction()?.get_size_bytes(),
-        };
+            return Ok(ffi::SQLITE_OK);
+        }
+        let size_bytes = content.get_size_bytes(&mut database)?;
         let available_bytes = size_bytes.saturating_sub(offset).min(buffer.len() as u64);
         let (available, missing) = buffer.split_at_mut(available_bytes as usize);
-        match temporary_file {
-            Some(file) => file.read_at(available, offset.min(size_bytes))?,
-            None => {
+        match content {
+            FileContent::Temporary(file) => file.read_at(available, offset.min(size_bytes))?,
+            FileContent::Journal(file) => {
+                file.read_at(&mut database, available, offset.min(size_bytes))?
+            }
+            FileContent::Database => {
                 database.get_transaction()?.read_at(available, offset)?;
                 database.update_pager_version(available, offset);
             }
@@ -237,11 +263,14 @@ unsafe extern "C" fn write_file(
     // SAFETY: SQLite passes an open file and `length` bytes.
     unsafe {
         let bytes = slice::from_raw_parts(bytes.cast::<u8>(), length as usize);
-        run_method(file, ffi::SQLITE_IOERR_WRITE, |context, temporary_file| {
+        run_method(file, ffi::SQLITE_IOERR_WRITE, |context, content| {
             coroutine::yield_if_due()?;
-            match temporary_file {
-                Some(file) => file.write_at(bytes, offset as u64)?,
-                None => {
+            match content {
+                FileContent::Temporary(file) => file.write_at(bytes, offset as u64)?,
+                FileContent::Journal(file) => {
+                    file.write_at(&mut context.file.borrow_mut(), bytes, offset as u64)?
+                }
+                FileContent::Database => {
                     let mut database = context.file.borrow_mut();
                     database.get_transaction()?.write_at(bytes, offset as u64)?;
                     database.update_pager_version(bytes, offset as u64);
@@ -255,10 +284,13 @@ unsafe extern "C" fn write_file(
 unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int {
     // SAFETY: SQLite passes an open file.
     unsafe {
-        run_method(file, ffi::SQLITE_IOERR_TRUNCATE, |context, temporary_file| {
-            match temporary_file {
-                Some(file) => file.truncate(size as u64)?,
-                None => context.file.borrow_mut().get_transaction()?.truncate(size as u64)?,
+        run_method(file, ffi::SQLITE_IOERR_TRUNCATE, |context, content| {
+            match content {
+                FileContent::Temporary(file) => file.truncate(size as u64)?,
+                FileContent::Journal(file) => file.truncate(size as u64)?,
+                FileContent::Database => {
+                    context.file.borrow_mut().get_transaction()?.truncate(size as u64)?
+                }
             }
             Ok(ffi::SQLITE_OK)
         })
@@ -272,11 +304,8 @@ extern "C" fn sync_file(_file: *mut sqlite3_file, _flags: c_int) -> c_int {
 unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c_int {
     // SAFETY: SQLite passes an open file and a valid pointer.
     unsafe {
-        run_method(file, ffi::SQLITE_IOERR_FSTAT, |context, temporary_file| {
-            *size = match temporary_file {
-                Some(file) => file.get_size_bytes(),
-                None => context.file.borrow_mut().get_transaction()?.get_size_bytes(),
-            } as i64;
+        run_method(file, ffi::SQLITE_IOERR_FSTAT, |context, content| {
+            *size = content.get_size_bytes(&mut context.file.borrow_mut())? as i64;
             Ok(ffi::SQLITE_OK)
         })
     }
@@ -286,8 +315,8 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file. `SQLITE_BUSY` fails the statement and keeps its
     // transaction open, whatever error the session then reports.
     unsafe {
-        run_method(file, ffi::SQLITE_BUSY, |context, temporary_file| {
-            if temporary_file.is_none() && level >= ffi::SQLITE_LOCK_RESERVED {
+        run_method(file, ffi::SQLITE_BUSY, |context, content| {
+            if content.is_database() && level >= ffi::SQLITE_LOCK_RESERVED {
                 context.file.borrow_mut().get_transaction()?.begin_write()?;
             }
             Ok(ffi::SQLITE_OK)
@@ -298,8 +327,8 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, _level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
     unsafe {
-        run_method(file, ffi::SQLITE_IOERR_UNLOCK, |context, temporary_file| {
-            if temporary_file.is_none()
+        run_method(file, ffi::SQLITE_IOERR_UNLOCK, |context, content| {
+            if content.is_database()
                 && let Some(transaction) = &mut context.file.borrow_mut().transaction
                 // The writes of a file session's transaction are not this connection's.
                 && transaction.is_writer
@@ -324,8 +353,8 @@ unsafe extern "C" fn control_file(
     operation: c_int,
     _argument: *mut c_void,
 ) -> c_int {
-    let control = |context: &Context, temporary_file: Option<&mut TemporaryFile>| {
-        if operation != ffi::SQLITE_FCNTL_COMMIT_PHASETWO || temporary_file.is_some() {
+    let control = |context: &Context, content: &mut FileContent| {
+        if operation != ffi::SQLITE_FCNTL_COMMIT_PHASETWO || !content.is_database() {
             return Ok(ffi::SQLITE_NOTFOUND);
         }
         // The statement will report this error, so it must have no effect.

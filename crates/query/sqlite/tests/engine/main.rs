@@ -4,6 +4,7 @@
 mod bulk_runtime;
 mod cancelled_writers;
 mod execution;
+mod freed_pages;
 mod functions;
 mod interrupts;
 mod large_files;

@@ -1,7 +1,7 @@
 //! An in-memory log and storage node behind the real client, which counts requests and injects
 //! faults.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use pagefork_membership::Cluster;
@@ -21,6 +21,7 @@ use tokio::{
 };
 
 const LAYOUT: TenantLayout = TenantLayout { page_size: 4096, pages_per_segment: u32::MAX };
+const CACHE_BYTES: u64 = 256 << 20;
 const NODE_ID: NodeId = NodeId(1);
 
 #[derive(Clone, Default)]
@@ -337,7 +338,11 @@ impl TestStore {
     }
 
     pub fn create_client(&self, bulk_runtime: Handle) -> Client {
-        create_client(&self.map, Some(bulk_runtime))
+        create_client(&self.map, CACHE_BYTES, Some(bulk_runtime))
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
     }
 
     pub fn get_state(&self) -> MutexGuard<'_, StoreState> {
@@ -383,6 +388,13 @@ impl TestStore {
     pub fn open_cold_session(&self, branch: &str) -> Session {
         self.create_engine(|_| {}).open_session(create_address(branch), Position::Head)
     }
+
+    /// Its engine caches only a few pages.
+    pub fn open_uncached_session(&self, branch: &str) -> Session {
+        let config = EngineConfig::new(self.directory.path().into(), 1 << 30);
+        let engine = SqliteEngine::new(create_client(&self.map, 256 << 10, None), config).unwrap();
+        engine.open_session(create_address(branch), Position::Head)
+    }
 }
 
 pub fn create_address(branch: &str) -> BranchAddress {
@@ -390,13 +402,17 @@ pub fn create_address(branch: &str) -> BranchAddress {
 }
 
 fn create_engine(map: &watch::Sender<Arc<ClusterMap>>, config: EngineConfig) -> SqliteEngine {
-    SqliteEngine::new(create_client(map, None), config).unwrap()
+    SqliteEngine::new(create_client(map, CACHE_BYTES, None), config).unwrap()
 }
 
-fn create_client(map: &watch::Sender<Arc<ClusterMap>>, bulk_runtime: Option<Handle>) -> Client {
+fn create_client(
+    map: &watch::Sender<Arc<ClusterMap>>,
+    cache_bytes: u64,
+    bulk_runtime: Option<Handle>,
+) -> Client {
     let environment = Environment::from_os();
     let cluster =
         Cluster::new(RpcClient::new(environment.network.clone()), Vec::new(), map.subscribe());
     let registry = &mut prometheus_client::registry::Registry::default();
-    Client::create_with_bulk_runtime(environment, cluster, 256 << 20, registry, bulk_runtime)
+    Client::create_with_bulk_runtime(environment, cluster, cache_bytes, registry, bulk_runtime)
 }
