@@ -29,6 +29,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Cut links, and the return of a leader](decisions/cut-links.md)
 - [Millions of restorable branches in one tenant](decisions/deleted-branches.md)
 - [When a delta becomes an image](decisions/delta-chains.md)
+- [Taking bulk bytes off the log](decisions/direct-chunks.md)
 - [How a page read waits for the disk](decisions/disk-reads.md)
 - [The time of a log entry](decisions/entry-time.md)
 - [Deleted values in exports and uploads](decisions/export-without-deleted-values.md)

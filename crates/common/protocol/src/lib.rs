@@ -6,6 +6,7 @@
 pub mod audit;
 pub mod backup;
 pub mod batch;
+pub mod chunk;
 pub mod cluster;
 pub mod cluster_version;
 pub mod confirmation;

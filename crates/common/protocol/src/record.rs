@@ -6,8 +6,8 @@ mod session_generation;
 use std::time::Duration;
 
 use pagefork_types::{
-    BranchId, Lsn, PageBatch, PageRange, PartitionId, Result, StageId, TenantId, TenantLayout,
-    TimelineId, Timestamp, TokenId, ensure, error,
+    BranchId, Lsn, PageBatch, PageRange, PartitionId, Result, SegmentIndex, StageId, TenantId,
+    TenantLayout, TimelineId, Timestamp, TokenId, ensure, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ pub use self::{
 };
 use crate::{
     backup::{PinAction, PinId, RestoreStep},
+    chunk::ChunkReference,
     define_request, define_tenant_request,
     lookup::{LockOwner, TenantUpdate},
     retention::LeaseId,
@@ -260,6 +261,9 @@ pub enum Record {
     ForwardedGroup(ForwardedGroup),
     /// Has the request ID of a forwarded write, so it returns that write's outcome if there is one. Outcome: `Done`.
     CancelForwardedWrite,
+    /// An `AddStageChunk` whose pages, all of one segment, its replicas have received by
+    /// [`crate::stage::UploadChunk`]. Outcome: `Done`.
+    AddUploadedChunk(ChunkReference),
 }
 
 /// Selects restorable timelines.
@@ -395,9 +399,28 @@ impl Record {
 
     /// Returns `None` for a kind of record that writes no pages.
     pub fn get_page_bytes(&self) -> Option<usize> {
-        self.list_page_batches()
-            .map(|pages| pages.as_bytes().len())
-            .reduce(|sum, bytes| sum + bytes)
+        match self {
+            Self::AddUploadedChunk(reference) => Some(reference.size_bytes as usize),
+            _ => self.list_page_batches().next().map(|_| self.get_inline_page_bytes()),
+        }
+    }
+
+    /// Returns the part of [`Self::get_page_bytes`] that the record itself contains.
+    pub fn get_inline_page_bytes(&self) -> usize {
+        self.list_page_batches().map(|pages| pages.as_bytes().len()).sum()
+    }
+
+    /// Returns each segment that the record writes pages to, once for each of its commits.
+    pub fn list_written_segments(
+        &self,
+        layout: TenantLayout,
+    ) -> impl Iterator<Item = SegmentIndex> {
+        let uploaded_index = match self {
+            Self::AddUploadedChunk(it) => Some(layout.get_segment_index(it.first_page_number)),
+            _ => None,
+        };
+        let parts = self.list_page_batches().flat_map(move |pages| pages.split_by_segment(layout));
+        parts.map(|(index, _)| index).chain(uploaded_index)
     }
 }
 

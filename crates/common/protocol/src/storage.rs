@@ -9,7 +9,8 @@ use pagefork_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cluster::LeaderPartition, define_request, define_tenant_request, retention::TimelineLink,
+    chunk::ChunkReference, cluster::LeaderPartition, define_request, define_tenant_request,
+    retention::TimelineLink,
 };
 
 /// A forced recovery continues each tenant's LSNs from the time in microseconds, which exceeds this. A
@@ -44,28 +45,30 @@ impl SegmentRecord {
     /// Distinguishes records that have the same LSN. Manifests store the result, so it must not change.
     pub fn compute_checksum(&self) -> u32 {
         let hash_bytes = |bytes: &[u8]| compute_page_checksum(self.segment.tenant_id, 0, bytes);
-        let (commit, stage_id, pages) = match &self.change {
+        let (commit, stage_id, pages_checksum) = match &self.change {
             SegmentChange::Commit { timeline, discards, stage_id, pages } => {
-                (Some((timeline.id, discards)), *stage_id, Some(pages))
+                (Some((timeline.id, discards)), *stage_id, Some(hash_bytes(pages.as_bytes())))
             }
-            SegmentChange::StageChunk { stage_id, pages } => (None, Some(*stage_id), Some(pages)),
+            SegmentChange::StageChunk { stage_id, pages } => {
+                (None, Some(*stage_id), Some(hash_bytes(pages.as_bytes())))
+            }
             SegmentChange::AbortStage { stage_id } => (None, Some(*stage_id), None),
+            // One LSN can reach the replicas as either of these, and is applied as a `StageChunk`.
+            SegmentChange::UploadedChunk(reference) | SegmentChange::AbortedChunk(reference) => {
+                (None, Some(reference.stage_id), Some(reference.checksum))
+            }
         };
-        let pages_checksum = pages.map(|pages| hash_bytes(pages.as_bytes()));
         hash_bytes(&codec::encode(&(self.previous_lsn, commit, stage_id, pages_checksum)))
     }
 
-    /// Returns the approximate memory that the record occupies.
+    /// Returns the approximate memory that the record occupies on a storage node.
     pub fn get_size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
-        OVERHEAD_BYTES
-            + match &self.change {
-                SegmentChange::Commit { pages, discards, .. } => {
-                    pages.as_bytes().len() + discards.len() * 8
-                }
-                SegmentChange::StageChunk { pages, .. } => pages.as_bytes().len(),
-                SegmentChange::AbortStage { .. } => 0,
-            }
+        let discard_count = match &self.change {
+            SegmentChange::Commit { discards, .. } => discards.len(),
+            _ => 0,
+        };
+        OVERHEAD_BYTES + self.change.get_page_bytes() + discard_count * 8
     }
 }
 
@@ -87,6 +90,22 @@ pub enum SegmentChange {
     AbortStage {
         stage_id: StageId,
     },
+    /// A `StageChunk` whose pages the replica has received by [`crate::stage::UploadChunk`]. A replica without them
+    /// rejects it.
+    UploadedChunk(ChunkReference),
+    /// Changes nothing. It replaces an `UploadedChunk` in the backlog when its stage is aborted, so that a
+    /// replica without the pages can continue.
+    AbortedChunk(ChunkReference),
+}
+
+impl SegmentChange {
+    pub fn get_page_bytes(&self) -> usize {
+        match self {
+            Self::Commit { pages, .. } | Self::StageChunk { pages, .. } => pages.as_bytes().len(),
+            Self::UploadedChunk(reference) => reference.size_bytes as usize,
+            Self::AbortStage { .. } | Self::AbortedChunk(_) => 0,
+        }
+    }
 }
 
 /// A random number that identifies one run of a storage node's process. When it changes, every claim
@@ -113,9 +132,18 @@ define_tenant_request!(280, RequestDelivery => ());
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IngestResponse {
     pub incarnation: Incarnation,
-    /// The segments for which a record was not applied, because of a gap, a fence or a lack of memory,
-    /// each with its applied LSN.
+    /// The segments for which a record was not applied, because of a gap, a fence, a missing chunk or a lack of
+    /// memory, each with its applied LSN.
     pub rejected: Vec<(SegmentKey, Lsn)>,
+    /// The rejected `UploadedChunk` records whose pages the node lacks.
+    pub missing_chunks: Vec<MissingChunk>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MissingChunk {
+    pub segment: SegmentKey,
+    pub lsn: Lsn,
+    pub stage_id: StageId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -184,6 +184,7 @@ impl DirtyPages {
             discarded_pages.insert_range(range.clone());
         }
         let page_numbers = &self.spilled_pages - (discarded_pages & &self.zero_pages);
+        builder.set_page_count(page_numbers.len());
         let file = self.file.as_ref().expect("pages were spilled");
         let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
         for run in split_into_runs(page_numbers.into_iter()) {

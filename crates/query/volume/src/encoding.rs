@@ -34,12 +34,15 @@ pub(crate) async fn build_commit(
 
     let mut builder = CommitBuilder::new(base, Principal::Admin, discards);
     builder.set_urgency(is_urgent);
+    builder.set_page_count(page_numbers.len() as u64);
     for page_number in page_numbers {
         let page = pages.read_page(page_number)?.expect("the page is dirty");
         builder.write_page(page_number, page).await?;
         record_progress();
         consume_budget().await;
     }
+    // A large commit waits for a flush here, while the other domain can still commit.
+    builder.prepare_commit().await?;
     Ok(builder)
 }
 

@@ -168,7 +168,7 @@ impl Command {
                 Self::Record(RecordCommand { record, .. })
                 | Self::LegacyRecord(LegacyRecordCommand { record, .. }) => {
                     let successor_count = record.list_commits().skip(1).count();
-                    record.get_page_bytes().unwrap_or(0)
+                    record.get_inline_page_bytes()
                         + record.get_result_bytes()
                         + successor_count * COMMAND_OVERHEAD_BYTES
                 }

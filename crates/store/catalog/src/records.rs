@@ -138,6 +138,9 @@ impl Tenant {
             Record::BeginStage { timeline_id, may_use_storage_reserve } => {
                 self.begin_stage(principal, timeline_id, may_use_storage_reserve, context.now)
             }
+            Record::AddUploadedChunk(reference) => {
+                self.add_uploaded_chunk(principal, reference, context)
+            }
             Record::AddStageChunk { stage_id, pages } => {
                 self.add_stage_chunk(principal, stage_id, pages, context)
             }

@@ -56,7 +56,7 @@ impl Default for StoreOptions {
             max_batch_runs: 16_384,
             max_leaf_links: 1024,
             min_disjoint_layer_bytes: 6 << 20,
-            max_disjoint_layers: 32,
+            max_disjoint_layers: 48,
             min_manifest_log_bytes: 1 << 20,
             file_per_segment: false,
         }

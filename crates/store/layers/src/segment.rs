@@ -121,6 +121,8 @@ pub struct SegmentSummary {
     pub applied_checksum: Option<u32>,
     pub durable_lsn: Lsn,
     pub memory_bytes: u64,
+    /// The part of `memory_bytes` in staged chunks.
+    pub staged_memory_bytes: u64,
     /// The sum of `memory_bytes` over the tenant's segments, and what running jobs still hold.
     pub tenant_memory_bytes: u64,
     pub file_bytes: u64,
@@ -145,6 +147,8 @@ pub enum IngestOutcome {
     Gap,
     /// The record and the segment belong to different histories, or the segment is fenced.
     Diverged,
+    /// The record is next, but is an `UploadedChunk` that the caller has not replaced with its pages.
+    MissingChunk,
 }
 
 pub struct Segment {
@@ -283,7 +287,8 @@ impl Segment {
             summary.discard_count += layer.summary.discard_count;
         }
         let chunks = state.stages.values().flat_map(|stage| &stage.chunks);
-        summary.memory_bytes += chunks.map(|chunk| chunk.charge.get_bytes()).sum::<u64>();
+        summary.staged_memory_bytes = chunks.map(|chunk| chunk.charge.get_bytes()).sum();
+        summary.memory_bytes += summary.staged_memory_bytes;
         summary
     }
 
@@ -358,7 +363,7 @@ impl Segment {
                 let has_only_images = pages.iter().all(|write| write.is_image());
                 ensure!(has_only_images, InvalidArgument, "stage_id={stage_id} contains a delta");
             }
-            SegmentChange::AbortStage { .. } => {}
+            _ => {}
         }
 
         let checksum = record.compute_checksum();
@@ -394,6 +399,8 @@ impl Segment {
                 state.stages.entry(*stage_id).or_default().chunks.push(chunk);
             }
             SegmentChange::AbortStage { stage_id } => drop(state.stages.remove(stage_id)),
+            SegmentChange::UploadedChunk(_) => return Ok(IngestOutcome::MissingChunk),
+            SegmentChange::AbortedChunk(_) => {}
         }
         (state.applied_lsn, state.applied_checksum) = (lsn, Some(checksum));
         Ok(IngestOutcome::Applied)

@@ -201,6 +201,7 @@ impl StateMachine for PartitionMachine {
                     | Record::ForwardedGroup(_)
                     | Record::BeginStage { .. }
                     | Record::AddStageChunk { .. }
+                    | Record::AddUploadedChunk(_)
                     | Record::Fork(_)
                     | Record::ReplaceBranch(_)
                     | Record::CreateOrphan { .. }

@@ -21,7 +21,7 @@ use crate::{
     backups,
     batch_pacing::BatchPacing,
     batches,
-    delivery::approve_removals,
+    delivery::{self, approve_removals},
     handlers,
     leader::run_leader_terms,
     lists,
@@ -153,6 +153,7 @@ fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     quotas::add_routes(node, router);
     moves::add_routes(node, router);
     replica_status::add_routes(node, router);
+    delivery::add_routes(node, router);
     router.add_route(node.clone(), approve_removals);
 }
 

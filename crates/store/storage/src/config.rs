@@ -15,6 +15,8 @@ pub struct StorageConfig {
 
     /// A segment is flushed when it has this much in memory.
     pub flush_bytes: u64,
+    /// It is also flushed at this many bytes of staged chunks, so that their commit waits only for the rest.
+    pub stage_flush_bytes: u64,
     /// A segment is flushed when one timeline has this many commits in memory, which bounds the delta
     /// chain that a first read applies.
     pub flush_commit_count: u32,
@@ -74,6 +76,7 @@ impl Default for StorageConfig {
             cache_bytes: None,
             max_unflushed_bytes: None,
             flush_bytes: 64 << 20,
+            stage_flush_bytes: 8 << 20,
             flush_commit_count: 4096,
             flush_age: Duration::from_secs(15),
             small_rewrite_bytes: 4 << 20,

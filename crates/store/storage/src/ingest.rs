@@ -3,11 +3,15 @@
 use std::sync::atomic::Ordering;
 
 use pagefork_layers::{IngestOutcome, SegmentSummary};
-use pagefork_protocol::storage::{
-    GetSegmentStatus, IngestLimits, IngestRecords, IngestResponse, SegmentChange, SegmentRecord,
-    SegmentStatus, SegmentStatusResponse,
+use pagefork_protocol::{
+    chunk::ChunkReference,
+    stage::UploadChunk,
+    storage::{
+        GetSegmentStatus, IngestLimits, IngestRecords, IngestResponse, MissingChunk, SegmentChange,
+        SegmentRecord, SegmentStatus, SegmentStatusResponse, WriteRestriction,
+    },
 };
-use pagefork_types::{Lsn, Result, SegmentKey};
+use pagefork_types::{Lsn, Result, SegmentKey, ensure};
 use rustc_hash::FxHashSet;
 
 use crate::node::Node;
@@ -20,13 +24,30 @@ const OVERFLOW_SHARE_FACTOR: u64 = 4;
 const LIGHT_RESERVE_DIVISOR: u64 = 16;
 /// A tenant is light while its unflushed bytes, with the new record, are at most this fraction of the reserve.
 const LIGHT_TENANT_DIVISOR: u64 = 64;
+/// Uploads may take this fraction of `max_unflushed_bytes`, out of the memory for requests.
+const UPLOAD_MEMORY_DIVISOR: u64 = 2;
 
 impl Node {
+    /// Refuses a chunk that the node might not be able to flush. The log can hold such a chunk instead.
+    pub fn accept_upload(&self, request: UploadChunk) -> Result<()> {
+        let UploadChunk { tenant_id, layout, stage_id, pages } = request;
+        let status = self.get_disk_space_status();
+        ensure!(
+            status.get_restriction(tenant_id) == WriteRestriction::Unrestricted
+                && !self.disk_space.has_failed_flushes(),
+            StorageFull,
+            "the node's disk is nearly full, or its flushes fail"
+        );
+        let reference = ChunkReference::from_pages(tenant_id, layout, stage_id, &pages)?;
+        let max_bytes = self.max_unflushed_bytes / UPLOAD_MEMORY_DIVISOR;
+        self.uploads.add_chunk(tenant_id, reference, pages, max_bytes)
+    }
+
     pub async fn ingest_records(&self, request: IngestRecords) -> IngestResponse {
         let incarnation = self.get_incarnation();
         self.removal_candidates.keep_segments(request.records.iter().map(|record| record.segment));
         let (mut rejected, mut rejected_keys) = (Vec::new(), FxHashSet::default());
-        let mut slice_bytes = 0;
+        let (mut slice_bytes, mut missing_chunks) = (0, Vec::new());
         for record in &request.records {
             slice_bytes += record.get_size_bytes();
             // Before a large record, so that the reads that the earlier ones woke go first.
@@ -38,11 +59,21 @@ impl Node {
             if rejected_keys.contains(&key) {
                 continue;
             }
-            let is_accepted = self.ingest_record(record).unwrap_or_else(|error| {
+            let resolved_record = self.uploads.resolve_record(record);
+            let result = self.ingest_record(resolved_record.as_ref().unwrap_or(record));
+            let outcome = result.unwrap_or_else(|error| {
                 tracing::error!(%error, %key, lsn = %record.lsn, "rejected a malformed record");
-                false
+                None
             });
-            if !is_accepted {
+            if let (Some(IngestOutcome::MissingChunk), SegmentChange::UploadedChunk(reference)) =
+                (outcome, &record.change)
+            {
+                let (lsn, stage_id) = (record.lsn, reference.stage_id);
+                missing_chunks.push(MissingChunk { segment: key, lsn, stage_id });
+            }
+            if matches!(outcome, Some(IngestOutcome::Applied | IngestOutcome::Duplicate)) {
+                self.uploads.release_chunks(record);
+            } else {
                 let segment = self.store.get_segment(key);
                 rejected
                     .push((key, segment.map_or(Lsn::ZERO, |segment| segment.get_applied_lsn())));
@@ -52,7 +83,7 @@ impl Node {
         if self.store.get_unflushed_bytes() > self.max_unflushed_bytes {
             self.resize_cache();
         }
-        IngestResponse { incarnation, rejected }
+        IngestResponse { incarnation, rejected, missing_chunks }
     }
 
     /// Takes the unflushed bytes above `max_unflushed_bytes` from the block cache.
@@ -62,34 +93,30 @@ impl Node {
         );
     }
 
-    /// Returns whether the segment now contains the record.
-    fn ingest_record(&self, record: &SegmentRecord) -> Result<bool> {
+    /// Returns `None` if the node lacks the segment, or the memory for the record.
+    fn ingest_record(&self, record: &SegmentRecord) -> Result<Option<IngestOutcome>> {
         let key = record.segment;
         let segment = match self.store.get_segment(key) {
             Some(segment) => segment,
-            None if record.previous_lsn > Lsn::ZERO => return Ok(false),
+            None if record.previous_lsn > Lsn::ZERO => return Ok(None),
             None => self.store.get_or_create_segment(key, record.layout)?,
         };
         let summary = segment.get_summary();
         if record.lsn > summary.applied_lsn && self.is_memory_exhausted(&summary, record) {
             self.counters.throttled_record_count.fetch_add(1, Ordering::Relaxed);
-            return Ok(false);
+            return Ok(None);
         }
         let outcome = segment.ingest_record(record)?;
         if outcome == IngestOutcome::Applied {
-            if let SegmentChange::Commit { pages, .. } | SegmentChange::StageChunk { pages, .. } =
-                &record.change
-            {
-                let size_bytes = pages.as_bytes().len() as u64;
-                self.counters.ingested_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-            }
+            let size_bytes = record.change.get_page_bytes() as u64;
+            self.counters.ingested_bytes.fetch_add(size_bytes, Ordering::Relaxed);
             self.signal_progress(key);
             self.queue_flush(key, &segment.get_summary());
         }
         if outcome == IngestOutcome::Diverged {
             self.fence_segment(key);
         }
-        Ok(matches!(outcome, IngestOutcome::Applied | IngestOutcome::Duplicate))
+        Ok(Some(outcome))
     }
 
     pub fn fence_segment(&self, key: SegmentKey) {

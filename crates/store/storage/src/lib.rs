@@ -31,6 +31,7 @@ mod retention;
 mod rewrite;
 mod startup;
 mod sweep;
+mod uploads;
 mod verification;
 mod waiting_reads;
 mod work_scheduler;

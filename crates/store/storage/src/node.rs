@@ -34,6 +34,7 @@ use crate::{
     replaced::RemovalCandidates,
     retention::RetentionCache,
     sweep::SweptSegments,
+    uploads::Uploads,
     waiting_reads::WaitingReads,
     work_scheduler::WorkScheduler,
 };
@@ -73,6 +74,7 @@ pub(crate) struct Node {
     pub bulk_disk_reader: Box<dyn AsyncReader>,
     pub waiting_reads: WaitingReads,
     pub provided_ancestries: ProvidedAncestries,
+    pub uploads: Uploads,
     pub flush_queue: FlushQueue,
     pub flush_pacer: Pacer,
     pub compaction_queue: CompactionQueue,
@@ -153,6 +155,7 @@ impl Node {
     pub async fn run_cleanup(self: Arc<Self>) {
         loop {
             self.exports.remove_expired();
+            self.uploads.remove_expired();
             self.store.renew_cache_allowances();
             self.release_resources().await;
             self.start_damage_repairs();

@@ -27,6 +27,7 @@ use crate::{
     replaced::RemovalCandidates,
     retention::RetentionCache,
     sweep::SweptSegments,
+    uploads::Uploads,
     waiting_reads::WaitingReads,
     work_scheduler::WorkScheduler,
 };
@@ -89,6 +90,7 @@ pub async fn start_storage_node(
         bulk_disk_reader: create_disk_reader(&bulk_runtime)?,
         waiting_reads: WaitingReads::default(),
         provided_ancestries: ProvidedAncestries::new(),
+        uploads: Uploads::default(),
         flush_queue: FlushQueue::default(),
         flush_pacer: Pacer::new(config.flush_bytes_per_second),
         compaction_queue: CompactionQueue::new(config.store.isolation),
@@ -132,6 +134,8 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
         Ok(node.ingest_records(request).await)
     });
     router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
+    add_bulk_route(node, router, async |node, request| node.accept_upload(request));
+    router.add_route(node.clone(), Node::sync_segment);
     router.add_route(node.clone(), async |node, request| node.start_repairs(request));
     router.add_route(node.clone(), async |node, FenceSegments { segments }| {
         segments.into_iter().for_each(|key| node.fence_segment(key));

@@ -11,21 +11,19 @@ use pagefork_protocol::{
         MAX_RECORD_PAGE_BYTES, Record, RecordOutcome,
     },
     revocations::TokenIdentity,
-    stage::create_missing_stage_error,
     tenant::{Principal, TimelineAttributes},
 };
 use pagefork_scheduler::{Stage, StageFutureExt};
 use pagefork_types::{
-    Error, ErrorCode, Lsn, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
-    TenantId, TenantLayout, ensure, error,
+    Error, Lsn, PageBatchBuilder, PageNumber, PageRange, Result, TenantLayout, ensure, error,
 };
 use rustc_hash::FxHashSet;
-use tokio::{sync::watch, task::JoinSet, time::Instant};
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    BranchLock, CachedPage, Client, Snapshot,
+    BranchLock, CachedPage, ChunkRoute, Snapshot, StageWriter,
     change_index::PagePosition,
-    client::{appends::RetryPolicy, renewal::renew_stage, snapshot::SnapshotState},
+    client::{appends::RetryPolicy, snapshot::SnapshotState},
     completion::run_to_completion,
 };
 
@@ -33,7 +31,9 @@ use crate::{
 const FULL_BATCH_BYTES: usize = MAX_RECORD_PAGE_BYTES - 2 * TenantLayout::MAX_PAGE_SIZE as usize;
 /// Chunks are smaller, so that the log can admit other tenants' records between them.
 const FULL_CHUNK_BYTES: usize = 256 * 1024;
-const MAX_CHUNKS_IN_FLIGHT: usize = 12;
+/// The chunks of a smaller stage pass through the log. A direct one makes the commit wait for a flush, whose small
+/// layer would be merged again. See journal/decisions/direct-chunks.md.
+const MIN_DIRECT_STAGE_BYTES: u64 = 8 << 20;
 /// The first pages of a commit enter the cache; those of a bulk load would only evict others.
 const MAX_CACHED_PAGES: usize = 2048;
 /// Half of a turn in the write queue.
@@ -53,10 +53,11 @@ pub struct CommitBuilder {
     cached_pages: Vec<(PageNumber, Bytes)>,
     /// Once `inline_pages` is full, the remaining pages are staged as images.
     chunk_pages: PageBatchBuilder,
-    stage_id: Option<StageId>,
-    /// Renews the stage until the builder is dropped, however long its next page takes.
-    stage_renewal: JoinSet<()>,
-    chunks_in_flight: JoinSet<Result<RecordOutcome>>,
+    stage: Option<Box<StageWriter>>,
+    staged_bytes: u64,
+    staged_page_count: u64,
+    /// The pages that are still to be written, as far as [`Self::set_page_count`] has announced them.
+    remaining_page_count: u64,
     may_use_storage_reserve: bool,
     /// Whether the write quota may only slow this commit from now on, and no longer refuse it.
     is_admitted: bool,
@@ -86,10 +87,16 @@ impl CommitBuilder {
             chunk_pages: PageBatchBuilder::default(),
             idempotency_key: None,
             forwarded_result: None,
-            stage_id: None,
-            stage_renewal: JoinSet::new(),
-            chunks_in_flight: JoinSet::new(),
+            stage: None,
+            staged_bytes: 0,
+            staged_page_count: 0,
+            remaining_page_count: 0,
         }
+    }
+
+    /// Announces how many pages will be written, so that a large commit bypasses the log from its first chunk on.
+    pub fn set_page_count(&mut self, page_count: u64) {
+        self.remaining_page_count = page_count;
     }
 
     /// Lets a change that deletes data exceed the tenant's storage quota. Precedes the first page.
@@ -130,9 +137,11 @@ impl CommitBuilder {
             self.min_page_number
         );
         self.min_page_number = page_number + 1;
+        self.remaining_page_count = self.remaining_page_count.saturating_sub(1);
 
         if self.inline_pages.get_size_bytes() >= FULL_BATCH_BYTES {
             self.chunk_pages.add_page(tenant_id, page_number, &page, None);
+            self.staged_page_count += 1;
             if self.chunk_pages.get_size_bytes() >= FULL_CHUNK_BYTES {
                 self.send_chunk().await?;
             }
@@ -163,7 +172,9 @@ impl CommitBuilder {
             self.send_chunk().await?;
         }
         self.charge_write_quota(self.inline_pages.get_size_bytes()).await?;
-        self.wait_for_chunks(0).await?;
+        if let Some(stage) = &mut self.stage {
+            Box::pin(stage.sync_chunks()).await?;
+        }
         (self.is_prepared, self.min_page_number) = (true, PageNumber::MAX);
         Ok(())
     }
@@ -187,7 +198,7 @@ impl CommitBuilder {
             base_lsn: info.lsn,
             attributes,
             discards: std::mem::take(&mut self.discards),
-            stage_id: self.stage_id,
+            stage_id: self.stage.as_ref().map(|stage| stage.get_stage_id()),
             pages: self.inline_pages.take_batch(),
             may_use_storage_reserve: self.may_use_storage_reserve,
         };
@@ -216,8 +227,12 @@ impl CommitBuilder {
             true => run_to_completion(&client.0.runtime, append).count_as(Stage::Append).await,
             false => append.count_as(Stage::Append).await,
         };
-        let lsn = result.map_err(|error| self.convert_stage_error(error))?;
-        self.stage_id = None;
+        let lsn = match self.stage {
+            Some(stage) => result
+                .map_err(|error| stage.convert_error(error))
+                .inspect(|_| stage.mark_committed())?,
+            None => result?,
+        };
         Ok(Snapshot::new(SnapshotState {
             client: client.clone(),
             tenant_id: *tenant_id,
@@ -251,71 +266,27 @@ impl CommitBuilder {
     }
 
     async fn send_chunk(&mut self) -> Result<()> {
-        self.charge_write_quota(self.chunk_pages.get_size_bytes()).await?;
-        let SnapshotState { client, tenant_id, info, .. } = &*self.base.0;
-        let (client, tenant_id, principal) = (client.clone(), *tenant_id, self.principal);
-        let stage_id = match self.stage_id {
-            Some(stage_id) => stage_id,
+        let size_bytes = self.chunk_pages.get_size_bytes();
+        self.charge_write_quota(size_bytes).await?;
+        let stage = match &mut self.stage {
+            Some(stage) => stage,
             None => {
-                let record = Record::BeginStage {
-                    timeline_id: info.timeline.id,
-                    may_use_storage_reserve: self.may_use_storage_reserve,
-                };
-                match append_stage_record(client.clone(), tenant_id, principal, record).await? {
-                    RecordOutcome::StageBegun(stage_id) => {
-                        let renewal = renew_stage(client.clone(), tenant_id, principal, stage_id);
-                        self.stage_renewal.spawn(renewal);
-                        *self.stage_id.insert(stage_id)
-                    }
-                    outcome => return Err(error!(Internal, "BeginStage returned {outcome:?}")),
-                }
+                let stage = StageWriter::begin_stage(
+                    &self.base,
+                    self.principal,
+                    self.may_use_storage_reserve,
+                );
+                self.stage.insert(Box::new(stage.await?))
             }
         };
-        self.wait_for_chunks(MAX_CHUNKS_IN_FLIGHT - 1).await?;
-        let pages: PageBatch = self.chunk_pages.take_batch();
-        let (quota, priority) = (self.base.get_quota(), self.base.get_priority());
-        let permit = quota.acquire_staging_permit(pages.as_bytes().len() as u64, priority).await?;
-        let record = Record::AddStageChunk { stage_id, pages };
-        self.base.0.client.spawn_bulk_task(&mut self.chunks_in_flight, async move {
-            let _permit = permit;
-            append_stage_record(client, tenant_id, principal, record).await
-        });
-        Ok(())
-    }
-
-    async fn wait_for_chunks(&mut self, max_remaining_count: usize) -> Result<()> {
-        while self.chunks_in_flight.len() > max_remaining_count
-            && let Some(result) = self.chunks_in_flight.join_next().count_as(Stage::Append).await
-        {
-            result
-                .map_err(|cause| error!(Internal, "the task that staged a chunk failed: {cause}"))?
-                .map_err(|error| self.convert_stage_error(error))?;
-        }
-        Ok(())
-    }
-
-    /// A stage expires during a long pause or outage. Nothing was applied, and a new builder can succeed.
-    fn convert_stage_error(&self, error: Error) -> Error {
-        match self.stage_id.is_some_and(|stage_id| error == create_missing_stage_error(stage_id)) {
-            true => Error::new(ErrorCode::Unavailable, error.message),
-            false => error,
-        }
-    }
-}
-
-impl Drop for CommitBuilder {
-    fn drop(&mut self) {
-        if let Some(stage_id) = self.stage_id {
-            let SnapshotState { client, tenant_id, .. } = &*self.base.0;
-            // If the request fails, the catalog aborts the idle stage.
-            let record = Record::AbortStage { stage_id };
-            client.0.runtime.spawn(append_stage_record(
-                client.clone(),
-                *tenant_id,
-                self.principal,
-                record,
-            ));
-        }
+        self.staged_bytes += size_bytes as u64;
+        let remaining_bytes =
+            self.staged_bytes / self.staged_page_count * self.remaining_page_count;
+        let route = match self.staged_bytes + remaining_bytes < MIN_DIRECT_STAGE_BYTES {
+            true => ChunkRoute::Log,
+            false => ChunkRoute::Direct,
+        };
+        stage.add_chunk(self.chunk_pages.take_batch(), route).await
     }
 }
 
@@ -443,29 +414,4 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
 /// Only a purged tenant has no update for the response to its commit.
 pub(crate) fn create_purged_tenant_error() -> Error {
     error!(OutcomeUnknown, "the tenant was purged during the commit")
-}
-
-async fn append_stage_record(
-    client: Client,
-    tenant_id: TenantId,
-    principal: Principal,
-    record: Record,
-) -> Result<RecordOutcome> {
-    let request = AppendRecord {
-        tenant_id,
-        principal,
-        request_id: None,
-        idempotency_key: None,
-        record,
-        undelete_lsn: None,
-        release_lock: None,
-        known_lsn: None,
-        author_tokens: Vec::new(),
-    };
-    let response = client.send_append(request, None, RetryPolicy::Backpressure).await;
-    response.map(|response| response.outcome).map_err(|error| match error.code {
-        // Nothing is visible without the commit record, which will not be sent.
-        ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
-        _ => error,
-    })
 }

@@ -39,6 +39,7 @@ fn match_the_model_without_faults() {
         "staged_commits",
         "storage_collections",
         "storage_compactions",
+        "synced_uploads",
         "tenant_moves",
         "tenant_restorations",
     ];
@@ -57,6 +58,7 @@ fn keep_the_guarantees_under_faults() {
         "repeated_requests",
         "replaced_segment_replicas",
         "storage_repairs",
+        "synced_uploads",
         "tenant_moves",
     ];
     check_seeds(Mode::Faults, 0..16, &expected_events);

@@ -8,7 +8,8 @@ use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
     batch::*, cluster::*, confirmation::Confirmation, lookup::*, record::*,
-    retention::TimelineLink, routing::Routed, storage::ReadPages, tenant::*,
+    retention::TimelineLink, routing::Routed, stage::ListUploadTargets, storage::ReadPages,
+    tenant::*,
 };
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_sqlite::{EngineConfig, Interrupt, Session, SqliteEngine};
@@ -304,6 +305,7 @@ impl TestStore {
         });
         router.add_route(state.clone(), read_pages);
         router.add_route((), |(), _: GetSessionGeneration| async { Ok(0) });
+        router.add_route((), |(), _: Routed<ListUploadTargets>| async { Ok(Vec::new()) });
         router.add_route((), |(), _: Routed<RenewLock>| async { Ok(()) });
         router.add_route(
             state.clone(),

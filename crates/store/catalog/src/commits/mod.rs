@@ -66,7 +66,12 @@ impl Tenant {
         pages.validate(self.layout.page_size)?;
         let mut page_numbers: SmallVec<_> = pages.iter().map(|write| write.page_number).collect();
         let stage = stage_id.map(|stage_id| self.find_stage(stage_id)).transpose()?;
-        if let Some(stage) = stage {
+        if let Some((stage_id, stage)) = stage_id.zip(stage) {
+            ensure!(
+                self.list_unsynced_chunks(stage_id)?.is_empty(),
+                InvalidArgument,
+                "stage_id={stage_id} has uploaded chunks that are not durable yet"
+            );
             ensure!(
                 stage.timeline_id == timeline_id,
                 InvalidArgument,

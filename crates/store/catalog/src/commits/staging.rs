@@ -3,12 +3,16 @@
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
+    chunk::{ChunkReference, validate_chunk},
     record::{Record, RecordOutcome, STAGE_TIMEOUT},
     stage::create_missing_stage_error,
     storage::SegmentChange,
     tenant::Principal,
 };
-use pagefork_types::{PageBatch, Result, StageId, TimelineId, Timestamp, ensure, error};
+use pagefork_types::{
+    Lsn, PageBatch, PageRange, Result, SegmentIndex, SegmentKey, StageId, TimelineId, Timestamp,
+    error,
+};
 
 use crate::{
     Tenant,
@@ -24,11 +28,13 @@ impl Tenant {
             _ if record.is_commit() => {
                 record.list_commits().all(|commit| commit.may_use_storage_reserve)
             }
-            Record::AddStageChunk { stage_id, .. } => {
-                self.stages.get(stage_id).is_some_and(|stage| stage.may_use_storage_reserve)
-            }
-            _ => false,
+            _ => self.find_chunk_stage(record).is_some_and(|stage| stage.may_use_storage_reserve),
         }
+    }
+
+    /// Returns the stage to which `record` adds a chunk.
+    pub(crate) fn find_chunk_stage(&self, record: &Record) -> Option<&Stage> {
+        self.stages.get(&record.get_chunk_stage_id()?)
     }
 
     pub(crate) fn begin_stage(
@@ -59,39 +65,72 @@ impl Tenant {
         pages: PageBatch,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
+        self.check_chunk_admission(principal, stage_id, context)?;
+        let (first_page_number, last_page_number) = validate_chunk(&pages, self.layout)?;
+        let changes = (pages.split_by_segment(self.layout))
+            .map(|(index, pages)| (index, SegmentChange::StageChunk { stage_id, pages }));
+        let range = first_page_number..last_page_number + 1;
+        self.append_chunk(stage_id, range, pages.as_bytes().len() as u64, changes, context)
+    }
+
+    pub(crate) fn add_uploaded_chunk(
+        &mut self,
+        principal: Principal,
+        reference: ChunkReference,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        self.check_chunk_admission(principal, reference.stage_id, context)?;
+        let range = reference.first_page_number..reference.last_page_number.wrapping_add(1);
+        let segment = (reference.find_segment(self.id, self.layout).filter(|_| !range.is_empty()))
+            .ok_or_else(|| error!(InvalidArgument, "{reference:?} is not within one segment"))?;
+        let changes = [(segment.index, SegmentChange::UploadedChunk(reference))];
+        self.append_chunk(reference.stage_id, range, reference.size_bytes.into(), changes, context)
+    }
+
+    fn check_chunk_admission(
+        &self,
+        principal: Principal,
+        stage_id: StageId,
+        context: &ApplyContext,
+    ) -> Result<()> {
+        self.find_writable_timeline(principal, self.find_stage(stage_id)?.timeline_id)?;
+        context.settings.check_placement_is_possible()
+    }
+
+    fn append_chunk(
+        &mut self,
+        stage_id: StageId,
+        range: PageRange,
+        size_bytes: u64,
+        changes: impl IntoIterator<Item = (SegmentIndex, SegmentChange)>,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
         let stage = self.find_stage(stage_id)?;
-        self.find_writable_timeline(principal, stage.timeline_id)?;
-        context.settings.check_placement_is_possible()?;
-        pages.validate(self.layout.page_size)?;
-        ensure!(
-            pages.iter().all(|write| write.is_image()),
-            InvalidArgument,
-            "a staged chunk must not contain deltas"
-        );
-        let (first_write, last_write) = pages
-            .iter()
-            .next()
-            .zip(pages.iter().last())
-            .ok_or_else(|| error!(InvalidArgument, "a staged chunk must not be empty"))?;
-        let range = first_write.page_number..last_write.page_number + 1;
         stage.check_no_overlap(range.clone())?;
-        let written_bytes =
-            self.charge_storage(&pages, stage.may_use_storage_reserve, context.rules_version)?;
+        let may_use_reserve = stage.may_use_storage_reserve;
+        self.charge_bytes(size_bytes, size_bytes, may_use_reserve, context.rules_version)?;
 
         self.allocate_lsn();
         let mut stage = self.remove_stage(stage_id).expect("the stage was found");
-        stage.written_bytes += written_bytes;
+        stage.written_bytes += size_bytes;
         stage.chunk_ranges.insert(range.start, range.end);
-        for (index, pages) in pages.split_by_segment(self.layout) {
+        for (index, change) in changes {
             stage.segment_indexes.insert(index);
-            self.append_segment_record(
-                index,
-                SegmentChange::StageChunk { stage_id, pages },
-                context,
-            );
+            self.append_segment_record(index, change, context);
         }
         self.insert_stage(stage_id, stage, context.now);
         Ok(RecordOutcome::Done)
+    }
+
+    /// Returns each segment whose backlog has an uploaded chunk of the stage, with the LSN of the last one.
+    /// Fewer than two replicas may hold such a chunk durably, and the log does not hold it at all.
+    pub fn list_unsynced_chunks(&self, stage_id: StageId) -> Result<Vec<(SegmentKey, Lsn)>> {
+        let find_last_chunk = |index| {
+            let (record, _) =
+                self.segments.by_index[index].list_uploaded_chunks(stage_id).last()?;
+            Some((record.segment, record.lsn))
+        };
+        Ok(self.find_stage(stage_id)?.segment_indexes.iter().filter_map(find_last_chunk).collect())
     }
 
     pub(crate) fn renew_stage(
@@ -117,6 +156,7 @@ impl Tenant {
             };
             self.release_storage(charge, context);
             for index in stage.segment_indexes {
+                self.abort_uploaded_chunks(index, stage_id);
                 self.append_segment_record(index, SegmentChange::AbortStage { stage_id }, context);
             }
         }

@@ -39,6 +39,14 @@ impl Catalog {
     pub fn needs_other_cells(&self) -> bool {
         self.max_segment_count > LOCAL_SEGMENT_COUNT / 2
     }
+
+    /// Returns the replicas of a segment of `tenant`, or those that it would get if it were created now.
+    pub fn predict_replicas(&self, tenant: &Tenant, key: SegmentKey) -> SmallVec<[NodeId; 4]> {
+        match self.get_segment(key) {
+            Some(segment) => segment.replicas.clone(),
+            None => self.get_settings().place_segment(key, tenant.is_next_segment_local()),
+        }
+    }
 }
 
 impl Tenant {

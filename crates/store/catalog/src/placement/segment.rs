@@ -4,8 +4,11 @@
 use std::{ops::Bound, sync::Arc};
 
 use imbl::{OrdMap, OrdSet};
-use pagefork_protocol::storage::SegmentRecord;
-use pagefork_types::{Lsn, NodeId, SegmentIndex};
+use pagefork_protocol::{
+    chunk::ChunkReference,
+    storage::{SegmentChange, SegmentRecord},
+};
+use pagefork_types::{Lsn, NodeId, SegmentIndex, StageId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -44,5 +47,17 @@ impl Segment {
     /// Returns the records of the backlog after `lsn`, in order.
     pub fn list_records_after(&self, lsn: Lsn) -> impl Iterator<Item = &Arc<SegmentRecord>> {
         self.backlog.range((Bound::Excluded(lsn), Bound::Unbounded)).map(|(_, record)| record)
+    }
+
+    /// Returns the stage's `UploadedChunk` records in the backlog, in order.
+    pub(crate) fn list_uploaded_chunks(
+        &self,
+        stage_id: StageId,
+    ) -> impl Iterator<Item = (&SegmentRecord, ChunkReference)> {
+        // A stage's ID is the LSN at which it began.
+        self.list_records_after(Lsn(stage_id.0)).filter_map(move |record| match record.change {
+            SegmentChange::UploadedChunk(it) if it.stage_id == stage_id => Some((&**record, it)),
+            _ => None,
+        })
     }
 }

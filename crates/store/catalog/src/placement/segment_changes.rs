@@ -7,7 +7,7 @@ use pagefork_protocol::{
     lookup::SegmentInfo,
     storage::{SegmentChange, SegmentRecord},
 };
-use pagefork_types::{Lsn, SegmentIndex, SegmentKey};
+use pagefork_types::{Lsn, SegmentIndex, SegmentKey, StageId};
 
 use crate::{PlacementChange, Segment, Tenant, TrimPoint, tenant::ApplyContext};
 
@@ -81,6 +81,16 @@ impl Tenant {
         self.segments.by_changed_lsn.insert((lsn, index));
         self.segments.backlog_bytes += record.get_size_bytes() as u64;
         context.effects.segment_records.push((record, segment.replicas.clone()));
+    }
+
+    /// Lets the replicas that lack an uploaded chunk of the stage apply the records after it.
+    pub(crate) fn abort_uploaded_chunks(&mut self, index: SegmentIndex, stage_id: StageId) {
+        let segment = &mut self.segments.by_index[&index];
+        for (record, reference) in segment.clone().list_uploaded_chunks(stage_id) {
+            let change = SegmentChange::AbortedChunk(reference);
+            segment.backlog.insert(record.lsn, Arc::new(SegmentRecord { change, ..*record }));
+            self.segments.backlog_bytes -= u64::from(reference.size_bytes);
+        }
     }
 
     pub(crate) fn change_placement(

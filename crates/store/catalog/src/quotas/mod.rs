@@ -59,7 +59,7 @@ impl Tenant {
             SegmentChange::Commit { pages, .. } | SegmentChange::StageChunk { pages, .. } => {
                 self.compute_charge(pages, RulesVersion::CURRENT)
             }
-            SegmentChange::AbortStage { .. } => 0,
+            change => change.get_page_bytes() as u64,
         }
     }
 
@@ -136,10 +136,7 @@ impl Tenant {
                 record.list_commits().next().map(|commit| commit.timeline_id)
             }
             Record::BeginStage { timeline_id, .. } => Some(*timeline_id),
-            Record::AddStageChunk { stage_id, .. } => {
-                self.stages.get(stage_id).map(|stage| stage.timeline_id)
-            }
-            _ => None,
+            _ => self.find_chunk_stage(record).map(|stage| stage.timeline_id),
         };
         (timeline_id.and_then(|timeline_id| {
             self.timelines.get_unpacked().get(&timeline_id)?.branch.as_ref()
@@ -291,6 +288,18 @@ impl Tenant {
         rules_version: RulesVersion,
     ) -> Result<u64> {
         let bytes = self.compute_charge(pages, rules_version);
+        self.charge_bytes(bytes, pages.as_bytes().len() as u64, may_use_reserve, rules_version)?;
+        Ok(bytes)
+    }
+
+    /// Like [`Self::charge_storage`], for a charge of `bytes` and pages of `encoded_bytes`.
+    pub(crate) fn charge_bytes(
+        &mut self,
+        bytes: u64,
+        encoded_bytes: u64,
+        may_use_reserve: bool,
+        rules_version: RulesVersion,
+    ) -> Result<()> {
         // Without `tolerates_io_errors`, the query node refuses statements instead, by `get_storage_state`.
         let is_admitted =
             !self.get_policy().tolerates_io_errors && rules_version.grants_unlimited_reserve();
@@ -317,8 +326,8 @@ impl Tenant {
             }
         }
         account.charge_bytes(bytes);
-        self.usage.written_bytes += pages.as_bytes().len() as u64;
-        Ok(bytes)
+        self.usage.written_bytes += encoded_bytes;
+        Ok(())
     }
 }
 

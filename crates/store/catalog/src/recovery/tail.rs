@@ -241,7 +241,10 @@ impl Tenant {
                     }
                 }
                 SegmentChange::StageChunk { stage_id, .. } => *stage_id = map_stage(*stage_id),
-                SegmentChange::AbortStage { .. } => {}
+                // No commit of the tail can name the stage of an uploaded chunk, and the recovery aborts it.
+                SegmentChange::AbortStage { .. }
+                | SegmentChange::UploadedChunk(_)
+                | SegmentChange::AbortedChunk(_) => {}
             }
             self.last_lsn = lsn;
             self.append_segment_record(index, change, context);

@@ -41,6 +41,7 @@ fn receive_records(
                 staged_pages.insert(*stage_id, pages.as_bytes().to_vec());
             }
             SegmentChange::AbortStage { stage_id } => drop(staged_pages.remove(stage_id)),
+            change => unreachable!("no record of this test has change={change:?}"),
         }
     }
 }

@@ -28,7 +28,7 @@ pub(crate) enum AdmissionMode {
 fn create_permit_request(command: &RecordCommand, priority: Priority) -> PermitRequest {
     let record = &command.record;
     let record_count = record.list_commits().count().max(1) as u64;
-    let size_bytes = record.get_page_bytes().unwrap_or(0) + record.get_result_bytes();
+    let size_bytes = record.get_inline_page_bytes() + record.get_result_bytes();
     let cost = record_count * RECORD_COST_BYTES + size_bytes as u64;
     PermitRequest { tenant_id: command.tenant_id, priority, cost, permit_count: cost }
 }

@@ -1,7 +1,7 @@
 //! One storage node's progress in each segment that it may not hold durably yet.
 
 use pagefork_catalog::{Catalog, Segment};
-use pagefork_protocol::storage::{SegmentRecord, SegmentStatus};
+use pagefork_protocol::storage::{SegmentChange, SegmentRecord, SegmentStatus};
 use pagefork_scheduler::{FairQueue, Isolation, Priority, QueueLimits};
 use pagefork_types::{Lsn, SegmentKey};
 use rustc_hash::FxHashMap;
@@ -13,6 +13,8 @@ use super::repair_queue::{RepairRequest, WaitingRepairs};
 const MAX_BATCH_BYTES: usize = 768 * 1024;
 /// A segment's turn ends after this many bytes, so that one tenant's backlog does not delay others.
 const SEGMENT_QUANTUM_BYTES: usize = 64 * 1024;
+/// The node applies an uploaded chunk in about the time in which it receives this many bytes.
+const CHUNK_REFERENCE_COST_BYTES: usize = 16 * 1024;
 
 pub(super) struct Cursors {
     pub by_segment: FxHashMap<SegmentKey, Cursor>,
@@ -31,6 +33,8 @@ pub(super) struct Cursor {
     pub repair_request: Option<RepairRequest>,
     /// A replacement waits for this replica's reports.
     pub is_pinned: bool,
+    /// The last uploaded chunk that the node has reported as missing, unless it has applied that LSN since.
+    pub missing_chunk_lsn: Option<Lsn>,
     is_ready: bool,
     /// The node rejected a record, or has diverged. Nothing more is sent until its next report.
     is_suspended: bool,
@@ -70,6 +74,7 @@ impl Cursors {
             progressed_at: Instant::now(),
             repair_request: None,
             is_pinned: false,
+            missing_chunk_lsn: None,
             is_ready: false,
             is_suspended: false,
         })
@@ -109,7 +114,10 @@ impl Cursors {
                     self.mark_ready(key);
                     break;
                 }
-                batch_bytes += record.get_size_bytes();
+                batch_bytes += match record.change {
+                    SegmentChange::UploadedChunk(_) => CHUNK_REFERENCE_COST_BYTES,
+                    _ => record.get_size_bytes(),
+                };
                 cursor.sent_lsn = record.lsn;
                 records.push(SegmentRecord::clone(record));
             }
@@ -137,6 +145,7 @@ impl Cursors {
             cursor.progressed_at = Instant::now();
         }
         cursor.repair_request.take_if(|_| status.applied_lsn >= segment.trimmed_lsn);
+        cursor.missing_chunk_lsn.take_if(|lsn| status.applied_lsn >= *lsn);
         cursor.sent_lsn = status.applied_lsn;
         if status.applied_lsn < segment.last_write_lsn {
             self.mark_ready(key);

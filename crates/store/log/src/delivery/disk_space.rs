@@ -50,9 +50,7 @@ impl PartitionMachine {
     /// PostgreSQL persists buffered pages after its statements are refused. A stage that was committed between
     /// two reports could use up all of the tenant's shares, and the WAL of `DROP` would then never be admitted.
     fn needs_staging_delay(&self, tenant_id: TenantId, record: &Record) -> bool {
-        if !matches!(record, Record::AddStageChunk { .. })
-            && record.list_commits().all(|commit| commit.stage_id.is_none())
-        {
+        if !record.continues_stage() {
             return false;
         }
         let state = self.0.read();
@@ -163,14 +161,9 @@ impl Delivery {
             (error.code != ErrorCode::StorageFull).then_some((*node_id, error))
         };
         let layout = tenant.get_info().layout;
-        for (index, _) in
-            record.list_page_batches().flat_map(|pages| pages.split_by_segment(layout))
-        {
+        for index in record.list_written_segments(layout) {
             let key = SegmentKey { tenant_id, index };
-            let replicas = match catalog.get_segment(key) {
-                Some(segment) => segment.replicas.clone(),
-                None => catalog.get_settings().place_segment(key, tenant.is_next_segment_local()),
-            };
+            let replicas = catalog.predict_replicas(tenant, key);
             ensure!(
                 has_enough_replicas(&replicas, lacks_space),
                 StorageFull,

@@ -20,6 +20,7 @@ mod sender;
 mod tasks;
 mod trimmer;
 mod unlisted;
+mod uploads;
 
 use std::{
     collections::BTreeSet,
@@ -45,7 +46,7 @@ use tokio::{sync::Notify, time};
 use self::cursors::Cursors;
 pub(crate) use self::{
     divergence::is_diverged, tasks::run_delivery, trimmer::MIN_DURABLE_REPLICA_COUNT,
-    unlisted::approve_removals,
+    unlisted::approve_removals, uploads::add_routes,
 };
 
 /// Every replica of every segment is checked this often, so that a lost one is found and repaired
@@ -67,6 +68,8 @@ pub(crate) struct Delivery {
     /// The segments of which a replica has reported untrimmed records as durable since the trimmer's
     /// last round. Its lock is taken last.
     trim_candidates: Mutex<BTreeSet<SegmentKey>>,
+    /// Its locks are taken last.
+    uploads: uploads::UploadTracker,
     queue_added: Notify,
     /// Set when a storage node restarts.
     full_check_requested: Notify,
@@ -90,6 +93,14 @@ struct NodeQueue {
     is_relayed: AtomicBool,
     /// `None` until the node's first report. Its lock is taken last.
     limits: Mutex<Option<IngestLimits>>,
+}
+
+impl NodeQueue {
+    fn request_status(&self) {
+        self.is_status_requested.store(true, Ordering::Relaxed);
+        self.work_added.notify_one();
+        self.delivery_requested.notify_one();
+    }
 }
 
 impl Delivery {
@@ -130,8 +141,7 @@ impl Delivery {
         for (key, segment) in tenant.list_segments() {
             self.track_replicas(key, segment);
             for queue in segment.replicas.iter().map(|&node_id| self.get_queue(node_id)) {
-                queue.is_status_requested.store(true, Ordering::Relaxed);
-                queue.work_added.notify_one();
+                queue.request_status();
             }
         }
     }

@@ -155,6 +155,10 @@ impl Sender {
         for (key, _) in response.rejected {
             self.queue.cursors.lock().suspend_segment(key);
         }
+        for chunk in response.missing_chunks {
+            let catalog = &self.machine.0.read().catalog;
+            self.delivery.handle_missing_chunk(catalog, self.node_id, chunk);
+        }
         if !is_bulk_batch {
             let end_time = self.pacing.record_batch(Instant::now()).min(self.next_status_time);
             let _ = time::timeout_at(end_time, self.queue.delivery_requested.notified()).await;
@@ -187,8 +191,11 @@ impl Sender {
         let keys: Vec<_> = self.queue.cursors.lock().by_segment.keys().copied().collect();
         let (urgent_keys, other_keys): (Vec<_>, Vec<_>) = {
             let catalog = &self.machine.0.read().catalog;
-            keys.into_iter()
-                .partition(|key| catalog.get_backlog_share(key.tenant_id) >= FLUSH_BACKLOG_SHARE)
+            let awaited_keys = self.delivery.uploads.list_awaited_segments(catalog);
+            keys.into_iter().partition(|key| {
+                catalog.get_backlog_share(key.tenant_id) >= FLUSH_BACKLOG_SHARE
+                    || awaited_keys.contains_key(key)
+            })
         };
         if !urgent_keys.is_empty() {
             self.request_status(&urgent_keys, true).await?;

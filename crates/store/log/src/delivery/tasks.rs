@@ -7,7 +7,9 @@ use pagefork_types::PartitionId;
 use rustc_hash::FxHashSet;
 use tokio::{task::JoinSet, time};
 
-use super::{Delivery, FULL_CHECK_INTERVAL, divergence, replacement, sender::Sender, trimmer};
+use super::{
+    Delivery, FULL_CHECK_INTERVAL, divergence, replacement, sender::Sender, trimmer, uploads,
+};
 use crate::{LogConfig, partition::Partition};
 
 /// A periodic check is divided into slices, because a sender delivers no record while it polls.
@@ -94,5 +96,5 @@ pub(crate) async fn run_delivery(
             time::sleep(PEER_REPORT_INTERVAL).await;
         }
     };
-    tokio::join!(biased; check_all_segments, start_senders, report_peers, divergence::run_fencing(partition, &delivery, cluster), trimmer::run_trimmer(partition, &delivery, cluster, config), replacement::run_replacements(partition, &delivery, cluster, partition_id));
+    tokio::join!(biased; check_all_segments, start_senders, report_peers, divergence::run_fencing(partition, &delivery, cluster), uploads::run_aborts(partition, &delivery), trimmer::run_trimmer(partition, &delivery, cluster, config), replacement::run_replacements(partition, &delivery, cluster, partition_id));
 }

@@ -18,6 +18,8 @@ pub(crate) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
 /// From this backlog share on, only `MIN_DURABLE_REPLICA_COUNT` replicas are awaited, so that a slow or
 /// restarting replica does not limit the tenant's writes.
 pub(super) const PRESSURE_BACKLOG_SHARE: f64 = 0.75;
+/// The same applies to a segment for which a commit has waited this long.
+const MAX_STRAGGLER_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 struct ReplicaProgress {
@@ -39,8 +41,11 @@ pub(super) async fn run_trimmer(
         if !trim_points.is_empty() {
             // After a failure, the next report produces the same points again.
             let _ = partition.group.propose(Command::TrimBacklog(trim_points)).await;
+            delivery.uploads.backlog_trimmed.notify_waiters();
         }
-        time::sleep(MIN_TRIM_INTERVAL).await;
+        if !delivery.uploads.has_awaited_segments() {
+            time::sleep(MIN_TRIM_INTERVAL).await;
+        }
     }
 }
 
@@ -54,6 +59,7 @@ fn list_trim_points(
     let catalog = partition.machine.0.read().catalog.clone();
     let now = time::Instant::now();
     let queues = delivery.queues.read().clone();
+    let awaited_keys = delivery.uploads.list_awaited_segments(&catalog);
     let find_trim_point = |key: SegmentKey| {
         let segment = catalog
             .get_segment(key)
@@ -67,16 +73,22 @@ fn list_trim_points(
                 return None;
             }
             let status = cursor.report.get_current_status(segment).unwrap_or_default();
+            let stall_duration = match cursor.missing_chunk_lsn {
+                // Only a trim leads to the replica's repair.
+                Some(_) => Duration::MAX,
+                None => now.saturating_duration_since(cursor.progressed_at),
+            };
             let progress = ReplicaProgress {
                 durable_lsn: status.durable_lsn,
-                stall_duration: now.saturating_duration_since(cursor.progressed_at),
+                stall_duration,
                 is_damaged: status.is_damaged,
             };
             reports.insert(*node_id, progress);
         }
         let get_progress = |node_id| reports.get(node_id).copied().unwrap_or_default();
         let mut replicas: Vec<_> = segment.replicas.iter().map(get_progress).collect();
-        let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
+        let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE
+            || awaited_keys.get(&key).is_some_and(|it| now - it.start_time >= MAX_STRAGGLER_WAIT);
         let stall_timeout =
             if is_under_pressure { Duration::ZERO } else { config.replica_stall_timeout };
         let mut durable_lsn = compute_trim_lsn(&mut replicas, stall_timeout);

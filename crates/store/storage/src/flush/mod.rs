@@ -9,7 +9,8 @@ mod queue;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use pagefork_layers::{SegmentGuard, SegmentSummary};
+use pagefork_layers::{Segment, SegmentGuard, SegmentSummary};
+use pagefork_protocol::stage::{SYNC_WAIT_DURATION, SyncSegment};
 use pagefork_types::{Result, SegmentKey};
 use tokio::time::{self, Instant};
 
@@ -39,8 +40,21 @@ impl Node {
         self.flush_queue.signal.notify_one();
     }
 
+    pub async fn sync_segment(self: Arc<Self>, request: SyncSegment) -> Result<()> {
+        let SyncSegment { segment: key, lsn } = request;
+        let deadline = Instant::now() + SYNC_WAIT_DURATION;
+        self.wait_for_segment(key, SYNC_WAIT_DURATION, |it| it.get_applied_lsn() >= lsn).await;
+        let is_durable = |segment: &Segment| segment.get_summary().durable_lsn >= lsn;
+        if self.store.get_segment(key).is_some_and(|segment| !is_durable(&segment)) {
+            self.request_flush(key);
+            self.wait_for_segment(key, deadline - Instant::now(), is_durable).await;
+        }
+        Ok(())
+    }
+
     fn is_full(&self, summary: &SegmentSummary) -> bool {
         summary.memory_bytes >= self.config.flush_bytes.min(self.max_unflushed_bytes / 8)
+            || summary.staged_memory_bytes >= self.config.stage_flush_bytes
             || summary.max_commit_count >= self.config.flush_commit_count
     }
 

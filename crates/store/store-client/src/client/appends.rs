@@ -24,9 +24,9 @@ use crate::{
 
 /// A larger record joins no batch, and uses the bulk connections.
 const MAX_SMALL_RECORD_BYTES: usize = 64 * 1024;
-const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RESEND_DURATION: Duration = Duration::from_secs(120);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The pause before a record of an admitted stage is sent to an overloaded leader again.
 const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(2);
@@ -112,13 +112,13 @@ impl Client {
         policy: RetryPolicy,
     ) -> Result<AppendResponse> {
         let tenant_id = append.get_record().tenant_id;
-        let _permit = match append.get_record().record {
-            Record::AddStageChunk { stage_id, .. } => {
+        let _permit = match append.get_record().record.get_chunk_stage_id() {
+            Some(stage_id) => {
                 let permit =
                     self.0.staging_window.acquire_permit(partition_id, (tenant_id, stage_id));
                 Some(Box::pin(permit).await)
             }
-            _ => None,
+            None => None,
         };
         let (mut start_time, mut overload_delay) = (Instant::now(), MIN_OVERLOAD_DELAY);
         let continues_stage = append.get_record().record.continues_stage();

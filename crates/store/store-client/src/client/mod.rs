@@ -61,7 +61,7 @@ pub(crate) struct ClientState {
     pub environment: Environment,
     pub cluster: Cluster,
     /// Has its own connections, so that small requests never wait behind large records.
-    bulk_cluster: Cluster,
+    pub bulk_cluster: Cluster,
     pub runtime: tokio::runtime::Handle,
     pub bulk_runtime: Option<tokio::runtime::Handle>,
     pub cache: PageCache,

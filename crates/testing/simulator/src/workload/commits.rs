@@ -7,7 +7,7 @@ use pagefork_protocol::{
     record::{Commit, Record, RecordOutcome},
     tenant::{Position, Principal, TimelineAttributes},
 };
-use pagefork_store_client::{BranchLock, CommitBuilder, Snapshot};
+use pagefork_store_client::{BranchLock, ChunkRoute, CommitBuilder, Snapshot, StageWriter};
 use pagefork_types::{
     Error, ErrorCode, Lsn, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
     error,
@@ -270,8 +270,12 @@ impl Worker {
         };
 
         let chunks = batches.iter().map(|writes| encode_pages(writes, false)).collect();
-        let stage_id = match self.stage_chunks(base, chunks).await {
-            Ok(stage_id) => stage_id,
+        let stage = match self.random.random_bool(0.6) {
+            true => self.upload_chunks(base, chunks).await.map(|it| (it.get_stage_id(), Some(it))),
+            false => self.stage_chunks(base, chunks).await.map(|stage_id| (stage_id, None)),
+        };
+        let (stage_id, mut writer) = match stage {
+            Ok(stage) => stage,
             // The commit record was not sent.
             Err(error) if error.code == ErrorCode::OutcomeUnknown => {
                 return Some(Err(Error::new(ErrorCode::Unavailable, error.message)));
@@ -279,8 +283,22 @@ impl Worker {
             Err(error) => return Some(Err(error)),
         };
         let choice = self.random.random_range(0..10);
+        if let Some(writer) = writer.as_mut().filter(|_| choice != 0) {
+            match writer.sync_chunks().await {
+                Ok(0) => {}
+                Ok(_) => self.workload.count_event("synced_uploads"),
+                Err(error) => {
+                    self.workload.count_event("failed_uploads");
+                    return Some(Err(error));
+                }
+            }
+        }
         match choice {
-            0 => return None,
+            0 => {
+                // As after a crash of the query node, no record aborts the stage.
+                writer.into_iter().for_each(StageWriter::mark_committed);
+                return None;
+            }
             // Flushes and garbage collection run while the chunks are invisible.
             1 => time::sleep(Duration::from_secs(self.random.random_range(1..4))).await,
             _ => {}
@@ -302,11 +320,38 @@ impl Worker {
                 outcome => Err(error!(Internal, "Commit returned {outcome:?}")),
             })),
         };
+        let result = match writer {
+            Some(writer) => {
+                let result = result.map(|it| it.map_err(|error| writer.convert_error(error)));
+                writer.mark_committed();
+                result
+            }
+            None => result,
+        };
         match result {
             Some(Ok(_)) => self.workload.count_event("staged_commits"),
             _ => drop(self.append_record(base, Record::AbortStage { stage_id }).await),
         }
         result
+    }
+
+    /// Sends most of the chunks directly to storage nodes, and may pause while they are only in memory there.
+    async fn upload_chunks(
+        &mut self,
+        base: &OpenedSnapshot,
+        chunks: Vec<PageBatch>,
+    ) -> Result<StageWriter> {
+        let mut writer = StageWriter::begin_stage(&base.snapshot, Principal::Admin, false).await?;
+        let layout = self.workload.scenario.layout;
+        for (_, pages) in chunks.iter().flat_map(|chunk| chunk.split_by_segment(layout)) {
+            let route =
+                if self.random.random_bool(0.9) { ChunkRoute::Direct } else { ChunkRoute::Log };
+            writer.add_chunk(pages, route).await?;
+        }
+        if self.random.random_bool(0.2) {
+            time::sleep(Duration::from_millis(self.random.random_range(0..2000))).await;
+        }
+        Ok(writer)
     }
 
     async fn stage_chunks(&self, base: &OpenedSnapshot, chunks: Vec<PageBatch>) -> Result<StageId> {

@@ -108,6 +108,8 @@ fn wait_for_a_commit_only_while_its_delivery_advances() {
             }
         };
         delay_delivery(Duration::from_millis(600));
+        // The chunks then pass through the log, so the commit precedes their delivery.
+        simulation.block_link(&cluster.query_host, &cluster.storage_nodes[0].host);
         tenant.write_pages(0..4000, 1).await.unwrap();
         let start_time = Instant::now();
         tenant.verify_pages().await;

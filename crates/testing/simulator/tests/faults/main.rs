@@ -31,5 +31,6 @@ mod token_keys;
 mod trimming;
 mod unstable_log;
 mod upgrades;
+mod uploads;
 mod writers;
 mod written_pages;

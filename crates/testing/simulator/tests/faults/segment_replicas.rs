@@ -916,7 +916,11 @@ async fn start_mock_storage(node: &TestNode) -> Arc<watch::Sender<MockStorage>> 
                 Ok(())
             });
             router.add_route((), async |(), IngestRecords { .. }| {
-                Ok(IngestResponse { incarnation: 1, rejected: Vec::new() })
+                Ok(IngestResponse {
+                    incarnation: 1,
+                    rejected: Vec::new(),
+                    missing_chunks: Vec::new(),
+                })
             });
             router.add_route(state, async |state, GetSegmentStatus { segments, .. }| {
                 let durable_lsn = state.borrow().durable_lsn;

@@ -78,6 +78,7 @@ impl TestTenant {
         version: u32,
     ) -> Result<()> {
         let mut commit = CommitBuilder::new(base, Principal::Admin, Vec::new());
+        commit.set_page_count(pages.len() as u64);
         for page_number in pages.clone() {
             commit.write_page(page_number, generate_page(page_number, version)).await?;
         }
