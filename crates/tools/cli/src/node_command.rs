@@ -54,7 +54,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let network = create_node_network(&options.secret_file, &join_secret)?;
     // The runtime serves until the process exits.
     let bulk_runtime = (options.role != NodeRole::Controller)
-        .then(|| ThreadClass::Bulk.create_runtime(options.get_runtime_thread_count()))
+        .then(|| ThreadClass::Bulk.create_runtime(options.get_worker_thread_count()))
         .transpose()?
         .map(|runtime| ManuallyDrop::new(runtime).handle().clone());
     let environment = Environment { network, bulk_runtime, ..Environment::from_os() };
