@@ -31,6 +31,7 @@ mod log_outages;
 mod logs;
 mod neighbors;
 mod passwords;
+mod preloading;
 mod random_recovery;
 mod recovery;
 mod regression;
@@ -343,6 +344,7 @@ fn main() -> ExitCode {
         storage_quota::initialize_no_empty_branch: [18],
         storage_quota::cancel_running_statement_that_writes_only_wal: [18],
         storage_quota::count_and_keep_the_rows_of_a_fork: [18],
+        preloading::read_no_outdated_or_foreign_page: [15, 18],
         templates::share_neither_identifier_nor_data: [15, 18],
         throwaways::keep_sequences_and_rows_across_stops: [15, 18],
         throwaways::restart_without_copying: [15, 18],

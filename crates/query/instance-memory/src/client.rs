@@ -10,8 +10,8 @@ use std::{
 use rustix::{io::Errno, thread::futex::Timespec};
 
 use crate::{
-    DATA_BYTES, DoorbellMessage, FileStatus, InstanceMemory, MAX_PATH_BYTES, Operation, Reply,
-    Request, Slot, slot::Progress,
+    DATA_BYTES, DoorbellMessage, FileId, FileStatus, InstanceMemory, MAX_PATH_BYTES, OpenFlags,
+    Operation, Reply, Request, Slot, slot::Progress,
 };
 
 /// The node's thread normally preempts the process that wakes it. Otherwise a yield is cheaper than a wait,
@@ -166,12 +166,41 @@ impl<'a, D: Doorbells> Client<'a, D> {
         buffers: &mut [IoSliceMut],
         offset: u64,
     ) -> Result<usize, Errno> {
-        let claim = self.claim_slot();
-        transfer_chunks(buffers.iter().map(|buffer| buffer.len()).sum(), |chunk| {
+        let request = Request::new(Operation::Read, handle, offset);
+        Ok(self.read_chunks(&self.claim_slot(), request, buffers)?.0)
+    }
+
+    /// Like [`Self::read_file`], and opens the file as `handle` in the same request. Also returns its status, unless
+    /// `buffers` have no space, which opens nothing.
+    pub fn open_and_read(
+        &self,
+        handle: u8,
+        (file_id, flags): (FileId, OpenFlags),
+        buffers: &mut [IoSliceMut],
+        offset: u64,
+    ) -> Result<(usize, Option<FileStatus>), Errno> {
+        let (claim, path) = (self.claim_slot(), file_id.format_path());
+        let data = [&flags.bits().to_le_bytes()[..], &[path.len() as u8], path.as_bytes()].concat();
+        claim.slot.write_data(0, &data);
+        self.read_chunks(&claim, Request::new(Operation::OpenAndRead, handle, offset), buffers)
+    }
+
+    /// Also returns the status in the first reply.
+    fn read_chunks(
+        &self,
+        claim: &ClaimedSlot,
+        first_request: Request,
+        buffers: &mut [IoSliceMut],
+    ) -> Result<(usize, Option<FileStatus>), Errno> {
+        let mut status = None;
+        let length = transfer_chunks(buffers.iter().map(|buffer| buffer.len()).sum(), |chunk| {
+            let Request { operation, handle, argument: offset, .. } = first_request;
+            let operation = if chunk.start == 0 { operation } else { Operation::Read };
             let request =
-                Request::new(Operation::Read, handle, offset.saturating_add(chunk.start as u64));
+                Request::new(operation, handle, offset.saturating_add(chunk.start as u64));
             let reply =
-                self.exchange_messages(&claim, Request { length: chunk.len() as u32, ..request })?;
+                self.exchange_messages(claim, Request { length: chunk.len() as u32, ..request })?;
+            status.get_or_insert(reply.status);
             let (chunk, mut start) = (chunk.start..chunk.start + reply.length as usize, 0);
             for buffer in buffers.iter_mut() {
                 let (part, slot_offset) = find_overlap(start, buffer.len(), &chunk);
@@ -179,7 +208,8 @@ impl<'a, D: Doorbells> Client<'a, D> {
                 start += buffer.len();
             }
             Ok(chunk.len())
-        })
+        })?;
+        Ok((length, status))
     }
 
     /// Like `pwritev`. It updates `status`.

@@ -8,20 +8,27 @@
 
 #![forbid(unsafe_code)]
 
+mod atomic_bytes;
 mod client;
 pub mod commit_table;
 mod doorbell;
+mod file_id;
 mod listing;
 mod memory;
 mod messages;
+mod preload_table;
 mod slot;
 
 pub use client::{Client, Doorbells};
 pub use doorbell::{DOORBELL_DIRECTORY, DoorbellDecoder, DoorbellMessage, FALLBACK_DESCRIPTOR};
+pub use file_id::FileId;
 pub use listing::{decode_entry, encode_entry};
 pub use memory::{InstanceMemory, SLOT_COUNT};
 pub use messages::{
     FileKind, FileStatus, MAX_HANDLE_COUNT, MAX_PATH_BYTES, OpenFlags, Operation, Reply, Request,
+};
+pub use preload_table::{
+    MAX_PRELOAD_ENTRY_COUNT, PAGE_BYTES, PreloadKey, PreloadTable, PreloadWriter,
 };
 pub use rustix::io::Errno;
 pub use slot::{DATA_BYTES, Slot};

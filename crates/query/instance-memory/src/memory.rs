@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use rustix::io::Errno;
 
 use crate::{
+    PreloadTable,
     commit_table::CommitTable,
     slot::{Slot, SlotData, SlotHeader},
 };
@@ -22,6 +23,7 @@ pub struct InstanceMemory {
     size_versions: [AtomicU32; SIZE_VERSION_COUNT],
     headers: [SlotHeader; SLOT_COUNT],
     pub commit_table: CommitTable,
+    pub preload_table: PreloadTable,
     data: [SlotData; SLOT_COUNT],
 }
 

@@ -41,6 +41,8 @@ define_operations! {
     GetStatus,
     /// Returns up to `length` bytes at the offset `argument`.
     Read,
+    /// Like `Open` and then `Read`. The data is the [`OpenFlags`] as four bytes, the path's length as one, and the path.
+    OpenAndRead,
     /// Starts to fetch `length` bytes at the offset `argument`, and returns at once.
     Prefetch,
     /// Writes the data at the offset `argument`.

@@ -20,12 +20,14 @@ use rustix::{
     thread::futex::{self, Timespec},
 };
 
-use crate::messages::{Reply, Request, Words};
+use crate::{
+    atomic_bytes::{WORD_BYTES, read_bytes, write_bytes},
+    messages::{Reply, Request, Words},
+};
 
 /// The server's largest read of consecutive pages by default.
 pub const DATA_BYTES: usize = 128 << 10;
 
-const WORD_BYTES: usize = size_of::<u64>();
 const FREE: u32 = 0;
 const CLAIMED: u32 = 1;
 const REQUESTED: u32 = 2;
@@ -58,46 +60,15 @@ pub(crate) enum Progress {
     Done,
 }
 
-/// Returns how many of `length` bytes at `offset` precede the first word boundary.
-fn count_unaligned_bytes(offset: usize, length: usize) -> usize {
-    (offset.next_multiple_of(WORD_BYTES) - offset).min(length)
-}
-
 impl Slot<'_> {
     /// The range must be within [`DATA_BYTES`].
     pub fn read_data(self, offset: usize, output: &mut [u8]) {
-        let read_part = |offset: usize, output: &mut [u8]| {
-            if !output.is_empty() {
-                let bytes = self.data[offset / WORD_BYTES].load(Relaxed).to_ne_bytes();
-                output.copy_from_slice(&bytes[offset % WORD_BYTES..][..output.len()]);
-            }
-        };
-        let (head, body) = output.split_at_mut(count_unaligned_bytes(offset, output.len()));
-        let ((words, tail), first_index) = (body.as_chunks_mut(), offset.div_ceil(WORD_BYTES));
-        read_part(offset, head);
-        for (source, word) in self.data[first_index..][..words.len()].iter().zip(&mut *words) {
-            *word = source.load(Relaxed).to_ne_bytes();
-        }
-        read_part((first_index + words.len()) * WORD_BYTES, tail);
+        read_bytes(self.data, offset, output);
     }
 
     /// The range must be within [`DATA_BYTES`].
     pub fn write_data(self, offset: usize, input: &[u8]) {
-        let write_part = |offset: usize, input: &[u8]| {
-            if !input.is_empty() {
-                let word = &self.data[offset / WORD_BYTES];
-                let mut bytes = word.load(Relaxed).to_ne_bytes();
-                bytes[offset % WORD_BYTES..][..input.len()].copy_from_slice(input);
-                word.store(u64::from_ne_bytes(bytes), Relaxed);
-            }
-        };
-        let (head, body) = input.split_at(count_unaligned_bytes(offset, input.len()));
-        let ((words, tail), first_index) = (body.as_chunks(), offset.div_ceil(WORD_BYTES));
-        write_part(offset, head);
-        for (target, &word) in self.data[first_index..][..words.len()].iter().zip(words) {
-            target.store(u64::from_ne_bytes(word), Relaxed);
-        }
-        write_part((first_index + words.len()) * WORD_BYTES, tail);
+        write_bytes(self.data, offset, input);
     }
 
     fn read_words(self) -> Words {

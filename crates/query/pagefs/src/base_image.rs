@@ -12,7 +12,7 @@
 use std::{
     collections::VecDeque,
     io::{Read, Write},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -44,6 +44,8 @@ pub struct BaseImage {
     digest: Digest,
     pub(crate) archive: Bytes,
     pub(crate) pages: Vec<Bytes>,
+    /// See [`crate::PageLocation::Image`].
+    compressed_pages: Vec<OnceLock<Bytes>>,
 }
 
 /// The images that a node has used last, the most recent first.
@@ -110,7 +112,8 @@ impl BaseImage {
             );
             pages.push(content.slice(offset..offset + PAGE_SIZE));
         }
-        Ok(Self { digest: compute_digest(&archive), archive, pages })
+        let compressed_pages = vec![OnceLock::new(); page_count];
+        Ok(Self { digest: compute_digest(&archive), archive, pages, compressed_pages })
     }
 
     fn get_page_range(&self) -> PageRange {
@@ -184,14 +187,32 @@ impl BaseLayer {
     }
 
     /// Returns `None` if the page must be read from the timeline.
-    pub fn find_page(&self, page_number: PageNumber) -> Option<Bytes> {
+    fn find_index(&self, page_number: PageNumber) -> Option<usize> {
         let index = page_number.checked_sub(get_first_page_number())? as usize;
-        self.image.pages.get(index).filter(|_| !self.is_replaced(index)).cloned()
+        (index < self.image.pages.len() && !self.is_replaced(index)).then_some(index)
+    }
+
+    pub fn find_page(&self, page_number: PageNumber) -> Option<Bytes> {
+        Some(self.image.pages[self.find_index(page_number)?].clone())
+    }
+
+    pub fn find_compressed_page(&self, page_number: PageNumber) -> Option<Bytes> {
+        let index = self.find_index(page_number)?;
+        let page = &self.image.pages[index];
+        let compress_page = || match lz4_flex::block::compress(page) {
+            block if block.len() < PAGE_SIZE => Bytes::copy_from_slice(&block),
+            _ => page.clone(),
+        };
+        Some(self.image.compressed_pages[index].get_or_init(compress_page).clone())
+    }
+
+    pub fn list_replaced_pages(&self) -> impl Iterator<Item = PageNumber> {
+        self.image.get_page_range().filter(|&number| self.find_index(number).is_none())
     }
 
     /// Marks the pages that `changes` replace, and adds the superblock that records them.
     pub fn record_changes(&mut self, superblock: &Superblock, changes: &mut DirtyPages) {
-        let (BaseImage { digest, archive, pages }, range) =
+        let (BaseImage { digest, archive, pages, .. }, range) =
             (&*self.image, self.image.get_page_range());
         let discards = changes.list_discards().flat_map(|it| it.start..it.end.min(range.end));
         for page_number in

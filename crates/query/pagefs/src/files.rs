@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use pagefork_types::PageNumber;
 
 use crate::{
     ControlState, Domain, FileError, FileResult, InodeId, Transaction,
@@ -15,6 +16,13 @@ use crate::{
 
 /// The temporary files and tables of one file system, which only the node's own disk holds: 8 GiB.
 const MAX_LOCAL_PAGE_COUNT: u32 = 1 << 20;
+
+/// Where a committed page of a file is.
+pub enum PageLocation {
+    /// In the base image. It has the page, or an LZ4 block that is shorter.
+    Image(Bytes),
+    Timeline(PageNumber),
+}
 
 /// Divides a byte range into page indexes, each with the range within that page.
 fn split_into_pages(bytes: Range<u64>) -> impl Iterator<Item = (u32, Range<usize>)> + Clone {
@@ -41,6 +49,15 @@ impl Transaction<'_> {
 
     pub(crate) fn read_file_page(&self, inode: &Inode, page_index: u32) -> FileResult<Bytes> {
         inode.find_page(page_index).map_or(Ok(ZERO_PAGE.clone()), |number| self.read_page(number))
+    }
+
+    /// Returns `None` for a hole, and past the end. The file must have no uncommitted changes.
+    pub fn locate_page(&self, id: InodeId, page_index: u32) -> FileResult<Option<PageLocation>> {
+        Ok(self.read_file_inode(id)?.find_page(page_index).map(|page_number| {
+            let base_layer = self.file_system.base_layer.as_ref();
+            let content = base_layer.and_then(|it| it.find_compressed_page(page_number));
+            content.map_or(PageLocation::Timeline(page_number), PageLocation::Image)
+        }))
     }
 
     /// Returns consecutive slices. Together they are shorter than `length` only at the end of the file.

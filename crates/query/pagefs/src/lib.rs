@@ -29,6 +29,7 @@ pub use directories::DirectoryEntry;
 pub use dirty_pages::{DirtyPages, MemoryBudget};
 pub use error::{FileError, FileResult};
 pub use file_system::{Changes, FileSystem, PageSource};
+pub use files::PageLocation;
 pub use format::{Domain, InodeId, MAX_NAME_BYTES, PAGE_SIZE};
 pub use namespace::Metadata;
 pub use postgres::ControlState;

@@ -1,6 +1,7 @@
 //! The operations that precede PostgreSQL's start: loading the domains, and access to `pg_control`.
 
 use bytes::Bytes;
+use pagefork_types::PageNumber;
 
 use crate::{
     BaseImageCache, ControlState, Domain, FileError, FileResult, InodeId, Transaction,
@@ -35,6 +36,12 @@ impl Transaction<'_> {
             self.file_system.control = ControlState::decode(&page);
         }
         Ok(())
+    }
+
+    /// Returns the stored pages that replace those of the base image, ascending. They are what the tenant has changed
+    /// in the catalogs and in the file system's own structures.
+    pub fn list_replaced_pages(&self) -> impl Iterator<Item = PageNumber> {
+        self.file_system.base_layer.iter().flat_map(BaseLayer::list_replaced_pages)
     }
 
     pub(crate) fn read_control_file(&self) -> FileResult<Option<(InodeId, Bytes)>> {

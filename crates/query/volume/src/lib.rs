@@ -4,6 +4,7 @@
 //!
 //! Invariant: a doorbell thread never waits for the network, for a write of the disk or for an instance.
 
+mod access_history;
 mod authorization;
 mod backends;
 mod branch;

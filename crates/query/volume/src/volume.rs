@@ -45,7 +45,7 @@ impl Volume {
 
     /// Starts to serve an instance. Returns its shared memory and its fallback doorbell. Call it once.
     pub fn create_shared_files(&self) -> Result<[OwnedFd; 2]> {
-        Ok(self.0.server.get_channels().open_channel(&self.0.branch)?)
+        self.0.server.open_channel(&self.0.branch)
     }
 
     /// Returns up to one page of a file in the data directory.

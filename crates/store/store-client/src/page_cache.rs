@@ -37,8 +37,8 @@ impl CachedPage {
     }
 
     /// Returns the page, or an LZ4 block that is shorter.
-    pub fn get_content(&self) -> &Bytes {
-        &self.content
+    pub fn into_content(self) -> Bytes {
+        self.content
     }
 
     pub(crate) fn decode_page(self) -> Bytes {
@@ -92,7 +92,7 @@ mod tests {
         ] {
             for block in [None, Some(lz4_flex::block::compress(page))] {
                 let entry = CachedPage::new(engine, page, block.as_deref());
-                assert_eq!(entry.get_content().len() < 200, is_compressed);
+                assert_eq!(entry.content.len() < 200, is_compressed);
                 assert!(entry.decode_page() == page);
             }
         }

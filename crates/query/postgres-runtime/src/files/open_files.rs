@@ -1,4 +1,7 @@
 //! The files of the data directory that this process has open. A child process cannot use its parent's.
+//!
+//! Two kinds of request are deferred. A file of the preload table is opened on the node by the first request that needs
+//! it. A small file stays open there after its `close`, until the process uses its handle again or exits.
 
 use std::{
     io::{IoSlice, IoSliceMut},
@@ -7,23 +10,31 @@ use std::{
 
 use libc::{SEEK_CUR, SEEK_END, SEEK_SET, c_int};
 use pagefork_instance_memory::{
-    DATA_BYTES, Errno, FileKind, FileStatus, MAX_HANDLE_COUNT, OpenFlags, Operation, Request,
+    DATA_BYTES, Errno, FileId, FileKind, FileStatus, MAX_HANDLE_COUNT, OpenFlags, Operation,
+    PAGE_BYTES, PreloadKey, PreloadTable, Request,
 };
 
 use crate::{global::Global, node::get_client};
 
 /// The descriptor of handle 0. The kernel always selects the lowest free one.
 const FIRST_DESCRIPTOR: RawFd = 1 << 30;
+/// The size of a segment of `pg_xact`. A removed file keeps its space until the node has closed it.
+const MAX_DEFERRED_CLOSE_BYTES: u64 = 256 << 10;
 
 /// By handle.
 static OPEN_FILES: [Global<FileState>; MAX_HANDLE_COUNT] =
     [const { Global::new(FileState::CLOSED) }; _];
-static OPEN_FILE_COUNT: Global<usize> = Global::new(0);
+static HAS_OPENED_FILE: Global<bool> = Global::new(false);
 
 #[derive(Clone, Copy)]
 struct FileState {
     is_open: bool,
     is_appending: bool,
+    /// The server closes the files in `base` so that their data is freed.
+    is_in_base_directory: bool,
+    file_id: Option<FileId>,
+    /// Set until the node has opened the file.
+    deferred_flags: Option<OpenFlags>,
     position: u64,
     status: FileStatus,
 }
@@ -32,9 +43,51 @@ impl FileState {
     const CLOSED: Self = Self {
         is_open: false,
         is_appending: false,
+        is_in_base_directory: false,
+        file_id: None,
+        deferred_flags: None,
         position: 0,
         status: FileStatus { kind: FileKind::Other, inode_number: 0, size: 0, size_version: 0 },
     };
+
+    fn get_deferred_open(&self) -> Option<(FileId, OpenFlags)> {
+        self.file_id.zip(self.deferred_flags)
+    }
+
+    /// Returns `None` unless the preload table has every page of the range.
+    fn read_preloaded(&self, buffers: &mut [IoSliceMut], offset: u64) -> Option<usize> {
+        let (file_id, mut position) = (self.file_id?, offset);
+        for buffer in buffers {
+            let mut length = buffer.len() as u64;
+            if position.checked_add(length)? > self.status.size {
+                let size_version = get_client().memory.get_size_version(self.status.inode_number);
+                length = self.status.size.checked_sub(position).filter(|&length| length > 0)?;
+                (size_version == self.status.size_version).then_some(())?;
+            }
+            position.is_multiple_of(PAGE_BYTES as u64).then_some(())?;
+            for part in buffer[..length as usize].chunks_mut(PAGE_BYTES) {
+                let page_index = Some((position / PAGE_BYTES as u64).try_into().ok()?);
+                read_preloaded_page(PreloadKey { file_id, page_index }, part).then_some(())?;
+                position += part.len() as u64;
+            }
+        }
+        Some((position - offset) as usize)
+    }
+}
+
+fn get_preload_table() -> &'static PreloadTable {
+    &get_client().memory.preload_table
+}
+
+/// `output` receives the start of the page.
+fn read_preloaded_page(key: PreloadKey, output: &mut [u8]) -> bool {
+    if let Some(page) = output.first_chunk_mut() {
+        return get_preload_table().read_page(key, page);
+    }
+    let mut page = [0; PAGE_BYTES];
+    let is_found = get_preload_table().read_page(key, &mut page);
+    output.copy_from_slice(&page[..output.len()]);
+    is_found
 }
 
 /// Has the file's handle.
@@ -43,7 +96,7 @@ pub struct OpenFile(pub u8);
 
 /// Follows the last access to a file in a process that exits.
 pub fn close_all_files() {
-    if OPEN_FILE_COUNT.take() > 0 {
+    if HAS_OPENED_FILE.take() {
         // The only possible error is that the branch is fenced.
         let _ = get_client().send_request(Request::new(Operation::CloseAll, 0, 0));
     }
@@ -53,12 +106,38 @@ impl OpenFile {
     pub fn open_path(path: &[u8], flags: OpenFlags) -> Result<Self, Errno> {
         let file =
             (0..=u8::MAX).map(Self).find(|it| !it.get_state().is_open).ok_or(Errno::MFILE)?;
-        let request = Request::new(Operation::Open, file.0, flags.bits().into());
-        let status = get_client().send_path_request(request, path)?.status;
-        let is_appending = flags.contains(OpenFlags::APPEND);
-        file.set_state(FileState { is_open: true, is_appending, position: 0, status });
-        OPEN_FILE_COUNT.update(|count| count + 1);
+        let is_plain = (OpenFlags::RDWR | OpenFlags::CLOEXEC).contains(flags);
+        let file_id = FileId::from_path(path).filter(|_| is_plain);
+        let (status, deferred_flags) =
+            match file_id.and_then(|it| get_preload_table().find_file(it)) {
+                Some(status) => (status.ok_or(Errno::NOENT)?, Some(flags)),
+                None => (file.open_on_node(path, flags)?, None),
+            };
+        file.set_state(FileState {
+            is_open: true,
+            is_appending: flags.contains(OpenFlags::APPEND),
+            is_in_base_directory: path.starts_with(b"base/"),
+            file_id,
+            deferred_flags,
+            position: 0,
+            status,
+        });
         Ok(file)
+    }
+
+    fn open_on_node(self, path: &[u8], flags: OpenFlags) -> Result<FileStatus, Errno> {
+        HAS_OPENED_FILE.set(true);
+        let request = Request::new(Operation::Open, self.0, flags.bits().into());
+        Ok(get_client().send_path_request(request, path)?.status)
+    }
+
+    /// Precedes each request that has the handle.
+    fn complete_open(self) -> Result<(), Errno> {
+        if let Some((file_id, flags)) = self.get_state().get_deferred_open() {
+            let status = self.open_on_node(file_id.format_path().as_bytes(), flags)?;
+            self.update_state(|it| (it.status, it.deferred_flags) = (status, None));
+        }
+        Ok(())
     }
 
     /// Returns `None` for a descriptor of the kernel, and for a closed one.
@@ -87,22 +166,52 @@ impl OpenFile {
     }
 
     pub fn close_file(self) -> Result<(), Errno> {
+        let FileState { is_in_base_directory, deferred_flags, status, .. } = self.get_state();
         self.set_state(FileState::CLOSED);
-        OPEN_FILE_COUNT.update(|count| count.saturating_sub(1));
+        // The password verifiers are in `pg_wal`.
+        let may_stay_open = !is_in_base_directory
+            && status.kind != FileKind::Wal
+            && status.size <= MAX_DEFERRED_CLOSE_BYTES;
+        if deferred_flags.is_some() || may_stay_open {
+            return Ok(());
+        }
         get_client().send_request(Request::new(Operation::Close, self.0, 0)).map(drop)
     }
 
     pub fn get_status(self) -> Result<FileStatus, Errno> {
+        let FileState { status, file_id, deferred_flags, .. } = self.get_state();
+        if let (Some(file_id), Some(_)) = (file_id, deferred_flags) {
+            if get_client().memory.get_size_version(status.inode_number) == status.size_version
+                && !get_preload_table().is_changed(file_id.into())
+            {
+                return Ok(status);
+            }
+            self.complete_open()?;
+        }
         self.update_state(|it| {
             get_client().refresh_status(self.0, &mut it.status).and(Ok(it.status))
         })
     }
 
     pub fn read_at(self, buffers: &mut [IoSliceMut], offset: u64) -> Result<isize, Errno> {
-        get_client().read_file(self.0, buffers, offset).map(|length| length as isize)
+        let state = self.get_state();
+        let length = match (state.read_preloaded(buffers, offset), state.get_deferred_open()) {
+            (Some(length), _) => length,
+            (None, None) => get_client().read_file(self.0, buffers, offset)?,
+            (None, Some(file)) => {
+                HAS_OPENED_FILE.set(true);
+                let (length, status) = get_client().open_and_read(self.0, file, buffers, offset)?;
+                if let Some(status) = status {
+                    self.update_state(|it| (it.status, it.deferred_flags) = (status, None));
+                }
+                length
+            }
+        };
+        Ok(length as isize)
     }
 
     pub fn write_at(self, buffers: &[IoSlice], offset: u64) -> Result<isize, Errno> {
+        self.complete_open()?;
         let write =
             |it: &mut FileState| get_client().write_file(self.0, buffers, offset, &mut it.status);
         self.update_state(write).map(|length| length as isize)
@@ -146,12 +255,14 @@ impl OpenFile {
 
     /// `operation` is `SetSize` or `Extend`.
     pub fn resize_file(self, operation: Operation, size: u64) -> Result<(), Errno> {
+        self.complete_open()?;
         let status = get_client().send_request(Request::new(operation, self.0, size))?.status;
         self.update_state(|it| it.status = status);
         Ok(())
     }
 
     pub fn prefetch_range(self, offset: u64, length: u64) -> Result<(), Errno> {
+        self.complete_open()?;
         let length = length.min(DATA_BYTES as u64) as u32;
         let request = Request { length, ..Request::new(Operation::Prefetch, self.0, offset) };
         get_client().send_request(request).map(drop)

@@ -2,7 +2,7 @@
 
 mod attach;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{os::fd::OwnedFd, path::PathBuf, sync::Arc};
 
 use pagefork_pagefs::MemoryBudget;
 use pagefork_protocol::ownership::OwnershipClaim;
@@ -11,6 +11,7 @@ use pagefork_types::{Result, error};
 use tokio::runtime::Handle;
 
 use crate::{
+    access_history::AccessHistories,
     branch::Branch,
     requests::{ChannelTable, start_doorbell_threads},
 };
@@ -33,6 +34,7 @@ struct FileServerState {
     node_address: String,
     budget: Arc<MemoryBudget>,
     channels: Arc<ChannelTable>,
+    histories: AccessHistories,
     runtime: Handle,
 }
 
@@ -51,12 +53,20 @@ impl FileServer {
             error!(Unavailable, "cannot serve FIFOs in {}: {cause}", doorbell_directory.display())
         })?;
         let budget = Arc::new(MemoryBudget::new(memory_budget_bytes, spill_directory));
-        let runtime = Handle::current();
-        Ok(Self(Arc::new(FileServerState { client, node_address, budget, channels, runtime })))
+        let (histories, runtime) = (AccessHistories::default(), Handle::current());
+        Ok(Self(Arc::new(FileServerState {
+            client,
+            node_address,
+            budget,
+            channels,
+            histories,
+            runtime,
+        })))
     }
 
-    pub(crate) fn get_channels(&self) -> &Arc<ChannelTable> {
-        &self.0.channels
+    pub(crate) fn open_channel(&self, branch: &Arc<Branch>) -> Result<[OwnedFd; 2]> {
+        let history = self.0.histories.get_history(branch.claim.tenant_id);
+        Ok(self.0.channels.open_channel(branch, history)?)
     }
 
     pub(crate) fn get_runtime(&self) -> &Handle {

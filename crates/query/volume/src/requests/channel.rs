@@ -22,8 +22,8 @@ use tokio::{
     task::coop::consume_budget,
 };
 
-use super::open_files::OpenFiles;
-use crate::{SharedMemory, branch::Branch, cpu_meter::CpuMeter};
+use super::{open_files::OpenFiles, recording::Recording};
+use crate::{SharedMemory, access_history::AccessHistory, branch::Branch, cpu_meter::CpuMeter};
 
 /// With this many prefetches of a branch in flight, further ones are omitted.
 const MAX_PREFETCH_COUNT: usize = 128;
@@ -37,6 +37,7 @@ pub(super) struct Channel {
     pub memory: Arc<SharedMemory>,
     pub open_files: Mutex<OpenFiles>,
     pub prefetch_permits: Arc<Semaphore>,
+    pub recording: Recording,
     running_count: AtomicUsize,
 }
 
@@ -50,7 +51,11 @@ pub(super) struct RunningRequest {
 
 impl ChannelTable {
     /// Returns the instance's files: its memory, and its fallback doorbell.
-    pub fn open_channel(self: &Arc<Self>, branch: &Arc<Branch>) -> io::Result<[OwnedFd; 2]> {
+    pub fn open_channel(
+        self: &Arc<Self>,
+        branch: &Arc<Branch>,
+        history: Arc<Mutex<AccessHistory>>,
+    ) -> io::Result<[OwnedFd; 2]> {
         let (memory, memory_file) = SharedMemory::create_mapping()?;
         let doorbell_file = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         // SAFETY: the result owns the descriptor, and nothing replaces it.
@@ -62,8 +67,15 @@ impl ChannelTable {
             memory: branch.backends.set_memory(memory),
             open_files: Mutex::default(),
             prefetch_permits: Semaphore::new(MAX_PREFETCH_COUNT).into(),
+            recording: Recording::default(),
             running_count: AtomicUsize::new(0),
         });
+        // The files of a new branch are in no snapshot yet.
+        if !branch.state.lock().file_system.is_new() {
+            let (channel, snapshot) = (channel.clone(), branch.get_snapshot());
+            let preload = async move { channel.run_preloading(snapshot, &history).await };
+            tokio::spawn(branch.cpu_meter.clone().measure_task(preload));
+        }
         let (table, instance_key) = (self.clone(), self.insert_channel(&channel));
         channel.memory.instance_key.store(instance_key, Relaxed);
         tokio::spawn(branch.cpu_meter.clone().measure_task(async move {

@@ -9,5 +9,8 @@ mod doorbell_threads;
 mod open_files;
 mod operations;
 mod paths;
+mod preloading;
+mod recording;
 
 pub(crate) use self::{channel::ChannelTable, doorbell_threads::start_doorbell_threads};
+pub(crate) use paths::VolumePath;

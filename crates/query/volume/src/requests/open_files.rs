@@ -5,18 +5,23 @@
 
 use std::collections::BTreeMap;
 
-use pagefork_instance_memory::{Errno, MAX_HANDLE_COUNT, OpenFlags, Request, SLOT_COUNT};
+use pagefork_instance_memory::{Errno, FileId, MAX_HANDLE_COUNT, OpenFlags, Request, SLOT_COUNT};
 use pagefork_pagefs::InodeId;
 use pagefork_types::Lsn;
 
 const MAX_FILE_COUNT: usize = SLOT_COUNT * MAX_HANDLE_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
+pub struct StoredFile {
+    pub id: InodeId,
+    pub flags: OpenFlags,
+    /// That of the path by which it was opened.
+    pub file_id: Option<FileId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum OpenFile {
-    Stored {
-        id: InodeId,
-        flags: OpenFlags,
-    },
+    Stored(StoredFile),
     /// Its content is this number in decimal.
     Lsn(Lsn),
 }

@@ -1,6 +1,7 @@
 //! Executes a request on the branch's file system. Only sizes are stored: modes, owners and times are fixed.
 //!
-//! Invariant: a file's size and its version change together, under the lock of the branch's state.
+//! Invariants: a file's size and its version change together, under the lock of the branch's state. A change is
+//! marked in the preload table before it is made.
 
 use pagefork_instance_memory::{
     DATA_BYTES, Errno, FileKind, FileStatus, MAX_PATH_BYTES, OpenFlags, Operation, Reply, Request,
@@ -9,7 +10,12 @@ use pagefork_instance_memory::{
 use pagefork_pagefs::{Domain, FileError, FileResult, InodeId, Metadata, PAGE_SIZE, Transaction};
 use pagefork_types::PageNumber;
 
-use super::{channel::Channel, open_files::OpenFile, paths::VolumePath};
+use super::{
+    channel::Channel,
+    open_files::{OpenFile, StoredFile},
+    paths::VolumePath,
+    recording::list_page_keys,
+};
 use crate::{branch::OperationResult, commits::Flush, prefetch::read_with_neighbors};
 
 /// A read-only file in the data directory. Opening it commits all WAL written so far, and its content
@@ -71,6 +77,7 @@ impl Channel {
             }
             GetStatus => return self.get_status(request).await.map(Reply::from),
             Read => return self.read_file(request, slot).await,
+            OpenAndRead => return self.open_and_read(request, slot).await,
             Write => return Box::pin(self.write_file(request, slot)).await.map(Reply::from),
             SetSize | Extend => return self.resize_file(request).await.map(Reply::from),
             Rename => self.rename_file(request, slot).await?,
@@ -86,7 +93,7 @@ impl Channel {
             }
             Prefetch => {
                 let (id, length) =
-                    (self.get_stored_file(request)?.0, check_length(request, DATA_BYTES)?);
+                    (self.get_stored_file(request)?.id, check_length(request, DATA_BYTES)?);
                 self.start_prefetch(self.branch.list_missing_pages(id, request.argument, length));
             }
             SyncWal => {
@@ -134,16 +141,21 @@ impl Channel {
         path: &VolumePath<'_>,
         slot: Slot<'_>,
     ) -> Result<Reply, Errno> {
+        use Operation::{CreateDirectory, RemoveDirectory, RemoveFile};
         let operation = request.operation;
+        if matches!(operation, CreateDirectory | RemoveDirectory | RemoveFile) {
+            self.mark_path_as_changed(path);
+        }
         match operation {
-            Operation::Open => self.open_file(request, path).await.map(Reply::from),
+            Operation::Open => {
+                let flags = OpenFlags::from_bits_retain(request.argument as u32);
+                self.open_file(request, path, flags).await.map(Reply::from)
+            }
             Operation::ListDirectory => self.list_directory(path, request.argument, slot).await,
-            Operation::RemoveDirectory | Operation::RemoveFile => {
+            RemoveDirectory | RemoveFile => {
                 let remove = self.run_transaction(|files| {
                     let (parent, name) = path.find_parent(files)?;
-                    files
-                        .remove_file(parent, name, operation == Operation::RemoveDirectory)
-                        .and(Ok(parent))
+                    files.remove_file(parent, name, operation == RemoveDirectory).and(Ok(parent))
                 });
                 if remove.await?.domain == Domain::Wal {
                     self.branch.handle_wal_removal();
@@ -152,7 +164,7 @@ impl Channel {
             }
             _ => {
                 let find_or_create = self.run_transaction(|files| {
-                    let metadata = if operation == Operation::CreateDirectory {
+                    let metadata = if operation == CreateDirectory {
                         let (parent, name) = path.find_parent(files)?;
                         files.create_file(parent, name, true)?
                     } else {
@@ -169,8 +181,9 @@ impl Channel {
         &self,
         request: &Request,
         path: &VolumePath<'_>,
+        flags: OpenFlags,
     ) -> Result<FileStatus, Errno> {
-        let flags = OpenFlags::from_bits_retain(request.argument as u32);
+        self.recording.add_keys(path.get_file_id().map(Into::into));
         self.open_files.lock().check_capacity()?;
         let (file, status) = if path.is_root_file(LSN_FILE_NAME) {
             let lsn = Box::pin(self.branch.commit_domain(Domain::Wal)).await.or(Err(Errno::IO))?;
@@ -186,6 +199,17 @@ impl Channel {
         Ok(status)
     }
 
+    async fn open_and_read(&self, request: &Request, slot: Slot<'_>) -> Result<Reply, Errno> {
+        let (mut flags, mut path_length, mut path) = ([0; 4], [0], [0; u8::MAX as usize]);
+        slot.read_data(0, &mut flags);
+        slot.read_data(flags.len(), &mut path_length);
+        let path = &mut path[..path_length[0].into()];
+        slot.read_data(flags.len() + 1, path);
+        let flags = OpenFlags::from_bits_retain(u32::from_le_bytes(flags));
+        let status = self.open_file(request, &VolumePath::parse(path)?, flags).await?;
+        Ok(Reply { status, ..self.read_file(request, slot).await? })
+    }
+
     fn open_stored_file(
         &self,
         files: &mut Transaction<'_>,
@@ -198,6 +222,7 @@ impl Channel {
             }
             Some(metadata) => metadata,
             None if flags.contains(OpenFlags::CREATE) => {
+                self.mark_path_as_changed(path);
                 let (parent, name) = path.find_parent(files)?;
                 files.create_file(parent, name, false)?
             }
@@ -211,32 +236,36 @@ impl Channel {
         let (id, mut size) = (metadata.inode_id, metadata.size);
         if flags.contains(OpenFlags::TRUNC) && size > 0 {
             size = 0;
+            self.mark_path_as_changed(path);
             files.set_file_size(id, size)?;
         }
         files.add_reference(id);
-        Ok((OpenFile::Stored { id, flags }, self.record_size(metadata, size)))
+        let file = StoredFile { id, flags, file_id: path.get_file_id() };
+        Ok((OpenFile::Stored(file), self.record_size(metadata, size)))
     }
 
     async fn drop_reference(&self, file: OpenFile) -> Result<(), Errno> {
-        let OpenFile::Stored { id, .. } = file else { return Ok(()) };
+        let OpenFile::Stored(StoredFile { id, .. }) = file else { return Ok(()) };
         self.run_transaction(|files| files.drop_reference(id)).await
     }
 
-    fn get_stored_file(&self, request: &Request) -> Result<(InodeId, OpenFlags), Errno> {
+    fn get_stored_file(&self, request: &Request) -> Result<StoredFile, Errno> {
         match self.open_files.lock().get_file(request)? {
-            OpenFile::Stored { id, flags } => Ok((id, flags)),
+            OpenFile::Stored(file) => Ok(file),
             OpenFile::Lsn(_) => Err(Errno::PERM),
         }
     }
 
-    fn get_writable_file(&self, request: &Request) -> Result<(InodeId, OpenFlags), Errno> {
-        Some(self.get_stored_file(request)?).filter(|file| is_writable(file.1)).ok_or(Errno::BADF)
+    fn get_writable_file(&self, request: &Request) -> Result<StoredFile, Errno> {
+        Some(self.get_stored_file(request)?)
+            .filter(|file| is_writable(file.flags))
+            .ok_or(Errno::BADF)
     }
 
     async fn get_status(&self, request: &Request) -> Result<FileStatus, Errno> {
         let file = self.open_files.lock().get_file(request)?;
         match file {
-            OpenFile::Stored { id, .. } => {
+            OpenFile::Stored(StoredFile { id, .. }) => {
                 self.run_transaction(|files| Ok(self.create_status(files.get_metadata(id)?))).await
             }
             OpenFile::Lsn(lsn) => {
@@ -274,6 +303,12 @@ impl Channel {
         if path.is_ancestor_of(&new_path) {
             return Err(Errno::INVAL);
         }
+        for path in [&path, &new_path] {
+            self.mark_path_as_changed(path);
+            if path.can_contain_file_ids() {
+                self.memory.preload_table.mark_all_as_changed();
+            }
+        }
         self.run_transaction(|files| {
             files.rename_file(path.find_parent(files)?, new_path.find_parent(files)?)
         })
@@ -283,8 +318,8 @@ impl Channel {
     async fn read_file(&self, request: &Request, slot: Slot<'_>) -> Result<Reply, Errno> {
         let (offset, length) = (request.argument, check_length(request, DATA_BYTES)?);
         let file = self.open_files.lock().get_file(request)?;
-        let id = match file {
-            OpenFile::Stored { id, .. } => id,
+        let StoredFile { id, file_id, .. } = match file {
+            OpenFile::Stored(file) => file,
             OpenFile::Lsn(lsn) => {
                 let text = lsn.to_string();
                 let bytes =
@@ -292,6 +327,8 @@ impl Channel {
                 return Ok(create_data_reply(slot, [&bytes[..]]));
             }
         };
+        let bytes = offset..offset.saturating_add(length.into());
+        file_id.inspect(|&it| self.recording.add_keys(list_page_keys(it, bytes.clone())));
         self.start_prefetch(self.branch.list_prefetch_pages(id, offset, length));
         let slices =
             self.run_transaction(|files| read_with_neighbors(files, id, offset, length)).await?;
@@ -311,8 +348,13 @@ impl Channel {
     }
 
     async fn write_file(&self, request: &Request, slot: Slot<'_>) -> Result<FileStatus, Errno> {
-        let (branch, (id, flags)) = (&self.branch, self.get_writable_file(request)?);
+        let (branch, StoredFile { id, flags, file_id }) =
+            (&self.branch, self.get_writable_file(request)?);
         let (offset, data) = (request.argument, copy_data(request, slot, DATA_BYTES)?);
+        let bytes = offset..offset.saturating_add(request.length.into());
+        for key in file_id.into_iter().flat_map(|it| list_page_keys(it, bytes.clone())) {
+            self.memory.preload_table.mark_as_changed(key);
+        }
         if id.domain == Domain::Wal {
             branch.record_wal_write(request.process_id, request.length.into());
         }
@@ -340,7 +382,11 @@ impl Channel {
     }
 
     async fn resize_file(&self, request: &Request) -> Result<FileStatus, Errno> {
-        let (id, size) = (self.get_writable_file(request)?.0, request.argument);
+        let (StoredFile { id, file_id, .. }, size) =
+            (self.get_writable_file(request)?, request.argument);
+        if let Some(file_id) = file_id.filter(|_| request.operation == Operation::SetSize) {
+            self.memory.preload_table.mark_as_changed(file_id.into());
+        }
         let is_growth_refused = self.branch.is_growth_refused(request.process_id);
         self.run_transaction(|files| {
             let metadata = files.get_metadata(id)?;

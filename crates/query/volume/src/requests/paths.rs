@@ -1,6 +1,6 @@
 //! Resolves paths within the data directory. The file system has no links, and no name leads to a parent.
 
-use pagefork_instance_memory::Errno;
+use pagefork_instance_memory::{Errno, FileId};
 use pagefork_pagefs::{FileError, FileResult, InodeId, Metadata, Transaction};
 
 /// Its names. The data directory itself has none.
@@ -20,6 +20,15 @@ impl<'a> VolumePath<'a> {
 
     pub fn is_root_file(&self, name: &str) -> bool {
         self.0 == [name.as_bytes()]
+    }
+
+    pub fn get_file_id(&self) -> Option<FileId> {
+        FileId::from_names(self.0.iter().copied())
+    }
+
+    /// Returns whether a file that has a [`FileId`] can be below it.
+    pub fn can_contain_file_ids(&self) -> bool {
+        matches!(self.0[..], [b"global" | b"base"] | [b"base", _])
     }
 
     pub fn is_ancestor_of(&self, other: &Self) -> bool {
@@ -43,6 +52,17 @@ impl<'a> VolumePath<'a> {
         }
         let (parent, name) = self.find_parent(files)?;
         files.find_file(parent, name)
+    }
+
+    /// Returns `None` if any name of `path` is missing.
+    pub fn find_optional_file(
+        files: &Transaction<'_>,
+        path: &'a str,
+    ) -> FileResult<Option<Metadata>> {
+        match Self(path.split('/').map(str::as_bytes).collect()).find_file(files) {
+            Err(FileError::NotFound) => Ok(None),
+            result => result,
+        }
     }
 
     pub fn get_metadata(&self, files: &Transaction<'_>) -> FileResult<Metadata> {
