@@ -40,8 +40,7 @@ async fn start_preloaded_fork(fixture: &Fixture, parent: &str) -> (String, Clien
         // The node records an instance's pages when it ends.
         let instance_count = fixture.read_metric("instances").await;
         fixture.admin.delete_branch(TENANT, &name, false).await.unwrap();
-        let has_ended =
-            async || fixture.read_metric("instances").await < instance_count;
+        let has_ended = async || fixture.read_metric("instances").await < instance_count;
         wait_until(has_ended, TEST_TIMEOUT).await;
     }
     unreachable!("the loop ends with a result or a panic")

@@ -2,6 +2,7 @@
 
 mod bootstrap_id;
 pub mod codec;
+mod compression;
 mod delta;
 mod disk_reserve;
 mod error;
@@ -13,6 +14,7 @@ mod request_scope;
 mod timestamp;
 
 pub use bootstrap_id::BootstrapId;
+pub use compression::{compress_page, decompress_page};
 pub use delta::erase_overwritten_bytes;
 pub use disk_reserve::check_free_space;
 pub use error::{Error, ErrorCode, Result};

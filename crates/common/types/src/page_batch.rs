@@ -7,7 +7,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{PageNumber, Result, SegmentIndex, TenantId, TenantLayout, delta, ensure, error};
+use crate::{
+    PageNumber, Result, SegmentIndex, TenantId, TenantLayout, compress_page, decompress_page,
+    delta, ensure, error,
+};
 
 const ENTRY_HEADER_BYTES: usize = 11;
 
@@ -74,26 +77,24 @@ impl<'a> PageWrite<'a> {
     /// Applies the write to `page`, which for a delta holds the previous version. Does not verify
     /// the checksum.
     pub fn apply_to(&self, page: &mut [u8]) -> Result<()> {
-        let image_length = match self.encoding {
-            PageEncoding::Delta => return delta::apply_delta(self.payload, page),
-            PageEncoding::Image if self.payload.len() == page.len() => {
+        match self.encoding {
+            PageEncoding::Delta => delta::apply_delta(self.payload, page),
+            PageEncoding::Image => {
+                ensure!(
+                    self.payload.len() == page.len(),
+                    Corrupt,
+                    "image of page_number={} has {} bytes, expected {}",
+                    self.page_number,
+                    self.payload.len(),
+                    page.len()
+                );
                 page.copy_from_slice(self.payload);
-                return Ok(());
+                Ok(())
             }
-            PageEncoding::Image => self.payload.len(),
-            PageEncoding::CompressedImage => {
-                lz4_flex::block::decompress_into(self.payload, page)
-                    .map_err(|cause| error!(Corrupt, "page_number={}: {cause}", self.page_number))?
-            }
-        };
-        ensure!(
-            image_length == page.len(),
-            Corrupt,
-            "image of page_number={} has {image_length} bytes, expected {}",
-            self.page_number,
-            page.len()
-        );
-        Ok(())
+            PageEncoding::CompressedImage => decompress_page(self.payload, page).map_err(|cause| {
+                error!(Corrupt, "page_number={}: {}", self.page_number, cause.message)
+            }),
+        }
     }
 }
 
@@ -213,15 +214,11 @@ impl PageBatchBuilder {
             .is_some_and(|base| delta::encode_delta(base, page, page.len() / 2, &mut buffer))
         {
             (PageEncoding::Delta, &buffer[..])
+        } else if let Some(block) = compress_page(page) {
+            buffer = block;
+            (PageEncoding::CompressedImage, &buffer[..])
         } else {
-            buffer.resize(lz4_flex::block::get_maximum_output_size(page.len()), 0);
-            let length = lz4_flex::block::compress_into(page, &mut buffer)
-                .expect("the buffer has the maximum output size");
-            if length <= page.len() - page.len() / 8 {
-                (PageEncoding::CompressedImage, &buffer[..length])
-            } else {
-                (PageEncoding::Image, page)
-            }
+            (PageEncoding::Image, page)
         };
         let checksum = compute_page_checksum(tenant_id, page_number, page);
         self.add_write(PageWrite { page_number, checksum, encoding, payload });

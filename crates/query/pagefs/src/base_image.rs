@@ -17,7 +17,7 @@ use std::{
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::{Buf, BufMut, Bytes};
-use pagefork_types::{PageNumber, PageRange};
+use pagefork_types::{PageNumber, PageRange, compress_page};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -199,11 +199,9 @@ impl BaseLayer {
     pub fn find_compressed_page(&self, page_number: PageNumber) -> Option<Bytes> {
         let index = self.find_index(page_number)?;
         let page = &self.image.pages[index];
-        let compress_page = || match lz4_flex::block::compress(page) {
-            block if block.len() < PAGE_SIZE => Bytes::copy_from_slice(&block),
-            _ => page.clone(),
-        };
-        Some(self.image.compressed_pages[index].get_or_init(compress_page).clone())
+        let create_content =
+            || compress_page(page).map_or(page.clone(), |it| Bytes::copy_from_slice(&it));
+        Some(self.image.compressed_pages[index].get_or_init(create_content).clone())
     }
 
     pub fn list_replaced_pages(&self) -> impl Iterator<Item = PageNumber> {

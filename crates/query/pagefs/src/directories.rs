@@ -117,12 +117,14 @@ impl Transaction<'_> {
         let hash = compute_hash(name);
         let (_, page) = self.read_bucket(&self.read_directory_inode(id)?, hash)?;
         let mut remainder = &page[..];
-        while let Some(entry) = decode_entry(&mut remainder)? {
-            if entry.hash == hash && entry.name == name {
-                return Ok(Some(entry.inode_id));
-            }
+        // A page has hundreds of entries, so only the one with the hash is decoded.
+        while let Some(header @ [1..=u8::MAX, ..]) = remainder.first_chunk::<ENTRY_HEADER_BYTES>()
+            && !header.ends_with(&hash.to_le_bytes())
+            && let Some(rest) = remainder.get(ENTRY_HEADER_BYTES + usize::from(header[0])..)
+        {
+            remainder = rest;
         }
-        Ok(None)
+        Ok(decode_entry(&mut remainder)?.filter(|it| it.name == name).map(|it| it.inode_id))
     }
 
     pub(crate) fn insert_entry(

@@ -8,7 +8,10 @@ use pagefork_store_client::Snapshot;
 use pagefork_types::Result;
 use rustc_hash::FxHashMap;
 
-use crate::{branch::{BASE_IMAGES, convert_file_error}, requests::VolumePath};
+use crate::{
+    branch::{BASE_IMAGES, convert_file_error},
+    requests::VolumePath,
+};
 
 /// Repeats `operation` until it has all its pages. Each is looked up and decompressed once.
 pub(crate) async fn read_snapshot<T>(

@@ -1,7 +1,9 @@
 //! One version of one page.
 
 use bytes::Bytes;
-use pagefork_types::{Lsn, PageBatch, PageEncoding, PageNumber, PageWrite, Result, TimelineId};
+use pagefork_types::{
+    Lsn, PageBatch, PageEncoding, PageNumber, PageWrite, Result, TimelineId, compress_page,
+};
 use serde::{Deserialize, Serialize};
 
 /// The sort order of every layer. All writers of a page are adjacent, in the order of their IDs.
@@ -55,11 +57,10 @@ impl Version {
 
     /// Returns this version as an image. `page` is its reconstructed content.
     pub fn convert_to_image(&self, page: &[u8]) -> Self {
-        let compressed_page = lz4_flex::block::compress(page);
-        let (encoding, payload) = if compressed_page.len() <= page.len() - page.len() / 8 {
-            (PageEncoding::CompressedImage, &compressed_page[..])
-        } else {
-            (PageEncoding::Image, page)
+        let compressed_page = compress_page(page);
+        let (encoding, payload) = match &compressed_page {
+            Some(block) => (PageEncoding::CompressedImage, &block[..]),
+            None => (PageEncoding::Image, page),
         };
         Self { encoding, payload: Bytes::copy_from_slice(payload), ..*self }
     }

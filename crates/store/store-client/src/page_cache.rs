@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pagefork_protocol::tenant::Engine;
 use pagefork_scheduler::TenantCache;
-use pagefork_types::TenantId;
+use pagefork_types::{TenantId, compress_page, decompress_page};
 
 use crate::change_index::PagePosition;
 
@@ -19,15 +19,12 @@ pub struct CachedPage {
 }
 
 impl CachedPage {
-    /// `compressed_page` is `page` as an LZ4 block, if the caller has one.
+    /// `compressed_page` is `page` as an LZ4 block that is shorter, if the caller has one.
     pub(crate) fn new(engine: Engine, page: &Bytes, compressed_page: Option<&[u8]>) -> Self {
-        let copy_if_smaller = |block: &[u8]| {
-            (block.len() <= page.len() - page.len() / 8).then(|| Bytes::copy_from_slice(block))
-        };
         let block = match compressed_page {
             _ if !engine.get_policy().caches_compressed_pages => None,
-            Some(block) => copy_if_smaller(block),
-            None => copy_if_smaller(&lz4_flex::block::compress(page)),
+            Some(block) => Some(Bytes::copy_from_slice(block)),
+            None => compress_page(page).as_deref().map(Bytes::copy_from_slice),
         };
         Self { content: block.unwrap_or_else(|| page.clone()), page_size: page.len() as u32 }
     }
@@ -45,8 +42,10 @@ impl CachedPage {
         if self.content.len() == self.page_size as usize {
             return self.content;
         }
-        let page = lz4_flex::block::decompress(&self.content, self.page_size as usize);
-        page.expect("the block was verified or created by this node").into()
+        let mut page = vec![0; self.page_size as usize];
+        decompress_page(&self.content, &mut page)
+            .expect("this node has verified or created the block");
+        page.into()
     }
 }
 
@@ -90,7 +89,7 @@ mod tests {
             (postgres, &random_page, false),
             (Engine::Sqlite, &sparse_page, false),
         ] {
-            for block in [None, Some(lz4_flex::block::compress(page))] {
+            for block in [None, compress_page(page)] {
                 let entry = CachedPage::new(engine, page, block.as_deref());
                 assert_eq!(entry.content.len() < 200, is_compressed);
                 assert!(entry.decode_page() == page);

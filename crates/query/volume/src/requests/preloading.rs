@@ -65,7 +65,9 @@ async fn fill_table(
     mut writer: PreloadWriter<'_>,
 ) -> Result<()> {
     let (mut pages, mut missing_pages) = (Vec::new(), Vec::new());
-    for (index, location) in read_snapshot(snapshot, |files| add_files(files, keys, &writer)).await? {
+    for (index, location) in
+        read_snapshot(snapshot, |files| add_files(files, keys, &writer)).await?
+    {
         match location {
             PageLocation::Image(content) => pages.push((index, content)),
             PageLocation::Timeline(number) => match snapshot.get_cache_entry(number) {
@@ -104,13 +106,16 @@ async fn fetch_replaced_pages(snapshot: &Snapshot) -> Result<()> {
 impl Channel {
     /// No file that has a [`FileId`] may have changed between `snapshot` and the channel's first request.
     pub async fn run_preloading(&self, snapshot: Snapshot, history: &Mutex<AccessHistory>) {
-        let (table, (keys, frequencies)) = (&self.memory.preload_table, history.lock().select_keys());
+        let (table, (keys, frequencies)) =
+            (&self.memory.preload_table, history.lock().select_keys());
         let preload_and_wait = async {
             let end_time = time::Instant::now() + RECORDING_DURATION;
             // A request that needs the same page reports an error.
             let _ = match keys.is_empty() {
                 true => fetch_replaced_pages(&snapshot).await,
-                false => fill_table(&snapshot, (&keys, &frequencies), table.publish_keys(&keys)).await,
+                false => {
+                    fill_table(&snapshot, (&keys, &frequencies), table.publish_keys(&keys)).await
+                }
             };
             time::sleep_until(end_time).await;
         };
