@@ -111,10 +111,16 @@ impl DirtyPages {
             Some(&Location::Spilled(slot)) => {
                 Some(self.spill_file.as_ref().expect("a spilled page has a file").read_page(slot)?)
             }
-            None => (self.discards.range(..=page_number).next_back())
-                .filter(|(_, end)| page_number < **end)
-                .map(|_| ZERO_PAGE.clone()),
+            None => self.is_discarded(page_number).then(|| ZERO_PAGE.clone()),
         })
+    }
+
+    fn is_discarded(&self, page_number: PageNumber) -> bool {
+        self.discards.range(..=page_number).next_back().is_some_and(|(_, &end)| page_number < end)
+    }
+
+    pub(crate) fn has_page(&self, page_number: PageNumber) -> bool {
+        self.pages.contains_key(&page_number) || self.is_discarded(page_number)
     }
 
     pub(crate) fn write_page(&mut self, page_number: PageNumber, page: Bytes) {

@@ -24,6 +24,11 @@ pub(crate) struct Layers {
 }
 
 impl Layers {
+    pub fn has_page(&self, page_number: PageNumber) -> bool {
+        self.active.has_page(page_number)
+            || self.frozen.as_ref().is_some_and(|it| it.has_page(page_number))
+    }
+
     pub fn read_page(&self, page_number: PageNumber) -> std::io::Result<Option<Bytes>> {
         match (self.active.read_page(page_number)?, &self.frozen) {
             (None, Some(frozen)) => frozen.read_page(page_number),

@@ -60,6 +60,20 @@ impl Transaction<'_> {
         }))
     }
 
+    /// Returns the pages that a read of `bytes` would take from its [`crate::PageSource`].
+    pub fn list_stored_pages(&self, id: InodeId, bytes: Range<u64>) -> FileResult<Vec<PageNumber>> {
+        let (inode, layers) =
+            (self.read_file_inode(id)?, &self.file_system.layers[id.domain as usize]);
+        let base_layer = self.file_system.base_layer.as_ref();
+        let is_stored = |&number: &PageNumber| {
+            id.domain != Domain::Local
+                && !layers.has_page(number)
+                && base_layer.is_none_or(|it| it.find_page(number).is_none())
+        };
+        let parts = split_into_pages(bytes.start..bytes.end.min(inode.size));
+        Ok(parts.filter_map(|(index, _)| inode.find_page(index)).filter(is_stored).collect())
+    }
+
     /// Returns consecutive slices. Together they are shorter than `length` only at the end of the file.
     pub fn read_file(&self, id: InodeId, offset: u64, length: u32) -> FileResult<Vec<Bytes>> {
         let inode = self.read_file_inode(id)?;

@@ -1,6 +1,7 @@
 //! An attached branch: its file system, and the committed pages under it.
 
 use std::{
+    ops::Range,
     sync::{Arc, LazyLock, OnceLock},
     time::{Duration, Instant},
 };
@@ -11,6 +12,7 @@ use pagefork_pagefs::{
     PageSource, Transaction,
 };
 use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
+use pagefork_scheduler::{Stage, StageFutureExt};
 use pagefork_store_client::{Client, OwnerWriter, Snapshot, TenantQuota};
 use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, error};
 use parking_lot::Mutex;
@@ -23,9 +25,10 @@ use crate::{
     branch_state::{BranchState, Head},
     commit_queues::Commits,
     cpu_meter::CpuMeter,
+    pending_prefetches::PendingPrefetches,
     pinning::leave_pinned_thread,
     policy::PersistPolicy,
-    prefetch::ScanDetector,
+    prefetch::{RegionDetector, ScanDetector},
 };
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -49,6 +52,8 @@ pub(crate) struct Branch {
     pub fenced: CancellationToken,
     fence_cause: OnceLock<Error>,
     scans: Mutex<ScanDetector>,
+    regions: Mutex<RegionDetector>,
+    prefetches: PendingPrefetches,
 }
 
 /// The pages that one operation has fetched, each with the LSN at which it was read. The operation holds
@@ -125,6 +130,8 @@ impl Branch {
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),
             scans: Mutex::default(),
+            regions: Mutex::default(),
+            prefetches: PendingPrefetches::default(),
         }
     }
 
@@ -263,27 +270,36 @@ impl Branch {
     }
 
     async fn fetch_pages(&self, page_numbers: &[PageNumber]) -> Result<(Snapshot, Vec<Bytes>)> {
+        for &page_number in page_numbers {
+            self.prefetches.wait_for_page(page_number).count_as(Stage::PageRead).await;
+        }
         let snapshot = self.get_snapshot();
+        if let &[page_number] = page_numbers
+            && snapshot.get_cache_entry(page_number).is_none()
+            && let Some(region) = { self.regions.lock().record_miss(page_number) }
+        {
+            self.start_prefetch(region.filter(|&other| other != page_number).collect());
+        }
         let pages = snapshot.read_pages(page_numbers.iter().copied()).await?;
         Ok((snapshot, pages))
     }
 
-    /// Returns the pages that a scan needs soon after this read.
-    pub fn list_prefetch_pages(&self, id: InodeId, offset: u64, length: u32) -> Vec<PageNumber> {
-        let range = self.scans.lock().record_read(id, offset, length);
-        range.map_or_else(Vec::new, |it| {
-            self.list_missing_pages(id, it.start, (it.end - it.start) as u32)
-        })
+    fn start_prefetch(&self, page_numbers: Vec<PageNumber>) {
+        self.prefetches.start_prefetch(&self.get_snapshot(), &self.cpu_meter, page_numbers);
     }
 
-    /// Returns the pages that a read of the range would fetch first.
-    pub fn list_missing_pages(&self, id: InodeId, offset: u64, length: u32) -> Vec<PageNumber> {
+    /// Fetches what a scan needs soon after this read.
+    pub fn prefetch_for_scan(&self, id: InodeId, offset: u64, length: u32) {
+        let range = self.scans.lock().record_read(id, offset, length);
+        range.into_iter().for_each(|range| self.prefetch_range(id, range));
+    }
+
+    pub fn prefetch_range(&self, id: InodeId, bytes: Range<u64>) {
         let result = self.try_operation(&FetchedPages::default(), |file_system, _, source| {
-            file_system.run_transaction(source, |files| files.read_file(id, offset, length))
+            file_system.run_transaction(source, |files| files.list_stored_pages(id, bytes))
         });
-        match result {
-            Ok(Err(FileError::MissingPages(page_numbers))) => page_numbers,
-            _ => Vec::new(),
+        if let Ok(Ok(page_numbers) | Err(FileError::MissingPages(page_numbers))) = result {
+            self.start_prefetch(page_numbers);
         }
     }
 }

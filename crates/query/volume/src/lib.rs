@@ -17,6 +17,7 @@ mod encoding;
 mod file_server;
 mod init_forks;
 mod ownership;
+mod pending_prefetches;
 mod pinning;
 mod policy;
 mod prefetch;

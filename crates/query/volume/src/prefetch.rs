@@ -1,9 +1,11 @@
-//! Selects the pages to fetch before they are read: the neighbors of a missing page, and those ahead of a scan.
+//! Selects the pages to fetch before they are read: the neighbors of a missing page, those ahead of a scan, and
+//! the regions in which many pages have been missing.
 
-use std::ops::Range;
+use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 use pagefork_pagefs::{Domain, FileError, FileResult, InodeId, PAGE_SIZE, Transaction};
+use pagefork_types::{PageNumber, PageRange};
 
 /// A file of up to this size is fetched whole. A free space map has three pages, and a search reads them all.
 const SMALL_FILE_BYTES: u32 = 4 * PAGE_SIZE as u32;
@@ -22,6 +24,13 @@ const MIN_PREFETCH_BYTES: u64 = 1 << 20;
 const MAX_GAP_BYTES: u64 = 256 << 10;
 /// The workers of a parallel query scan different parts of one file.
 const MAX_SCAN_COUNT: usize = 16;
+/// A region is an aligned range of page numbers. Fetching one costs about as much as [`REGION_MISS_COUNT`] single pages.
+const REGION_PAGE_COUNT: PageNumber = 64;
+const REGION_MISS_COUNT: usize = 6;
+/// Only this many misses count, so that random reads of a large table prefetch nothing.
+const MAX_RECENT_MISS_COUNT: usize = 512;
+/// An instance with fewer misses is more likely to end than to read a whole region.
+const MIN_RECENT_MISS_COUNT: usize = 128;
 
 /// Like [`Transaction::read_file`], but `MissingPages` also lists the pages that are likely to be read next.
 pub(crate) fn read_with_neighbors(
@@ -39,6 +48,25 @@ pub(crate) fn read_with_neighbors(
         }
     }
     result
+}
+
+/// Notices reads that cover a part of the branch in no order, as an index scan or the copy of many small files does.
+/// It has the region of each recent miss, oldest first.
+#[derive(Default)]
+pub(crate) struct RegionDetector(VecDeque<PageNumber>);
+
+impl RegionDetector {
+    /// Returns the pages to prefetch.
+    pub fn record_miss(&mut self, page_number: PageNumber) -> Option<PageRange> {
+        let start = page_number - page_number % REGION_PAGE_COUNT;
+        if self.0.len() == MAX_RECENT_MISS_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back(start);
+        let is_due = self.0.len() >= MIN_RECENT_MISS_COUNT
+            && self.0.iter().filter(|&&other| other == start).count() >= REGION_MISS_COUNT;
+        is_due.then(|| start..start + REGION_PAGE_COUNT)
+    }
 }
 
 /// The recent scans of one branch, the most recently continued last.
@@ -83,6 +111,8 @@ impl ScanDetector {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     const PAGE_BYTES: u32 = 8192;
@@ -103,6 +133,27 @@ mod tests {
             let extra_bytes = ranges.last().unwrap().end - start - SCAN_BYTES;
             assert!(extra_bytes <= MAX_DISTANCE_BYTES, "extra_bytes={extra_bytes}");
         }
+    }
+
+    /// Returns the number of misses and of fetched pages.
+    fn read_in_no_order(page_count: u32, read_count: u32) -> (usize, usize) {
+        let (mut detector, mut cached_pages) = (RegionDetector::default(), BTreeSet::new());
+        let page_numbers = (0..read_count).map(|index| index * 7919 % page_count);
+        let is_miss = |&number: &PageNumber| {
+            let is_miss = cached_pages.insert(number);
+            cached_pages
+                .extend(is_miss.then(|| detector.record_miss(number)).flatten().unwrap_or(0..0));
+            is_miss
+        };
+        (page_numbers.filter(is_miss).count(), cached_pages.len())
+    }
+
+    #[test]
+    fn prefetch_regions_only_for_many_dense_misses() {
+        let (miss_count, _) = read_in_no_order(4096, 4096);
+        assert!(miss_count <= 4096 / 8, "miss_count={miss_count}");
+        assert_eq!(read_in_no_order(256, 100), (100, 100));
+        assert_eq!(read_in_no_order(131_071, 10_000), (10_000, 10_000));
     }
 
     #[test]

@@ -18,15 +18,11 @@ use rustc_hash::FxHashMap;
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::{
     io::{Interest, unix::AsyncFd},
-    sync::Semaphore,
     task::coop::consume_budget,
 };
 
 use super::{open_files::OpenFiles, recording::Recording};
 use crate::{SharedMemory, access_history::AccessHistory, branch::Branch, cpu_meter::CpuMeter};
-
-/// With this many prefetches of a branch in flight, further ones are omitted.
-const MAX_PREFETCH_COUNT: usize = 128;
 
 /// By instance key.
 #[derive(Default)]
@@ -36,7 +32,6 @@ pub(super) struct Channel {
     pub branch: Arc<Branch>,
     pub memory: Arc<SharedMemory>,
     pub open_files: Mutex<OpenFiles>,
-    pub prefetch_permits: Arc<Semaphore>,
     pub recording: Recording,
     running_count: AtomicUsize,
 }
@@ -66,7 +61,6 @@ impl ChannelTable {
             branch: branch.clone(),
             memory: branch.backends.set_memory(memory),
             open_files: Mutex::default(),
-            prefetch_permits: Semaphore::new(MAX_PREFETCH_COUNT).into(),
             recording: Recording::default(),
             running_count: AtomicUsize::new(0),
         });

@@ -8,7 +8,6 @@ use pagefork_instance_memory::{
     Slot, encode_entry,
 };
 use pagefork_pagefs::{Domain, FileError, FileResult, InodeId, Metadata, PAGE_SIZE, Transaction};
-use pagefork_types::PageNumber;
 
 use super::{
     channel::Channel,
@@ -94,7 +93,8 @@ impl Channel {
             Prefetch => {
                 let (id, length) =
                     (self.get_stored_file(request)?.id, check_length(request, DATA_BYTES)?);
-                self.start_prefetch(self.branch.list_missing_pages(id, request.argument, length));
+                let end = request.argument.saturating_add(length.into());
+                self.branch.prefetch_range(id, request.argument..end);
             }
             SyncWal => {
                 _ = Box::pin(self.branch.commit_domain(Domain::Wal)).await.or(Err(Errno::IO))?
@@ -329,22 +329,10 @@ impl Channel {
         };
         let bytes = offset..offset.saturating_add(length.into());
         file_id.inspect(|&it| self.recording.add_keys(list_page_keys(it, bytes.clone())));
-        self.start_prefetch(self.branch.list_prefetch_pages(id, offset, length));
+        self.branch.prefetch_for_scan(id, offset, length);
         let slices =
             self.run_transaction(|files| read_with_neighbors(files, id, offset, length)).await?;
         Ok(create_data_reply(slot, slices.iter().map(|slice| &slice[..])))
-    }
-
-    /// Adds pages to the shared cache. A read that needs them reports any error.
-    fn start_prefetch(&self, page_numbers: Vec<PageNumber>) {
-        if !page_numbers.is_empty()
-            && let Ok(permit) = self.prefetch_permits.clone().try_acquire_owned()
-        {
-            let snapshot = self.branch.get_snapshot();
-            tokio::spawn(self.branch.cpu_meter.clone().measure_task(async move {
-                drop((snapshot.read_pages(page_numbers).await, permit));
-            }));
-        }
     }
 
     async fn write_file(&self, request: &Request, slot: Slot<'_>) -> Result<FileStatus, Errno> {
