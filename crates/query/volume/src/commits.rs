@@ -89,6 +89,15 @@ impl Branch {
         Ok(self.state.lock().head.get_lsn())
     }
 
+    /// Serves an `fdatasync` of WAL. The checkpoint that ends a recovery needs no commit: no client has connected
+    /// yet, and the first commit of WAL or of `Data` includes it.
+    pub async fn sync_wal(&self) -> Result<()> {
+        if self.state.lock().policy.is_recovering {
+            return Ok(());
+        }
+        self.commit_domain(Domain::Wal).await.map(drop)
+    }
+
     /// Like [`Self::commit_domain`] for `Data`, but fails with `StorageFull` once full disks refuse it.
     pub async fn try_commit_data(&self) -> Result<()> {
         let ticket = self.commits.request_commit(&self.state.lock(), Domain::Data);
@@ -128,7 +137,8 @@ impl Branch {
                 let must_wait = flush == Flush::Required
                     || dirty_bytes >= MAX_DIRTY_WAL_BYTES
                     || state.file_system.requires_commit(domain);
-                (must_wait || flush == Flush::Expected || dirty_bytes >= WAL_BATCH_BYTES)
+                let is_flush_due = flush == Flush::Expected && !state.policy.is_recovering;
+                (must_wait || is_flush_due || dirty_bytes >= WAL_BATCH_BYTES)
                     .then(|| self.commits.request_commit(state, domain))
                     .filter(|_| must_wait)
             }

@@ -96,9 +96,7 @@ impl Channel {
                 let end = request.argument.saturating_add(length.into());
                 self.branch.prefetch_range(id, request.argument..end);
             }
-            SyncWal => {
-                _ = Box::pin(self.branch.commit_domain(Domain::Wal)).await.or(Err(Errno::IO))?
-            }
+            SyncWal => Box::pin(self.branch.sync_wal()).await.or(Err(Errno::IO))?,
             ReportSchemaChange => self.report_schema_change(),
             PermitCommits => Box::pin(self.permit_commits(request)).await?,
             PersistData => Box::pin(self.persist_data()).await?,
