@@ -78,6 +78,27 @@ Two clusters of 4 tenants then ran at the same time on the same 8 cores, at 14 j
 **That is half of the expected gain.** The removed requests came in bursts with warm CPU caches, and cost much less than the mean. Filling the table costs about 3 ms, half of it in page faults.
 It also takes up to 1 MiB for each instance.
 
+## Scans and thousands of files
+
+Reads and prefetches did not know of each other, so a parallel scan requested each page twice. A `file_copy` made one request for each small file, and another for each free extent that it reused.
+A read now waits for a prefetch that has its page, and a region of 64 pages with six recent misses is fetched whole.
+
+The two builds alternated three times on 8 cores, with PostgreSQL 18 and 0.9 to 1.8 s stolen on the whole machine in each run. *Cold* follows a restart of the query node. The table has 140 MB, and the database 5,000 sequences.
+The requests are those of the first run. The new build has every change of this entry.
+
+| | 86d52a43, ms | New, ms | Storage requests |
+|---|---|---|---|
+| Cold scan | 182, 153, 159 | 191, 150, 1,076 | 306 to 169 |
+| Cached scan | 94, 130, 90 | 141, 139, 113 | |
+| Cold parallel scan | 415, 399, 363 | 388, 282, 347 | 1,220 to 338, and half the pages |
+| Cold index-only scan | 159, 204, 146 | 143, 116, 144 | 245 to 72 |
+| Cold bitmap scan of 6% | 211, 332, 389 | 249, 288, 191 | 505 to 249 |
+| `CREATE DATABASE ... STRATEGY file_copy` | 2,401, 3,241, 2,654 | 1,582, 2,169, 1,417 | 3,467 to 646 |
+| The same after a `DROP DATABASE` | 5,278, 4,756, 3,710 | 1,782, 2,373, 1,598 | 9,091 to 977 |
+| The same, cold | 3,177, 3,565, 3,004 | 1,813, 2,038, 1,682 | 5,612 to 911 |
+
+**A cached scan is slower,** probably by the decompression. The cause of the cold scan of 1,076 ms was not found. A stalled prefetch would explain it, so a read now waits only until the prefetch is 100 ms old.
+
 ## The checkpoint that ends a recovery
 
 Its record of about 100 bytes was one of a job's 7.6 commits, and the first row waited for it. No client has connected by then, and a persist always follows the commit of all
