@@ -13,6 +13,8 @@ use super::Delivery;
 use crate::{LogConfig, partition::Partition};
 
 const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
+/// Bounds the time for which one command holds the catalog. Storage nodes flush many seconds of records at once.
+const MAX_RECORDS_PER_TRIM: usize = 1024;
 /// A record is never dropped before this many replicas, or all if there are fewer, hold it durably.
 pub(crate) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
 /// From this backlog share on, only `MIN_DURABLE_REPLICA_COUNT` replicas are awaited, so that a slow or
@@ -37,11 +39,17 @@ pub(super) async fn run_trimmer(
 ) {
     loop {
         delivery.status_reported.notified().await;
-        let trim_points = list_trim_points(partition, delivery, &cluster.get_map(), config);
-        if !trim_points.is_empty() {
-            // After a failure, the next report produces the same points again.
-            let _ = partition.group.propose(Command::TrimBacklog(trim_points)).await;
+        loop {
+            let trim_points = list_trim_points(partition, delivery, &cluster.get_map(), config);
+            if trim_points.is_empty() {
+                break;
+            }
+            let result = partition.group.propose(Command::TrimBacklog(trim_points)).await;
             delivery.uploads.backlog_trimmed.notify_waiters();
+            // After a failure, the next report produces the same points again.
+            if result.is_err() || delivery.trim_candidates.lock().is_empty() {
+                break;
+            }
         }
         if !delivery.uploads.has_awaited_segments() {
             time::sleep(MIN_TRIM_INTERVAL).await;
@@ -49,21 +57,26 @@ pub(super) async fn run_trimmer(
     }
 }
 
+/// The candidates that exceed `MAX_RECORDS_PER_TRIM` stay in `delivery`.
 fn list_trim_points(
     partition: &Partition,
     delivery: &Delivery,
     map: &ClusterMap,
     config: &LogConfig,
 ) -> Vec<TrimPoint> {
-    let keys = std::mem::take(&mut *delivery.trim_candidates.lock());
+    let mut keys = Vec::from_iter(std::mem::take(&mut *delivery.trim_candidates.lock()));
     let catalog = partition.machine.0.read().catalog.clone();
+    let is_under_pressure =
+        |key: SegmentKey| catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
     let now = time::Instant::now();
     let queues = delivery.queues.read().clone();
     let awaited_keys = delivery.uploads.list_awaited_segments(&catalog);
+    keys.sort_by_cached_key(|&key| is_under_pressure(key) || awaited_keys.contains_key(&key));
     let find_trim_point = |key: SegmentKey| {
         let segment = catalog
             .get_segment(key)
-            .filter(|segment| segment.trimmed_lsn < segment.last_write_lsn)?;
+            .filter(|segment| segment.trimmed_lsn < segment.last_write_lsn)
+            .filter(|_| !catalog.is_frozen(key.tenant_id))?;
         let mut reports = BTreeMap::<NodeId, ReplicaProgress>::new();
         for node_id in &segment.replicas {
             let Some(queue) = queues.get(node_id) else { continue };
@@ -87,10 +100,9 @@ fn list_trim_points(
         }
         let get_progress = |node_id| reports.get(node_id).copied().unwrap_or_default();
         let mut replicas: Vec<_> = segment.replicas.iter().map(get_progress).collect();
-        let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE
+        let is_urgent = is_under_pressure(key)
             || awaited_keys.get(&key).is_some_and(|it| now - it.start_time >= MAX_STRAGGLER_WAIT);
-        let stall_timeout =
-            if is_under_pressure { Duration::ZERO } else { config.replica_stall_timeout };
+        let stall_timeout = if is_urgent { Duration::ZERO } else { config.replica_stall_timeout };
         let mut durable_lsn = compute_trim_lsn(&mut replicas, stall_timeout);
         if replicas.len() > segment.list_serving_replicas().len() {
             // As in `compute_trim_lsn`, a damaged replica counts only for what every replica holds.
@@ -107,9 +119,26 @@ fn list_trim_points(
             durable_lsn = durable_lsn.min(compute_domain_limit(domain_lsns));
         }
         let point = TrimPoint { segment: key, epoch: segment.placement_epoch, durable_lsn };
-        (durable_lsn > segment.trimmed_lsn).then_some(point)
+        (durable_lsn > segment.trimmed_lsn).then_some((point, segment))
     };
-    keys.into_iter().filter_map(find_trim_point).collect()
+    let (mut points, mut remaining_count) = (Vec::new(), MAX_RECORDS_PER_TRIM);
+    while remaining_count > 0
+        && let Some(key) = keys.pop()
+    {
+        let Some((mut point, segment)) = find_trim_point(key) else { continue };
+        let lsns = segment.list_records_after(segment.trimmed_lsn).map(|record| record.lsn);
+        for lsn in lsns.take_while(move |&lsn| lsn <= point.durable_lsn) {
+            remaining_count -= 1;
+            if remaining_count == 0 {
+                keys.push(key);
+                point.durable_lsn = lsn;
+                break;
+            }
+        }
+        points.push(point);
+    }
+    delivery.trim_candidates.lock().extend(keys);
+    points
 }
 
 /// Returns the highest LSN that is durable on every replica that has not stalled, and on at least

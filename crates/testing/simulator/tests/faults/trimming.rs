@@ -12,8 +12,7 @@ use crate::{
 };
 
 #[test]
-#[should_panic(expected = "one command trimmed")]
-fn expect_failure_one_command_trims_a_long_backlog() {
+fn trim_a_long_backlog_in_several_commands() {
     const MAX_RECORD_COUNT: u32 = 1024;
     const MAX_RECORD_BYTES: u64 = 4500;
     run_simulation(1, async |simulation| {
