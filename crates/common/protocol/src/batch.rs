@@ -49,8 +49,8 @@ pub struct BatchResponse {
     pub appends: Vec<Result<AppendResponse>>,
     /// `None` if there were no reads, or if they must be sent again without the records.
     pub reads: Option<ReadResults>,
-    /// `None` unless the leader is busy with many senders.
-    pub schedule: Option<BatchSchedule>,
+    /// The leader's time for the batch, which the sender subtracts from its round trip.
+    pub duration: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,15 +61,6 @@ pub struct ReadResults {
     /// `None` if a record of the batch was committed. Its entry follows every change that was acknowledged
     /// before the batch arrived, and the reads have seen that entry.
     pub confirmation: Option<Confirmation>,
-}
-
-/// The instants at which all senders should send their batches, so that these share an entry. It affects
-/// only timing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchSchedule {
-    pub interval: Duration,
-    /// The time from the response to the next instant.
-    pub next_delay: Duration,
 }
 
 impl Append {

@@ -28,8 +28,6 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// An unused connection is closed after one to two times this. Its peer may have left the cluster.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-/// A paced connection delays its writes from this many outstanding requests on.
-const MIN_PACED_REQUEST_COUNT: usize = 4;
 /// Belongs to no request, so that the response to a ping is discarded.
 const PING_REQUEST_ID: u64 = 0;
 
@@ -43,7 +41,6 @@ pub struct RpcClient {
     connections: Arc<RwLock<FxHashMap<String, Arc<Connection>>>>,
     /// The last handshake from each address, if it did not match.
     refused_peers: Arc<Mutex<FxHashMap<String, Handshake>>>,
-    is_paced: bool,
     is_bulk: bool,
     idle_timeout: Duration,
     /// Runs the connections. `None` selects the runtime of each connection's first request.
@@ -87,7 +84,6 @@ impl RpcClient {
             network,
             connections: Arc::default(),
             refused_peers: Arc::default(),
-            is_paced: false,
             is_bulk: false,
             idle_timeout: IDLE_TIMEOUT,
             runtime: None,
@@ -105,12 +101,6 @@ impl RpcClient {
         Self { is_bulk: true, ..self.create_client_on_runtime(bulk_runtime) }
     }
 
-    /// Like [`Self::create_separate_client`], for many small requests. While several are outstanding on a
-    /// connection, its next ones wait for up to a millisecond, and then leave in one write.
-    pub fn create_paced_client(&self) -> Self {
-        Self { is_paced: true, ..self.create_separate_client() }
-    }
-
     /// Like [`Self::create_separate_client`], and closes a connection that is unused for one to two times
     /// `idle_timeout`.
     pub fn create_client_with_idle_timeout(&self, idle_timeout: Duration) -> Self {
@@ -120,11 +110,6 @@ impl RpcClient {
     /// Like [`Self::create_separate_client`], with connections that run on `runtime` if it is `Some`.
     pub fn create_client_on_runtime(&self, runtime: Option<Handle>) -> Self {
         Self { runtime, ..self.create_separate_client() }
-    }
-
-    /// Returns a client of the same connections whose requests end a paced wait, and leave at once.
-    pub fn create_unpaced_client(&self) -> Self {
-        Self { is_paced: false, ..self.clone() }
     }
 
     pub fn count_connections(&self) -> usize {
@@ -194,14 +179,9 @@ impl RpcClient {
         requests.last_request_id += 1;
         let request_id = requests.last_request_id;
         requests.senders.insert(request_id, sender);
-        let pending_count = requests.senders.len();
         drop(requests);
         let pending_request = PendingRequest { connection, request_id, receiver };
-        let frames = &pending_request.connection.frames;
-        frames.push_frame(request_id, R::METHOD, request)?;
-        if !self.is_paced || pending_count < MIN_PACED_REQUEST_COUNT {
-            frames.request_flush();
-        }
+        pending_request.connection.frames.push_frame(request_id, R::METHOD, request)?;
         Ok(pending_request)
     }
 

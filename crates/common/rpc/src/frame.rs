@@ -6,8 +6,6 @@
 
 use std::sync::atomic::Ordering;
 
-use std::time::Duration;
-
 use bytes::{Buf, BytesMut};
 use futures_util::StreamExt;
 use pagefork_platform::Stream;
@@ -101,7 +99,6 @@ impl FrameReader {
 pub(crate) struct FrameQueue {
     buffer: Mutex<Vec<u8>>,
     frame_added: Notify,
-    flush_requested: Notify,
     buffer_taken: Notify,
 }
 
@@ -141,12 +138,7 @@ impl FrameQueue {
         }
     }
 
-    pub fn request_flush(&self) {
-        self.flush_requested.notify_one();
-    }
-
-    /// Writes frames until the connection fails. If `is_client`, a write waits for [`Self::request_flush`]
-    /// or for the timer's next tick, which is at most a millisecond away.
+    /// Writes frames until the connection fails.
     pub async fn write_frames(
         &self,
         mut writer: WriteHalf<Box<dyn Stream>>,
@@ -155,11 +147,8 @@ impl FrameQueue {
         let mut frames = Vec::new();
         loop {
             self.frame_added.notified().await;
-            let flush = self.flush_requested.notified();
-            if !is_client || tokio::time::timeout(Duration::from_nanos(1), flush).await.is_ok() {
-                // Lets the tasks that are ready add their frames to this write.
-                tokio::task::yield_now().await;
-            }
+            // Lets the tasks that are ready add their frames to this write.
+            tokio::task::yield_now().await;
             std::mem::swap(&mut frames, &mut self.buffer.lock());
             self.buffer_taken.notify_one();
             writer.write_all(&frames).await?;

@@ -111,6 +111,7 @@ pub async fn start_query_node(
         &mut registry,
         Some(bulk_runtime),
     );
+    client.set_batch_pacing(pagefork_store_client::BatchPacing::from_core_count(sql_thread_count));
     let engine_config = EngineConfig {
         isolation,
         thread_count: sql_thread_count,

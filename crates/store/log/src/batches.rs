@@ -1,6 +1,6 @@
 //! Answers a query node's batch of records, lookups and ownership checks.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures_util::future::join_all;
 use pagefork_protocol::batch::{Append, BatchResponse, PartitionBatch};
@@ -12,14 +12,12 @@ use crate::{
     optimistic_commit::lock_and_append,
 };
 
-/// The timers of the senders of one instant differ by this much.
-const ARRIVAL_SPREAD: Duration = Duration::from_millis(1);
-
 pub(crate) async fn answer_batch(
     node: Arc<LogNode>,
     batch: PartitionBatch,
 ) -> Result<BatchResponse> {
     let PartitionBatch { partition_id, sender_id, appends, reads } = batch;
+    let start_time = Instant::now();
     let read_count =
         reads.as_ref().map_or(0, |reads| reads.lookups.len() + reads.claims.len().min(1));
     let partition = node.find_partition_for_batch(partition_id, read_count + appends.len())?;
@@ -30,11 +28,6 @@ pub(crate) async fn answer_batch(
     });
     let writer_ids = appends.iter().map(|append| append.get_record().tenant_id);
     partition.tenant_loads.count_requests(reader_ids.chain(writer_ids));
-    let interval =
-        node.batch_pacing.record_batch(partition_id, sender_id, appends.len(), Instant::now());
-    if interval.is_some() && !appends.is_empty() {
-        partition.group.delay_next_entry(ARRIVAL_SPREAD);
-    }
     let mode = AdmissionMode::Immediate;
     let appends = join_all(appends.into_iter().map(|append| async {
         match append {
@@ -52,7 +45,5 @@ pub(crate) async fn answer_batch(
         },
         None => None,
     };
-    let schedule =
-        interval.map(|interval| node.batch_pacing.create_schedule(interval, Instant::now()));
-    Ok(BatchResponse { appends, reads, schedule })
+    Ok(BatchResponse { appends, reads, duration: start_time.elapsed() })
 }

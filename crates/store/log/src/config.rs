@@ -21,15 +21,8 @@ pub struct LogConfig {
     pub confirmation_interval: Duration,
     /// The new timelines in one response to `GetRetention`, for all of its tenants together.
     pub max_new_timeline_count: usize,
-    /// Each query node after the first that sends records to a busy partition adds this to the longest
-    /// interval of their batches. It is divided by the log node's worker threads.
-    pub batch_interval_per_sender: Duration,
-    /// The rate from which a partition is busy.
-    pub min_paced_records_per_second: u32,
     /// The node's capacity, by which the controller gives it partitions. `None` is the runtime's worker threads.
     pub worker_count: Option<usize>,
-    /// Replaces a smaller measured delay of tasks. Only the simulator sets it, because its timers are never late.
-    pub min_scheduling_delay: Duration,
     /// Checks the catalog and its retention updates after each entry. Only the simulator sets it, because the
     /// check's time grows with the catalog. See journal/decisions/deleted-branches.md.
     pub checks_invariants: bool,
@@ -45,9 +38,6 @@ impl Default for LogConfig {
             max_requested_repairs: 4096,
             confirmation_interval: Duration::from_millis(100),
             max_new_timeline_count: MAX_NEW_TIMELINES_PER_RESPONSE,
-            batch_interval_per_sender: Duration::from_millis(2),
-            min_paced_records_per_second: 300,
-            min_scheduling_delay: Duration::ZERO,
             worker_count: None,
             checks_invariants: false,
             get_rules_version: RulesVersion::from_cluster_version,

@@ -7,7 +7,6 @@
 mod admin;
 mod admission;
 mod backups;
-mod batch_pacing;
 mod batches;
 mod change_feed;
 mod config;

@@ -11,13 +11,12 @@ use pagefork_types::{PartitionId, Result, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
-use crate::{batch_pacing::BatchPacing, partition::Partition, revocation_history::DelayedKeys};
+use crate::{partition::Partition, revocation_history::DelayedKeys};
 
 pub(crate) struct LogNode {
     pub context: NodeContext,
     /// See [`crate::LogConfig::max_new_timeline_count`].
     pub max_new_timeline_count: usize,
-    pub batch_pacing: BatchPacing,
     pub delayed_keys: Arc<DelayedKeys>,
     pub partitions: RwLock<FxHashMap<PartitionId, OpenPartition>>,
 }

@@ -18,9 +18,7 @@ use tokio::{sync::watch, time};
 use crate::{
     LogConfig,
     admission::{Admission, AdmissionMode},
-    backups,
-    batch_pacing::BatchPacing,
-    batches,
+    backups, batches,
     delivery::{self, approve_removals},
     handlers,
     leader::run_leader_terms,
@@ -96,7 +94,6 @@ pub async fn start_log_node(
         delayed_keys: DelayedKeys::start(&context.cluster),
         context,
         max_new_timeline_count: config.max_new_timeline_count,
-        batch_pacing: BatchPacing::new(&config, worker_count),
         partitions: RwLock::default(),
     });
     add_routes(&node, router);

@@ -1,6 +1,6 @@
 //! A group's public handle.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use pagefork_protocol::confirmation::Confirmation;
 use pagefork_types::{Result, Timestamp, error};
@@ -33,12 +33,6 @@ impl<S: StateMachine> Group<S> {
     ) -> impl Future<Output = Result<S::Output>> + Send + use<S> {
         let receiver = self.proposer.queue_command(command);
         async move { receiver?.await.map_err(|_| error!(OutcomeUnknown, "the node is shutting down"))? }
-    }
-
-    /// Announces that more commands will arrive within `delay`, so that they share an entry. Does nothing
-    /// while commands are queued, so no command is delayed twice.
-    pub fn delay_next_entry(&self, delay: Duration) {
-        self.proposer.delay_next_entry(delay);
     }
 
     /// After success, the state machine reflects every command that was acknowledged before the call.

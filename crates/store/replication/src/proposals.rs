@@ -62,8 +62,6 @@ struct ProposalQueue<S: StateMachine> {
     size: usize,
     /// A batch that is not full waits until it has this many commands.
     min_command_count: usize,
-    /// See `Group::delay_next_entry`.
-    entry_time: Option<Instant>,
 }
 
 pub(crate) struct Proposer<S: StateMachine> {
@@ -87,7 +85,6 @@ impl<S: StateMachine> Proposer<S> {
                 batches: VecDeque::new(),
                 size: 0,
                 min_command_count: 1,
-                entry_time: None,
             }),
             queue_changed: Notify::new(),
             batches_in_flight: Mutex::default(),
@@ -135,13 +132,6 @@ impl<S: StateMachine> Proposer<S> {
             self.queue_changed.notify_one();
         }
         Ok(receiver)
-    }
-
-    pub fn delay_next_entry(&self, delay: Duration) {
-        let mut queue = self.queue.lock();
-        if queue.batches.is_empty() {
-            queue.entry_time = Some(Instant::now() + delay);
-        }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -210,10 +200,9 @@ impl<S: StateMachine> Proposer<S> {
         let mut deadline = Instant::now();
         loop {
             let is_waiting = expected_count >= MIN_BUSY_COMMAND_COUNT && Instant::now() < deadline;
-            let entry_time = self.queue.lock().entry_time.filter(|&time| Instant::now() < time);
             let min_command_count = if completions.len() >= max_partial_count {
                 usize::MAX
-            } else if commands_in_flight >= MIN_BUSY_COMMAND_COUNT || entry_time.is_some() {
+            } else if commands_in_flight >= MIN_BUSY_COMMAND_COUNT {
                 MAX_AWAITED_COMMAND_COUNT
             } else if is_waiting {
                 expected_count.min(MAX_AWAITED_COMMAND_COUNT)
@@ -238,7 +227,7 @@ impl<S: StateMachine> Proposer<S> {
                     (bytes_in_flight, commands_in_flight) = (bytes_in_flight - size, commands_in_flight - count);
                 }
                 () = self.queue_changed.notified() => {}
-                () = time::sleep_until(entry_time.unwrap_or(deadline)), if is_waiting || entry_time.is_some() => {}
+                () = time::sleep_until(deadline), if is_waiting => {}
             }
         }
     }

@@ -20,8 +20,10 @@ use crate::{
     replica::Replica,
 };
 
-/// A round asks only the quorum that completed the previous one, and the other voters after this.
-const HEDGE_DELAY: Duration = Duration::from_millis(2);
+/// A round asks only the quorum that completed the previous one, and the other voters after twice the
+/// previous round's duration, within these bounds.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(10);
 const ROUND_TIMEOUT: Duration = Duration::from_millis(700);
 
 impl GroupState {
@@ -70,17 +72,19 @@ impl GroupState {
     }
 
     pub async fn run_read_rounds(self: Arc<Self>) {
-        let mut responder_ids = Arc::<[ReplicaId]>::default();
+        let (mut responder_ids, mut hedge_delay) = (Arc::<[ReplicaId]>::default(), MIN_HEDGE_DELAY);
         loop {
             self.read_rounds.round_requested.notified().await;
             let round = self.read_rounds.next_round.lock().take().expect("a round was requested");
-            let result = self.run_read_round(&responder_ids).await;
+            let start_time = Instant::now();
+            let result = self.run_read_round(&responder_ids, hedge_delay).await;
+            hedge_delay = (start_time.elapsed() * 2).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
             responder_ids = result.clone().unwrap_or_default();
             round.set(result).expect("a round runs once");
         }
     }
 
-    async fn run_read_round(&self, first_ids: &[ReplicaId]) -> RoundResult {
+    async fn run_read_round(&self, first_ids: &[ReplicaId], hedge_delay: Duration) -> RoundResult {
         let (term, replica, membership) = self.get_leader_state()?;
         let membership = membership.membership();
         let request_term = |replica_id: ReplicaId| {
@@ -96,7 +100,7 @@ impl GroupState {
             first_ids.iter().copied().filter_map(request_term).collect();
         let (start, mut has_asked_all) = (Instant::now(), false);
         while !is_quorum(membership, |id| id == replica.id || responder_ids.contains(&id)) {
-            let deadline = start + if has_asked_all { ROUND_TIMEOUT } else { HEDGE_DELAY };
+            let deadline = start + if has_asked_all { ROUND_TIMEOUT } else { hedge_delay };
             match time::timeout_at(deadline, responses.next()).await {
                 Ok(Some((id, Ok(peer_term)))) if peer_term <= term => responder_ids.push(id),
                 Ok(Some(_)) => {}

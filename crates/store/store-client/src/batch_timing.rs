@@ -1,8 +1,11 @@
-//! Decides when a partition's queued requests are sent. It performs no I/O.
+//! Decides when a partition's queued requests are sent, and whether they share a message. It performs no I/O.
+//!
+//! Requests leave at once, except that reads wait for the previous batch of reads. A busy node with few cores and a
+//! distant leader is *paced*: it sends one message per interval, because packets would cost it as much as its SQL.
+//! Only timing depends on this module.
 
 use std::time::Duration;
 
-use pagefork_protocol::batch::BatchSchedule;
 use tokio::time::Instant;
 
 /// Bounds the time for which a batch holds the leader's catalog.
@@ -13,160 +16,241 @@ pub(crate) const MAX_APPENDS_PER_BATCH: usize = 16;
 /// batch. An overloaded leader therefore gets fewer and larger batches.
 const DELAY_PER_PENDING_BATCH: Duration = Duration::from_millis(5);
 const MAX_READ_DELAY: Duration = Duration::from_millis(40);
-/// With this many unanswered records, a node sends at most once per tick of its timer, which is 1 ms.
-const MIN_BUSY_APPEND_COUNT: usize = 3;
-/// A schedule ends unless a response repeats it within this time.
-const SCHEDULE_LIFETIME: Duration = Duration::from_millis(250);
-const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+const MAX_INTERVAL_OF_ONE_CORE: Duration = Duration::from_millis(12);
+/// A shorter interval would not combine more requests than the wait for the previous batch does.
+const MIN_INTERVAL: Duration = Duration::from_millis(3);
+/// Bounds the interval relative to the latency that a request has anyway.
+const ROUND_TRIPS_PER_INTERVAL: u32 = 4;
+/// The round trip is the shortest of this many, so it grows with a standing queue and not with one stall.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 8;
+const MIN_BUSY_REQUEST_COUNT: usize = 4;
+/// With this many unanswered batches of records, the log's disks are slow, and reads do not wait for them.
+const MIN_SLOW_RECORD_BATCH_COUNT: u32 = 2;
+
+/// When a node is paced. The default is never.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BatchPacing {
+    pub max_interval: Duration,
+    /// A node is busy while this many of its requests to a partition are queued or unanswered.
+    pub min_busy_request_count: usize,
+}
+
+impl BatchPacing {
+    /// Gives the messages to a leader the same share of every node's CPU.
+    pub fn from_core_count(core_count: usize) -> Self {
+        Self {
+            max_interval: MAX_INTERVAL_OF_ONE_CORE / core_count.max(1) as u32,
+            min_busy_request_count: MIN_BUSY_REQUEST_COUNT,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct QueueLengths {
+pub(crate) struct RequestCounts {
     pub append_count: usize,
     pub lookup_count: usize,
     pub check_count: usize,
 }
 
+impl RequestCounts {
+    pub fn compute_total(self) -> usize {
+        self.append_count + self.lookup_count + self.check_count
+    }
+}
+
+/// How the leader of a batch of reads is confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ConfirmationMethod {
+    /// This node asks followers meanwhile, which takes the least time.
+    ByFollowers,
+    /// The leader asks them, once for all nodes.
+    ByLeader,
+    /// The reads share the message of the records, and wait for their entry.
+    ByRecords,
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Action {
-    /// Send all queued records, and the reads if `includes_reads`.
-    Send { includes_reads: bool },
+    /// Send the queued records, and the reads unless this is `None`.
+    Send(Option<ConfirmationMethod>),
     /// Wait for a request, a response, or this deadline.
     Wait(Option<Instant>),
 }
 
 pub(crate) struct BatchTiming {
-    pub pending_append_count: usize,
+    pacing: BatchPacing,
+    /// Without the leader's own time, newest first.
+    round_trips: [Duration; ROUND_TRIP_SAMPLE_COUNT],
+    pending_request_count: usize,
+    pending_record_batch_count: u32,
+    /// The unanswered batches without records.
     pub pending_read_batch_count: u32,
+    /// The requests that were queued or unanswered at the last response. Clients that each wait for their
+    /// previous request cannot queue more, so this many end an interval.
+    pub concurrent_request_count: usize,
     last_send_time: Instant,
     last_read_send_time: Instant,
-    /// The leader's interval, and one of its instants.
-    schedule: Option<(Duration, Instant)>,
-    /// The end of the queued requests' wait for the next interval.
-    interval_end_time: Option<Instant>,
-    has_interval_ended: bool,
 }
 
 impl BatchTiming {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(pacing: BatchPacing, now: Instant) -> Self {
         Self {
-            pending_append_count: 0,
+            pacing,
+            round_trips: Default::default(),
+            pending_request_count: 0,
+            pending_record_batch_count: 0,
             pending_read_batch_count: 0,
+            concurrent_request_count: 0,
             last_send_time: now,
             last_read_send_time: now,
-            schedule: None,
-            interval_end_time: None,
-            has_interval_ended: false,
         }
     }
 
-    pub fn has_schedule(&self) -> bool {
-        self.schedule.is_some()
-    }
-
-    pub fn set_schedule(&mut self, schedule: Option<BatchSchedule>, now: Instant) {
-        self.schedule = schedule.map(|schedule| (schedule.interval, now + schedule.next_delay));
-    }
-
-    /// Must be called when the deadline of `Action::Wait` has passed.
-    pub fn handle_timeout(&mut self) {
-        self.has_interval_ended = true;
-    }
-
-    pub fn choose_action(&mut self, lengths: QueueLengths, now: Instant) -> Action {
-        let QueueLengths { append_count, lookup_count, check_count } = lengths;
-        if append_count + lookup_count + check_count == 0 {
+    pub fn choose_action(&self, queued: RequestCounts, now: Instant) -> Action {
+        let RequestCounts { append_count, lookup_count, check_count } = queued;
+        if queued.compute_total() == 0 {
             return Action::Wait(None);
         }
-        self.schedule.take_if(|(_, time)| now > *time + SCHEDULE_LIFETIME);
         let is_lookup_batch_full = lookup_count >= MAX_LOOKUPS_PER_BATCH;
-        let read_time = self.compute_read_time(check_count > 0);
-        let includes_reads =
-            is_lookup_batch_full || (lookup_count + check_count > 0 && read_time <= now);
-        if !includes_reads && append_count == 0 {
-            return Action::Wait(Some(read_time));
-        }
+        let mut method = ConfirmationMethod::ByFollowers;
         // Every PostgreSQL statement waits for an ownership check.
-        let is_urgent = is_lookup_batch_full
-            || append_count >= MAX_APPENDS_PER_BATCH
-            || (includes_reads && check_count > 0);
-        if !is_urgent && !self.has_interval_ended {
-            self.interval_end_time =
-                self.interval_end_time.or_else(|| self.compute_interval_end(now));
-            if self.interval_end_time.is_some()
-                && (self.has_schedule() || self.pending_append_count > 0)
-            {
-                return Action::Wait(self.interval_end_time);
+        if let Some(interval) = self.compute_interval().filter(|_| check_count == 0) {
+            let is_complete = is_lookup_batch_full
+                || append_count >= MAX_APPENDS_PER_BATCH
+                || queued.compute_total() >= self.concurrent_request_count;
+            if !is_complete && now < self.last_send_time + interval {
+                return Action::Wait(Some(self.last_send_time + interval));
             }
+            if append_count > 0 && self.pending_record_batch_count < MIN_SLOW_RECORD_BATCH_COUNT {
+                return Action::Send(Some(ConfirmationMethod::ByRecords));
+            }
+            method = ConfirmationMethod::ByLeader;
         }
-        (self.last_send_time, self.interval_end_time, self.has_interval_ended) = (now, None, false);
-        if includes_reads {
+        let excess_count = self.pending_read_batch_count.saturating_sub(u32::from(check_count > 0));
+        let read_time =
+            self.last_read_send_time + MAX_READ_DELAY.min(DELAY_PER_PENDING_BATCH * excess_count);
+        if is_lookup_batch_full || (lookup_count + check_count > 0 && read_time <= now) {
+            Action::Send(Some(method))
+        } else if append_count > 0 {
+            Action::Send(None)
+        } else {
+            Action::Wait(Some(read_time))
+        }
+    }
+
+    pub fn record_send(&mut self, batch: RequestCounts, now: Instant) {
+        self.last_send_time = now;
+        self.pending_request_count += batch.compute_total();
+        if batch.append_count > 0 {
+            self.pending_record_batch_count += 1;
+        } else {
+            self.pending_read_batch_count += 1;
             self.last_read_send_time = now;
         }
-        Action::Send { includes_reads }
     }
 
-    /// Returns the time from which unanswered batches no longer delay reads.
-    fn compute_read_time(&self, has_checks: bool) -> Instant {
-        let expected_count = if self.has_schedule() { 2 } else { u32::from(has_checks) };
-        let excess_count = self.pending_read_batch_count.saturating_sub(expected_count);
-        self.last_read_send_time + MAX_READ_DELAY.min(DELAY_PER_PENDING_BATCH * excess_count)
-    }
-
-    fn compute_interval_end(&self, now: Instant) -> Option<Instant> {
-        if let Some((interval, time)) = self.schedule {
-            let interval_count = (now - time).as_nanos().div_ceil(interval.as_nanos().max(1));
-            return Some(time + interval * interval_count as u32);
+    /// `round_trip` is `None` if the batch has failed.
+    pub fn record_response(
+        &mut self,
+        batch: RequestCounts,
+        round_trip: Option<Duration>,
+        queued: RequestCounts,
+    ) {
+        self.concurrent_request_count = self.pending_request_count + queued.compute_total();
+        self.pending_request_count -= batch.compute_total();
+        if batch.append_count > 0 {
+            self.pending_record_batch_count -= 1;
+        } else {
+            self.pending_read_batch_count -= 1;
         }
-        let is_busy = self.pending_append_count >= MIN_BUSY_APPEND_COUNT
-            && now < self.last_send_time + TIMER_RESOLUTION;
-        // The timer rounds this up to its next tick.
-        is_busy.then(|| self.last_send_time + Duration::from_nanos(1))
+        if let Some(round_trip) = round_trip {
+            self.round_trips.rotate_right(1);
+            self.round_trips[0] = round_trip;
+        }
+    }
+
+    /// Returns `None` unless the node is paced.
+    fn compute_interval(&self) -> Option<Duration> {
+        let round_trip = *self.round_trips.iter().min()?;
+        let interval = self.pacing.max_interval.min(round_trip * ROUND_TRIPS_PER_INTERVAL);
+        (self.concurrent_request_count >= self.pacing.min_busy_request_count
+            && interval >= MIN_INTERVAL)
+            .then_some(interval)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{ConfirmationMethod::*, *};
 
-    const LOOKUP: QueueLengths = QueueLengths { append_count: 0, lookup_count: 1, check_count: 0 };
-    const APPEND: QueueLengths = QueueLengths { append_count: 1, lookup_count: 0, check_count: 0 };
-    const CHECK: QueueLengths = QueueLengths { append_count: 0, lookup_count: 0, check_count: 1 };
+    fn create_counts(append_count: usize, lookup_count: usize) -> RequestCounts {
+        RequestCounts { append_count, lookup_count, check_count: 0 }
+    }
 
-    #[test]
-    fn delay_reads_only_while_a_partition_has_unanswered_batches() {
-        let now = Instant::now();
-        let mut timing = BatchTiming::new(now);
-        assert_eq!(timing.choose_action(LOOKUP, now), Action::Send { includes_reads: true });
-        for (batch_count, expected_millis) in [(9, 40), (2, 10), (1, 5)] {
-            timing.pending_read_batch_count = batch_count;
-            let expected_time = now + Duration::from_millis(expected_millis);
-            assert_eq!(timing.choose_action(LOOKUP, now), Action::Wait(Some(expected_time)));
-            assert_eq!(timing.choose_action(APPEND, now), Action::Send { includes_reads: false });
+    /// Returns the timing after batches of `lookup_count` lookups, of which the last was sent at `now`.
+    fn create_timing(
+        core_count: usize,
+        round_trip_micros: u64,
+        lookup_count: usize,
+        now: Instant,
+    ) -> BatchTiming {
+        let mut timing = BatchTiming::new(BatchPacing::from_core_count(core_count), now);
+        let (batch, round_trip) =
+            (create_counts(0, lookup_count), Duration::from_micros(round_trip_micros));
+        for _ in 0..ROUND_TRIP_SAMPLE_COUNT {
+            timing.record_send(batch, now);
+            timing.record_response(batch, Some(round_trip), RequestCounts::default());
         }
-        assert_eq!(timing.choose_action(CHECK, now), Action::Send { includes_reads: true });
+        timing
     }
 
     #[test]
-    fn follow_a_schedule_until_it_expires() {
-        let start_time = Instant::now();
-        let get_time = |millis| start_time + Duration::from_millis(millis);
-        let mut timing = BatchTiming::new(start_time);
-        let [interval, next_delay] = [10, 4].map(Duration::from_millis);
-        timing.set_schedule(Some(BatchSchedule { interval, next_delay }), start_time);
-        assert_eq!(timing.choose_action(APPEND, get_time(15)), Action::Wait(Some(get_time(24))));
-        timing.handle_timeout();
-        assert_eq!(
-            timing.choose_action(APPEND, get_time(25)),
-            Action::Send { includes_reads: false }
-        );
-        assert_eq!(timing.choose_action(LOOKUP, get_time(26)), Action::Wait(Some(get_time(34))));
-        assert_eq!(
-            timing.choose_action(CHECK, get_time(27)),
-            Action::Send { includes_reads: true }
-        );
-        assert_eq!(
-            timing.choose_action(LOOKUP, get_time(300)),
-            Action::Send { includes_reads: true }
-        );
+    fn delay_reads_only_while_a_partition_has_unanswered_batches() {
+        let (now, lookup) = (Instant::now(), create_counts(0, 1));
+        let mut timing = BatchTiming::new(BatchPacing::default(), now);
+        assert_eq!(timing.choose_action(lookup, now), Action::Send(Some(ByFollowers)));
+        for (batch_count, expected_millis) in [(9, 40), (2, 10), (1, 5)] {
+            timing.pending_read_batch_count = batch_count;
+            let expected_time = now + Duration::from_millis(expected_millis);
+            assert_eq!(timing.choose_action(lookup, now), Action::Wait(Some(expected_time)));
+            assert_eq!(timing.choose_action(create_counts(1, 1), now), Action::Send(None));
+        }
+        let check = RequestCounts { check_count: 1, ..lookup };
+        assert_eq!(timing.choose_action(check, now), Action::Send(Some(ByFollowers)));
+    }
+
+    #[test]
+    fn pace_only_a_busy_node_with_few_cores_and_a_distant_leader() {
+        let now = Instant::now();
+        let choose_action = |core_count, round_trip_micros, lookup_count| {
+            create_timing(core_count, round_trip_micros, lookup_count, now)
+                .choose_action(create_counts(1, 1), now)
+        };
+        let wait_for_millis = |millis| Action::Wait(Some(now + Duration::from_millis(millis)));
+        assert_eq!(choose_action(1, 50_000, 4), wait_for_millis(12));
+        assert_eq!(choose_action(2, 50_000, 4), wait_for_millis(6));
+        assert_eq!(choose_action(1, 1000, 4), wait_for_millis(4));
+        for action in
+            [choose_action(8, 50_000, 4), choose_action(1, 500, 4), choose_action(1, 50_000, 3)]
+        {
+            assert_eq!(action, Action::Send(Some(ByFollowers)));
+        }
+    }
+
+    #[test]
+    fn end_an_interval_at_its_deadline_or_when_every_client_waits() {
+        let now = Instant::now();
+        let (mut timing, end_time) =
+            (create_timing(1, 3000, 5, now), now + MAX_INTERVAL_OF_ONE_CORE);
+        assert_eq!(timing.choose_action(create_counts(1, 3), now), Action::Wait(Some(end_time)));
+        assert_eq!(timing.choose_action(create_counts(1, 4), now), Action::Send(Some(ByRecords)));
+        assert_eq!(timing.choose_action(create_counts(0, 5), now), Action::Send(Some(ByLeader)));
+        let check = RequestCounts { check_count: 1, ..create_counts(1, 1) };
+        assert_eq!(timing.choose_action(check, now), Action::Send(Some(ByFollowers)));
+        for expected_method in [ByRecords, ByRecords, ByLeader] {
+            let action = timing.choose_action(create_counts(1, 1), end_time);
+            assert_eq!(action, Action::Send(Some(expected_method)));
+            timing.record_send(create_counts(1, 1), now);
+        }
     }
 }

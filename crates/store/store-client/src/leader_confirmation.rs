@@ -27,24 +27,23 @@ enum FollowerSelection {
 }
 
 pub(crate) struct LeaderConfirmations {
-    /// A batch is paced before it is formed, so its write is not.
-    pub cluster: Cluster,
+    cluster: Cluster,
     states: Mutex<FxHashMap<PartitionId, FollowerSelection>>,
 }
 
 impl LeaderConfirmations {
     pub fn new(cluster: &Cluster) -> Self {
-        let rpc = cluster.get_rpc_client().create_unpaced_client();
-        Self { cluster: cluster.with_rpc_client(rpc), states: Mutex::default() }
+        Self { cluster: cluster.clone(), states: Mutex::default() }
     }
 
-    /// Asks the followers for their terms, unless `batch` has no reads, or records that can confirm them.
+    /// Asks the followers for their terms if `asks_followers` and `batch` has reads.
     pub fn request_terms(
         &self,
         batch: &mut PartitionBatch,
+        asks_followers: bool,
     ) -> impl Future<Output = Result<Vec<u64>>> + use<> {
         let mut term_requests = Vec::new();
-        if let Some(reads) = batch.reads.as_mut().filter(|_| batch.appends.is_empty())
+        if let Some(reads) = batch.reads.as_mut().filter(|_| asks_followers)
             && let Some(FollowerSelection::Known(followers)) =
                 self.states.lock().get(&batch.partition_id)
         {

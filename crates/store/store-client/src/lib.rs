@@ -25,6 +25,7 @@ mod storage_monitor;
 mod storage_reader;
 mod tenant_view;
 
+pub use batch_timing::BatchPacing;
 pub use client::lock::{BranchLock, forwarding::ForwardingOutcome};
 pub use client::node_lease::NodeLease;
 pub use client::snapshot::{PageMiss, Snapshot};

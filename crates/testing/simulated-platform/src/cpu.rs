@@ -20,6 +20,7 @@ pub(crate) struct Cpu {
     /// The host runs for the first duration in each period of the second.
     pub quota: Option<(Duration, Duration)>,
     pub handshake_count: u64,
+    pub segment_count: u64,
     /// When the work that has been queued ends.
     queue_end_time: Duration,
 }
@@ -36,6 +37,7 @@ impl Cpu {
     /// Queues the work for one segment behind all earlier work, and returns how long after `time` it ends.
     pub fn queue_segment(&mut self, time: Duration, is_handshake: bool) -> Duration {
         self.handshake_count += u64::from(is_handshake);
+        self.segment_count += 1;
         let cost = if is_handshake { self.costs.handshake } else { self.costs.message };
         self.queue_end_time = self.queue_end_time.max(time) + cost;
         self.queue_end_time - time

@@ -61,9 +61,6 @@ pub fn create_log_config(scenario: &Scenario, random: &mut SeededRandom) -> LogC
         replica_stall_timeout: choose_duration(&[1000, 5000], random),
         max_requested_repairs: choose_value(&[1, 4, 4096], random),
         max_new_timeline_count: choose_value(&[1, 4, 1000], random),
-        batch_interval_per_sender: choose_duration(&[1, 3, 10], random),
-        min_paced_records_per_second: 0,
-        min_scheduling_delay: choose_duration(&[0, 1, 3], random),
         checks_invariants: true,
         ..LogConfig::default()
     }

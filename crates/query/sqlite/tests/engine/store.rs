@@ -190,7 +190,8 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
 }
 
 async fn answer_batch(state: SharedState, batch: PartitionBatch) -> Result<BatchResponse> {
-    let mut response = BatchResponse { appends: Vec::new(), reads: None, schedule: None };
+    let mut response =
+        BatchResponse { appends: Vec::new(), reads: None, duration: Default::default() };
     for append in batch.appends {
         response.appends.push(match append {
             Append::Record(request) => append_record(state.clone(), request).await,

@@ -5,14 +5,17 @@
 
 use std::{
     pin::pin,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pagefork_membership::{Attempts, Cluster, Outcome};
 use pagefork_protocol::{
-    batch::{Append, BatchReads, BatchSchedule, PartitionBatch, ReadResults},
+    batch::{Append, BatchReads, PartitionBatch, ReadResults},
     lookup::{OpenSnapshot, SnapshotInfo},
     ownership::OwnershipClaim,
     record::AppendResponse,
@@ -31,7 +34,8 @@ use tokio::{
 use crate::{
     BranchAddress, Client, Snapshot,
     batch_timing::{
-        Action, BatchTiming, MAX_APPENDS_PER_BATCH, MAX_LOOKUPS_PER_BATCH, QueueLengths,
+        Action, BatchPacing, BatchTiming, ConfirmationMethod, MAX_APPENDS_PER_BATCH,
+        MAX_LOOKUPS_PER_BATCH, RequestCounts,
     },
     client::{ClientState, lock::LockState},
     leader_confirmation::LeaderConfirmations,
@@ -41,12 +45,24 @@ use crate::{
 /// From this many unanswered batches of reads on, the leader omits the events that it has already sent.
 const MIN_BACKLOGGED_BATCH_COUNT: u32 = 2;
 
+/// A lookup that has waited this long for the records of its batch is sent again, because it needs no disk.
+const SHARED_LOOKUP_TIMEOUT: Duration = Duration::from_millis(50);
+
 struct LookupWaiter {
     tenant_id: TenantId,
     view: SharedTenantView,
     /// Its release must not overtake the request for it, even if the caller stops waiting.
-    _lock: Option<Arc<LockState>>,
-    sender: oneshot::Sender<Result<SnapshotInfo>>,
+    lock: Option<Arc<LockState>>,
+    /// `None` once the lookup has moved to a later batch.
+    sender: Option<oneshot::Sender<Result<SnapshotInfo>>>,
+}
+
+impl LookupWaiter {
+    fn send_result(self, result: Result<SnapshotInfo>) {
+        if let Some(sender) = self.sender {
+            let _ = sender.send(result);
+        }
+    }
 }
 
 struct OwnershipCheck {
@@ -62,8 +78,8 @@ struct Requests {
 }
 
 impl Requests {
-    fn get_lengths(&self) -> QueueLengths {
-        QueueLengths {
+    fn count_requests(&self) -> RequestCounts {
+        RequestCounts {
             append_count: self.appends.len(),
             lookup_count: self.lookups.len(),
             check_count: self.checks.len(),
@@ -90,27 +106,23 @@ impl Requests {
 #[derive(Default)]
 struct RequestQueue {
     requests: Mutex<Requests>,
-    /// Notified for the first request of each kind, and for one that fills a batch.
+    /// See `BatchTiming::concurrent_request_count`.
+    awaited_count: AtomicUsize,
+    /// Notified for the first request of each kind, for one that fills a batch, and at `awaited_count` requests.
     changed: Notify,
-}
-
-struct CompletedBatch {
-    append_count: usize,
-    has_reads: bool,
-    schedule: Option<BatchSchedule>,
-    response_time: Instant,
 }
 
 pub(crate) struct Batches {
     leader_confirmations: LeaderConfirmations,
     queues: RwLock<FxHashMap<PartitionId, Arc<RequestQueue>>>,
     senders: Mutex<JoinSet<()>>,
+    pacing: OnceLock<BatchPacing>,
 }
 
 impl Batches {
     pub fn new(cluster: &Cluster) -> Self {
-        let (queues, senders) = Default::default();
-        Self { leader_confirmations: LeaderConfirmations::new(cluster), queues, senders }
+        let (queues, senders, pacing) = Default::default();
+        Self { leader_confirmations: LeaderConfirmations::new(cluster), queues, senders, pacing }
     }
 }
 
@@ -119,6 +131,12 @@ async fn receive_read_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Resul
 }
 
 impl Client {
+    /// Lets a busy node with few cores send fewer and larger batches. Must precede the first request.
+    pub fn set_batch_pacing(&self, pacing: BatchPacing) {
+        let result = self.0.batches.pacing.set(pacing);
+        assert!(result.is_ok(), "the pacing is set once, before the first request");
+    }
+
     /// Fails with `LockTimeout` unless `lock` is free.
     pub(crate) async fn look_up_head(
         &self,
@@ -137,14 +155,9 @@ impl Client {
         let view = self.0.views.get_view(tenant_id);
         let queue_lookup = |partition_id| {
             let (sender, receiver) = oneshot::channel();
-            let waiter =
-                LookupWaiter { tenant_id, view: view.clone(), _lock: lock.clone(), sender };
-            self.queue_request(
-                partition_id,
-                (create_request(), waiter),
-                |requests| &mut requests.lookups,
-                MAX_LOOKUPS_PER_BATCH,
-            );
+            let (view, lock, sender) = (view.clone(), lock.clone(), Some(sender));
+            let waiter = LookupWaiter { tenant_id, view, lock, sender };
+            self.queue_lookup(partition_id, create_request(), waiter);
             receive_read_result(receiver)
         };
         let lookup =
@@ -185,6 +198,15 @@ impl Client {
         })
     }
 
+    fn queue_lookup(&self, partition_id: PartitionId, lookup: OpenSnapshot, waiter: LookupWaiter) {
+        self.queue_request(
+            partition_id,
+            (lookup, waiter),
+            |requests| &mut requests.lookups,
+            MAX_LOOKUPS_PER_BATCH,
+        );
+    }
+
     fn queue_request<T>(
         &self,
         partition_id: PartitionId,
@@ -196,8 +218,10 @@ impl Client {
         let start_sender = || {
             let queue = Arc::<RequestQueue>::default();
             let sender_id = self.0.environment.random.generate_u64();
-            let sender =
-                run_sender(Arc::downgrade(&self.0), queue.clone(), partition_id, sender_id);
+            let pacing = *batches.pacing.get_or_init(BatchPacing::default);
+            let timing = BatchTiming::new(pacing, Instant::now());
+            let client = Arc::downgrade(&self.0);
+            let sender = run_sender(client, queue.clone(), timing, partition_id, sender_id);
             batches.senders.lock().spawn_on(sender, &self.0.runtime);
             queue
         };
@@ -205,28 +229,33 @@ impl Client {
         let queue = queue.unwrap_or_else(|| {
             batches.queues.write().entry(partition_id).or_insert_with(start_sender).clone()
         });
-        let length = {
+        let (length, total_count) = {
             let mut requests = queue.requests.lock();
             let list = select_list(&mut requests);
             list.push(request);
-            list.len()
+            (list.len(), requests.count_requests().compute_total())
         };
-        if length == 1 || length == full_length {
+        if length == 1
+            || length == full_length
+            || total_count == queue.awaited_count.load(Ordering::Relaxed)
+        {
             queue.changed.notify_one();
         }
     }
 
-    /// Fills the empty `batch` with `requests`, sends it, and answers their callers.
+    /// Fills the empty `batch` with `requests`, sends it, and answers their callers. Returns the round trip
+    /// without the leader's own time, unless the batch has failed.
     async fn send_batch(
         self,
         mut batch: PartitionBatch,
         requests: Requests,
+        method: Option<ConfirmationMethod>,
         omits_sent_events: bool,
-    ) -> CompletedBatch {
-        let (append_count, has_reads) = (requests.appends.len(), requests.has_reads());
+    ) -> Option<Duration> {
+        let has_reads = requests.has_reads();
         let Requests { appends, lookups, checks } = requests;
         let (appends, append_senders): (Vec<_>, Vec<_>) = appends.into_iter().unzip();
-        let (mut lookups, waiters): (Vec<_>, Vec<_>) = lookups.into_iter().unzip();
+        let (mut lookups, mut waiters): (Vec<_>, Vec<_>) = lookups.into_iter().unzip();
         // The update that a tenant's first lookup receives serves the others too.
         let mut tenant_ids = FxHashSet::default();
         for (lookup, waiter) in lookups.iter_mut().zip(&waiters) {
@@ -238,17 +267,29 @@ impl Client {
         (batch.appends, batch.reads) = (appends, has_reads.then_some(reads));
 
         let confirmations = &self.0.batches.leader_confirmations;
-        let terms = confirmations.request_terms(&mut batch);
+        let asks_followers = method == Some(ConfirmationMethod::ByFollowers);
+        let terms = confirmations.request_terms(&mut batch, asks_followers);
         let mut attempts = Attempts::default();
-        let outcome =
-            confirmations.cluster.call_partition(batch.partition_id, &batch, &mut attempts).await;
-        let response_time = Instant::now();
-        let (reads, schedule) = match outcome.into_response() {
+        let outcome = {
+            let mut call =
+                pin!(self.0.cluster.call_partition(batch.partition_id, &batch, &mut attempts));
+            let is_shared = has_reads && !batch.appends.is_empty();
+            tokio::select! {
+                biased;
+                outcome = &mut call => outcome,
+                () = time::sleep(SHARED_LOOKUP_TIMEOUT), if is_shared => {
+                    self.requeue_lookups(&batch, &mut waiters);
+                    call.await
+                }
+            }
+        };
+        let (reads, round_trip) = match outcome.into_response() {
             Ok(response) => {
+                let round_trip = attempts.start_time.elapsed().saturating_sub(response.duration);
                 for (sender, result) in append_senders.into_iter().zip(response.appends) {
                     let _ = sender.send(Outcome::classify_result(result, attempts.may_be_applied));
                 }
-                (Ok(response.reads), response.schedule)
+                (Ok(response.reads), Some(round_trip))
             }
             Err(outcome) => {
                 append_senders.into_iter().for_each(|sender| _ = sender.send(outcome.clone()));
@@ -260,7 +301,17 @@ impl Client {
             let results = async { confirmations.confirm_reads(batch, reads?, terms).await }.await;
             self.answer_reads(partition_id, waiters, checks, results);
         }
-        CompletedBatch { append_count, has_reads, schedule, response_time }
+        round_trip
+    }
+
+    /// A lookup with a lock stays, because its copy in `batch` could take the lock after its release.
+    fn requeue_lookups(&self, batch: &PartitionBatch, waiters: &mut [LookupWaiter]) {
+        let lookups = batch.reads.iter().flat_map(|reads| &reads.lookups);
+        for (lookup, waiter) in lookups.zip(waiters).filter(|(_, waiter)| waiter.lock.is_none()) {
+            let (view, sender) = (waiter.view.clone(), waiter.sender.take());
+            let waiter = LookupWaiter { tenant_id: waiter.tenant_id, view, lock: None, sender };
+            self.queue_lookup(batch.partition_id, lookup.clone(), waiter);
+        }
     }
 
     fn answer_reads(
@@ -282,12 +333,12 @@ impl Client {
                         self.get_request_ids(partition_id).set_generation(update.generation);
                     }
                     let result = self.apply_response(waiter.tenant_id, &waiter.view, response);
-                    let _ = waiter.sender.send(result);
+                    waiter.send_result(result);
                 }
             }
             Err(error) => {
                 checks.into_iter().for_each(|check| _ = check.sender.send(Err(error.clone())));
-                waiters.into_iter().for_each(|waiter| _ = waiter.sender.send(Err(error.clone())));
+                waiters.into_iter().for_each(|waiter| waiter.send_result(Err(error.clone())));
             }
         }
     }
@@ -296,43 +347,42 @@ impl Client {
 async fn run_sender(
     client: Weak<ClientState>,
     queue: Arc<RequestQueue>,
+    mut timing: BatchTiming,
     partition_id: PartitionId,
     sender_id: u64,
 ) {
-    let mut timing = BatchTiming::new(Instant::now());
     let mut pending_batches = FuturesUnordered::new();
     let mut timer = pin!(time::sleep(Duration::ZERO));
     loop {
-        let lengths = queue.requests.lock().get_lengths();
-        let deadline = match timing.choose_action(lengths, Instant::now()) {
+        let (queued, now) = (queue.requests.lock().count_requests(), Instant::now());
+        let deadline = match timing.choose_action(queued, now) {
             Action::Wait(deadline) => deadline,
-            Action::Send { includes_reads } => {
+            Action::Send(method) => {
                 let Some(client) = client.upgrade().map(Client) else { return };
-                let mut requests = queue.requests.lock().take_batch(includes_reads);
-                // Reads that share a message with records wait for the sync. Only a paced leader needs that
-                // saving. The two messages still leave in one write.
+                let mut requests = queue.requests.lock().take_batch(method.is_some());
+                // Two messages still leave in one write.
                 let mut records = Requests::default();
-                if !timing.has_schedule() || !requests.checks.is_empty() {
+                // An ownership check may have arrived since the choice.
+                if method != Some(ConfirmationMethod::ByRecords) || !requests.checks.is_empty() {
                     records.appends = std::mem::take(&mut requests.appends);
                 }
                 for requests in [requests, records] {
-                    if requests.has_reads() || !requests.appends.is_empty() {
-                        let omits_sent_events =
-                            timing.pending_read_batch_count >= MIN_BACKLOGGED_BATCH_COUNT;
-                        timing.pending_append_count += requests.appends.len();
-                        timing.pending_read_batch_count += u32::from(requests.has_reads());
-                        let batch = PartitionBatch {
-                            partition_id,
-                            sender_id,
-                            appends: Vec::new(),
-                            reads: None,
-                        };
-                        pending_batches.push(client.clone().send_batch(
-                            batch,
-                            requests,
-                            omits_sent_events,
-                        ));
+                    let counts = requests.count_requests();
+                    if counts.compute_total() == 0 {
+                        continue;
                     }
+                    let omits_sent_events =
+                        timing.pending_read_batch_count >= MIN_BACKLOGGED_BATCH_COUNT;
+                    timing.record_send(counts, now);
+                    let batch = PartitionBatch {
+                        partition_id,
+                        sender_id,
+                        appends: Vec::new(),
+                        reads: None,
+                    };
+                    let send =
+                        client.clone().send_batch(batch, requests, method, omits_sent_events);
+                    pending_batches.push(send.map(move |round_trip| (counts, round_trip)));
                 }
                 continue;
             }
@@ -342,13 +392,11 @@ async fn run_sender(
         }
         tokio::select! {
             biased;
-            Some(batch) = pending_batches.next() => {
-                let CompletedBatch { append_count, has_reads, schedule, response_time } = batch;
-                timing.pending_append_count -= append_count;
-                timing.pending_read_batch_count -= u32::from(has_reads);
-                timing.set_schedule(schedule, response_time);
+            Some((counts, round_trip)) = pending_batches.next() => {
+                timing.record_response(counts, round_trip, queue.requests.lock().count_requests());
+                queue.awaited_count.store(timing.concurrent_request_count, Ordering::Relaxed);
             }
-            () = &mut timer, if deadline.is_some() => timing.handle_timeout(),
+            () = &mut timer, if deadline.is_some() => {}
             () = queue.changed.notified() => {}
         }
     }

@@ -103,8 +103,7 @@ impl Client {
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
         let bulk_rpc = cluster.get_rpc_client().create_bulk_client(bulk_runtime.clone());
         let bulk_cluster = cluster.with_rpc_client(bulk_rpc);
-        let paced_rpc = cluster.get_rpc_client().create_paced_client();
-        let cluster = cluster.with_rpc_client(paced_rpc);
+        let cluster = cluster.with_rpc_client(cluster.get_rpc_client().create_separate_client());
         Self(Arc::new(ClientState {
             storage_monitor: StorageMonitor::new(&cluster),
             node_leases: NodeLeases::default(),

@@ -137,6 +137,11 @@ impl Host {
         self.cpu.lock().handshake_count
     }
 
+    /// Returns how many writes of other hosts the host's processes have begun to read.
+    pub fn count_received_segments(&self) -> u64 {
+        self.cpu.lock().segment_count
+    }
+
     /// Sets the wall clock's offset from the true time. `tokio::time` is not affected.
     pub fn set_clock_offset(&self, offset_micros: i64) {
         self.state.lock().clock_offset_micros = offset_micros;

@@ -17,7 +17,7 @@ use pagefork_protocol::{
     tenant::Position,
 };
 use pagefork_simulated_platform::{SeededRandom, Simulation};
-use pagefork_store_client::Client;
+use pagefork_store_client::{BatchPacing, Client};
 use pagefork_types::{Lsn, MAIN_BRANCH, PartitionId, Result, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -147,7 +147,13 @@ pub struct Worker {
 }
 
 fn create_client(environment: &Environment, cluster: &Cluster, cache_bytes: u64) -> Client {
-    Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut Registry::default())
+    let client =
+        Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut Registry::default());
+    // A client has too few workers to be busy by the default limit.
+    let max_interval =
+        Duration::from_millis([0, 4, 12][environment.random.generate_u64() as usize % 3]);
+    client.set_batch_pacing(BatchPacing { max_interval, min_busy_request_count: 1 });
+    client
 }
 
 impl Worker {

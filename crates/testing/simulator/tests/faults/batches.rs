@@ -1,4 +1,4 @@
-//! A partition with enough senders and records to have a batch schedule and a delayed follower.
+//! A partition with enough senders and records to have paced batches and a delayed follower.
 
 use std::{
     cell::{Cell, RefCell},
@@ -8,7 +8,7 @@ use std::{
 use futures_util::future::join_all;
 use pagefork_protocol::{cluster::NodeRole, tenant::Position};
 use pagefork_simulated_platform::{Host, Simulation, run_simulation};
-use pagefork_store_client::BranchAddress;
+use pagefork_store_client::{BatchPacing, BranchAddress};
 use pagefork_types::MAIN_BRANCH;
 use tokio::time::{self, Instant};
 
@@ -39,14 +39,13 @@ fn run_forks_and_lookups(
     inject_fault: impl AsyncFn(&Simulation, &[Host], &[Host]),
 ) -> MaxLatencies {
     run_simulation(seed, async |simulation| {
-        let set_delay =
-            |node: &mut TestNode| node.log_config.min_scheduling_delay = Duration::from_micros(625);
-        let cluster = TestCluster::start_with_configuration(&simulation, set_delay).await;
+        let cluster = TestCluster::start(&simulation).await;
         let tenant = TestTenant::create(&cluster, 1).await;
         let nodes = Vec::from_iter(
             (1..=SENDER_COUNT).map(|index| TestNode::new(&simulation, NodeRole::Query, index)),
         );
         let senders = join_all(nodes.iter().map(|node| tenant.connect_through(node))).await;
+        senders.iter().for_each(|it| it.client.set_batch_pacing(BatchPacing::from_core_count(2)));
         let last_name = RefCell::new(MAIN_BRANCH.to_owned());
         let (max_latencies, is_finished) = (Cell::new(MaxLatencies::default()), Cell::new(false));
         let later_time = Instant::now() + WARM_UP_DURATION + MAX_FOLLOWER_DELAY;

@@ -19,6 +19,7 @@ mod log_disk_use;
 mod moves;
 mod node_leases;
 mod old_log_disks;
+mod paced_batches;
 mod partitions;
 mod quotas;
 mod revivals;
