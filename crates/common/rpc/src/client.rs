@@ -42,6 +42,7 @@ pub struct RpcClient {
     /// The last handshake from each address, if it did not match.
     refused_peers: Arc<Mutex<FxHashMap<String, Handshake>>>,
     is_bulk: bool,
+    is_urgent: bool,
     idle_timeout: Duration,
     /// Runs the connections. `None` selects the runtime of each connection's first request.
     runtime: Option<Handle>,
@@ -85,6 +86,7 @@ impl RpcClient {
             connections: Arc::default(),
             refused_peers: Arc::default(),
             is_bulk: false,
+            is_urgent: false,
             idle_timeout: IDLE_TIMEOUT,
             runtime: None,
         }
@@ -110,6 +112,12 @@ impl RpcClient {
     /// Like [`Self::create_separate_client`], with connections that run on `runtime` if it is `Some`.
     pub fn create_client_on_runtime(&self, runtime: Option<Handle>) -> Self {
         Self { runtime, ..self.create_separate_client() }
+    }
+
+    /// Returns a client of the same connections for requests that are batches already. Their write does not wait
+    /// for the runtime's other tasks.
+    pub fn create_urgent_client(&self) -> Self {
+        Self { is_urgent: true, ..self.clone() }
     }
 
     pub fn count_connections(&self) -> usize {
@@ -181,7 +189,11 @@ impl RpcClient {
         requests.senders.insert(request_id, sender);
         drop(requests);
         let pending_request = PendingRequest { connection, request_id, receiver };
-        pending_request.connection.frames.push_frame(request_id, R::METHOD, request)?;
+        let frames = &pending_request.connection.frames;
+        if self.is_urgent {
+            frames.mark_urgent();
+        }
+        frames.push_frame(request_id, R::METHOD, request)?;
         Ok(pending_request)
     }
 

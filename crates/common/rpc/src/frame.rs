@@ -4,7 +4,7 @@
 //! `length: u32, request_id: u64, method: u16, payload`, where `length` counts the bytes after it.
 //! A response repeats its request's ID and method, and its payload is a `Result<Response>`.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BytesMut};
 use futures_util::StreamExt;
@@ -98,6 +98,7 @@ impl FrameReader {
 #[derive(Default)]
 pub(crate) struct FrameQueue {
     buffer: Mutex<Vec<u8>>,
+    is_urgent: AtomicBool,
     frame_added: Notify,
     buffer_taken: Notify,
 }
@@ -138,6 +139,11 @@ impl FrameQueue {
         }
     }
 
+    /// Makes the next write start without waiting for the frames of other tasks.
+    pub fn mark_urgent(&self) {
+        self.is_urgent.store(true, Ordering::Relaxed);
+    }
+
     /// Writes frames until the connection fails.
     pub async fn write_frames(
         &self,
@@ -147,8 +153,10 @@ impl FrameQueue {
         let mut frames = Vec::new();
         loop {
             self.frame_added.notified().await;
-            // Lets the tasks that are ready add their frames to this write.
-            tokio::task::yield_now().await;
+            if !self.is_urgent.swap(false, Ordering::Relaxed) {
+                // Lets the tasks that are ready add their frames to this write.
+                tokio::task::yield_now().await;
+            }
             std::mem::swap(&mut frames, &mut self.buffer.lock());
             self.buffer_taken.notify_one();
             writer.write_all(&frames).await?;

@@ -226,7 +226,11 @@ impl Router {
             };
             let Frame { request_id, method, payload } = tokio::select! {
                 biased;
-                Some(()) = inline_responses.next() => continue,
+                Some(()) = inline_responses.next() => {
+                    // This task adds all other inline responses that are ready before it writes.
+                    frames.mark_urgent();
+                    continue;
+                }
                 frame = read_frame, if has_room => frame?,
             };
             if reports_requests {

@@ -29,7 +29,7 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
     router.add_route(groups.clone(), transfer_leadership);
     router.add_route(groups.clone(), receive_snapshot_chunk);
     router.add_route(groups.clone(), reset_replica);
-    router.add_route(groups.clone(), async |groups, GetTerm(target)| {
+    router.add_inline_route(groups.clone(), async |groups, GetTerm(target)| {
         let replica = groups.get_group(target.group_id)?.get_replica()?;
         ensure!(
             replica.get_trust() == Trust::Verified

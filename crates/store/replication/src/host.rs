@@ -94,7 +94,7 @@ impl<S: StateMachine> ReplicationHost<S> {
         let create_rpc_client = || rpc.create_client_on_runtime(Some(Handle::current()));
         let node = Arc::new(Node {
             control_rpc: create_rpc_client(),
-            append_rpc: create_rpc_client(),
+            append_rpc: create_rpc_client().create_urgent_client(),
             snapshot_rpc: rpc.create_bulk_client(Some(environment.get_bulk_runtime())),
             ping_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),

@@ -27,13 +27,14 @@ enum FollowerSelection {
 }
 
 pub(crate) struct LeaderConfirmations {
-    cluster: Cluster,
+    pub cluster: Cluster,
     states: Mutex<FxHashMap<PartitionId, FollowerSelection>>,
 }
 
 impl LeaderConfirmations {
     pub fn new(cluster: &Cluster) -> Self {
-        Self { cluster: cluster.clone(), states: Mutex::default() }
+        let rpc = cluster.get_rpc_client().create_urgent_client();
+        Self { cluster: cluster.with_rpc_client(rpc), states: Mutex::default() }
     }
 
     /// Asks the followers for their terms if `asks_followers` and `batch` has reads.

@@ -271,8 +271,11 @@ impl Client {
         let terms = confirmations.request_terms(&mut batch, asks_followers);
         let mut attempts = Attempts::default();
         let outcome = {
-            let mut call =
-                pin!(self.0.cluster.call_partition(batch.partition_id, &batch, &mut attempts));
+            let mut call = pin!(confirmations.cluster.call_partition(
+                batch.partition_id,
+                &batch,
+                &mut attempts
+            ));
             let is_shared = has_reads && !batch.appends.is_empty();
             tokio::select! {
                 biased;
