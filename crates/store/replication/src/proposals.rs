@@ -2,9 +2,6 @@
 //!
 //! An idle group proposes a command at once. While entries are in flight, commands accumulate, so the
 //! cost of an entry is shared by more commands as the load rises.
-//!
-//! A busy group also waits for as many commands as it has just seen at once. Clients that wait for their
-//! previous command supply them immediately, and independent ones fill an entry per [`ENTRY_INTERVAL`].
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -12,10 +9,7 @@ use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use openraft::{errors::ClientWriteError, impls::ProgressResponder};
 use pagefork_types::{Error, Result, codec, ensure, error};
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, oneshot},
-    time::{self, Instant},
-};
+use tokio::sync::{Notify, oneshot};
 
 use crate::{
     StateMachine, forced_recovery,
@@ -31,13 +25,11 @@ pub const MAX_COMMAND_BYTES: usize = 32 * 1024 * 1024;
 /// An entry takes commands until it has this size.
 const FULL_ENTRY_BYTES: usize = 256 * 1024;
 const MAX_BYTES_IN_FLIGHT: usize = 8 * 1024 * 1024;
-/// A group is busy while it has this many commands queued or in flight.
+/// While this many commands are in flight, the next entry waits for them.
 const MIN_BUSY_COMMAND_COUNT: usize = 8;
-/// This many commands share the cost of an entry well enough to wait neither for others nor for the
-/// previous entry. The stages of the request path then work on different entries at the same time.
+/// This many commands share the cost of an entry well enough not to wait for the previous entry. The
+/// stages of the request path then work on different entries at the same time.
 const MAX_AWAITED_COMMAND_COUNT: usize = 64;
-/// A busy group waits for more commands until this long after its previous entry.
-const ENTRY_INTERVAL: Duration = Duration::from_millis(2);
 /// Added to the size of each command, so that the queue's length is bounded too.
 const COMMAND_OVERHEAD_BYTES: usize = 64;
 /// After a transfer of leadership, the successor commits the entries in flight within this time.
@@ -196,16 +188,12 @@ impl<S: StateMachine> Proposer<S> {
     async fn propose_batches(&self) {
         let max_partial_count = self.group.node.config.max_partial_entries_in_flight;
         let (mut completions, mut bytes_in_flight) = (FuturesUnordered::new(), 0);
-        let (mut commands_in_flight, mut expected_count) = (0, 0);
-        let mut deadline = Instant::now();
+        let mut commands_in_flight = 0;
         loop {
-            let is_waiting = expected_count >= MIN_BUSY_COMMAND_COUNT && Instant::now() < deadline;
             let min_command_count = if completions.len() >= max_partial_count {
                 usize::MAX
             } else if commands_in_flight >= MIN_BUSY_COMMAND_COUNT {
                 MAX_AWAITED_COMMAND_COUNT
-            } else if is_waiting {
-                expected_count.min(MAX_AWAITED_COMMAND_COUNT)
             } else {
                 1
             };
@@ -215,19 +203,15 @@ impl<S: StateMachine> Proposer<S> {
                 let (size, count) = (batch.size, batch.commands.len());
                 (bytes_in_flight, commands_in_flight) =
                     (bytes_in_flight + size, commands_in_flight + count);
-                deadline = Instant::now() + ENTRY_INTERVAL;
                 completions.push(self.propose_batch(batch).await.map(move |()| (size, count)));
                 continue;
             }
             tokio::select! {
                 biased;
                 Some((size, count)) = completions.next() => {
-                    let queued_count = self.queue.lock().batches.front().map_or(0, |it| it.commands.len());
-                    expected_count = commands_in_flight + queued_count;
                     (bytes_in_flight, commands_in_flight) = (bytes_in_flight - size, commands_in_flight - count);
                 }
                 () = self.queue_changed.notified() => {}
-                () = time::sleep_until(deadline), if is_waiting => {}
             }
         }
     }
