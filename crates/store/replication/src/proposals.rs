@@ -203,7 +203,8 @@ impl<S: StateMachine> Proposer<S> {
                 let (size, count) = (batch.size, batch.commands.len());
                 (bytes_in_flight, commands_in_flight) =
                     (bytes_in_flight + size, commands_in_flight + count);
-                completions.push(self.propose_batch(batch).await.map(move |()| (size, count)));
+                let completion = self.propose_batch(batch, commands_in_flight).await;
+                completions.push(completion.map(move |()| (size, count)));
                 continue;
             }
             tokio::select! {
@@ -217,7 +218,12 @@ impl<S: StateMachine> Proposer<S> {
     }
 
     /// Submits the entry, and returns a future that resolves when it is applied or has failed.
-    async fn propose_batch(&self, mut batch: PendingBatch<S>) -> impl Future<Output = ()> {
+    /// `commands_in_flight` includes those of `batch`.
+    async fn propose_batch(
+        &self,
+        mut batch: PendingBatch<S>,
+        commands_in_flight: usize,
+    ) -> impl Future<Output = ()> {
         if let Some(command) = self.state_machine.get_upgrade_command() {
             batch.commands.insert(0, command);
             batch.responders.insert(0, oneshot::channel().0);
@@ -226,11 +232,10 @@ impl<S: StateMachine> Proposer<S> {
         codec::encode_into(&batch.commands, &mut commands);
         commands.shrink_to_fit();
         let id = self.group.node.environment.random.generate_u64();
-        let command_count = batch.commands.len();
         self.batches_in_flight.lock().push_back((id, batch));
         let submit = async {
             let replica = self.group.get_replica()?;
-            replica.follower_pacing.record_entry(command_count);
+            replica.follower_pacing.record_entry(commands_in_flight);
             let raft = replica.get_raft()?;
             let time = self.group.wait_for_entry_time().await?;
             let (responder, receiver) = ProgressResponder::complete_only();

@@ -22,15 +22,15 @@ const MAX_DELAY: Duration = Duration::from_millis(25);
 const MAX_DELAYED_BYTES: usize = 192 * 1024;
 /// A commit is late after twice the delayed follower's own response time, and at least after this.
 const MIN_COMMIT_TIMEOUT: Duration = Duration::from_millis(2);
-/// A group is busy while its entries have this many commands on average.
-const MIN_BUSY_COMMANDS_PER_ENTRY: usize = 3;
+/// A group is busy while its proposals find this many commands in flight on average, with their own.
+const MIN_BUSY_COMMAND_COUNT: usize = 3;
 /// The number of samples that a moving average covers.
 const AVERAGE_SAMPLE_COUNT: usize = 8;
 
 /// The state that a leader's proposer and its pipelines share.
 #[derive(Default)]
 pub(crate) struct FollowerPacing {
-    /// The moving average of the commands per entry, times `AVERAGE_SAMPLE_COUNT`.
+    /// The moving average of the commands in flight, times `AVERAGE_SAMPLE_COUNT`.
     command_count_sum: AtomicUsize,
     /// The most recently promoted follower is first.
     fast_ids: Mutex<Vec<ReplicaId>>,
@@ -38,15 +38,15 @@ pub(crate) struct FollowerPacing {
 
 impl FollowerPacing {
     /// Only the proposer's task calls this.
-    pub fn record_entry(&self, command_count: usize) {
+    pub fn record_entry(&self, commands_in_flight: usize) {
         let sum = self.command_count_sum.load(Ordering::Relaxed);
-        let sample = command_count.min(2 * MIN_BUSY_COMMANDS_PER_ENTRY);
+        let sample = commands_in_flight.min(2 * MIN_BUSY_COMMAND_COUNT);
         self.command_count_sum.store(sum - sum / AVERAGE_SAMPLE_COUNT + sample, Ordering::Relaxed);
     }
 
     pub fn is_delayed(&self, replica_id: ReplicaId) -> bool {
         self.command_count_sum.load(Ordering::Relaxed)
-            >= MIN_BUSY_COMMANDS_PER_ENTRY * AVERAGE_SAMPLE_COUNT
+            >= MIN_BUSY_COMMAND_COUNT * AVERAGE_SAMPLE_COUNT
             && !self.fast_ids.lock().contains(&replica_id)
     }
 
