@@ -25,7 +25,7 @@ use rustls::{
     server::{Acceptor, WebPkiClientVerifier},
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, BufReader, ReadBuf},
     sync::oneshot,
 };
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
@@ -33,6 +33,12 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 use crate::{JoinSecret, join_secret::derive_key};
 
 const CERTIFICATE_NAME: &str = "node.pagefork.invalid";
+const READ_BUFFER_BYTES: usize = 64 * 1024;
+
+/// `rustls` reads 4 KiB at a time, which would be a system call each.
+fn add_read_buffer(stream: Box<dyn Stream>) -> Box<dyn Stream> {
+    Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, stream))
+}
 
 /// Wraps another network in TLS 1.3, and admits only peers that hold one of its membership secrets.
 pub struct TlsNetwork {
@@ -111,7 +117,7 @@ impl TlsNetwork {
         for KeyConfigs { key_id, client, .. } in self.keys.list_configs() {
             let server_name =
                 ServerName::try_from(CERTIFICATE_NAME).expect("the name is a valid DNS name");
-            let stream = self.transport.connect(address).await?;
+            let stream = add_read_buffer(self.transport.connect(address).await?);
             match TlsConnector::from(client).connect(server_name, stream).await {
                 Ok(stream) => {
                     return Ok(Some(self.keys.register_connection(key_id, stream.into())));
@@ -180,7 +186,7 @@ struct TlsListener {
 
 /// A client with an unknown key gets the newest certificate, which tells it that the key is refused.
 async fn accept_connection(stream: Box<dyn Stream>, keys: Arc<NodeKeys>) -> io::Result<Connection> {
-    let handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+    let handshake = LazyConfigAcceptor::new(Acceptor::default(), add_read_buffer(stream)).await?;
     let all_configs = keys.list_configs();
     let key_id = handshake.client_hello().alpn().and_then(|mut protocols| protocols.next());
     let configs = all_configs.iter().find(|configs| key_id == Some(&configs.key_id));
