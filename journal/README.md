@@ -13,6 +13,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Storing unlogged tables as logged ones](decisions/unlogged-tables.md)
 - [Repairing many small segments](decisions/batched-repair.md)
 - [Batches and pacing](decisions/batches-and-pacing.md)
+- [What requests to the log wait for, and who paces them](decisions/sender-pacing.md)
 - [What the slowest forks and commits wait for](decisions/log-stalls.md)
 - [How the branch job checks every answer](decisions/benchmark-model.md)
 - [Branch ownership](decisions/branch-ownership.md)

@@ -5,6 +5,8 @@
 With 50 processes, a branch job took 91 to 128 RPCs. Each query node sent each leader its own records, lookups and ten usage reports a second, and the leader
 sent each small entry to two followers and three storage nodes. On one-core machines, those packets saturated the leader.
 
+[Sender pacing](sender-pacing.md) has since replaced the schedule and the millisecond timers.
+
 ## Decision
 
 [The architecture](../../docs/internals/architecture.md#batching) lists the waits. Only the second row below affects correctness.

@@ -62,11 +62,11 @@ impl RequestCounts {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ConfirmationMethod {
     /// This node asks followers meanwhile, which takes the least time.
-    ByFollowers,
+    AskFollowers,
     /// The leader asks them, once for all nodes.
-    ByLeader,
+    LeaderRound,
     /// The reads share the message of the records, and wait for their entry.
-    ByRecords,
+    SharedEntry,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -112,7 +112,7 @@ impl BatchTiming {
             return Action::Wait(None);
         }
         let is_lookup_batch_full = lookup_count >= MAX_LOOKUPS_PER_BATCH;
-        let mut method = ConfirmationMethod::ByFollowers;
+        let mut method = ConfirmationMethod::AskFollowers;
         // Every PostgreSQL statement waits for an ownership check.
         if let Some(interval) = self.compute_interval().filter(|_| check_count == 0) {
             let is_complete = is_lookup_batch_full
@@ -122,9 +122,9 @@ impl BatchTiming {
                 return Action::Wait(Some(self.last_send_time + interval));
             }
             if append_count > 0 && self.pending_record_batch_count < MIN_SLOW_RECORD_BATCH_COUNT {
-                return Action::Send(Some(ConfirmationMethod::ByRecords));
+                return Action::Send(Some(ConfirmationMethod::SharedEntry));
             }
-            method = ConfirmationMethod::ByLeader;
+            method = ConfirmationMethod::LeaderRound;
         }
         let excess_count = self.pending_read_batch_count.saturating_sub(u32::from(check_count > 0));
         let read_time =
@@ -208,7 +208,7 @@ mod tests {
     fn delay_reads_only_while_a_partition_has_unanswered_batches() {
         let (now, lookup) = (Instant::now(), create_counts(0, 1));
         let mut timing = BatchTiming::new(BatchPacing::default(), now);
-        assert_eq!(timing.choose_action(lookup, now), Action::Send(Some(ByFollowers)));
+        assert_eq!(timing.choose_action(lookup, now), Action::Send(Some(AskFollowers)));
         for (batch_count, expected_millis) in [(9, 40), (2, 10), (1, 5)] {
             timing.pending_read_batch_count = batch_count;
             let expected_time = now + Duration::from_millis(expected_millis);
@@ -216,7 +216,7 @@ mod tests {
             assert_eq!(timing.choose_action(create_counts(1, 1), now), Action::Send(None));
         }
         let check = RequestCounts { check_count: 1, ..lookup };
-        assert_eq!(timing.choose_action(check, now), Action::Send(Some(ByFollowers)));
+        assert_eq!(timing.choose_action(check, now), Action::Send(Some(AskFollowers)));
     }
 
     #[test]
@@ -233,7 +233,7 @@ mod tests {
         for action in
             [choose_action(8, 50_000, 4), choose_action(1, 500, 4), choose_action(1, 50_000, 3)]
         {
-            assert_eq!(action, Action::Send(Some(ByFollowers)));
+            assert_eq!(action, Action::Send(Some(AskFollowers)));
         }
     }
 
@@ -243,11 +243,11 @@ mod tests {
         let (mut timing, end_time) =
             (create_timing(1, 3000, 5, now), now + MAX_INTERVAL_OF_ONE_CORE);
         assert_eq!(timing.choose_action(create_counts(1, 3), now), Action::Wait(Some(end_time)));
-        assert_eq!(timing.choose_action(create_counts(1, 4), now), Action::Send(Some(ByRecords)));
-        assert_eq!(timing.choose_action(create_counts(0, 5), now), Action::Send(Some(ByLeader)));
+        assert_eq!(timing.choose_action(create_counts(1, 4), now), Action::Send(Some(SharedEntry)));
+        assert_eq!(timing.choose_action(create_counts(0, 5), now), Action::Send(Some(LeaderRound)));
         let check = RequestCounts { check_count: 1, ..create_counts(1, 1) };
-        assert_eq!(timing.choose_action(check, now), Action::Send(Some(ByFollowers)));
-        for expected_method in [ByRecords, ByRecords, ByLeader] {
+        assert_eq!(timing.choose_action(check, now), Action::Send(Some(AskFollowers)));
+        for expected_method in [SharedEntry, SharedEntry, LeaderRound] {
             let action = timing.choose_action(create_counts(1, 1), end_time);
             assert_eq!(action, Action::Send(Some(expected_method)));
             timing.record_send(create_counts(1, 1), now);

@@ -267,7 +267,7 @@ impl Client {
         (batch.appends, batch.reads) = (appends, has_reads.then_some(reads));
 
         let confirmations = &self.0.batches.leader_confirmations;
-        let asks_followers = method == Some(ConfirmationMethod::ByFollowers);
+        let asks_followers = method == Some(ConfirmationMethod::AskFollowers);
         let terms = confirmations.request_terms(&mut batch, asks_followers);
         let mut attempts = Attempts::default();
         let outcome = {
@@ -366,7 +366,7 @@ async fn run_sender(
                 // Two messages still leave in one write.
                 let mut records = Requests::default();
                 // An ownership check may have arrived since the choice.
-                if method != Some(ConfirmationMethod::ByRecords) || !requests.checks.is_empty() {
+                if method != Some(ConfirmationMethod::SharedEntry) || !requests.checks.is_empty() {
                     records.appends = std::mem::take(&mut requests.appends);
                 }
                 for requests in [requests, records] {

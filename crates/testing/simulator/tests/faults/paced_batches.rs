@@ -83,8 +83,8 @@ async fn start_senders(
 
 /// Returns the writes that log nodes receive for each job, from query nodes and from each other.
 fn count_writes_per_job(pacing: BatchPacing) -> u64 {
-    const SENDER_COUNT: usize = 4;
-    const JOBS_PER_SENDER: usize = 90;
+    const SENDER_COUNT: usize = 8;
+    const JOBS_PER_SENDER: usize = 60;
     const JOB_INTERVAL: Duration = Duration::from_millis(33);
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
@@ -112,10 +112,7 @@ fn count_writes_per_job(pacing: BatchPacing) -> u64 {
 fn send_a_busy_nodes_requests_in_few_messages() {
     let unpaced_count = count_writes_per_job(BatchPacing::default());
     let paced_count = count_writes_per_job(BatchPacing::from_core_count(1));
-    assert!(
-        paced_count <= 10 && unpaced_count >= 2 * paced_count,
-        "{paced_count} of {unpaced_count}"
-    );
+    assert!(paced_count * 5 <= unpaced_count * 2, "{paced_count} of {unpaced_count}");
 }
 
 #[test]
