@@ -131,9 +131,10 @@ impl NodeOptions {
         self.worker_threads.or_else(core_count).unwrap_or(NonZeroUsize::MIN)
     }
 
-    /// A query node's workers run SQL, which takes about three times the CPU of its connections.
+    /// A query node's workers run SQL. Its connections take about as much CPU, so fewer threads for them would
+    /// saturate while cores are idle. See journal/decisions/shared-event-loops.md.
     pub fn get_runtime_thread_count(&self) -> NonZeroUsize {
-        const WORKERS_PER_RUNTIME_THREAD: NonZeroUsize = NonZeroUsize::new(3).unwrap();
+        const WORKERS_PER_RUNTIME_THREAD: NonZeroUsize = NonZeroUsize::new(2).unwrap();
         match self.role {
             NodeRole::Query => self.get_worker_thread_count().div_ceil(WORKERS_PER_RUNTIME_THREAD),
             _ => self.get_worker_thread_count(),
