@@ -111,4 +111,16 @@ The same state on 8 cores of a busy VM: one query node with `--worker-threads 3`
 **A node now has one Tokio thread for two SQL threads.** That costs CPU at equal load, because a saturated thread batches more: 8% to 18% of the query node for twice the threads.
 On 32 cores it is five threads instead of four, which should move the ceiling to about 2,800 jobs/s. **That was not measured.**
 
-The second runtime also keeps lookups from waiting behind REST requests. It adds a wake-up to each request of an idle node, and to PostgreSQL's page reads, and was not kept.
+`bench hot-branch` with 128 clients could not tell three threads from two, in nine runs each while the host took 104 s. The medians were 14,959 against 16,020 commits/s over HTTP, and 12,535 against
+11,969 over WebSocket. Single runs ranged from 5,487 to 20,922. The loss of 7% over HTTP needs a quiet run.
+
+The second runtime had the shortest lookups, and would keep them from waiting behind REST requests. But it adds a wake-up to each request of an idle node and to PostgreSQL's page reads, and
+neither cost was measured well enough to keep it. It is the next thing to try for latency. These runs precede [the removal of the millisecond timers](sender-pacing.md).
+
+## What was not tried
+
+| Idea | Estimate |
+|---|---|
+| Held reads, which overlap a read with its lookup | They hide a page read, 0.7 ms of a typical read's 3.3. The prototype saved 0% to 4% of the CPU |
+| Fewer parses and compilations | At most 10%. The prototype's reuse of schemas saved 1% to 5% |
+| The allocator; copying | About 5% each. Most of the former is the cache miss on a free block, which [only moves](query-event-loops.md#other-experiments) |
