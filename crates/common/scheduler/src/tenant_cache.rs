@@ -102,6 +102,12 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
         self.shards.iter().map(|shard| shard.0.read().size_bytes).sum()
     }
 
+    /// Extrapolates from one shard, because keys are spread evenly.
+    pub fn estimate_free_bytes(&self) -> u64 {
+        let shard = self.shards[0].0.read();
+        shard.capacity_bytes.saturating_sub(shard.size_bytes) * self.shards.len() as u64
+    }
+
     fn get_shard(&self, key: &(TenantId, K)) -> &RwLock<Shard<K, V>> {
         // The shard's own table uses the lowest and the highest bits.
         &self.shards[(FxBuildHasher.hash_one(key) >> 28) as usize % self.shards.len()].0

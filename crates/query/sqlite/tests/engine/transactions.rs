@@ -232,6 +232,44 @@ async fn prefetch_scans_in_both_directions() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn prefetch_the_scattered_leaves_of_a_table_with_random_keys() {
+    let store = TestStore::start().await;
+    // About 6,000 leaves below three levels of interior pages.
+    let script = "CREATE TABLE t(id BLOB PRIMARY KEY, a) WITHOUT ROWID;
+        WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 100000)
+        INSERT INTO t SELECT randomblob(16), printf('%200d', n) FROM s";
+    run_script(&mut store.open_session("main"), script).await;
+    for direction in ["ASC", "DESC"] {
+        store.get_state().read_request_count = 0;
+        let sql = format!(
+            "SELECT sum(a + 0) FROM (SELECT a FROM t ORDER BY id {direction} LIMIT 200000)"
+        );
+        assert_eq!(query(&mut store.open_cold_session("main"), &sql).await, "5000050000");
+        let request_count = store.get_state().read_request_count;
+        assert!(request_count < 200, "{direction}: request_count={request_count}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_a_small_cold_database_whole() {
+    let store = TestStore::start().await;
+    let format_tables =
+        |format_table: fn(usize) -> String| (0..100).map(format_table).collect::<String>();
+    let script = format_tables(|index| {
+        format!("CREATE TABLE t{index}(a UNIQUE); INSERT INTO t{index} VALUES (1);")
+    });
+    run_script(&mut store.open_session("main"), &script).await;
+    store.get_state().read_request_count = 0;
+    let sql = format_tables(|index| format!("(SELECT a FROM t{}) + ", index * 37 % 100));
+    assert_eq!(
+        query(&mut store.open_cold_session("main"), &format!("SELECT {sql} 0")).await,
+        "100"
+    );
+    let request_count = store.get_state().read_request_count;
+    assert!(request_count <= 4, "request_count={request_count}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn end_a_savepoint_transaction_whose_commit_fails() {
     let store = TestStore::start().await;
     let session = &mut store.open_session("main");

@@ -29,6 +29,8 @@ const MAX_READ_QUOTA_DELAY: Duration = Duration::from_secs(10);
 const READ_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 const MAX_FORK_PAGE_COUNT: usize = 48;
+/// After this time, the page that a group was read for is read by itself.
+const GROUP_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// An immutable view of a timeline at one LSN.
 ///
@@ -188,6 +190,31 @@ impl Snapshot {
         }
         self.admit_read(1).await?;
         Ok(self.read_into_cache(&[miss.position]).count_as(Stage::PageRead).await?.remove(0))
+    }
+
+    /// Like [`Self::read_missing_page`]. While the whole database fits in the free part of the cache, it reads all
+    /// of `group`, which contains the page, because a request costs several times as much as a page.
+    pub async fn read_missing_page_in_group(&self, miss: PageMiss, group: PageRange) -> Result<Bytes> {
+        let SnapshotState { client, info, .. } = &*self.0;
+        let PagePosition { timeline_id, page_number, .. } = miss.0.position;
+        let is_fork_page = timeline_id == info.timeline.id && info.timeline.parent_id.is_some();
+        let size_bytes = u64::from(info.attributes.page_count) * u64::from(info.layout.page_size);
+        if !is_fork_page
+            && size_bytes <= client.0.cache.estimate_free_bytes()
+            && self.has_spare_read_quota(group.len())
+        {
+            let (start, read) = (group.start, self.read_pages(group));
+            // A corrupt neighbor must not hide the page.
+            if let Ok(Ok(mut pages)) = Box::pin(tokio::time::timeout(GROUP_TIMEOUT, read)).await {
+                return Ok(pages.swap_remove((page_number - start) as usize));
+            }
+        }
+        self.read_missing_page(miss).await
+    }
+
+    /// Returns whether the tenant can pay for `page_count` pages that it may not need.
+    pub fn has_spare_read_quota(&self, page_count: usize) -> bool {
+        self.get_quota().has_spare_capacity(Rate::ReadPages, page_count as u64)
     }
 
     /// Returns the pages in the order of `page_numbers`, and adds them to the cache. The missing

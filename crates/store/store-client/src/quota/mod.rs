@@ -178,6 +178,13 @@ impl TenantQuota {
         (bucket.get_rate(), bucket.get_balance(Instant::now()) < 0.0)
     }
 
+    /// Returns whether half of the burst would remain after `cost`.
+    pub(crate) fn has_spare_capacity(&self, rate: Rate, cost: u64) -> bool {
+        let bucket = &mut self.0.state.lock().buckets[rate];
+        let burst = bucket.get_rate() as f64 * BURST_DURATION.as_secs_f64();
+        bucket.get_balance(Instant::now()) - cost as f64 >= burst / 2.0
+    }
+
     /// Returns the state at the last report.
     pub fn get_storage_state(&self) -> StorageState {
         self.0.state.lock().storage_state
