@@ -7,6 +7,7 @@
 mod bulk_transfers;
 mod file_system;
 mod gradual_removal;
+mod latency_runtimes;
 mod metadata_file;
 mod network;
 mod os_async_reader;
@@ -18,6 +19,7 @@ mod thread_class;
 use std::{sync::Arc, time::SystemTime};
 
 pub use file_system::{AlignedBuffer, AsyncReader, DIRECT_IO_ALIGNMENT, File, FileSystem, IoMode};
+pub use latency_runtimes::{follow_load, start_latency_runtimes};
 pub use metadata_file::MetadataFormat;
 pub use network::{Listener, Network, Stream, TcpNetwork};
 pub use os_file_system::OsFileSystem;
@@ -80,15 +82,7 @@ impl Environment {
         &self,
         task: F,
     ) -> impl Future<Output = T> + use<T, F> {
-        let task = AbortOnDropHandle::new(self.spawn_bulk(task));
-        async move {
-            match task.await.map_err(|error| error.try_into_panic()) {
-                Ok(value) => value,
-                Err(Ok(panic)) => std::panic::resume_unwind(panic),
-                // The runtime shuts down, as the caller's does.
-                Err(Err(_)) => std::future::pending().await,
-            }
-        }
+        run_on_runtime(&self.get_bulk_runtime(), task)
     }
 
     /// Like [`Self::run_blocking`], in the bulk class.
@@ -127,6 +121,22 @@ impl Environment {
                 // The executor drops a job only while the runtime shuts down, which cancels this task.
                 Err(_) => std::future::pending().await,
             }
+        }
+    }
+}
+
+/// Spawns `task` at once. Dropping the future cancels it.
+fn run_on_runtime<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    runtime: &Handle,
+    task: F,
+) -> impl Future<Output = T> + use<T, F> {
+    let task = AbortOnDropHandle::new(runtime.spawn(task));
+    async move {
+        match task.await.map_err(|error| error.try_into_panic()) {
+            Ok(value) => value,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime shuts down, as the caller's does.
+            Err(Err(_)) => std::future::pending().await,
         }
     }
 }

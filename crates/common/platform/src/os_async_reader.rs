@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::{
     io::{Interest, unix::AsyncFd},
+    runtime::{self, Handle},
     sync::oneshot,
     task::AbortHandle,
 };
@@ -30,6 +31,7 @@ use tokio::{
 use crate::{
     AlignedBuffer, AsyncReader, File,
     bulk_transfers::admit_transfer,
+    follow_load,
     os_file::{OsFile, add_path},
 };
 
@@ -63,7 +65,8 @@ impl OsAsyncReader {
     /// Spawns the task that reaps completions. It ends when the reader is dropped.
     pub fn new(queue_depth: usize) -> io::Result<Self> {
         let driver = Arc::new(Driver::new(queue_depth)?);
-        let completion_task = tokio::spawn(driver.clone().run_completions()).abort_handle();
+        let completions = driver.clone().run_completions(driver.register_signal()?);
+        let completion_task = tokio::spawn(follow_load(completions)).abort_handle();
         Ok(Self { driver, completion_task })
     }
 }
@@ -106,17 +109,19 @@ struct Queue {
 
 struct Driver {
     context: c_ulong,
-    completion_signal: AsyncFd<OwnedFd>,
+    completion_signal: Arc<OwnedFd>,
     /// Is not locked during a system call.
     queue: Mutex<Queue>,
 }
 
+struct Registration {
+    signal: AsyncFd<Arc<OwnedFd>>,
+    runtime_id: runtime::Id,
+}
+
 impl Driver {
     fn new(queue_depth: usize) -> io::Result<Self> {
-        let descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        // SAFETY: an `OwnedFd` stays open and unchanged while the `AsyncFd` owns it.
-        let completion_signal =
-            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        let completion_signal = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into();
         let mut context: c_ulong = 0;
         // SAFETY: `context` is zero, as the call requires, and outlives it.
         let result = unsafe { libc::syscall(libc::SYS_io_setup, queue_depth, &raw mut context) };
@@ -132,13 +137,27 @@ impl Driver {
         Ok(Self { context, completion_signal, queue: Mutex::new(queue) })
     }
 
-    async fn run_completions(self: Arc<Self>) {
+    /// Registers the eventfd with the current runtime. It is readable at once if any read has ever completed.
+    fn register_signal(&self) -> io::Result<Registration> {
+        let descriptor = self.completion_signal.clone();
+        // SAFETY: an `OwnedFd` stays open and unchanged while the `AsyncFd` has a reference to it.
+        let signal = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        Ok(Registration { signal, runtime_id: Handle::current().id() })
+    }
+
+    async fn run_completions(self: Arc<Self>, mut registration: Registration) {
         let mut events = vec![IoEvent::default(); self.queue.lock().slots.len()];
-        while let Ok(mut readiness) = self.completion_signal.readable().await {
+        while let Ok(mut readiness) = registration.signal.readable().await {
             // Readiness is edge-triggered, so the eventfd's counter never has to be reset.
             readiness.clear_ready();
             self.reap_completions(&mut events);
             self.submit_reads();
+            // After a failure, the previous runtime still reports the completions.
+            if registration.runtime_id != Handle::current().id()
+                && let Ok(new_registration) = self.register_signal()
+            {
+                registration = new_registration;
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::BytesMut;
-use pagefork_platform::Network;
+use pagefork_platform::{Network, follow_load};
 use pagefork_protocol::Request;
 use pagefork_types::{Error, ErrorCode, Result, codec, ensure, error};
 use parking_lot::{Mutex, RwLock};
@@ -209,7 +209,8 @@ impl RpcClient {
                 result.expect("an empty frame is within the limit");
             }
             let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
-            runtime.spawn(self.clone().run_connection(address.to_owned(), connection.clone()));
+            let task = self.clone().run_connection(address.to_owned(), connection.clone());
+            runtime.spawn(follow_load(task));
             connection
         });
         connection.clone()

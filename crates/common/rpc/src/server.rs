@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use pagefork_platform::{Listener, Stream};
+use pagefork_platform::{Listener, Stream, follow_load};
 use pagefork_protocol::Request;
 use pagefork_types::{BootstrapId, Error, Result, codec, error};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -152,7 +152,7 @@ impl Router {
                     let (address, bootstrap_ids) =
                         (advertised_address.clone(), bootstrap_ids.clone());
                     let serve = router.clone().serve_connection(stream, address, bootstrap_ids);
-                    connections.spawn(absorb_self_wakes(serve));
+                    connections.spawn(serve);
                     while connections.try_join_next().is_some() {}
                 }
                 Err(error) => {
@@ -202,7 +202,7 @@ impl Router {
             Some(runtime) => {
                 drop(AbortOnDropHandle::new(runtime.spawn(absorb_self_wakes(serve))).await)
             }
-            None => serve.await,
+            None => follow_load(absorb_self_wakes(serve)).await,
         }
     }
 

@@ -206,12 +206,12 @@ impl PartitionOpener {
                     force_recovery: self.force_recovery.clone(),
                     location_wait_reason: Default::default(),
                 });
-                tokio::spawn(run_leader_terms(
+                tokio::spawn(pagefork_platform::follow_load(run_leader_terms(
                     partition.clone(),
                     partition_id,
                     context.clone(),
                     self.config.clone(),
-                ));
+                )));
                 let open_partition = OpenPartition { partition, request_count: AtomicU64::new(0) };
                 self.node.partitions.write().insert(partition_id, open_partition);
                 self.member_senders.insert(partition_id, sender);

@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment};
+use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment, follow_load};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{Result, ensure, error};
 use parking_lot::{Mutex, RwLock};
@@ -221,8 +221,8 @@ impl<S: StateMachine> ReplicationHost<S> {
         let stored_group = self.unopened_groups.lock().remove(&group_id);
         let supervisor = Supervisor::new(group.clone(), proposer.clone());
         tokio::spawn(supervisor.run(stored_group, reset_receiver));
-        tokio::spawn(proposer.clone().run());
-        tokio::spawn(group.run_read_rounds());
+        tokio::spawn(follow_load(proposer.clone().run()));
+        tokio::spawn(follow_load(group.run_read_rounds()));
         Ok(Group { proposer })
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use futures_util::future::Either;
 use openraft::{AsyncRuntime, Instant, TokioInstant, TokioRuntime};
-use pagefork_platform::RandomSource;
+use pagefork_platform::{RandomSource, follow_load};
 
 tokio::task_local! {
     /// Set around the creation of a Raft instance, and inherited by the tasks that it spawns.
@@ -56,8 +56,8 @@ impl AsyncRuntime for RaftRuntime {
         T::Output: Send + 'static,
     {
         match RANDOM_SOURCE.try_get() {
-            Ok(source) => tokio::spawn(RANDOM_SOURCE.scope(source, future)),
-            Err(_) => tokio::spawn(future),
+            Ok(source) => tokio::spawn(follow_load(RANDOM_SOURCE.scope(source, future))),
+            Err(_) => tokio::spawn(follow_load(future)),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{ffi::c_long, thread, time::Duration};
 
 use mimalloc::sys::mi_option_purge_delay;
-use pagefork_launcher::ResourceUsage;
+use procfs::{page_size, process::Process};
 
 use crate::thread_cache::ThreadCachingAllocator;
 
@@ -34,8 +34,9 @@ pub fn disable_huge_pages() -> std::io::Result<()> {
 pub fn limit_resident_memory(budget_bytes: u64) -> u64 {
     thread::spawn(move || {
         loop {
-            let usage = ResourceUsage::read_process(std::process::id());
-            if usage.is_ok_and(|usage| usage.resident_bytes + HEADROOM_BYTES > budget_bytes) {
+            let usage = Process::myself().and_then(|process| process.statm());
+            if usage.is_ok_and(|usage| usage.resident * page_size() + HEADROOM_BYTES > budget_bytes)
+            {
                 mimalloc::collect(true);
                 mimalloc::option_set(mi_option_purge_delay, 0);
             } else {

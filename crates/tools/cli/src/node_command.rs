@@ -9,7 +9,7 @@ use pagefork_launcher::{
 use pagefork_log::start_log_node;
 use pagefork_membership::Cluster;
 use pagefork_node::{get_role_name, start_controller_node, start_node};
-use pagefork_platform::{Environment, TcpNetwork, ThreadClass};
+use pagefork_platform::{Environment, TcpNetwork, ThreadClass, start_latency_runtimes};
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_query::{QueryConfig, start_query_node};
 use pagefork_storage::start_storage_node;
@@ -29,6 +29,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     }
     if matches!(options.role, NodeRole::Log | NodeRole::Storage) {
         memory::disable_huge_pages()?;
+        start_latency_runtimes(options.get_worker_thread_count())?;
     }
     let stop_signal = process::listen_for_stop_signal()?;
     let (stop_task_sender, mut stop_task_receiver) = oneshot::channel::<StopTask>();

@@ -137,7 +137,9 @@ impl NodeOptions {
         const WORKERS_PER_RUNTIME_THREAD: NonZeroUsize = NonZeroUsize::new(2).unwrap();
         match self.role {
             NodeRole::Query => self.get_worker_thread_count().div_ceil(WORKERS_PER_RUNTIME_THREAD),
-            _ => self.get_worker_thread_count(),
+            NodeRole::Controller => self.get_worker_thread_count(),
+            // They add runtimes as their load needs them.
+            NodeRole::Log | NodeRole::Storage => NonZeroUsize::MIN,
         }
     }
 
@@ -184,7 +186,8 @@ impl NodeOptions {
 
     pub fn create_log_config(&self, join_secret: &JoinSecret) -> Result<LogConfig> {
         let adjust_replication = self.create_replication_adjustment(join_secret)?;
-        Ok(LogConfig { adjust_replication, ..LogConfig::default() })
+        let worker_count = Some(self.get_worker_thread_count().get());
+        Ok(LogConfig { adjust_replication, worker_count, ..LogConfig::default() })
     }
 
     /// Also creates the node's mark directory.

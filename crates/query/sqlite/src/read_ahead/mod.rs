@@ -84,7 +84,8 @@ impl ReadAhead {
             return Ok(page);
         }
         let start = page_number - page_number % GROUP_PAGE_COUNT;
-        let group = get_small_database_pages(snapshot).unwrap_or(start..start.saturating_add(GROUP_PAGE_COUNT));
+        let group = get_small_database_pages(snapshot)
+            .unwrap_or(start..start.saturating_add(GROUP_PAGE_COUNT));
         Ok(coroutine::block_on(snapshot.read_missing_page_in_group(miss, group))??)
     }
 

@@ -70,7 +70,7 @@ pub(crate) async fn run_delivery(
                     cluster.clone(),
                     config.max_requested_repairs,
                 );
-                senders.spawn(sender.run());
+                senders.spawn(pagefork_platform::follow_load(sender.run()));
             }
             delivery.queue_added.notified().await;
         }

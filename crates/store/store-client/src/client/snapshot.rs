@@ -194,7 +194,11 @@ impl Snapshot {
 
     /// Like [`Self::read_missing_page`]. While the whole database fits in the free part of the cache, it reads all
     /// of `group`, which contains the page, because a request costs several times as much as a page.
-    pub async fn read_missing_page_in_group(&self, miss: PageMiss, group: PageRange) -> Result<Bytes> {
+    pub async fn read_missing_page_in_group(
+        &self,
+        miss: PageMiss,
+        group: PageRange,
+    ) -> Result<Bytes> {
         let SnapshotState { client, info, .. } = &*self.0;
         let PagePosition { timeline_id, page_number, .. } = miss.0.position;
         let is_fork_page = timeline_id == info.timeline.id && info.timeline.parent_id.is_some();
