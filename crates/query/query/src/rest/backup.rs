@@ -52,7 +52,8 @@ const MAX_BODY_BYTES: usize = 64 << 20;
 
 pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
     // Has its own connections, so that other requests never wait behind a backup's frames.
-    let rpc = state.cluster.get_rpc_client().create_bulk_client(None);
+    let rpc =
+        state.cluster.get_rpc_client().create_bulk_client(state.environment.bulk_runtime.clone());
     let cluster = Cluster::new(rpc, Vec::new(), state.cluster.subscribe_to_map());
     // A node that is slow to read pages may still list versions from its cached indexes.
     let [version_selector, page_selector, digest_selector]: [Arc<ReplicaSelector>; 3] =
