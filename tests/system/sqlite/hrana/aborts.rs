@@ -34,6 +34,8 @@ async fn abort_a_transaction_that_a_description_rolled_back() {
     let fixture = Fixture::start().await;
     let [first, second] = &fixture.clients;
     let mut stream = HttpStream::new(MAIN_PATH);
+    // The second node would otherwise prefetch the pages of `search` with those of `items`.
+    stream.query_rows(first, "CREATE TABLE padding AS SELECT zeroblob(2000000)").await;
     stream.query_rows(first, "CREATE VIRTUAL TABLE search USING fts5(body)").await;
     stream.run_pipeline(second, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
     for node_id in fixture.cluster.list_node_ids(NodeRole::Storage) {
