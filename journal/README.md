@@ -18,6 +18,8 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [How the branch job checks every answer](decisions/benchmark-model.md)
 - [Branch ownership](decisions/branch-ownership.md)
 - [Bulk work beside quiet requests, and overload](decisions/bulk-interference.md)
+- [Two classes of threads, and as few latency threads as the load needs](decisions/thread-classes.md)
+- [Reading a cold SQLite database in batches](decisions/cold-reads.md)
 - [Builds without `.cargo/config.toml`](decisions/cargo-install.md)
 - [Dividing the catalog without changing its snapshot](decisions/catalog-modules.md)
 - [Changing the catalog's rules and snapshot](decisions/catalog-versions.md)
