@@ -53,11 +53,12 @@ pub enum SyncProgress {
 }
 
 /// Flushes a replica once it has applied `lsn`, and responds when that is durable. The response proves nothing:
-/// the log trims by its status reports.
+/// the log trims by its status reports. It also postpones the expiry of the stage's uploaded chunks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SyncSegment {
     pub segment: SegmentKey,
     pub lsn: Lsn,
+    pub stage_id: StageId,
 }
 define_request!(346, SyncSegment => ());
 

@@ -79,6 +79,15 @@ impl Uploads {
         }
     }
 
+    /// Keeps the stage's chunks while its commit waits for a slow delivery of their references.
+    pub fn renew_chunks(&self, tenant_id: TenantId, stage_id: StageId) {
+        let (mut tenants, new_expiry_time) = (self.0.lock(), Instant::now() + UPLOAD_LIFETIME);
+        let chunks = tenants.get_mut(&tenant_id).into_iter().flat_map(|tenant| &mut tenant.chunks);
+        for (_, (_, expiry_time)) in chunks.filter(|(it, _)| it.stage_id == stage_id) {
+            *expiry_time = new_expiry_time;
+        }
+    }
+
     pub fn remove_expired(&self) {
         let now = Instant::now();
         self.0.lock().retain(|_, tenant| {

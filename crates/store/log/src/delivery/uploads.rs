@@ -202,7 +202,8 @@ async fn sync_stage(node: Arc<LogNode>, routed: Routed<SyncStage>) -> Result<Syn
         for (segment, lsn) in chunks {
             delivery.uploads.await_trim(catalog, segment, lsn);
             let replicas = catalog.get_segment(segment).into_iter().flat_map(|it| &it.replicas);
-            requests.extend(replicas.map(|&node_id| (node_id, SyncSegment { segment, lsn })));
+            requests
+                .extend(replicas.map(|&node_id| (node_id, SyncSegment { segment, lsn, stage_id })));
         }
         Ok(requests)
     };

@@ -41,7 +41,8 @@ impl Node {
     }
 
     pub async fn sync_segment(self: Arc<Self>, request: SyncSegment) -> Result<()> {
-        let SyncSegment { segment: key, lsn } = request;
+        let SyncSegment { segment: key, lsn, stage_id } = request;
+        self.uploads.renew_chunks(key.tenant_id, stage_id);
         let deadline = Instant::now() + SYNC_WAIT_DURATION;
         self.wait_for_segment(key, SYNC_WAIT_DURATION, |it| it.get_applied_lsn() >= lsn).await;
         let is_durable = |segment: &Segment| segment.get_summary().durable_lsn >= lsn;

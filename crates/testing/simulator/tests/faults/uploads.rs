@@ -242,6 +242,30 @@ fn wait_for_two_disks_but_not_for_the_third() {
 }
 
 #[test]
+fn wait_for_a_slow_delivery_while_it_advances() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        // Opens the connections that are delayed.
+        fixture.tenant.write_pages(0..1, 0).await.unwrap();
+        time::sleep(DELIVERY_DURATION).await;
+        for log_node in &fixture.nodes.log_nodes {
+            for node in &fixture.nodes.storage_nodes {
+                simulation.delay_responses(&log_node.host, &node.host, Duration::from_secs(1));
+            }
+        }
+        // Each of these precedes the chunks in the segment, and takes a batch of its own.
+        for version in 0..40 {
+            fixture.tenant.write_pages(1000..1200, version).await.unwrap();
+        }
+        let (stage, start_time) = (fixture.upload_chunks().await.unwrap(), Instant::now());
+        fixture.sync_and_commit(stage).await;
+        // This exceeds the timeout of a stalled sync, and the lifetime of an upload without a renewal.
+        assert!(start_time.elapsed() > Duration::from_secs(120), "{:?}", start_time.elapsed());
+        fixture.tenant.verify_pages().await;
+    });
+}
+
+#[test]
 fn send_chunks_through_the_log_unless_every_replica_accepts_them() {
     let faults: [fn(&Simulation, &TestCluster); 4] = [
         |_, nodes| nodes.storage_nodes[0].host.pause_process(),
