@@ -94,6 +94,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Running SQL on the thread that read the request](decisions/query-event-loops.md)
 - [The CPU budget of a query node](decisions/query-cpu-budget.md)
 - [Deleted rows in a branch's bytes](decisions/sqlite-deleted-rows.md)
+- [Freeing SQLite pages without copying them](decisions/sqlite-freed-pages.md)
 - [Where a session differed from a SQLite connection](decisions/sqlite-equivalence.md)
 - [The loadable SQLite extension](decisions/sqlite-extension.md)
 - [The SQLite VFS and the connection pool](decisions/sqlite-vfs.md)
