@@ -63,7 +63,7 @@ At 1,800 the cluster refused 13% of the jobs, so a shorter wait mostly moved to 
 | The leader confirms every lookup | +720, +910 | -995, -1,345 | +37, +71 | Only on paced nodes |
 | Records wait for the next batch of lookups | +35, -335 | +770, +575 | -25, -29 | No |
 
-A trim now drops at most 1,024 records. In the new build's worst windows, the leader's longest application of an entry was 6 ms.
+A trim now drops at most 1,024 records. A pause of 5 ms between its steps was added after these runs. In the new build's worst windows, the leader's longest application of an entry was 6 ms.
 
 One run had the first five changes throughout. Its host withheld three times as much time as in the old build's run before it, and it completed 1,342 jobs/s against 1,693, so it shows nothing about them.
 
@@ -81,12 +81,31 @@ The sender now decides, from what it sees itself. [The architecture](../../docs/
 In the simulator, eight one-core nodes each ran 30 jobs/s with round trips of 2 to 4 ms. Pacing cut the writes that log nodes receive, from query nodes and from each other,
 from 31 to 11 a job. A job's 32 requests took 597 ms instead of 323, which is the price.
 
+Real processes ran `bench branch-jobs --rate 120` on eight shared cores, each with one thread and its own network namespace: four query nodes and one partition. A relay delayed
+each link by 1 ms each way. The two builds alternated, and differ by other changes of that day too. The packets include TCP's acknowledgements and the 34 HTTP responses.
+
+| A job, in the order of the runs | 86d52a43 | Paced |
+|---|---|---|
+| Packets from query nodes | 81.6, 81.5, 82.5 | 65.5, 65.3 |
+| Packets from log nodes | 32.1, 32.1, 34.0 | 13.6, 13.7 |
+| Query CPU; log CPU, ms | 19.9, 19.5, 17.1; 7.2, 7.0, 6.5 | 18.2, 17.9; 5.6, 5.8 |
+| Median read, ms | 13, 12, 12 | 27, 27 |
+| p99 first row, ms | 53, 53, 51 | 77, 76 |
+
+**The goals of 48 and 5 packets are missed, and a busy small node's read takes twice as long.** The batches account for about 3 packets on each side, by their interval. The log's others are Raft,
+delivery and probes, which hardly grow with the rate. A query node's others are HTTP, page reads and acknowledgements. These packets are cheap, so the CPU that pacing saves on a real network is
+not measured here. With the leader paused for 2 s and its successor cut off for 2 s, no job failed and no answer was wrong.
+
 Reads that share a message with records would wait for a stalled disk, so a lookup is sent again after 50 ms, and none shares while two batches of records are unanswered.
 
 A log node leads one partition by default, and a query node serves few. So a batch for each partition is already one for each peer. Messages across partitions were not built, and neither
 was an interval for page reads: a small node sends each storage node about 20 a second, which no tolerable interval combines.
 
+The 64 KiB buffer below `rustls`, which otherwise reads 4 KiB per system call, was not timed. Neither was counting the commands in flight to delay the spare follower.
+
 ## What stands in the way
+
+The target of 2,500 jobs/s within the limits was not shown.
 
 - **The log's CPU is flat,** at 1.2 to 1.4 ms a SQLite job. In a profile at 450 jobs/s, the kernel had 27%, applying entries 14%, and lookups 4%.
 - **Hand-offs.** `openraft` passes an entry through five tasks and a WAL thread, and the query node's connections share their threads with HTTP.
