@@ -15,6 +15,8 @@ use crate::{LogConfig, partition::Partition};
 const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
 /// Bounds the time for which one command holds the catalog. Storage nodes flush many seconds of records at once.
 const MAX_RECORDS_PER_TRIM: usize = 1024;
+/// Spreads the steps of a long trim, so that consecutive entries do not each wait for one.
+const TRIM_STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// A record is never dropped before this many replicas, or all if there are fewer, hold it durably.
 pub(crate) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
 /// From this backlog share on, only `MIN_DURABLE_REPLICA_COUNT` replicas are awaited, so that a slow or
@@ -50,6 +52,7 @@ pub(super) async fn run_trimmer(
             if result.is_err() || delivery.trim_candidates.lock().is_empty() {
                 break;
             }
+            time::sleep(TRIM_STEP_INTERVAL).await;
         }
         if !delivery.uploads.has_awaited_segments() {
             time::sleep(MIN_TRIM_INTERVAL).await;
