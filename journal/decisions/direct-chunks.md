@@ -74,3 +74,7 @@ an appending table without indexes and little else.
 
 **PostgreSQL's load did not change.** `pgbench --initialize` at scale 20 ran at 62 and 56 MB/s beside a local server's 120 and 101, or 51% and 55% (before: 64% and 45%; target: 80%). Its pages compress to 85 MB with the WAL.
 In a profiled run of 6.3 s, file requests waited 0.3 s for commits. The backend computed for 3.9 s, and the node's threads that serve its file requests for 2.7 s, so the limit is that path and not the log.
+
+**Fifty PostgreSQL loads on starved log nodes still stall.** With 8 MB each and 0.08 cores for each log node, none committed in 92 s. The quiet tenant's 23 writes succeeded. Their commits of WAL are below 8 MiB, so they pass through the log.
+In a second run of 62 s, two committed. The log accepted 306 MB, but the query nodes wrote 2,340 MB, and the log nodes won 26 elections, seven of them after a slow leader's handover to an equally slow peer.
+A change of leader probably makes every record in flight be sent again. Not tried: uploading small stages too while the leader is short of CPU, and suspending handovers while all voters are slow.
