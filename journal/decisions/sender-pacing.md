@@ -9,7 +9,7 @@ the leader was short of CPU, and there the query nodes were.
 ## Method
 
 [sender-pacing.patch](sender-pacing.patch) timestamps every frame, batch, entry and sync. It also switches nine variants at random every 0.4 s, in all processes at once, so
-that a regression gives each variant's own effect in one run. It has the scripts too.
+that a regression gives each variant's own effect in one run. It was made for the first version of this change, and its regression script was not kept.
 
 The runs are `bench branch-jobs --follow-urls --warm-up 12 --duration 42 --lifetime-scale 0.3` with the standard data, in release builds without LTO on a 32-vCPU VM.
 The old build (86d52a43) and the new one alternated. **The host was busy:** the vCPUs waited 50 to 207 s for it in runs of 170 s, and no run of either build kept the limits.
@@ -36,13 +36,13 @@ Mean and p99 in ms, in the old build at 1,500 jobs/s. Indented steps are parts o
 the other ready tasks of its sender, and then for a thread of its receiver, which is busy or whose vCPU must wake. A record passes about ten such hand-offs, and its entry's
 disk time is 10% of its total. At 1,800 offered jobs/s, each transit took 1.1 ms. Waiting for the previous batch or entry then adds half of the longer cycle.
 
-**The slowest records have three causes.** Of the ten worst 0.4 s windows in each of the old build's three runs:
+**The slowest records have two main causes.** Of the ten worst 0.4 s windows in each of the old build's three runs:
 
 | Cause | Windows | Longest |
 |---|---|---|
-| An entry that trims the backlog holds the catalog for 9 ms or more | 18 | 35 ms on the leader |
-| A write or sync of the WAL takes 8 ms or more, on the disk that storage nodes and snapshots share | 7 | 44 ms |
-| Neither | 5 | |
+| An entry holds the catalog for 9 ms or more. These ended when trims were bounded | 17 | 35 ms on the leader |
+| A write or sync of the WAL takes 8 ms or more, on the disk that storage nodes and snapshots share | 6 | 44 ms |
+| Neither | 7 | |
 
 Snapshots of 80 to 120 MB ran for 3%, 14% and 18% of the time, and had 0%, 49% and 34% of the slowest 1%. With the trims bounded, they had 7% in 11% of the time.
 
@@ -58,12 +58,12 @@ At 1,800 the cluster refused 13% of the jobs, so a shorter wait mostly moved to 
 | Records do not wait for the timer's next millisecond | -45, +35 | -840, -140 | +7, +18 | Yes |
 | An entry does not wait until 2 ms after the previous one | -105, +140 | -510, +100 | +26, -1 | Yes |
 | Page reads do not wait for the timer's next millisecond | +165, +120 | +115, +310 | -13, -23 | Yes. It costs storage nodes 0.17 ms a job, and saves each paced read that wait |
-| Two entries are always in flight | -195, +285 | -860, -10 | +50, +54 | No. It was no faster for clients that wait for their commits |
+| Two entries are always in flight | -195, +285 | -860, -10 | +50, +54 | No. In two noisy rounds of `hot-branch` and `fork` it was no faster |
 | Two batches of lookups are in flight | -210, +150 | -215, +260 | +2, -3 | No |
 | The leader confirms every lookup | +720, +910 | -995, -1,345 | +37, +71 | Only on paced nodes |
 | Records wait for the next batch of lookups | +35, -335 | +770, +575 | -25, -29 | No |
 
-A trim now drops at most 1,024 records. A pause of 5 ms between its steps was added after these runs. In the new build's worst windows, the leader's longest application of an entry was 6 ms.
+A trim now drops at most 1,024 records. A pause of 5 ms between its steps was added after these runs. In the new build's worst windows, the leader's longest application of an entry was 7 ms.
 
 One run had the first five changes throughout. Its host withheld three times as much time as in the old build's run before it, and it completed 1,342 jobs/s against 1,693, so it shows nothing about them.
 
@@ -99,7 +99,7 @@ not measured here. With the leader paused for 2 s and its successor cut off for 
 Reads that share a message with records would wait for a stalled disk, so a lookup is sent again after 50 ms, and none shares while two batches of records are unanswered.
 
 A log node leads one partition by default, and a query node serves few. So a batch for each partition is already one for each peer. Messages across partitions were not built, and neither
-was an interval for page reads: a small node sends each storage node about 20 a second, which no tolerable interval combines.
+was an interval for page reads: a small node sends each storage node an estimated 20 a second, which no tolerable interval combines.
 
 The 64 KiB buffer below `rustls`, which otherwise reads 4 KiB per system call, was not timed. Neither was counting the commands in flight to delay the spare follower.
 
