@@ -13,8 +13,9 @@ use crate::{cpu_probe::CpuProbe, readiness::Readiness};
 /// From this [`QueryLoad::cpu_level`] on, work often waits for a core. Instances have a low CPU weight,
 /// so they raise the level only to about 1.
 const BUSY_CPU_LEVEL: f32 = 0.75;
-/// At half of the instance limit, the level is an eighth of this.
-const MAX_INSTANCE_LEVEL: f32 = 3.0;
+/// At half of the instance limit, the level is an eighth of this. A higher one would attract forks to a slow node,
+/// because that has few instances.
+const MAX_INSTANCE_LEVEL: f32 = 1.0;
 
 #[derive(Clone)]
 pub(crate) struct NodeLoadSource {

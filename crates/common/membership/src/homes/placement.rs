@@ -13,6 +13,8 @@ use super::{
 
 /// Bounds the round trips of a refusal.
 const MAX_REFUSAL_COUNT: usize = 2;
+/// A burst of PostgreSQL starts can fill two nodes while others have room.
+const MAX_START_REFUSAL_COUNT: usize = 4;
 /// After this many nodes have had more load than expected, the next one takes the fork at any level.
 const MAX_DECLINE_COUNT: usize = 2;
 /// Added to the level up to which a node takes a fork, because a small gain is not worth another round trip.
@@ -148,6 +150,8 @@ impl Homes {
                 !routes.is_small_cluster && peer_load.cpu_level >= SATURATED_CPU_LEVEL;
             !is_limited || peer_load.has_reads && !is_saturated || admit_locally()
         };
+        let max_refusal_count =
+            if work.needs_instance { MAX_START_REFUSAL_COUNT } else { MAX_REFUSAL_COUNT };
         let (mut refusal_count, mut decline_count) = (0, 0);
         while let Some((index, max_level)) = choose_candidate(&candidates, typical_level) {
             let Candidate { node_id, load, .. } = candidates[index];
@@ -178,7 +182,7 @@ impl Homes {
                     .then_some(ForkHome::Peer(node_id))
             };
             refusal_count += 1;
-            if home.is_some() || refusal_count == MAX_REFUSAL_COUNT {
+            if home.is_some() || refusal_count == max_refusal_count {
                 return home;
             }
             candidates.remove(index);
