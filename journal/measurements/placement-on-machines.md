@@ -10,3 +10,5 @@ Each was written before its run. Processes on one machine share a kernel and its
    Do all shards load at once? Which role ends the rate below 2,000 jobs/s?
 3. On the 12 query machines again, with six log nodes, because one leader's link was full, and with cheaper starts: which rate keeps the limits, also with one slow machine?
    At three times that rate, do the admitted jobs finish, and how soon is the cluster normal afterwards?
+4. On the 100 small machines again, with widths that ignore noise and with batched requests to the log: do page reads and packets fall, and do 2,000 jobs/s keep the limits?
+5. On the 12 query machines, with the standard data set, preloaded pages and warm caches: do 500 jobs/s keep the limits, also with one slow machine?

@@ -102,20 +102,28 @@ def format_stages(stage_ms: dict[str, float]) -> str:
     return ", ".join(f"{name} {ms:.2f}" for name, ms in stages if ms >= total_ms / 50)
 
 
+def compute_job_rate(period: Report) -> float:
+    """Returns the arrivals a second that succeeded. One slow job lowers `jobs_per_second` instead."""
+    offered_rate: float = period.get("rate") or period["offered_rate"]
+    failed_count: int = period["failed_jobs"]
+    seconds: float = period["seconds"]
+    return max(offered_rate - failed_count / seconds, 1)
+
+
 def print_rate(period: Report, loads: list[Load], limit_ms: float) -> None:
-    rate = period["jobs_per_second"]
+    rate = compute_job_rate(period)
     servers = [load for load in loads if load.machine.role != "generator"]
     cores = sum(load.machine.core_count * (1 - load.shares["Stolen"]) for load in servers)
     busy_cores = sum(load.machine.core_count * load.get_busy_share() for load in servers)
     print(
-        f"{rate:.0f} jobs/s were verified on {len(servers)} machines, "
-        f"at {1000 * busy_cores / max(rate, 1):.1f} ms of CPU a job. "
+        f"{rate:.0f} jobs/s succeeded on {len(servers)} machines, "
+        f"at {1000 * busy_cores / rate:.1f} ms of CPU a job. "
         f"The limit is {1000 * cores / limit_ms:.0f} jobs/s: "
         f"{limit_ms:g} ms a job on the {cores:.0f} cores that the hosts left. "
         f"{period['failed_jobs']} jobs failed, of which {period['refused_jobs']} were refused. "
         f"The p99 was {period['first_row_p99_ms']:.0f} ms to the first row, "
         f"{period['commit_p99_ms']:.0f} for a commit and {period['page_read_p99_ms']} for a page "
-        f"read. A job made {period['page_reads'] / max(rate * period['seconds'], 1):.1f} of those.\n"
+        f"read. A job made {period['page_reads'] / (rate * period['seconds']):.1f} of those.\n"
     )
 
 
@@ -136,7 +144,7 @@ def format_mean_shares(loads: Sequence[Load]) -> list[str]:
 
 
 def print_roles(period: Report, loads: list[Load]) -> None:
-    rate, rows = max(period["jobs_per_second"], 1), []
+    rate, rows = compute_job_rate(period), []
     for role in sorted({load.machine.role for load in loads}):
         members = sorted((it for it in loads if it.machine.role == role), key=Load.get_busy_share)
         busy_shares = [members[it].get_busy_share() for it in (0, len(members) // 2, -1)]
