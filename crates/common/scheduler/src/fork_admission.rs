@@ -78,7 +78,7 @@ pub struct ForkAdmission {
     fork_counts: FxHashMap<TenantId, f64>,
     /// The mean, over recently admitted forks, of their tenant's entry in `fork_counts`.
     typical_fork_count: f64,
-    /// The moving average of the median tenant's [`ReadLoad::level`].
+    /// The moving average of [`ReadLoad::level`], for the median tenant or else the most overloaded one.
     load_level: f64,
     /// Whether the last update had a sample.
     had_samples: bool,
@@ -179,7 +179,7 @@ impl ForkAdmission {
             self.min_delay_seconds.values_mut().for_each(|it| *it = [f64::INFINITY, it[0]]);
         }
         let (mut delay_ratios, mut node_queue_length) = (Vec::new(), 0.0);
-        let mut tenant_pressures = FxHashMap::default();
+        let (mut tenant_pressures, mut max_overloaded_ratio) = (FxHashMap::default(), 0.0);
         for (tenant_id, samples) in self.samples.drain() {
             let minimums =
                 self.min_delay_seconds.entry(samples.partition_id).or_insert([f64::INFINITY; 2]);
@@ -192,6 +192,9 @@ impl ForkAdmission {
             delay_ratios.push(delay_ratio);
             node_queue_length += queue_length;
             let pressure = delay_ratio.min(queue_length / MIN_QUEUE_LENGTH) / TENANT_TARGET_FACTOR;
+            if pressure > 1.0 {
+                max_overloaded_ratio = delay_ratio.max(max_overloaded_ratio);
+            }
             if pressure > 1.0 || self.tenant_rates.contains_key(&tenant_id) {
                 let create_rate = || AdaptiveRate::new(MIN_TENANT_FORKS_PER_SECOND, now);
                 self.tenant_rates.entry(tenant_id).or_insert_with(create_rate);
@@ -199,7 +202,10 @@ impl ForkAdmission {
             }
         }
         // A few slow reads on an idle node are no load.
-        let level = (1.0 + compute_lower_median(&mut delay_ratios).min(node_queue_length)).log2();
+        let median_ratio = compute_lower_median(&mut delay_ratios).min(node_queue_length);
+        // Fair queues give the whole delay of a saturated node to its heaviest tenants. It ends only if the others'
+        // forks go elsewhere too.
+        let level = (1.0 + median_ratio.max(max_overloaded_ratio)).log2();
         self.load_level +=
             (level.min(MAX_LOAD_LEVEL) - self.load_level) * (seconds / LOAD_LEVEL_SECONDS).min(1.0);
         // A single tenant's delay may come from a queue of its own, so only that tenant's limit reacts to it.
@@ -433,6 +439,8 @@ mod tests {
             noisy_refusal_count += u32::from(!admission.try_admit_fork(now, noisy_id));
         }
         assert!(noisy_refusal_count > 15_000, "noisy_refusal_count={noisy_refusal_count}");
+        let level = admission.measure_load(now).level;
+        assert!(level > 5.0, "level={level}");
     }
 
     #[test]
