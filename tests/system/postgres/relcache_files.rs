@@ -1,6 +1,8 @@
 //! A login takes the descriptors of the system catalogs from the node's `initdb`, and their rows from its own database.
 
+use futures_util::future::join_all;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use tokio_postgres::Client;
 
 use crate::{
     fixture::*,
@@ -14,6 +16,10 @@ const INSPECT_CATALOGS: [&str; 3] = [
     "SELECT string_agg(amname || ' ' || opcname, ' ' ORDER BY amname, opcname) FROM pg_opclass JOIN pg_am ON pg_am.oid = opcmethod
         WHERE opcintype = 'integer'::regtype AND 1 = ANY (SELECT id FROM items)",
 ];
+
+async fn inspect_catalogs(session: &Client) -> Vec<String> {
+    join_all(INSPECT_CATALOGS.map(|sql| run_query(session, sql))).await
+}
 
 fn has_rebuilt_files(fixture: &Fixture) -> bool {
     VolumeFiles::find_newest(fixture).has_file("global/pg_internal.init")
@@ -40,12 +46,18 @@ pub async fn follow_changes_of_the_catalogs(major_version: u8) -> TestResult {
         for sql in statements {
             run_query(&parent_session, sql).await;
         }
-        let name = format!("fork-{index}");
-        fixture.fork_branch("main", &name, None).await;
-        for session in [fixture.connect(0, &name).await, fixture.connect(0, "main").await] {
-            for sql in INSPECT_CATALOGS {
-                let expected = run_query(&parent_session, sql).await;
-                assert_eq!(run_query(&session, sql).await, expected, "step {index}: {sql}");
+        // Autovacuum can change the parent's statistics after the fork.
+        for attempt in 0.. {
+            let expected = inspect_catalogs(&parent_session).await;
+            // The commit also flushes autovacuum's WAL.
+            run_query(&parent_session, "SELECT pg_current_xact_id()").await;
+            let name = format!("fork-{index}-{attempt}");
+            fixture.fork_branch("main", &name, None).await;
+            let fork_results = inspect_catalogs(&fixture.connect(0, &name).await).await;
+            let parent_results = inspect_catalogs(&fixture.connect(0, "main").await).await;
+            if inspect_catalogs(&parent_session).await == expected {
+                assert_eq!([&fork_results, &parent_results], [&expected; 2], "step {index}");
+                break;
             }
         }
         assert_eq!(has_rebuilt_files(&fixture), is_rebuild_expected, "step {index}");
