@@ -94,3 +94,9 @@ So most of the rest is what any new backend costs. These would reduce it, and we
 | Clone backends with warm catalog caches | 10 ms | Each fork has another position, and the server creates its caches in functions that no library can replace |
 | Start the checkpointer at its first use | 2 ms | Three kinds of request need it, and none has a hook. A missed one would hang a commit |
 | No page images in a fork that defers its persist | 0.5 ms here, and two thirds of the log's bytes | It is safe only if a checkpoint with images precedes every persist. A full disk and some writes force a persist from within a write, when the server cannot take one |
+
+## Checks
+
+The random recovery test passed on versions 15 to 18, and 30 s of `fault-test` on 15 and 18. The regression test passed on 15. On 18, the suite was run by hand beside a local server, without `encoding`,
+whose output did not end on either. Of 230 tests, 12 differed: `opr_sanity`, and 11 in the documented handling of `UNLOGGED` and of `VACUUM`'s warnings.
+A node without root reused namespaces and published its relcache files. No kernel without transparent huge pages was tested.
