@@ -120,6 +120,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No backup of all tenants has succeeded for 26 hours."
+      # Only a follower advances the metric this often.
+      - alert: PageforkArchiveLagging
+        expr: >
+          time() - max by (job) (pagefork_last_backup_timestamp_seconds) > 120
+          and max by (job) (changes(pagefork_last_backup_timestamp_seconds[26h])) > 400
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The continuous archive is over five minutes behind the cluster."
       - alert: PageforkWritesRefused
         expr: sum by (job) (rate(pagefork_statement_errors_total{code="storage_full"}[5m])) > 0
         for: 1m

@@ -6,6 +6,7 @@ use std::{
 
 use futures_util::StreamExt;
 use object_store::{ObjectStore, local::LocalFileSystem};
+use pagefork_launcher::Credentials;
 use pagefork_protocol::{Request, backup::HTTP_PATH_PREFIX};
 use pagefork_sdk::{ApiClient, ApiError, CreateBranchRequest, CreateTenantRequest, Method};
 use pagefork_test_support::{TestCluster, capture_output, use_single_nodes};
@@ -29,6 +30,16 @@ pub async fn start_cluster(segment_size: &str) -> TestCluster {
     .await
 }
 
+/// Returns a new cluster with the join secret of `source`.
+pub async fn start_replacement_cluster(source: &TestCluster) -> TestCluster {
+    TestCluster::start_with_config(BINARY_PATH, |config| {
+        use_single_nodes(config);
+        let path = Credentials::get_join_secret_path(&config.data_directory);
+        fs::copy(&source.get_credentials().join_secret_path, path).unwrap();
+    })
+    .await
+}
+
 pub struct Location {
     pub url: String,
     pub variables: Vec<(&'static str, String)>,
@@ -46,6 +57,20 @@ impl Location {
             variables: Vec::new(),
             directory,
         }
+    }
+
+    /// Makes the later commands use a new key.
+    pub fn generate_key(&mut self) {
+        let path = self.directory.path().join(format!("key-{}", self.variables.len()));
+        fs::write(&path, format!("{:064x}\n", rand::random::<u128>())).unwrap();
+        self.variables.push(("PAGEFORK_BACKUP_KEY_FILE", path.to_str().unwrap().into()));
+    }
+
+    /// Returns whether a file in the directory contains `text`.
+    pub fn contains_text(&self, text: &str) -> bool {
+        let has_text =
+            |path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(text);
+        list_files(self.directory.path()).into_iter().any(has_text)
     }
 
     /// `arguments` are a subcommand, and what follows the location. The command inherits no variable,

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::*;
 
-async fn start_recovering_cluster() -> TestCluster {
+pub async fn start_recovering_cluster() -> TestCluster {
     let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
         use_single_nodes(config);
         for role_config in [&mut config.controller, &mut config.log] {
@@ -46,6 +46,19 @@ async fn lose_backed_up_changes(
     roles: &[NodeRole],
     change_data: impl AsyncFnOnce(),
 ) -> String {
+    lose_changes(cluster, roles, async || {
+        change_data().await;
+        get_id(&location.run_command(cluster, "create").await)
+    })
+    .await
+}
+
+/// Recovers `roles` from copies that precede `change_data`.
+pub async fn lose_changes<T>(
+    cluster: &TestCluster,
+    roles: &[NodeRole],
+    change_data: impl AsyncFnOnce() -> T,
+) -> T {
     let create_copy = |&role| (cluster.list_node_ids(role)[0], tempfile::tempdir().unwrap());
     let copies = Vec::from_iter(roles.iter().map(create_copy));
     for &(node_id, ref copy) in &copies {
@@ -55,8 +68,7 @@ async fn lose_backed_up_changes(
     }
     cluster.wait_until_serving().await.unwrap();
     wait_until_readable(cluster).await;
-    change_data().await;
-    let backup_id = get_id(&location.run_command(cluster, "create").await);
+    let output = change_data().await;
     for &(node_id, ref copy) in &copies {
         cluster.erase_node(node_id).await.unwrap();
         copy_directory(copy.path(), &cluster.get_node(node_id).data_dir);
@@ -65,7 +77,7 @@ async fn lose_backed_up_changes(
         cluster.start_node(node_id).await.unwrap();
     }
     wait_until_readable(cluster).await;
-    backup_id
+    output
 }
 
 /// Returns the ID of the new backup, and those of the deleted ones.
@@ -264,7 +276,7 @@ pub async fn keep_the_last_backup_of_a_reverted_undelete() {
 }
 
 /// Loads the tenants `older` and `second_name` into separate partitions, and returns the replicas of the second.
-async fn start_partitioned_cluster(second_name: &str) -> (TestCluster, Vec<u32>) {
+pub async fn start_partitioned_cluster(second_name: &str) -> (TestCluster, Vec<u32>) {
     let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
         use_single_nodes(config);
         config.log.node_count = Some(2);

@@ -2,18 +2,24 @@
 
 mod costs;
 mod digests;
+mod drill;
+mod encryption;
+mod erasure;
 mod failed_tenants;
 mod failures;
 mod fixture;
+mod follow;
 mod forced_recovery;
 mod overlaps;
 mod page_model;
+mod passwords;
 mod pins;
 mod proxy;
 mod recovery;
 mod replacement_clusters;
 mod s3;
 mod s3_faults;
+mod tokens;
 
 use std::process::ExitCode;
 
@@ -21,8 +27,8 @@ use libtest_mimic::{Arguments, Completion};
 use pagefork_test_support::create_trial_with_requirements;
 
 macro_rules! create_trial {
-    ($test:path $(, needs $requirement:literal)?) => {
-        create_trial_with_requirements(stringify!($test), &[$($requirement)?], async || {
+    ($test:path $(, needs $($requirement:literal),+)?) => {
+        create_trial_with_requirements(stringify!($test), &[$($($requirement),+)?], async || {
             $test().await;
             Ok(Completion::Completed)
         })
@@ -40,6 +46,10 @@ fn main() -> ExitCode {
         create_trial!(digests::detect_a_page_that_the_restore_discarded),
         create_trial!(digests::compute_digests_after_the_former_head_was_collected),
         create_trial!(digests::compute_the_digest_of_a_large_segment_in_parts),
+        create_trial!(encryption::encrypt_pages_and_names),
+        create_trial!(erasure::erase_a_tenant_from_every_backup),
+        create_trial!(erasure::refuse_to_erase_during_a_restore),
+        create_trial!(erasure::erase_tenants_beside_a_follower),
         create_trial!(failed_tenants::restore_a_failed_tenant_from_its_last_backup),
         create_trial!(failed_tenants::report_a_failed_tenant_that_no_backup_has),
         create_trial!(failed_tenants::start_the_grace_period_of_a_failed_tenant_at_its_purge),
@@ -62,6 +72,19 @@ fn main() -> ExitCode {
         create_trial!(failures::separate_nested_locations),
         create_trial!(failures::outlast_node_restarts),
         create_trial!(failures::survive_killed_commands),
+        create_trial!(follow::replace_a_copy_that_lacks_a_pack),
+        create_trial!(follow::follow_a_replacement_cluster),
+        create_trial!(follow::restore_to_a_time_and_refuse_a_gap),
+        create_trial!(follow::omit_a_new_tenant_only_for_ten_seconds),
+        create_trial!(follow::archive_the_available_partitions),
+        create_trial!(follow::list_only_changed_tenants),
+        create_trial!(follow::archive_other_tenants_during_a_slow_copy),
+        create_trial!(follow::catch_up_after_an_outage_of_the_location),
+        create_trial!(follow::delete_backups_beside_a_follower),
+        create_trial!(follow::keep_the_points_that_a_recovery_abandoned),
+        create_trial!(follow::keep_a_tenant_that_only_points_have),
+        create_trial!(follow::refuse_a_missing_or_damaged_point),
+        create_trial!(follow::report_progress_with_a_backup_token),
         create_trial!(forced_recovery::keep_the_last_backup_of_lost_commits),
         create_trial!(forced_recovery::keep_the_last_backup_of_a_tenant_that_the_directory_lost),
         create_trial!(forced_recovery::refuse_the_diff_of_a_lost_fork_point_after_a_restore),
@@ -117,6 +140,17 @@ fn main() -> ExitCode {
         create_trial!(recovery::share_pages_between_forks),
         create_trial!(s3_faults::refuse_a_server_that_ignores_ranges),
         create_trial!(s3_faults::keep_the_lock_after_an_unconfirmed_root),
+        create_trial!(tokens::keep_scopes_and_revocations_through_two_restores),
+        create_trial!(tokens::keep_later_revocations_in_a_restore_in_place),
+        create_trial!(tokens::keep_the_revocations_of_deleted_tenants),
+        create_trial!(tokens::separate_the_admin_tokens_of_two_clusters),
+        create_trial!(tokens::keep_a_retired_key_retired),
+        create_trial!(tokens::refuse_to_keep_tokens_without_encryption),
+        create_trial!(tokens::keep_tokens_after_a_restore_with_another_join_secret),
+        create_trial!(tokens::refuse_the_tokens_of_other_tenants),
+        create_trial!(tokens::restore_more_tokens_than_one_message_holds),
+        create_trial!(passwords::disable_passwords_with_their_kept_tokens, needs "PostgreSQL"),
+        create_trial!(drill::lose_every_disk_under_load, needs "SeaweedFS", "PostgreSQL"),
         create_trial!(s3::recover_from_bucket, needs "SeaweedFS"),
         create_trial!(s3::report_the_versions_that_a_bucket_retains, needs "SeaweedFS"),
     ];

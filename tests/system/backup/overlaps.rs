@@ -226,7 +226,8 @@ pub async fn omit_a_tenant_that_is_deleted_after_its_listing() {
     begin_restore(&cluster, &location, "acme").await;
     let is_live = Cell::new(true);
     let delete_after_listing = async |request: &ProxiedRequest| {
-        if matches!(request.decode_body(), Some(SummarizeTenants::After(Some(_)))) && is_live.take()
+        if matches!(request.decode_body(), Some(SummarizeTenants::After { cursor: Some(_), .. }))
+            && is_live.take()
         {
             call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
         }
@@ -371,7 +372,7 @@ pub async fn omit_a_tenant_that_is_replaced_between_two_pages_of_the_listing() {
     location.run_command(&cluster, "create").await;
     let (former_id, is_replaced) = (client.get_tenant("acme").await.unwrap().id, Cell::new(false));
     let replace_tenant = async |request: &ProxiedRequest| {
-        if matches!(request.decode_body(), Some(SummarizeTenants::After(Some(_))))
+        if matches!(request.decode_body(), Some(SummarizeTenants::After { cursor: Some(_), .. }))
             && !is_replaced.replace(true)
         {
             // Only a greater ID follows the cursor.

@@ -16,7 +16,7 @@ use tokio::process::{Child, Command};
 
 use crate::{fixture::*, recovery::lose_cluster_and_restore};
 
-const SECRET_KEY: &str = "secret-key-of-the-test";
+pub const SECRET_KEY: &str = "secret-key-of-the-test";
 /// No outgoing connection takes a port of this address between its selection and the server's start.
 const HOST: &str = "127.0.0.83";
 
@@ -27,14 +27,14 @@ fn find_server() -> Option<PathBuf> {
 }
 
 /// The server ends when this is dropped.
-struct Server {
+pub struct Server {
     _process: Child,
     _socket_paths: [TempPath; 4],
     bucket: AmazonS3,
 }
 
 /// The location's variables lack the secret key.
-async fn start_server() -> (Location, Server) {
+pub async fn start_server() -> (Location, Server) {
     let mut location = Location::create_directory();
     let directory = location.directory.path();
     let credentials = json!([{"accessKey": "key", "secretKey": SECRET_KEY}]);

@@ -74,13 +74,15 @@ pub fn has_error_code(error: &anyhow::Error, code: &str) -> bool {
     error.downcast_ref().and_then(ApiError::get_code) == Some(code)
 }
 
+pub fn is_access_error(error: &anyhow::Error) -> bool {
+    ["unauthenticated", "permission_denied", "route_not_found"]
+        .iter()
+        .any(|code| has_error_code(error, code))
+}
+
 pub fn concerns_all_tenants(error: &anyhow::Error) -> bool {
-    let Some(error) = error.downcast_ref::<ApiError>() else { return false };
     matches!(
-        error,
-        ApiError::Connect { .. } | ApiError::InvalidResponse(_) | ApiError::Proxy { .. }
-    ) || matches!(
-        error.get_code(),
-        Some("unauthenticated" | "permission_denied" | "route_not_found")
-    )
+        error.downcast_ref(),
+        Some(ApiError::Connect { .. } | ApiError::InvalidResponse(_) | ApiError::Proxy { .. })
+    ) || is_access_error(error)
 }

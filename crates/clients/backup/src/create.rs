@@ -4,20 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use pagefork_protocol::{
-    backup::{CompleteBackup, GetMapVersion, TenantStatus, TenantSummary},
-    revocations::GetKeyStates,
-};
+use pagefork_protocol::backup::{CompleteBackup, GetMapVersion, TenantStatus, TenantSummary};
 use pagefork_sdk::{ApiClient, ApiError};
 use pagefork_types::TenantId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
-use tokio::sync::Semaphore;
 
 use crate::{
-    Counter, MessageList, Repository,
+    Counter, Repository,
     cluster::{concerns_all_tenants, has_error_code, send_first_request, send_read},
-    format::{FailedTenant, Root, RootExtensions, TenantEntry, TenantKey},
+    format::{Archive, FailedTenant, Root, RootExtensions, TenantEntry, TenantKey},
     job::BackupJob,
     lock::LockKind,
     pass::{Pass, get_current_time, get_restore_source},
@@ -27,7 +23,6 @@ use crate::{
 };
 
 pub(crate) const MAX_CONCURRENT_TENANTS: usize = 16;
-const MAX_LARGE_COPIES: usize = 4;
 const MAX_PASS_COUNT: usize = 3;
 /// After this many consecutive tenants were `unavailable`, the remaining changed ones are not attempted.
 const MAX_UNAVAILABLE_TENANTS: usize = 4 * MAX_CONCURRENT_TENANTS;
@@ -56,6 +51,17 @@ pub struct CreateReport {
     pub previous_backup_errors: Vec<String>,
     /// The tenants that the backup lacks, by name.
     pub failed_tenants: Vec<TenantFailure>,
+}
+
+impl CreateReport {
+    pub fn list_warnings(&self) -> impl Iterator<Item = String> {
+        self.previous_backup_errors.iter().map(|error| describe_unusable_copy(error))
+    }
+}
+
+/// `error` is one of [`CreateReport::previous_backup_errors`].
+pub(crate) fn describe_unusable_copy(error: &str) -> String {
+    format!("copied in full, because the previous backup is unusable for {error}")
 }
 
 #[derive(Debug, Serialize, thiserror::Error)]
@@ -104,30 +110,35 @@ pub async fn create_backup(
     repository: &Arc<Repository>,
     options: CreateOptions,
 ) -> Result<CreateReport> {
+    Ok(create_root(client, repository, options, None).await?.0)
+}
+
+pub(crate) async fn create_root(
+    client: &ApiClient,
+    repository: &Arc<Repository>,
+    options: CreateOptions,
+    archive: Option<Archive>,
+) -> Result<(CreateReport, Root)> {
     let CreateOptions { tenants: mut selection, is_full, verify_interval } = options;
     selection.sort();
     selection.dedup();
     let has_all_tenants = selection.is_empty();
     let counters = [&repository.uploaded_bytes, &repository.downloaded_bytes];
     let [initial_uploaded_bytes, initial_downloaded_bytes] = counters.map(Counter::get_value);
-    let job = Arc::new(BackupJob {
-        client: client.clone(),
-        repository: repository.clone(),
-        start_time: get_current_time()?,
-        large_copies: Semaphore::new(MAX_LARGE_COPIES),
-        digest_requests: Semaphore::new(MAX_CONCURRENT_TENANTS),
-        read_pages: Counter::default(),
-        verified_pages: Counter::default(),
-        previous_backup_errors: MessageList::default(),
-    });
-    let first_pass = job.begin_pass(&selection, true).await?;
+    let job = Arc::new(BackupJob::new(client, repository, get_current_time()?));
+    repository.check_key().await?;
+    let first_pass = job.begin_pass(&selection, true, None).await?;
 
     let backup = repository.run_with_lock(LockKind::Create, async |lock| {
         repository.check_range_requests().await?;
         let mut progress = Progress::default();
         if !is_full {
-            progress.entries =
-                job.load_previous_entries(&first_pass.summaries, verify_interval).await?;
+            progress.entries = (job.find_previous_entries(&first_pass.summaries).await)
+                .context("cannot build on the previous backup; --full ignores it")?;
+        }
+        // A follower checks the copies while it writes points.
+        if archive.is_none() {
+            progress.entries = job.check_copies(progress.entries, verify_interval).await?;
         }
         let pass = job.run_passes(&selection, first_pass, &mut progress).await?;
         let (mut tenants, mut failures) = (Vec::new(), Vec::new());
@@ -156,10 +167,15 @@ pub async fn create_backup(
             job.list_deleted_tenants(&selection, &tenants, &failed_tenants).await?;
         let tenant_ids = tenants.iter().map(|entry| entry.key.id);
         deleted_tenant_ids.extend(tenant_ids.filter(|id| progress.undeleted_ids.contains(id)));
-        let keys = Some(send_read(client, &GetKeyStates).await?);
+        let (keys, signing_keys) = job.fetch_keys().await?;
         lock.check_validity()?;
         let root = Root {
-            extensions: RootExtensions { keys },
+            extensions: RootExtensions {
+                keys: Some(keys),
+                signing_keys,
+                archive,
+                lagging_tenants: Vec::new(),
+            },
             created_at: pass.start_time,
             selection,
             tenants,
@@ -167,8 +183,9 @@ pub async fn create_backup(
             deleted_tenant_ids,
             failed_tenants,
             bootstrap_id: pass.bootstrap_id,
+            erased_keys: Default::default(),
         };
-        Ok(CreateReport {
+        let report = CreateReport {
             id: lock.run_write(repository.write_root(pass.backup_number, &root)).await?,
             tenant_count: root.tenants.len(),
             changed_tenant_count: progress.changed_keys.len() as u64,
@@ -178,18 +195,19 @@ pub async fn create_backup(
             downloaded_bytes: repository.downloaded_bytes.get_value() - initial_downloaded_bytes,
             previous_backup_errors: job.previous_backup_errors.take_messages(),
             failed_tenants: failures,
-        })
+        };
+        Ok((report, root))
     });
-    let report = backup.await?;
+    let (report, root) = backup.await?;
     if has_all_tenants
         && report.failed_tenants.is_empty()
         && let Err(error) =
-            send_first_request(client, &CompleteBackup { backup_id: report.id.clone() }).await
+            send_first_request(client, &CompleteBackup { backup_id: Some(report.id.clone()) }).await
     {
         let message = format!("the cluster's metrics do not show this backup: {error}");
         repository.warnings.add_message(message);
     }
-    Ok(report)
+    Ok((report, root))
 }
 
 impl BackupJob {
@@ -204,7 +222,7 @@ impl BackupJob {
         for pass_number in 1.. {
             self.copy_tenants(&pass.summaries, progress).await?;
             // This fails for a named tenant that is still deleted.
-            let next_pass = self.begin_pass(selection, false).await?;
+            let next_pass = self.begin_pass(selection, false, None).await?;
             let summaries = pass.summaries.iter().chain(&next_pass.summaries);
             progress.undeleted_ids.extend(summaries.filter(|it| is_undeleted(it)).map(|it| it.id));
 

@@ -3,12 +3,17 @@
 //! A backup's number is no evidence that it holds an older one's data: it may come from a replacement
 //! cluster that is partly restored, from another tenant with the same name, or from after a forced recovery.
 
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
-use pagefork_protocol::storage::MIN_RECOVERED_LSN;
+use pagefork_protocol::{backup::TenantDescription, storage::MIN_RECOVERED_LSN};
+use pagefork_types::Lsn;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
@@ -20,6 +25,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
+/// A follower writes 720 roots a month. A kept one that is not loaded supersedes no other.
+const MAX_LOADED_ROOTS: usize = 64;
 /// A forced recovery raises the map version to the time in microseconds, which exceeds this.
 const MIN_RECOVERED_MAP_VERSION: u64 = MIN_RECOVERED_LSN.0;
 /// Two forced recoveries are more than this many microseconds apart.
@@ -47,7 +54,8 @@ pub struct ExpiredBackups {
 /// The backups of one selection that are newer than the one under consideration.
 #[derive(Default)]
 struct NewerBackups {
-    /// Newest first.
+    kept_count: usize,
+    /// Newest first. Of a long sequence, only both ends are loaded.
     kept_backups: Vec<(String, Root)>,
     /// The oldest superseded one, with the index of the kept backup that replaces it.
     last_superseded: Option<(Root, usize)>,
@@ -59,19 +67,29 @@ struct NewerBackups {
 }
 
 impl NewerBackups {
+    fn add_kept_backup(&mut self, id: String, root: Root) {
+        if self.kept_backups.len() >= MAX_LOADED_ROOTS && self.last_superseded.is_none() {
+            self.kept_backups.remove(MAX_LOADED_ROOTS / 2);
+        }
+        self.kept_backups.push((id, root));
+        self.kept_count += 1;
+    }
+
     /// Returns a tenant of `root` that is one of `restore_sources`, or is the last copy of a tenant for which the
     /// newest backup failed. A deletion in between does not count, because an undelete or a restore followed it.
     fn find_failed_name(
         &self,
         root: &Root,
-        restore_sources: &FxHashSet<ObjectId>,
+        restore_sources: &FxHashMap<ObjectId, String>,
     ) -> Option<String> {
         let is_needed = |tenant: &&TenantEntry| {
             let has_failed = self.ids_after_failure.get(&tenant.name) == Some(&None);
-            restore_sources.contains(&tenant.manifest_id)
+            restore_sources.contains_key(&tenant.manifest_id)
                 || (has_failed && !self.tenant_keys.contains(&tenant.key))
         };
-        root.tenants.iter().find(is_needed).map(|tenant| tenant.name.clone())
+        let archived_source = restore_sources.iter().find(|(id, _)| root.is_archived_object(**id));
+        let needed_name = root.tenants.iter().find(is_needed).map(|tenant| &tenant.name);
+        needed_name.or(archived_source.map(|(_, name)| name)).cloned()
     }
 
     /// Returns, for the tenants whose last copy is in `root`, the first backups that no longer listed them.
@@ -120,31 +138,46 @@ fn describe_damaged_replacement(id: &str) -> String {
 pub async fn list_expired_backups(
     repository: &Arc<Repository>,
     kept_count: usize,
+    kept_duration: Option<Duration>,
 ) -> Result<ExpiredBackups> {
     let (mut expired, mut verifier) = (ExpiredBackups::default(), ReplacementVerifier::default());
     let recent_ids = list_recent_ids(repository).await?;
+    let young_ids = list_young_ids(repository, kept_duration).await?;
+    let mut follower_ids = repository.list_follower_ids().await?;
     let mut grace_ids = FxHashSet::default();
     // Not per selection, because a restore can read a backup of any selection.
-    let mut restore_sources = FxHashSet::default();
+    let mut restore_sources = FxHashMap::default();
     let mut newer_by_selection = BTreeMap::<_, NewerBackups>::new();
     for id in repository.list_backup_ids().await? {
-        let root = repository.read_root(&id).await?;
-        let newer = newer_by_selection.entry(root.selection.clone()).or_default();
+        let base_root = repository.read_root(&id).await?;
+        let newer = newer_by_selection.entry(base_root.selection.clone()).or_default();
+        let is_followed = base_root.get_follower_id().is_some_and(|id| follower_ids.remove(&id));
+        let is_candidate =
+            newer.kept_count >= kept_count && !is_followed && !young_ids.contains(&id);
+        // The points are deleted with their backup, so its replacement must continue them too.
+        let root = match is_candidate {
+            true => repository.add_last_copies(&id, base_root.clone()).await?,
+            false => base_root.clone(),
+        };
         let undeleted_tenant = root.tenants.iter().find(|tenant| {
             root.deleted_tenant_ids.contains(&tenant.key.id)
                 && !newer.tenant_keys.contains(&tenant.key)
         });
         if newer.oldest_id.is_none() {
-            restore_sources.extend(root.failed_tenants.iter().filter_map(|it| it.restore_source));
+            restore_sources.extend(
+                root.failed_tenants
+                    .iter()
+                    .filter_map(|it| Some((it.restore_source?, it.name.clone()))),
+            );
         }
         let failed_name = newer.find_failed_name(&root, &restore_sources);
         let omitting_ids = newer.add_tenants(&id, &root);
-        if newer.kept_backups.len() >= kept_count {
+        if is_candidate {
             if let Some(name) = failed_name {
                 expired.failed_names.insert(id.clone(), name);
             } else if let Some(index) = newer.find_replacement(repository, &root).await? {
                 let (kept_id, kept_root) = &newer.kept_backups[index];
-                (verifier.verify_replacement(repository, &root, kept_root).await)
+                (verifier.verify_replacement(repository, &base_root, kept_root).await)
                     .with_context(|| describe_damaged_replacement(kept_id))?;
                 for omitting_id in omitting_ids.intersection(&recent_ids) {
                     // Both stay, because the newer one dates the deletion.
@@ -159,7 +192,7 @@ pub async fn list_expired_backups(
                 .undeleted_names
                 .extend(undeleted_tenant.map(|it| (id.clone(), it.name.clone())));
         }
-        newer.kept_backups.push((id, root));
+        newer.add_kept_backup(id, root);
     }
     expired.deferred_ids =
         expired.superseded_ids.extract_if(.., |id| grace_ids.contains(id)).collect();
@@ -167,6 +200,23 @@ pub async fn list_expired_backups(
     expired.restore_source_ids =
         expired.superseded_ids.extract_if(.., |id| marked_ids.contains(id)).collect();
     Ok(expired)
+}
+
+/// Returns the backups whose root or last point was written within `duration`.
+async fn list_young_ids(
+    repository: &Repository,
+    duration: Option<Duration>,
+) -> Result<FxHashSet<String>> {
+    let Some(duration) = duration else { return Ok(FxHashSet::default()) };
+    let is_young = |time: SystemTime| time.elapsed().unwrap_or_default() < duration;
+    let roots = repository.list_directory(ROOT_DIRECTORY).await?;
+    let root_ids = (roots.iter().filter(|root| is_young(root.last_modified.into())))
+        .filter_map(|root| root.location.filename().map(str::to_owned));
+    let archived_ids = repository.list_archives().await?.into_iter().filter_map(|(id, points)| {
+        let end_time = SystemTime::UNIX_EPOCH + Duration::from_micros(points.last()?.end_time.0);
+        is_young(end_time).then_some(id)
+    });
+    Ok(root_ids.chain(archived_ids).collect())
 }
 
 /// Returns the backups that were published within the grace period before the latest, by the store's clock.
@@ -200,16 +250,20 @@ pub(crate) fn is_directory_continued(older_version: u64, newer_version: u64) -> 
     })
 }
 
-/// Returns whether the two manifests exclude a rollback or forced recovery of the log between them. A
+/// Returns whether the two copies exclude a rollback or forced recovery of the log between them. A
 /// recovery gives every branch a new timeline, so no timeline is live both before and after it.
-fn is_tenant_continued(older: &Manifest, newer: &Manifest) -> bool {
+pub(crate) fn is_tenant_continued(
+    older: &Manifest,
+    newer_lsn: Lsn,
+    newer: &TenantDescription,
+) -> bool {
     let has_common_live_timeline = (older.description.timelines.iter())
         .filter(|timeline| timeline.branch.is_some())
-        .filter_map(|timeline| find_timeline(&newer.description, timeline.link.id))
+        .filter_map(|timeline| find_timeline(newer, timeline.link.id))
         .any(|timeline| timeline.branch.is_some());
-    newer.description.pin_history.continues_history(&older.description.pin_history)
-        && older.lsn <= newer.lsn
-        && (newer.lsn < MIN_RECOVERED_LSN || has_common_live_timeline)
+    newer.pin_history.continues_history(&older.description.pin_history)
+        && older.lsn <= newer_lsn
+        && (newer_lsn < MIN_RECOVERED_LSN || has_common_live_timeline)
 }
 
 /// Returns whether each tenant of `older` is continued in `newer`, or was deleted by a user. A common
@@ -248,8 +302,9 @@ async fn is_superseded(
             }
             let newer_manifest = repository.read_manifest(newer).await?;
             let older_manifest = ignore_damage(repository.read_manifest(older).await)?;
-            Ok(older_manifest
-                .is_none_or(|manifest| is_tenant_continued(&manifest, &newer_manifest)))
+            Ok(older_manifest.is_none_or(|manifest| {
+                is_tenant_continued(&manifest, newer_manifest.lsn, &newer_manifest.description)
+            }))
         })
         .buffer_unordered(MAX_CONCURRENT_READS)
         .try_all(std::future::ready)

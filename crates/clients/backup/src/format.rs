@@ -1,45 +1,70 @@
-//! The stored format, version 7. `deserialize_since` marks each field that an earlier version lacks.
+//! The stored format, version 8. `deserialize_since` marks each field that an earlier version lacks.
 //!
 //! | Path | Content |
 //! |---|---|
 //! | `backups/ID` | [`Root`] |
+//! | `archive/ID/POINT` | [`Point`]. See [`PointName`] |
 //! | `tenants/KEY/manifest-OBJECT` | [`Manifest`] |
+//! | `tenants/KEY/tokens-OBJECT` | A list of `TokenInfo` |
 //! | `tenants/KEY/index-OBJECT` | [`SegmentContent`] |
 //! | `tenants/KEY/pack-OBJECT` | The header, then blocks. A block is a `PageBatch`. |
+//! | `erasures/OBJECT` | [`Erasure`] |
 //! | `locks/KIND-OBJECT` | Empty |
 //!
 //! The header is [`MAGIC`] and the version as a little-endian `u32`. A metadata object is the header,
 //! its value in `pagefork_types::codec` as a size-prefixed LZ4 block, and a little-endian CRC-64/NVME
 //! of its path and the preceding bytes. A block's CRC-64/NVME is in its [`BlockLocation`].
+//!
+//! In an encrypted location, a metadata object's version has [`ENCRYPTION_FLAG`], and each LZ4 block and each block
+//! of a pack is a message of `encryption.rs`. Checksums cover the ciphertext, which distinguishes damage from a wrong key.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
 use object_store::path::Path;
 use pagefork_protocol::{
-    backup::{TenantDescription, TenantSummary},
+    backup::{ExportedKeys, TenantDescription, TenantSummary},
     revocations::KeyStates,
 };
 use pagefork_types::{
     BootstrapId, Lsn, PageNumber, PageRange, SegmentIndex, TenantId, TimelineId, Timestamp, codec,
     define_extensions,
 };
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::tree::Tree;
+use crate::{
+    encryption::{EncryptionKey, KeyMismatch},
+    tree::Tree,
+};
 
 const MAGIC: &[u8; 8] = b"PFBACKUP";
-const FORMAT_VERSION: u32 = 7;
+const FORMAT_VERSION: u32 = 8;
+const ENCRYPTION_FLAG: u32 = 1 << 31;
 
 pub const ROOT_DIRECTORY: &str = "backups";
+pub const ARCHIVE_DIRECTORY: &str = "archive";
+pub const ERASURE_DIRECTORY: &str = "erasures";
 pub const TENANT_DIRECTORY: &str = "tenants";
 
 /// Random, so that no two writers use one path.
 pub type ObjectId = u128;
+/// The upper half of an [`ObjectId`]. The objects of one archive share it, so `delete` need not read the points.
+pub type ObjectTag = u64;
+/// The ID of the lock that one run of a follower holds.
+pub type FollowerId = u128;
+
+pub fn generate_object_id(tag: ObjectTag) -> ObjectId {
+    ObjectId::from(tag) << u64::BITS | ObjectId::from(rand::random::<u64>())
+}
+
+pub fn get_object_tag(id: ObjectId) -> ObjectTag {
+    (id >> u64::BITS) as ObjectTag
+}
 
 /// Distinguishes tenants with the same name, and those of different clusters with the same ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +78,7 @@ pub enum ObjectKind {
     Manifest,
     Index,
     Pack,
+    Tokens,
 }
 
 impl fmt::Display for ObjectKind {
@@ -61,6 +87,7 @@ impl fmt::Display for ObjectKind {
             Self::Manifest => "manifest",
             Self::Index => "index",
             Self::Pack => "pack",
+            Self::Tokens => "tokens",
         })
     }
 }
@@ -90,7 +117,7 @@ pub fn parse_object_id(path: &Path) -> Option<ObjectId> {
         id: TenantId(u64::from_str_radix(id, 16).ok()?),
         created_at: Timestamp(u64::from_str_radix(time, 16).ok()?),
     };
-    let kinds = [ObjectKind::Manifest, ObjectKind::Index, ObjectKind::Pack];
+    let kinds = [ObjectKind::Manifest, ObjectKind::Index, ObjectKind::Pack, ObjectKind::Tokens];
     let kind = kinds.into_iter().find(|candidate| candidate.to_string() == kind)?;
     ObjectId::from_str_radix(object_id, 16).ok().filter(|&id| key.format_path(kind, id) == *path)
 }
@@ -106,7 +133,7 @@ pub struct NewerFormat {
     version: u32,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Root {
     pub created_at: Timestamp,
     /// The sorted names that were requested. Empty for a backup of the whole cluster.
@@ -128,6 +155,9 @@ pub struct Root {
     pub bootstrap_id: BootstrapId,
     #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
     pub extensions: RootExtensions,
+    /// The reader has removed these tenants, and must remove them from the points too.
+    #[serde(skip)]
+    pub erased_keys: FxHashSet<TenantKey>,
 }
 
 define_extensions! {
@@ -136,6 +166,13 @@ define_extensions! {
         /// The cluster's keys after the tenants were copied. An unchanged tenant keeps its manifest, so that cannot
         /// have them.
         0 => pub keys: Option<KeyStates>,
+        /// Only an encrypted location has them. Otherwise its reader could sign tokens with a retired join secret.
+        1 => pub signing_keys: Option<ExportedKeys>,
+        /// Present if a follower wrote the root, and so may have added points to it.
+        2 => pub archive: Option<Archive>,
+        /// The tenants whose copy may lack commits from before `created_at`, each with the time until which it is
+        /// complete. For one of `failed_tenants`, that is a time at which it was not live yet.
+        3 => pub lagging_tenants: Vec<(TenantKey, Timestamp)>,
     }
 }
 
@@ -158,9 +195,79 @@ impl Root {
         self.failed_tenants.retain(|tenant| !keys.contains(&tenant.key));
         names
     }
+
+    pub fn get_follower_id(&self) -> Option<FollowerId> {
+        self.extensions.archive.as_ref().map(|archive| archive.follower_id)
+    }
+
+    /// Returns whether the object may have been written for one of this backup's points.
+    pub fn is_archived_object(&self, id: ObjectId) -> bool {
+        self.extensions
+            .archive
+            .as_ref()
+            .is_some_and(|archive| archive.object_tags.contains(&get_object_tag(id)))
+    }
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Archive {
+    pub follower_id: FollowerId,
+    /// Each object that a point uses has one of these tags, or is used by the root.
+    pub object_tags: BTreeSet<ObjectTag>,
+}
+
+/// Removes tenants from the backups that existed or were being extended. A later backup copies them anew.
 #[derive(Debug, Serialize, Deserialize)]
+pub struct Erasure {
+    pub keys: Vec<TenantKey>,
+    pub backup_ids: BTreeSet<String>,
+    /// Each stops before its next point, but may first write another root.
+    pub follower_ids: BTreeSet<FollowerId>,
+}
+
+/// The changes to the root since the previous point. The fields without a description replace those of the [`Root`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Point {
+    pub created_at: Timestamp,
+    pub map_version: u64,
+    pub keys: Option<KeyStates>,
+    pub signing_keys: Option<ExportedKeys>,
+    /// They apply before `changed_tenants`.
+    pub removed_keys: Vec<TenantKey>,
+    pub changed_tenants: Vec<TenantEntry>,
+    /// Those of `changed_tenants` that had been deleted and undeleted.
+    pub undeleted_ids: Vec<TenantId>,
+    pub failed_tenants: Vec<FailedTenant>,
+    pub lagging_tenants: Vec<(TenantKey, Timestamp)>,
+    pub extensions: codec::NoExtensions,
+}
+
+/// A point's file name is these three numbers, separated by `-`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PointName {
+    /// Consecutive from 1 within one backup.
+    pub point_number: u64,
+    /// Orders the point among the backups, as a root's number does.
+    pub backup_number: u64,
+    /// The point has no later commit.
+    pub end_time: Timestamp,
+}
+
+impl PointName {
+    pub fn format_path(self, backup_id: &str) -> Path {
+        let name = format!("{}-{}-{}", self.point_number, self.backup_number, self.end_time.0);
+        Path::from_iter([ARCHIVE_DIRECTORY, backup_id, &name])
+    }
+
+    pub fn parse(file_name: &str) -> Option<Self> {
+        let numbers: Vec<u64> =
+            file_name.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
+        let [point_number, backup_number, end_micros] = numbers.try_into().ok()?;
+        Some(Self { point_number, backup_number, end_time: Timestamp(end_micros) })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FailedTenant {
     pub name: String,
     pub key: TenantKey,
@@ -188,7 +295,16 @@ pub struct Manifest {
     pub description: TenantDescription,
     pub segments: BTreeMap<SegmentIndex, SegmentReference>,
     #[serde(deserialize_with = "codec::deserialize_since::<7, _, _>")]
-    pub extensions: codec::NoExtensions,
+    pub extensions: ManifestExtensions,
+}
+
+define_extensions! {
+    #[derive(Debug)]
+    pub struct ManifestExtensions {
+        /// The object with the tenant's token list, which may be newer than `description`. Only an encrypted location
+        /// has one, and only if the list is not empty.
+        0 => pub token_list_id: Option<ObjectId>,
+    }
 }
 
 impl Manifest {
@@ -312,14 +428,24 @@ pub fn compute_checksum(path: &Path, bytes: &[u8]) -> u64 {
     digest.finalize()
 }
 
-pub fn encode_object(path: &Path, value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = create_header();
-    bytes.extend(lz4_flex::block::compress_prepend_size(&codec::encode(value)));
+pub fn encode_object(path: &Path, value: &impl Serialize, key: Option<&EncryptionKey>) -> Vec<u8> {
+    let payload = lz4_flex::block::compress_prepend_size(&codec::encode(value));
+    let (version, payload) = match key {
+        Some(key) => {
+            (FORMAT_VERSION | ENCRYPTION_FLAG, key.encrypt_message(path, FORMAT_VERSION, payload))
+        }
+        None => (FORMAT_VERSION, payload),
+    };
+    let mut bytes = [&MAGIC[..], &version.to_le_bytes(), &payload].concat();
     bytes.extend(compute_checksum(path, &bytes).to_le_bytes());
     bytes
 }
 
-pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
+pub fn decode_object<T: DeserializeOwned>(
+    path: &Path,
+    bytes: &[u8],
+    key: Option<&EncryptionKey>,
+) -> Result<T> {
     let (content, checksum) = bytes.split_last_chunk().context("it is truncated")?;
     let (version, payload) = (content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
         .context("it is truncated, or is not an object of a backup")?;
@@ -328,7 +454,14 @@ pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T
         "its checksum does not match, so it is corrupt or truncated"
     );
     let version = u32::from_le_bytes(*version);
+    let (is_encrypted, version) = (version & ENCRYPTION_FLAG != 0, version & !ENCRYPTION_FLAG);
     ensure!(version <= FORMAT_VERSION, NewerFormat { path: path.clone(), version });
+    let payload = match (key, is_encrypted) {
+        (Some(key), true) => &key.decrypt_message(path, version, payload)?[..],
+        (None, false) => payload,
+        (None, true) => bail!(KeyMismatch::Missing),
+        (Some(_), false) => bail!(KeyMismatch::Unexpected),
+    };
     Ok(codec::decode_version(&lz4_flex::block::decompress_size_prepended(payload)?, version)?)
 }
 
@@ -395,8 +528,7 @@ mod tests {
             map_version: None,
             deleted_tenant_ids: BTreeSet::new(),
             failed_tenants: vec![failure],
-            bootstrap_id: BootstrapId::Unknown,
-            extensions: Default::default(),
+            ..Root::default()
         };
         assert_eq!(root.remove_replaced_tenants(), ["a", "c"]);
         assert_eq!(Vec::from_iter(root.tenants.iter().map(|it| it.key)), [2, 3].map(create_key));
@@ -436,22 +568,50 @@ mod tests {
         let (path, mut bytes) =
             (Path::from("a"), [&MAGIC[..], &(FORMAT_VERSION + 1).to_le_bytes()].concat());
         bytes.extend(compute_checksum(&path, &bytes).to_le_bytes());
-        assert!(decode_object::<u8>(&path, &bytes).unwrap_err().is::<NewerFormat>());
+        assert!(decode_object::<u8>(&path, &bytes, None).unwrap_err().is::<NewerFormat>());
         bytes[MAGIC.len()] += 1;
-        assert!(!decode_object::<u8>(&path, &bytes).unwrap_err().is::<NewerFormat>());
+        assert!(!decode_object::<u8>(&path, &bytes, None).unwrap_err().is::<NewerFormat>());
     }
 
     #[test]
     fn reject_damaged_and_misplaced_objects() {
         let (path, value) = (Path::from("a"), vec![7u64; 100]);
-        let bytes = encode_object(&path, &value);
-        assert_eq!(decode_object::<Vec<u64>>(&path, &bytes).unwrap(), value);
-        assert!(decode_object::<Vec<u64>>(&"b".into(), &bytes).is_err());
-        for index in 0..bytes.len() {
-            assert!(decode_object::<Vec<u64>>(&path, &bytes[..index]).is_err());
-            let mut damaged_bytes = bytes.clone();
-            damaged_bytes[index] ^= 2;
-            assert!(decode_object::<Vec<u64>>(&path, &damaged_bytes).is_err());
+        for key in [None, Some(&EncryptionKey::new(&[1; 32]))] {
+            let bytes = encode_object(&path, &value, key);
+            assert_eq!(decode_object::<Vec<u64>>(&path, &bytes, key).unwrap(), value);
+            let is_damaged = |path, bytes: &[u8]| {
+                decode_object::<Vec<u64>>(path, bytes, key)
+                    .is_err_and(|error| !error.is::<KeyMismatch>())
+            };
+            let other_path = Path::from("b");
+            assert!(is_damaged(&other_path, &bytes));
+            for index in 0..bytes.len() {
+                assert!(is_damaged(&path, &bytes[..index]));
+                let mut damaged_bytes = bytes.clone();
+                damaged_bytes[index] ^= 2;
+                assert!(is_damaged(&path, &damaged_bytes));
+            }
+        }
+    }
+
+    #[test]
+    fn reject_an_altered_object_whose_checksum_matches() {
+        let (path, key) = (Path::from("a"), EncryptionKey::new(&[1; 32]));
+        let bytes = encode_object(&path, &7u8, Some(&key));
+        let decode_with_checksum = |path: &Path, content: &[u8]| {
+            decode_object::<u8>(
+                path,
+                &[content, &compute_checksum(path, content).to_le_bytes()].concat(),
+                Some(&key),
+            )
+        };
+        let content = &bytes[..bytes.len() - 8];
+        assert_eq!(decode_with_checksum(&path, content).unwrap(), 7);
+        assert!(decode_with_checksum(&"b".into(), content).is_err());
+        for index in 0..content.len() {
+            let mut altered_content = content.to_vec();
+            altered_content[index] ^= 2;
+            assert!(decode_with_checksum(&path, &altered_content).is_err());
         }
     }
 }

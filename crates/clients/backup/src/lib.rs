@@ -11,15 +11,22 @@
 //!   verification interval.
 //! - A backup expires only if a newer, intact one continues the history of each of its tenants, or shows
 //!   that a user deleted the tenant.
+//! - A follower extends a backup with points. No rollback or forced recovery lies between two points of one backup.
 
+mod archive;
 mod blocks;
 mod cluster;
 mod create;
 mod delete;
 mod digests;
+mod encryption;
+mod erase;
+mod erasures;
 mod expiry;
+mod follow;
 mod format;
 mod job;
+mod listing;
 mod lock;
 mod object_sizes;
 mod omitted_tenants;
@@ -34,9 +41,11 @@ mod revocations;
 mod segment_backup;
 mod segment_plan;
 mod segment_verification;
+mod selection;
 mod staged_files;
 mod tenant_backup;
 mod tenant_restore;
+mod tokens;
 mod tree;
 mod upload;
 mod verify;
@@ -50,9 +59,14 @@ use std::sync::{
 use anyhow::Result;
 pub use create::{CreateOptions, CreateReport, TenantFailure, create_backup};
 pub use delete::{DeleteReport, delete_backups};
+pub use encryption::EncryptionKey;
+pub use erase::{EraseReport, ErasedTenants, erase_tenants, find_tenants_to_erase};
 pub use expiry::{ExpiredBackups, list_expired_backups};
-pub use repository::{BackupSummary, BackupTenant, Repository};
+pub use follow::{FollowEvent, FollowOptions, follow_cluster};
+pub use listing::{BackupSummary, BackupTenant};
+pub use repository::Repository;
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+pub use selection::BackupSelector;
 use tokio_util::task::AbortOnDropHandle;
 pub use verify::{VerifyReport, verify_backup};
 
@@ -88,4 +102,9 @@ fn spawn_task<T: Send + 'static>(
 ) -> impl Future<Output = Result<T>> + Send {
     let task = AbortOnDropHandle::new(tokio::spawn(future));
     async move { task.await? }
+}
+
+/// Rounds down to a second.
+fn convert_time(time: pagefork_types::Timestamp) -> jiff::Timestamp {
+    jiff::Timestamp::from_second((time.0 / 1_000_000) as i64).unwrap_or(jiff::Timestamp::MAX)
 }

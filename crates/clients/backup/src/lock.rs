@@ -2,6 +2,8 @@
 //!
 //! Each side writes its lock and then lists the other's, so at least one of them sees the conflict.
 //! Ages come from the store's clock. A holder stops long before others ignore its lock.
+//!
+//! A follower's lock excludes no command. It keeps `delete` from removing the follower's newest backup.
 
 use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
@@ -9,22 +11,25 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
-use object_store::{ObjectStoreExt, PutPayload, path::Path};
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload, path::Path};
+use rustc_hash::FxHashSet;
 
-use crate::{Repository, repository::WriteError};
+use crate::{Repository, format::FollowerId, repository::WriteError};
 
 pub(crate) const LOCK_DIRECTORY: &str = "locks";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 const VALID_SECONDS: u64 = 180;
-const EXPIRY_SECONDS: i64 = 600;
+pub(crate) const EXPIRY_SECONDS: i64 = 600;
 
 #[derive(Clone, Copy)]
 pub enum LockKind {
     Create,
     Delete,
+    Follow,
 }
 
 pub struct Lock {
+    pub id: u128,
     path: Path,
     start_time: SystemTime,
     /// The time from `start_time` to the start of the last successful write.
@@ -72,23 +77,29 @@ impl Lock {
         Ok(())
     }
 
-    async fn check_conflicts(&self, repository: &Repository, other_command: &str) -> Result<()> {
+    /// Returns the objects of `locks/`, each with whether it has expired.
+    pub async fn list_locks(&self, repository: &Repository) -> Result<Vec<(Path, bool)>> {
         let locks = repository.list_directory(LOCK_DIRECTORY).await?;
         let own_lock = locks.iter().find(|lock| lock.location == self.path);
         let now =
             own_lock.ok_or_else(|| anyhow!("the store does not list {}", self.path))?.last_modified;
-        for lock in &locks {
-            let name = lock.location.filename().unwrap_or_default();
-            if !name.starts_with(other_command) {
+        let is_expired =
+            |lock: &ObjectMeta| (now - lock.last_modified).num_seconds() > EXPIRY_SECONDS;
+        Ok(locks.iter().map(|lock| (lock.location.clone(), is_expired(lock))).collect())
+    }
+
+    async fn check_conflicts(&self, repository: &Repository, other_command: &str) -> Result<()> {
+        for (path, is_expired) in self.list_locks(repository).await? {
+            let name = path.filename().unwrap_or_default();
+            if !(name.starts_with(other_command) || is_expired && name.starts_with("follow-")) {
                 continue;
             }
             ensure!(
-                (now - lock.last_modified).num_seconds() > EXPIRY_SECONDS,
+                is_expired,
                 "`backup {other_command}` is running on this location. If it was killed or has failed, its lock \
-                 {} expires {EXPIRY_SECONDS} s later",
-                lock.location
+                 {path} expires {EXPIRY_SECONDS} s later"
             );
-            repository.remove_lock(&lock.location).await;
+            repository.remove_lock(&path).await;
         }
         Ok(())
     }
@@ -99,8 +110,8 @@ pub(crate) fn is_version_id(version: Option<String>) -> bool {
     version.is_some_and(|version| !matches!(version.as_str(), "" | "null"))
 }
 
-fn generate_lock_path(command: &str) -> Path {
-    format!("{LOCK_DIRECTORY}/{command}-{:032x}", rand::random::<u128>()).into()
+fn format_lock_path(command: &str, id: u128) -> Path {
+    format!("{LOCK_DIRECTORY}/{command}-{id:032x}").into()
 }
 
 impl Repository {
@@ -110,12 +121,14 @@ impl Repository {
         operation: impl AsyncFnOnce(&Lock) -> Result<T>,
     ) -> Result<T> {
         let (command, other_command) = match kind {
-            LockKind::Create => ("create", "delete"),
-            LockKind::Delete => ("delete", "create"),
+            LockKind::Create => ("create", Some("delete")),
+            LockKind::Delete => ("delete", Some("create")),
+            LockKind::Follow => ("follow", None),
         };
-        let path = generate_lock_path(command);
+        let id = rand::random();
         let lock = Lock {
-            path,
+            id,
+            path: format_lock_path(command, id),
             start_time: SystemTime::now(),
             renewal_seconds: 0.into(),
             has_unconfirmed_write: false.into(),
@@ -129,7 +142,10 @@ impl Repository {
             }
         };
         let locked_operation = async {
-            lock.check_conflicts(self, other_command).await?;
+            if let Some(other_command) = other_command {
+                lock.check_conflicts(self, other_command).await?;
+                self.refresh_erasures().await?;
+            }
             operation(&lock).await
         };
         let result = tokio::select! {
@@ -147,7 +163,7 @@ impl Repository {
         if self.directory.is_some() {
             return Ok(());
         }
-        let path = generate_lock_path("create");
+        let path = format_lock_path("create", rand::random());
         let write = self.store.put(&path, "abc".into()).await;
         write.map_err(|error| anyhow!("cannot write backup object {path}: {error}"))?;
         let result = self.store.get_range(&path, 1..2).await;
@@ -160,6 +176,13 @@ impl Repository {
         bail!(
             "no backup was created, because a restore needs a server that answers a range request with status 206: {cause}"
         )
+    }
+
+    /// Includes expired locks, until a `create` or `delete` removes them.
+    pub(crate) async fn list_follower_ids(&self) -> Result<FxHashSet<FollowerId>> {
+        let locks = self.list_directory(LOCK_DIRECTORY).await?;
+        let ids = locks.iter().filter_map(|lock| lock.location.filename()?.strip_prefix("follow-"));
+        Ok(ids.filter_map(|id| FollowerId::from_str_radix(id, 16).ok()).collect())
     }
 
     /// A lock that remains expires, so a failure does not fail the command.
@@ -182,7 +205,7 @@ mod tests {
     #[tokio::test]
     async fn warn_about_a_lock_that_cannot_be_removed() {
         let directory = tempfile::tempdir().unwrap();
-        let repository = Repository::open(directory.path().to_str().unwrap(), false).unwrap();
+        let repository = Repository::open(directory.path().to_str().unwrap(), false, None).unwrap();
         let replace_with_directory = async |lock: &Lock| {
             let path = directory.path().join(lock.path.as_ref());
             fs::remove_file(&path)?;

@@ -8,7 +8,7 @@ use pagefork_protocol::backup::{
     GetBootstrapId, GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantStatus,
     TenantSummary,
 };
-use pagefork_types::{BootstrapId, TenantId, Timestamp};
+use pagefork_types::{BootstrapId, PartitionId, TenantId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{self, Instant};
 
@@ -60,8 +60,13 @@ fn is_incomplete(summary: &TenantSummary) -> bool {
 
 impl BackupJob {
     /// Leaves out a tenant that is being restored or that its partition lacks, unless `selection` names it or an
-    /// earlier backup has it.
-    pub async fn begin_pass(&self, selection: &[String], is_first: bool) -> Result<Pass> {
+    /// earlier backup has it. See [`SummarizeTenants::After`] for `partition_ids`.
+    pub async fn begin_pass(
+        &self,
+        selection: &[String],
+        is_first: bool,
+        partition_ids: Option<Vec<PartitionId>>,
+    ) -> Result<Pass> {
         let backup_number = self.repository.get_next_number().await?;
         let start_time = get_current_time()?;
         let map_version = match is_first {
@@ -75,12 +80,13 @@ impl BackupJob {
         loop {
             let request = match selection.get(summaries.len()) {
                 Some(name) => SummarizeTenants::Named(name.clone()),
-                None if selection.is_empty() => SummarizeTenants::After(
-                    summaries
+                None if selection.is_empty() => SummarizeTenants::After {
+                    cursor: summaries
                         .last()
                         .map(|last| (last.name.clone(), last.id))
                         .or(first_cursor.clone()),
-                ),
+                    partition_ids: partition_ids.clone(),
+                },
                 None => break,
             };
             let page = send_read(&self.client, &request).await?;
@@ -104,7 +110,10 @@ impl BackupJob {
             for summary in incomplete_tenants {
                 summaries.extend(self.wait_for_tenant_change(summary, deadline).await?);
             }
-            self.check_cluster_restore(bootstrap_id, &summaries).await?;
+            // A follower's first backup has passed this check.
+            if partition_ids.is_none() {
+                self.check_cluster_restore(bootstrap_id, &summaries).await?;
+            }
         }
         ensure!(
             is_directory_continued(map_version, send_read(&self.client, &GetMapVersion).await?),
@@ -123,19 +132,29 @@ impl BackupJob {
         entries: &[TenantEntry],
         failed_tenants: &[FailedTenant],
     ) -> Result<BTreeSet<TenantId>> {
-        let mut omitted_ids = BTreeSet::new();
+        let (mut omitted_ids, mut is_archive_read) = (BTreeSet::new(), false);
         for id in self.repository.list_backup_ids().await? {
             // `--full` must work beside any root. The tenants of an unread one do not count as deleted.
-            if let Ok(root) = self.repository.read_root(&id).await
+            if let Ok(mut root) = self.repository.read_root(&id).await
                 && root.selection == selection
             {
+                // The successor of each earlier archive has confirmed the deletions in that one.
+                if root.extensions.archive.is_some()
+                    && !std::mem::replace(&mut is_archive_read, true)
+                {
+                    root = self.repository.add_last_copies(&id, root).await?;
+                }
                 omitted_ids.extend(root.tenants.iter().map(|tenant| tenant.key.id));
             }
         }
         for key in entries.iter().map(|it| it.key).chain(failed_tenants.iter().map(|it| it.key)) {
             omitted_ids.remove(&key.id);
         }
-        // An unconfirmed deletion only retains a backup, until a later one confirms it.
+        Ok(self.confirm_deletions(omitted_ids).await)
+    }
+
+    /// An unconfirmed deletion only retains a backup, until a later one confirms it.
+    pub async fn confirm_deletions(&self, omitted_ids: BTreeSet<TenantId>) -> BTreeSet<TenantId> {
         let deleted_ids = stream::iter(omitted_ids)
             .map(|tenant_id| async move {
                 let request = IsTenantDeleted { tenant_id };
@@ -146,7 +165,7 @@ impl BackupJob {
             .buffer_unordered(MAX_CONCURRENT_REQUESTS)
             .take_while(|result| std::future::ready(result.is_ok()))
             .filter_map(|result| std::future::ready(result.ok().flatten()));
-        Ok(deleted_ids.collect().await)
+        deleted_ids.collect().await
     }
 
     /// Gives each of `failed_tenants` that lacks a `restore_source` the one of its previous failure, unless it was
@@ -181,17 +200,30 @@ impl BackupJob {
         &self,
         names: FxHashMap<String, Option<RestoreSource>>,
     ) -> Result<FxHashSet<String>> {
-        let mut found_names = FxHashSet::default();
+        let (mut found_names, mut follower_ids) = (FxHashSet::default(), FxHashSet::default());
         if names.is_empty() {
             return Ok(found_names);
         }
         for id in self.repository.list_backup_ids().await? {
-            let Some(root) = ignore_damage(self.repository.read_root(&id).await)? else { continue };
-            for tenant in root.tenants {
+            let Some(mut root) = ignore_damage(self.repository.read_root(&id).await)? else {
+                continue;
+            };
+            // A follower's root has the last copies of its earlier points.
+            if root.get_follower_id().is_some_and(|id| follower_ids.insert(id))
+                || names.values().flatten().any(|&source| root.is_archived_object(source))
+            {
+                root = self.repository.add_last_copies(&id, root).await?;
+            }
+            for tenant in &root.tenants {
                 let Some(source) = names.get(&tenant.name) else { continue };
-                if source.is_none_or(|source| source == tenant.manifest_id) {
-                    found_names.insert(tenant.name);
+                if source.is_none_or(|source| {
+                    source == tenant.manifest_id || root.is_archived_object(source)
+                }) {
+                    found_names.insert(tenant.name.clone());
                 }
+            }
+            if found_names.len() == names.len() {
+                break;
             }
         }
         Ok(found_names)
@@ -282,11 +314,12 @@ impl BackupJob {
         Ok(names)
     }
 
-    /// Returns the newest readable backup of a whole cluster.
+    /// Returns the newest readable backup of a whole cluster, at its last point.
     async fn find_cluster_backup(&self) -> Result<Option<(String, Root)>> {
-        for id in self.repository.list_backup_ids().await? {
+        for id in self.repository.list_ids_by_last_point().await? {
             let root = ignore_damage(self.repository.read_root(&id).await)?;
             if let Some(root) = root.filter(|root| root.selection.is_empty()) {
+                let root = self.repository.add_intact_points(&id, root).await?;
                 return Ok(Some((id, root)));
             }
         }

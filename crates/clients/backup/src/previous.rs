@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use pagefork_protocol::backup::TenantSummary;
 use pagefork_types::{Timestamp, mix_bits};
@@ -37,13 +37,11 @@ fn is_verification_due(
 
 impl BackupJob {
     /// Omits a tenant whose previous copy is found damaged, so that it is copied in full.
-    pub async fn load_previous_entries(
+    pub async fn check_copies(
         self: &Arc<Self>,
-        summaries: &[TenantSummary],
+        previous_entries: FxHashMap<TenantKey, TenantEntry>,
         verify_interval: Duration,
     ) -> Result<FxHashMap<TenantKey, TenantEntry>> {
-        let previous_entries = (self.find_previous_entries(summaries).await)
-            .context("cannot build on the previous backup; --full ignores it")?;
         let sizes = Arc::new(self.list_object_sizes(&previous_entries).await?);
         let mut checks = stream::iter(previous_entries.into_values())
             .map(|entry| {
@@ -90,8 +88,9 @@ impl BackupJob {
             self.verified_pages.add_value(page_count as usize);
             return Ok(TenantEntry { verified_at: self.start_time, ..entry });
         }
-        let segments = self.repository.read_manifest(&entry).await?.segments;
-        let mut indexes = stream::iter(segments.into_values())
+        let manifest = self.repository.read_manifest(&entry).await?;
+        self.repository.read_token_list(entry.key, &manifest).await?;
+        let mut indexes = stream::iter(manifest.segments.into_values())
             .map(|reference| self.repository.read_index(entry.key, reference.index_id))
             .buffer_unordered(MAX_CONCURRENT_INDEXES);
         while let Some(content) = indexes.next().await {
@@ -103,20 +102,20 @@ impl BackupJob {
 
     /// Finds each tenant's newest entry, back to the newest backup of the whole cluster that did not fail for
     /// it, or to a damaged root.
-    async fn find_previous_entries(
+    pub async fn find_previous_entries(
         &self,
         summaries: &[TenantSummary],
     ) -> Result<FxHashMap<TenantKey, TenantEntry>> {
         let mut missing_keys: FxHashSet<_> = summaries.iter().map(TenantKey::from).collect();
         let mut entries = FxHashMap::default();
-        for id in self.repository.list_backup_ids().await? {
+        for id in self.repository.list_ids_by_last_point().await? {
             let root = match self.repository.read_root(&id).await {
                 Err(error) if is_damage(&error) => {
                     (self.previous_backup_errors)
                         .add_message(format!("the tenants of backup {id}: {error:#}"));
                     break;
                 }
-                result => result?,
+                result => self.repository.add_last_copies(&id, result?).await?,
             };
             let found_entries = root.tenants.into_iter().filter(|it| missing_keys.remove(&it.key));
             entries.extend(found_entries.map(|entry| (entry.key, entry)));

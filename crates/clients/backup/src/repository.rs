@@ -1,6 +1,6 @@
 //! The location that holds backups: its objects, and its list of backups.
 
-use std::{env, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, env, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use object_store::{
@@ -10,15 +10,18 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
-use pagefork_types::{PageBatch, Timestamp};
-use rustc_hash::FxHashMap;
+use pagefork_protocol::token_list::TokenInfo;
+use pagefork_types::PageBatch;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::Mutex;
 
 use crate::{
     Counter, MessageList,
+    encryption::{EncryptionKey, KeyMismatch},
     format::{
-        BlockLocation, Manifest, NewerFormat, ObjectId, ObjectKind, ROOT_DIRECTORY, Root,
-        SegmentContent, TenantEntry, TenantKey, compute_checksum, decode_object, encode_object,
+        BlockLocation, Erasure, Manifest, NewerFormat, ObjectId, ObjectKind, ObjectTag, PointName,
+        ROOT_DIRECTORY, Root, SegmentContent, TenantEntry, TenantKey, compute_checksum,
+        decode_object, encode_object, generate_object_id,
     },
     upload::Uploader,
 };
@@ -46,6 +49,11 @@ pub(crate) struct WriteError {
     pub cause: anyhow::Error,
 }
 
+/// Returns whether an intact object needs another release or another key.
+pub(crate) fn is_incompatibility(error: &anyhow::Error) -> bool {
+    error.is::<NewerFormat>() || error.is::<KeyMismatch>()
+}
+
 pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
     error.is::<DamagedObject>() || error.is::<MissingObject>()
 }
@@ -61,42 +69,15 @@ pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
 pub struct Repository {
     pub(crate) store: Arc<dyn ObjectStore>,
     uploader: Uploader,
+    key: Option<EncryptionKey>,
+    /// `None` before the first listing.
+    pub(crate) erasures: Mutex<Option<BTreeMap<Path, Erasure>>>,
     /// `None` for a bucket.
     pub(crate) directory: Option<PathBuf>,
     pub uploaded_bytes: Counter,
     pub downloaded_bytes: Counter,
     /// What the user must be told, whether or not the command succeeds.
     pub warnings: MessageList,
-}
-
-pub(crate) struct RestoreSource {
-    pub id: String,
-    pub root: Root,
-    /// `id`, and the backups that supply the tenants for which it failed.
-    pub source_ids: Vec<String>,
-}
-
-#[derive(Debug, Serialize)]
-pub struct BackupSummary {
-    pub id: String,
-    pub created_at: Option<jiff::Timestamp>,
-    /// `cluster`, `tenants`, or `damaged` if the root cannot be read.
-    pub scope: &'static str,
-    pub tenant_count: usize,
-    pub failed_tenant_count: usize,
-    pub branch_count: u64,
-}
-
-#[derive(Debug, Serialize)]
-pub struct BackupTenant {
-    pub name: String,
-    pub id: u64,
-    pub created_at: Option<jiff::Timestamp>,
-    pub branch_count: u64,
-}
-
-fn convert_time(time: Timestamp) -> Option<jiff::Timestamp> {
-    jiff::Timestamp::from_second((time.0 / 1_000_000) as i64).ok()
 }
 
 fn open_bucket(location: &str, read_timeout: &str) -> Result<Arc<dyn ObjectStore>> {
@@ -140,7 +121,7 @@ fn describe_read_error(path: &Path, error: object_store::Error) -> anyhow::Error
 
 impl Repository {
     /// `location` is `s3://BUCKET[/PREFIX]` or a directory, which is created if `may_create`.
-    pub fn open(location: &str, may_create: bool) -> Result<Arc<Self>> {
+    pub fn open(location: &str, may_create: bool, key: Option<EncryptionKey>) -> Result<Arc<Self>> {
         let (store, upload_store) = match location.split_once("://") {
             Some(("s3", location)) => {
                 (open_bucket(location, READ_TIMEOUT)?, open_bucket(location, TRANSFER_TIMEOUT)?)
@@ -164,11 +145,17 @@ impl Repository {
         Ok(Arc::new(Self {
             store,
             uploader: Uploader::new(upload_store),
+            key,
+            erasures: Mutex::default(),
             directory,
             uploaded_bytes,
             downloaded_bytes,
             warnings: MessageList::default(),
         }))
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.key.is_some()
     }
 
     pub(crate) async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
@@ -187,21 +174,28 @@ impl Repository {
         &self,
         key: TenantKey,
         kind: ObjectKind,
+        tag: ObjectTag,
         value: &impl Serialize,
     ) -> Result<ObjectId> {
-        let object_id = rand::random();
+        let object_id = generate_object_id(tag);
         let path = key.format_path(kind, object_id);
-        self.write_bytes(&path, encode_object(&path, value)).await?;
+        self.write_value(&path, value).await?;
         Ok(object_id)
+    }
+
+    pub(crate) async fn write_value(&self, path: &Path, value: &impl Serialize) -> Result<()> {
+        self.write_bytes(path, encode_object(path, value, self.key.as_ref())).await
     }
 
     pub(crate) async fn read_object<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
         let bytes = async { self.store.get(path).await?.bytes().await }.await;
         let bytes = bytes.map_err(|error| describe_read_error(path, error))?;
         self.downloaded_bytes.add_value(bytes.len());
-        decode_object(path, &bytes).map_err(|error| match error.is::<NewerFormat>() {
-            true => error,
-            false => error.context(DamagedObject(path.clone())),
+        decode_object(path, &bytes, self.key.as_ref()).map_err(|error| {
+            match is_incompatibility(&error) {
+                true => error,
+                false => error.context(DamagedObject(path.clone())),
+            }
         })
     }
 
@@ -216,6 +210,15 @@ impl Repository {
         let manifest: Manifest = self.read_object(&path).await?;
         manifest.check_segments().context(DamagedObject(path))?;
         Ok(manifest)
+    }
+
+    pub(crate) async fn read_token_list(
+        &self,
+        key: TenantKey,
+        manifest: &Manifest,
+    ) -> Result<Vec<TokenInfo>> {
+        let Some(object_id) = manifest.extensions.token_list_id else { return Ok(Vec::new()) };
+        self.read_object(&key.format_path(ObjectKind::Tokens, object_id)).await
     }
 
     pub(crate) async fn read_index(&self, key: TenantKey, id: ObjectId) -> Result<SegmentContent> {
@@ -237,7 +240,34 @@ impl Repository {
             "backup object {path} is damaged: the checksum of bytes {range:?} does not match, so it \
              is corrupt or truncated"
         );
-        Ok(PageBatch::from_bytes(bytes))
+        Ok(PageBatch::from_bytes(match &self.key {
+            Some(key) => key.decrypt_message(&path, block.offset, &bytes)?.into(),
+            None => bytes,
+        }))
+    }
+
+    /// Returns the stored form of a block at `offset` of the pack at `path`.
+    pub(crate) fn encode_block<'a>(
+        &self,
+        path: &Path,
+        offset: u32,
+        block: &'a [u8],
+    ) -> Cow<'a, [u8]> {
+        match &self.key {
+            Some(key) => key.encrypt_message(path, offset, block.to_vec()).into(),
+            None => block.into(),
+        }
+    }
+
+    /// Keeps a location from getting backups with different keys, or with and without one.
+    pub(crate) async fn check_key(&self) -> Result<()> {
+        for (_, id) in self.list_numbered_ids().await? {
+            match self.read_root(&id).await {
+                Err(error) if is_damage(&error) || error.is::<NewerFormat>() => {}
+                result => return result.map(drop),
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn format_root_path(backup_id: &str) -> Path {
@@ -245,7 +275,8 @@ impl Repository {
     }
 
     pub(crate) async fn read_root(&self, backup_id: &str) -> Result<Root> {
-        self.read_object(&Self::format_root_path(backup_id)).await
+        let root = self.read_object(&Self::format_root_path(backup_id)).await?;
+        self.apply_erasures(backup_id, root).await
     }
 
     /// Returns each backup's sequence number and ID, by descending number.
@@ -260,14 +291,30 @@ impl Repository {
         Ok(ids)
     }
 
-    /// Newest first. Only backups that overlapped share a number, and their start times order them.
+    /// Newest first, by their roots.
     pub(crate) async fn list_backup_ids(&self) -> Result<Vec<String>> {
-        let mut sort_keys = Vec::new();
-        for group in self.list_numbered_ids().await?.chunk_by(|left, right| left.0 == right.0) {
-            for (number, id) in group {
-                let root =
-                    if group.len() > 1 { ignore_damage(self.read_root(id).await)? } else { None };
-                sort_keys.push((*number, root.map(|root| root.created_at), id.clone()));
+        self.sort_backup_ids(|_| None).await
+    }
+
+    /// Newest first, each by its last point if it has one. Only backups that overlapped share a number, and their
+    /// times order them.
+    pub(crate) async fn sort_backup_ids(
+        &self,
+        get_last_point: impl Fn(&str) -> Option<PointName>,
+    ) -> Result<Vec<String>> {
+        let create_sort_key = |(number, id): (u64, String)| match get_last_point(&id) {
+            Some(point) => (point.backup_number, Some(point.end_time), id),
+            None => (number, None, id),
+        };
+        let mut sort_keys =
+            Vec::from_iter(self.list_numbered_ids().await?.into_iter().map(create_sort_key));
+        sort_keys.sort();
+        for group in sort_keys.chunk_by_mut(|left, right| left.0 == right.0) {
+            let is_shared_number = group.len() > 1;
+            for (_, time, id) in group {
+                if is_shared_number && time.is_none() {
+                    *time = ignore_damage(self.read_root(id).await)?.map(|root| root.created_at);
+                }
             }
         }
         sort_keys.sort();
@@ -281,136 +328,7 @@ impl Repository {
     /// Publishes a backup. Its sequence number orders it, whatever the machine's clock shows.
     pub(crate) async fn write_root(&self, number: u64, root: &Root) -> Result<String> {
         let id = format!("{number}-{:08x}", rand::random::<u32>());
-        let path = Self::format_root_path(&id);
-        self.write_bytes(&path, encode_object(&path, root)).await?;
+        self.write_value(&Self::format_root_path(&id), root).await?;
         Ok(id)
-    }
-
-    /// Returns the backup `backup_id`, or else the newest that contains every tenant of `names`, or
-    /// without names the newest of the whole cluster. Its `tenants` are reduced to `names`.
-    async fn find_backup(
-        &self,
-        backup_id: Option<&str>,
-        names: &[String],
-    ) -> Result<(String, Root)> {
-        let mut ids = self.list_backup_ids().await?;
-        if let Some(backup_id) = backup_id {
-            ids.retain(|id| id == backup_id);
-            ensure!(!ids.is_empty(), "backup {backup_id:?} does not exist");
-        }
-        for id in ids {
-            // Skipping an unreadable root could silently select older data.
-            let mut root = (self.read_root(&id).await).with_context(|| {
-                format!("cannot read backup {id}; `backup list` shows the others")
-            })?;
-            for name in root.remove_replaced_tenants() {
-                self.warnings.add_message(format!(
-                    "backup {id} has two tenants named {name:?}; the one that was deleted during the backup is ignored"
-                ));
-            }
-            if names.is_empty() {
-                if root.selection.is_empty() || backup_id.is_some() {
-                    return Ok((id, root));
-                }
-            } else {
-                root.tenants.retain(|tenant| names.contains(&tenant.name));
-                root.failed_tenants.retain(|tenant| names.contains(&tenant.name));
-                for tenant in root.failed_tenants.extract_if(.., |_| backup_id.is_none()) {
-                    (self.warnings)
-                        .add_message(format!("backup {id} failed for tenant {:?}", tenant.name));
-                }
-                let has_name = |name: &String| {
-                    root.tenants.iter().any(|it| it.name == *name)
-                        || root.failed_tenants.iter().any(|it| it.name == *name)
-                };
-                if names.iter().all(has_name) {
-                    return Ok((id, root));
-                }
-            }
-        }
-        match (backup_id, names) {
-            (_, []) => {
-                bail!("the location has no backup of a whole cluster; name a backup or a tenant")
-            }
-            (None, _) => bail!("no backup contains the tenants {names:?}"),
-            (Some(id), _) => bail!("backup {id:?} does not contain the tenants {names:?}"),
-        }
-    }
-
-    /// Like [`Self::find_backup`], but takes each failed tenant from the newest backup that has it, or the source of
-    /// its incomplete restore. With `backup_id`, only older backups count. The root's `failed_tenants` are those that
-    /// none has.
-    pub(crate) async fn select_restore_source(
-        &self,
-        backup_id: Option<&str>,
-        names: &[String],
-    ) -> Result<RestoreSource> {
-        let (id, mut root) = self.find_backup(backup_id, names).await?;
-        let mut source_ids = vec![id.clone()];
-        let other_ids = self.list_backup_ids().await?.into_iter();
-        for other_id in other_ids.skip_while(|other_id| backup_id.is_some() && *other_id != id) {
-            if root.failed_tenants.is_empty() {
-                break;
-            }
-            // Skipping an unreadable root could silently select older data.
-            let Some(other_root) = ignore_damage(self.read_root(&other_id).await)? else {
-                self.warnings.add_message(format!(
-                    "backup {other_id} is damaged, so no older one was searched"
-                ));
-                break;
-            };
-            let mut entries: FxHashMap<_, _> =
-                other_root.tenants.into_iter().map(|entry| (entry.name.clone(), entry)).collect();
-            let failed_count = root.failed_tenants.len();
-            root.failed_tenants.retain(|tenant| {
-                let entry = entries.remove(&tenant.name).filter(|entry| {
-                    entry.key == tenant.key || Some(entry.manifest_id) == tenant.restore_source
-                });
-                let Some(entry) = entry else { return true };
-                self.warnings.add_message(format!(
-                    "backup {id} failed for tenant {:?}, which is taken from backup {other_id}",
-                    tenant.name
-                ));
-                root.tenants.push(entry);
-                false
-            });
-            if root.failed_tenants.len() < failed_count {
-                source_ids.push(other_id);
-            }
-        }
-        Ok(RestoreSource { id, root, source_ids })
-    }
-
-    /// Newest first.
-    pub async fn list_backups(&self) -> Result<Vec<BackupSummary>> {
-        let mut summaries = Vec::new();
-        for id in self.list_backup_ids().await? {
-            let root = ignore_damage(self.read_root(&id).await)?;
-            let tenants = root.as_ref().map_or(&[][..], |root| &root.tenants);
-            summaries.push(BackupSummary {
-                id,
-                created_at: root.as_ref().and_then(|root| convert_time(root.created_at)),
-                scope: match &root {
-                    Some(root) if root.selection.is_empty() => "cluster",
-                    Some(_) => "tenants",
-                    None => "damaged",
-                },
-                tenant_count: tenants.len(),
-                failed_tenant_count: root.as_ref().map_or(0, |root| root.failed_tenants.len()),
-                branch_count: tenants.iter().map(|tenant| tenant.branch_count).sum(),
-            });
-        }
-        Ok(summaries)
-    }
-
-    pub async fn list_tenants(&self, backup_id: &str) -> Result<Vec<BackupTenant>> {
-        let describe_tenant = |TenantEntry { name, key, branch_count, .. }| BackupTenant {
-            name,
-            id: key.id.0,
-            created_at: convert_time(key.created_at),
-            branch_count,
-        };
-        let (_, root) = self.find_backup(Some(backup_id), &[]).await?;
-        Ok(root.tenants.into_iter().map(describe_tenant).collect())
     }
 }

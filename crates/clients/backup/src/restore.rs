@@ -11,10 +11,11 @@ use tokio::sync::Semaphore;
 use crate::{
     Counter, Repository,
     cluster::{concerns_all_tenants, has_error_code},
+    convert_time,
     format::{Root, TenantEntry},
     job::{MAX_CONCURRENT_BLOCKS, RestoreJob},
-    repository::RestoreSource,
     revocations::RevocationSources,
+    selection::{BackupSelector, RestoreSource},
     spawn_task,
     tenant_restore::restore_tenant,
 };
@@ -26,19 +27,22 @@ const MAX_UNAVAILABLE_TENANTS: usize = 4 * MAX_CONCURRENT_TENANTS;
 
 #[derive(Default)]
 pub struct RestoreOptions {
-    /// `None` selects the newest backup that contains `tenants`.
-    pub backup_id: Option<String>,
+    pub selector: BackupSelector,
     /// Empty selects every tenant.
     pub tenants: Vec<String>,
     /// The new name of the only tenant of `tenants`.
     pub new_name: Option<String>,
     /// Writes nothing to the location, so `delete --keep` can remove the backup during the restore.
     pub is_read_only: bool,
+    /// Whether the tenants accept the tokens of their sources.
+    pub keeps_tokens: bool,
 }
 
 #[derive(Debug, Serialize)]
 pub struct RestoreReport {
     pub id: String,
+    /// The restore has every commit that was acknowledged before this time, unless a warning names the tenant.
+    pub complete_until: jiff::Timestamp,
     pub restored_tenant_count: u64,
     /// The tenants that an earlier run has restored from the same data.
     pub skipped_tenant_count: u64,
@@ -61,22 +65,29 @@ pub async fn restore_backup(
     repository: &Arc<Repository>,
     options: RestoreOptions,
 ) -> Result<RestoreReport> {
-    let RestoreOptions { backup_id, tenants, new_name, is_read_only } = options;
+    let RestoreOptions { selector, tenants, new_name, is_read_only, keeps_tokens } = options;
     ensure!(new_name.is_none() || tenants.len() == 1, "a new name needs exactly one tenant");
+    ensure!(new_name.is_none() || !keeps_tokens, "a token is valid only under its tenant's name");
     let start_bytes = repository.downloaded_bytes.get_value();
     let RestoreSource { id, root, source_ids } =
-        repository.select_restore_source(backup_id.as_deref(), &tenants).await?;
-    if backup_id.is_none() && tenants.is_empty() {
-        repository.report_omitted_tenants(&id).await?;
+        repository.select_restore_source(&selector, &tenants).await?;
+    ensure!(
+        !keeps_tokens || repository.is_encrypted(),
+        "only an encrypted location has the keys of the tokens; omit --keep-tokens, and rotate each tenant's tokens"
+    );
+    let backup_id = &source_ids[0];
+    if matches!(selector, BackupSelector::Newest) && tenants.is_empty() {
+        repository.report_omitted_tenants(backup_id).await?;
     }
     let names = root.tenants.iter().map(|tenant| tenant.name.clone()).collect();
     let is_renamed = new_name.is_some();
-    let restore = restore_tenants(client, repository, id, root, new_name, start_bytes);
+    let restore =
+        restore_tenants(client, repository, id, root, new_name, keeps_tokens, start_bytes);
     if is_read_only {
         return restore.await;
     }
     let report = repository.run_with_restore_markers(&source_ids, restore).await?;
-    if !is_renamed && let Err(error) = repository.write_receipt(client, &report.id, names).await {
+    if !is_renamed && let Err(error) = repository.write_receipt(client, backup_id, names).await {
         repository.warnings.add_message(format!(
             "cannot record this restore, so back up a new cluster before you delete a restored tenant: {error}"
         ));
@@ -90,13 +101,19 @@ async fn restore_tenants(
     id: String,
     root: Root,
     new_name: Option<String>,
+    keeps_tokens: bool,
     start_bytes: u64,
 ) -> Result<RestoreReport> {
+    let revocation_sources = RevocationSources::new(client, repository, &root, keeps_tokens);
+    if keeps_tokens {
+        revocation_sources.import_signing_keys().await?;
+    }
     let job = Arc::new(RestoreJob {
         client: client.clone(),
         repository: repository.clone(),
+        keeps_tokens,
         blocks: Semaphore::new(MAX_CONCURRENT_BLOCKS),
-        revocation_sources: RevocationSources::new(client, repository, &root),
+        revocation_sources,
         verified_pages: Counter::default(),
     });
     let task_job = job.clone();
@@ -152,6 +169,7 @@ async fn restore_tenants(
     }
     Ok(RestoreReport {
         id,
+        complete_until: convert_time(root.created_at),
         restored_tenant_count,
         skipped_tenant_count,
         verified_pages: job.verified_pages.get_value(),

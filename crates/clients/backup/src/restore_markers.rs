@@ -1,4 +1,4 @@
-//! Tells `delete --keep` which backups a running or interrupted restore reads.
+//! Tells `delete --keep` and `erase` which backups a running or interrupted restore reads.
 //!
 //! Format: an empty object `locks/restore-BACKUP_ID.RANDOM`. A restore rewrites its markers while it runs, and removes
 //! them unless a repetition could restore more. A remaining marker expires, and is removed with its backup. No other
@@ -13,6 +13,10 @@ use crate::{Repository, lock::LOCK_DIRECTORY, restore::RestoreFailure};
 
 const NAME_PREFIX: &str = "restore-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+
+pub(crate) fn is_restore_marker(path: &Path) -> bool {
+    path.filename().is_some_and(|name| name.starts_with(NAME_PREFIX))
+}
 
 impl Repository {
     /// Does not start `restore` unless every marker is written.

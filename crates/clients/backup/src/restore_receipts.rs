@@ -9,12 +9,8 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Repository,
-    cluster::send_read,
-    format::{TenantKey, encode_object},
-    lock::LOCK_DIRECTORY,
-    pass::get_restore_source,
-    repository::ignore_damage,
+    Repository, cluster::send_read, format::TenantKey, lock::LOCK_DIRECTORY,
+    pass::get_restore_source, repository::ignore_damage,
 };
 
 pub(crate) const RECEIPT_PREFIX: &str = "receipt-";
@@ -36,13 +32,14 @@ impl Repository {
         let mut receipt = Receipt { restored_names, cluster_keys: Vec::new() };
         let mut cursor = Some(Default::default());
         while cursor.is_some() {
-            let summaries = send_read(client, &SummarizeTenants::After(cursor)).await?;
+            let request = SummarizeTenants::After { cursor, partition_ids: Some(Vec::new()) };
+            let summaries = send_read(client, &request).await?;
             receipt.cluster_keys.extend(summaries.iter().map(TenantKey::from));
             cursor = summaries.last().map(|last| (last.name.clone(), last.id));
         }
         let suffix = rand::random::<u64>();
         let path = format!("{LOCK_DIRECTORY}/{RECEIPT_PREFIX}{backup_id}.{suffix:x}").into();
-        self.write_bytes(&path, encode_object(&path, &receipt)).await
+        self.write_value(&path, &receipt).await
     }
 
     /// Returns the names that the cluster that has `summaries` has restored. A restore no longer counts once the

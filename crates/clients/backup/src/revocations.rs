@@ -1,25 +1,33 @@
-//! Finds the revocations that disable passwords in a restored tenant.
+//! Finds the revocations that disable tokens and passwords in a restored tenant.
 //!
 //! A leaked token is often revoked after the backup that is restored. So the tenant's newest backup, and the tenant
-//! itself if the cluster still has it, add their revocations. They replace none, because a forced recovery can lose some.
+//! itself if the cluster still has it, add their revocations. So does each *successor*: a tenant that an earlier restore
+//! gave the same tokens. They replace none, because a forced recovery can lose some.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use pagefork_protocol::{
-    backup::{GetBootstrapId, MAX_TOKENS_PER_RESTORE_STEP, RestoreStep, TenantDescription},
+    backup::{
+        GetBootstrapId, ImportSigningKeys, ListTenantsByName, MAX_TOKENS_PER_RESTORE_STEP,
+        RestoreStep, TenantDescription, TokenLineage, TokenOrigin,
+    },
     revocations::{GetKeyStates, GetRevocations, KeyStates, Revocations, TenantRevocations},
 };
 use pagefork_sdk::ApiClient;
-use pagefork_types::{BootstrapId, Lsn};
-use rustc_hash::{FxHashMap, FxHashSet};
+use pagefork_types::{BootstrapId, Lsn, TenantId, Timestamp, TokenId};
+use rustc_hash::FxHashMap;
 use tokio::{sync::OnceCell, time};
 
+use self::newest_copies::{NewestCopies, NewestCopy};
 use crate::{
     Repository,
-    cluster::send_read,
-    format::{Root, TenantEntry, TenantKey},
+    cluster::{send_first_request, send_read},
+    convert_time,
+    format::{Manifest, Root, TenantEntry, TenantKey},
 };
+
+mod newest_copies;
 
 /// The source's log partition may be lost, and be the reason for the restore.
 const SOURCE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,162 +35,258 @@ const SOURCE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct RevocationSources {
     client: ApiClient,
     repository: Arc<Repository>,
-    tenant_keys: FxHashSet<TenantKey>,
+    tenant_names: FxHashMap<TenantKey, String>,
     /// Those of the restored backup's cluster.
     bootstrap_id: BootstrapId,
     keys: Option<KeyStates>,
-    /// Loaded for the first tenant that can have passwords.
+    /// Whether a source that cannot be read is an error instead of a warning.
+    keeps_tokens: bool,
+    /// Loaded for the first tenant that needs it.
     index: OnceCell<SourceIndex>,
 }
 
 struct SourceIndex {
-    newest_copies: FxHashMap<TenantKey, NewestCopy>,
+    copies: NewestCopies,
     /// Those of the cluster that receives the restore.
     bootstrap_id: BootstrapId,
     keys: KeyStates,
 }
 
-struct NewestCopy {
-    entry: TenantEntry,
-    bootstrap_id: BootstrapId,
-    /// The last known keys of its cluster.
-    keys: Option<KeyStates>,
+/// All that is known to be revoked of one tenant's tokens.
+pub(crate) struct SourceRevocations {
+    pub cluster_id: BootstrapId,
+    pub tenant_created_at: Timestamp,
+    /// The last known one. `None` unless the location has the keys of the tokens.
+    pub lineage: Option<TokenLineage>,
+    pub newest_manifest: Option<Manifest>,
+    /// Each describes the tenant itself.
+    own: Vec<Revocations>,
+    /// Each describes a tenant from which it was restored.
+    inherited: Vec<Revocations>,
+}
+
+impl SourceRevocations {
+    pub fn list_keys(&self) -> impl Iterator<Item = &KeyStates> {
+        self.own.iter().filter_map(|revocations| revocations.keys.as_ref())
+    }
+
+    pub fn get_min_generation(&self) -> u16 {
+        self.own.iter().map(|it| *it.valid_generations.start()).max().unwrap_or_default()
+    }
+
+    /// Returns the IDs that the revoked tokens have in a tenant with `origin`, which describes the source.
+    pub fn list_revoked_ids(&self, origin: &TokenOrigin) -> BTreeSet<TokenId> {
+        let admin_ids = self.list_keys().flat_map(KeyStates::list_revoked_admin_ids);
+        let token_ids = self.own.iter().flat_map(|it| &it.revoked_ids);
+        admin_ids.chain(token_ids).map(|&id| origin.translate_creator_id(id)).collect()
+    }
+}
+
+/// Returns revocations of only the keys, for the tenant of `revocations`.
+fn describe_keys(revocations: &Revocations, keys: &KeyStates) -> Revocations {
+    Revocations {
+        valid_generations: 0..=u16::MAX,
+        revoked_ids: Vec::new(),
+        keys: Some(keys.clone()),
+        ..*revocations
+    }
 }
 
 impl RevocationSources {
-    pub fn new(client: &ApiClient, repository: &Arc<Repository>, root: &Root) -> Self {
+    pub fn new(
+        client: &ApiClient,
+        repository: &Arc<Repository>,
+        root: &Root,
+        keeps_tokens: bool,
+    ) -> Self {
         Self {
             client: client.clone(),
             repository: repository.clone(),
-            tenant_keys: root.tenants.iter().map(|entry| entry.key).collect(),
+            tenant_names: root.tenants.iter().map(|it| (it.key, it.name.clone())).collect(),
             bootstrap_id: root.bootstrap_id,
             keys: root.extensions.keys.clone(),
+            keeps_tokens,
             index: OnceCell::new(),
         }
     }
 
+    /// Gives the cluster the last known keys of the tenants' clusters, and of their successors'.
+    pub async fn import_signing_keys(&self) -> Result<()> {
+        for cluster in self.get_index().await?.copies.list_clusters(&self.tenant_names) {
+            if let Some(keys) = &cluster.signing_keys {
+                send_first_request(&self.client, &ImportSigningKeys(keys.clone())).await?;
+                self.repository.warnings.add_message(format!(
+                    "the location has the revocations until {}; repeat any later one",
+                    convert_time(cluster.time)
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn get_target_cluster_id(&self) -> Result<BootstrapId> {
+        Ok(self.get_index().await?.bootstrap_id)
+    }
+
     /// Returns the steps that keep the passwords disabled which the source of `entry` has disabled.
-    pub async fn list_password_steps(
+    pub fn list_password_steps(
         &self,
         entry: &TenantEntry,
         description: &TenantDescription,
+        source: Option<&SourceRevocations>,
         attempt: Lsn,
-    ) -> Result<Vec<RestoreStep>> {
+    ) -> Vec<RestoreStep> {
         let time = description.extensions.password_upgrade_time;
         let mut steps =
             Vec::from_iter(time.map(|time| RestoreStep::SetPasswordUpgradeTime { attempt, time }));
-        let all_revocations = self.list_revocations(entry, description).await?;
-        if all_revocations.is_empty() {
+        if source.is_none() {
             self.repository.warnings.add_message(format!(
                 "an earlier release backed up tenant {:?} without its revocations, so it accepts the passwords \
                  that revoked tokens have set; set its roles' passwords again",
                 entry.name
             ));
         }
-        for mut revocations in all_revocations {
-            let revoked_ids = std::mem::take(&mut revocations.revoked_ids);
-            let chunk_count = revoked_ids.len().div_ceil(MAX_TOKENS_PER_RESTORE_STEP).max(1);
-            let mut chunks = revoked_ids.chunks(MAX_TOKENS_PER_RESTORE_STEP);
-            for _ in 0..chunk_count {
-                let revoked_ids = chunks.next().unwrap_or_default().to_vec();
-                let revocations = Revocations { revoked_ids, ..revocations.clone() }.into();
-                steps.push(RestoreStep::AddRevocations { attempt, revocations });
+        for revocations in source.iter().flat_map(|it| it.inherited.iter().chain(&it.own)) {
+            let mut chunks = revocations.revoked_ids.chunks(MAX_TOKENS_PER_RESTORE_STEP);
+            for _ in 0..chunks.len().max(1) {
+                let part = Revocations {
+                    valid_generations: revocations.valid_generations.clone(),
+                    revoked_ids: chunks.next().unwrap_or_default().to_vec(),
+                    keys: revocations.keys.clone(),
+                    ..*revocations
+                };
+                steps.push(RestoreStep::AddRevocations { attempt, revocations: part.into() });
             }
         }
-        Ok(steps)
+        steps
     }
 
-    /// The result is empty if the source is gone, and only releases that stored no revocations have backed it up.
-    async fn list_revocations(
+    /// Returns `None` if the source is gone, and only releases that stored no revocations have backed it up.
+    pub async fn collect_revocations(
         &self,
         entry: &TenantEntry,
         description: &TenantDescription,
-    ) -> Result<Vec<Revocations>> {
-        let index = self.index.get_or_try_init(|| self.load_source_index()).await?;
-        let copy = index
-            .newest_copies
-            .get(&entry.key)
+    ) -> Result<Option<SourceRevocations>> {
+        let index = self.get_index().await?;
+        let copy = (index.copies.find_copy(entry))
             .context("its backup has been deleted, or cannot be read")?;
-        let is_source_cluster = |id: BootstrapId| id.is_final() && id == copy.bootstrap_id;
+        let is_source_cluster = |id: BootstrapId| id.is_final() && id == copy.cluster.bootstrap_id;
         let mut states = Vec::from_iter(description.extensions.revocations.clone());
-        if copy.entry.manifest_id != entry.manifest_id {
-            match self.repository.read_manifest(&copy.entry).await {
-                Ok(manifest) => states.extend(manifest.description.extensions.revocations),
-                Err(error) => self.report_unread_source(entry, "its newest backup", &error),
+        let newest_manifest = self.read_newest_manifest(entry, copy).await?;
+        states.extend(
+            newest_manifest.as_ref().and_then(|it| it.description.extensions.revocations.clone()),
+        );
+        let source_id = is_source_cluster(index.bootstrap_id).then_some(entry.key.id);
+        let mut other_states = Vec::new();
+        for (tenant_id, state) in self.query_cluster(entry, source_id).await? {
+            match Some(tenant_id) == source_id {
+                true => states.push(state),
+                false => other_states.push((state, Some(&index.keys))),
             }
         }
-        if is_source_cluster(index.bootstrap_id) {
-            let request = GetRevocations { tenant_id: entry.key.id };
+        for other in index.copies.list_other_holders(entry) {
+            let manifest = self.read_newest_manifest(entry, other).await?;
+            let state = manifest.and_then(|it| it.description.extensions.revocations);
+            other_states.extend(state.map(|state| (state, other.cluster.keys.as_ref())));
+        }
+
+        let Some(TenantRevocations { mut own, mut inherited, .. }) = states.first().cloned() else {
+            return Ok(None);
+        };
+        let tenant_created_at = own.tenant_created_at;
+        states.retain(|state| state.own.tenant_created_at == tenant_created_at);
+        let lineage = (states.iter().max_by_key(|state| *state.own.valid_generations.start()))
+            .and_then(|state| state.lineage.clone());
+        states.into_iter().for_each(|state| own.add_tokens(state.own));
+        let mut all_keys = Vec::from_iter(
+            (self.keys.as_ref().filter(|_| is_source_cluster(self.bootstrap_id)).into_iter())
+                .chain(&copy.cluster.keys)
+                .chain(source_id.map(|_| &index.keys)),
+        );
+        all_keys.dedup();
+        let mut all_own =
+            Vec::from_iter(all_keys.into_iter().map(|keys| describe_keys(&own, keys)));
+        all_own.push(own);
+        for (state, keys) in other_states {
+            let mut origins = state.lineage.iter().flat_map(|lineage| &lineage.origins);
+            let is_source = |origin: &&TokenOrigin| {
+                (origin.tenant_id, origin.tenant_created_at) == (entry.key.id, tenant_created_at)
+            };
+            let revocations = Revocations { keys: keys.cloned(), ..state.own };
+            all_own.extend(origins.find(is_source).map(|it| it.convert_revocations(&revocations)));
+        }
+        // The source could revoke the tokens that it had kept of its own sources.
+        for origin in lineage.iter().flat_map(|lineage| &lineage.origins) {
+            inherited.extend(all_own.iter().map(|own| origin.convert_revocations(own)));
+        }
+        let has_identities =
+            description.extensions.revocations.as_ref().is_some_and(|it| it.lineage.is_some());
+        Ok(Some(SourceRevocations {
+            cluster_id: copy.cluster.bootstrap_id,
+            tenant_created_at,
+            lineage: lineage.filter(|_| has_identities && copy.cluster.signing_keys.is_some()),
+            newest_manifest,
+            own: all_own,
+            inherited,
+        }))
+    }
+
+    async fn read_newest_manifest(
+        &self,
+        entry: &TenantEntry,
+        copy: &NewestCopy,
+    ) -> Result<Option<Manifest>> {
+        let result = self.repository.read_manifest(&copy.entry).await;
+        self.check_source(entry, "its newest backup", result.map(Some))
+    }
+
+    /// Returns the revocations of `source_id`, and of the cluster's live and deleted tenants with the name of `entry`.
+    async fn query_cluster(
+        &self,
+        entry: &TenantEntry,
+        source_id: Option<TenantId>,
+    ) -> Result<Vec<(TenantId, TenantRevocations)>> {
+        let request = ListTenantsByName { name: entry.name.clone() };
+        let mut tenant_ids = BTreeSet::from_iter(send_read(&self.client, &request).await?);
+        tenant_ids.extend(source_id);
+        let mut states = Vec::new();
+        for tenant_id in tenant_ids {
+            let request = GetRevocations { tenant_id };
             let lookup = async {
                 time::timeout(SOURCE_LOOKUP_TIMEOUT, send_read(&self.client, &request)).await?
             };
-            match lookup.await {
-                Ok(state) => states.extend(state),
-                Err(error) => self.report_unread_source(entry, "the cluster", &error),
-            }
+            let state = self.check_source(entry, "the cluster", lookup.await)?;
+            states.extend(state.map(|state| (tenant_id, state)));
         }
-        let mut states = states.into_iter();
-        let Some(TenantRevocations { mut own, mut inherited }) = states.next() else {
-            return Ok(Vec::new());
+        Ok(states)
+    }
+
+    fn check_source<T>(
+        &self,
+        entry: &TenantEntry,
+        source: &str,
+        result: Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let Err(error) = result else { return result };
+        let message =
+            format!("cannot read the later revocations of tenant {:?} from {source}", entry.name);
+        if self.keeps_tokens {
+            return Err(error.context(format!("{message}, which --keep-tokens needs")));
+        }
+        (self.repository.warnings)
+            .add_message(format!("{message}, so they disable no password: {error:#}"));
+        Ok(None)
+    }
+
+    async fn get_index(&self) -> Result<&SourceIndex> {
+        let load_index = async || {
+            Ok(SourceIndex {
+                copies: NewestCopies::load(&self.repository, &self.tenant_names, self.keeps_tokens)
+                    .await?,
+                bootstrap_id: send_first_request(&self.client, &GetBootstrapId).await?,
+                keys: send_read(&self.client, &GetKeyStates).await?,
+            })
         };
-        states.for_each(|later_state| own.add_tokens(later_state.own));
-
-        let mut all_keys = Vec::from_iter(
-            (self.keys.as_ref().filter(|_| is_source_cluster(self.bootstrap_id)).into_iter())
-                .chain(&copy.keys)
-                .chain(is_source_cluster(index.bootstrap_id).then_some(&index.keys)),
-        );
-        all_keys.dedup();
-        inherited.extend(all_keys.into_iter().map(|keys| Revocations {
-            valid_generations: 0..=u16::MAX,
-            revoked_ids: Vec::new(),
-            keys: Some(keys.clone()),
-            ..own
-        }));
-        inherited.push(own);
-        Ok(inherited)
-    }
-
-    fn report_unread_source(&self, entry: &TenantEntry, source: &str, error: &anyhow::Error) {
-        self.repository.warnings.add_message(format!(
-            "cannot read the later revocations of tenant {:?} from {source}, so they disable no password: {error:#}",
-            entry.name
-        ));
-    }
-
-    async fn load_source_index(&self) -> Result<SourceIndex> {
-        let mut missing_keys = self.tenant_keys.clone();
-        let (mut newest_copies, mut keys_by_cluster) = (FxHashMap::default(), Vec::new());
-        for id in self.repository.list_backup_ids().await? {
-            if missing_keys.is_empty() {
-                break;
-            }
-            let root = match self.repository.read_root(&id).await {
-                Ok(root) => root,
-                Err(error) => {
-                    let message =
-                        format!("the revocations of backup {id} disable no password: {error:#}");
-                    self.repository.warnings.add_message(message);
-                    continue;
-                }
-            };
-            let (bootstrap_id, mut keys) = (root.bootstrap_id, root.extensions.keys);
-            match keys_by_cluster.iter().find(|(id, _)| *id == bootstrap_id) {
-                Some((_, newer_keys)) => keys.clone_from(newer_keys),
-                None if bootstrap_id.is_final() && keys.is_some() => {
-                    keys_by_cluster.push((bootstrap_id, keys.clone()))
-                }
-                None => {}
-            }
-            for entry in root.tenants.into_iter().filter(|entry| missing_keys.remove(&entry.key)) {
-                newest_copies
-                    .insert(entry.key, NewestCopy { entry, bootstrap_id, keys: keys.clone() });
-            }
-        }
-        Ok(SourceIndex {
-            newest_copies,
-            bootstrap_id: send_read(&self.client, &GetBootstrapId).await?,
-            keys: send_read(&self.client, &GetKeyStates).await?,
-        })
+        self.index.get_or_try_init(load_index).await
     }
 }

@@ -18,7 +18,7 @@ use crate::{
     digests::DigestSource,
     format::{
         BlockLocation, DigestList, ObjectId, ObjectKind, SegmentContent, SegmentReference,
-        VersionList, compute_checksum, create_header,
+        VersionList, compute_checksum, create_header, generate_object_id,
     },
     segment_plan::{PlannedRead, plan_segment},
     spawn_task,
@@ -47,6 +47,10 @@ impl PinnedTenant {
         let (copy, digests) = tokio::join!(copy, self.fetch_digests(segment, last_write_lsn));
         let (index_id, timeline_ids) = copy?;
         Ok((index, SegmentReference { index_id, timeline_ids, digests: Some(digests?) }))
+    }
+
+    fn generate_object_id(&self) -> ObjectId {
+        generate_object_id(self.job.object_tag)
     }
 
     async fn fetch_digests(&self, segment: SegmentKey, last_write_lsn: Lsn) -> Result<DigestList> {
@@ -86,7 +90,11 @@ impl PinnedTenant {
 
         let index_id = match previous_id.filter(|_| content == previous) {
             Some(index_id) => index_id,
-            None => repository.write_object(self.key, ObjectKind::Index, &content).await?,
+            None => {
+                repository
+                    .write_object(self.key, ObjectKind::Index, self.job.object_tag, &content)
+                    .await?
+            }
         };
         let mut timeline_ids: Vec<_> = content.intervals.keys().map(|&(id, _)| id).collect();
         timeline_ids.dedup();
@@ -113,14 +121,16 @@ impl PinnedTenant {
             .buffered(MAX_CONCURRENT_READS)
             .map_ok(|blocks| stream::iter(blocks).map(anyhow::Ok))
             .try_flatten();
-        let (mut pack_id, mut pack) = (rand::random::<ObjectId>(), create_header());
+        let (mut pack_id, mut pack) = (self.generate_object_id(), create_header());
         let mut uploads = VecDeque::new();
         while let Some(block) = blocks.next().await {
             let (read, batch) = block?;
-            let (path, bytes) = (self.key.format_path(ObjectKind::Pack, pack_id), batch.as_bytes());
+            let (path, offset) =
+                (self.key.format_path(ObjectKind::Pack, pack_id), pack.len() as u32);
+            let bytes = &self.job.repository.encode_block(&path, offset, batch.as_bytes());
             let location = BlockLocation {
                 pack_id,
-                offset: pack.len() as u32,
+                offset,
                 length: bytes.len() as u32,
                 checksum: compute_checksum(&path, bytes),
                 has_deltas: batch.iter().any(|write| !write.is_image()),
@@ -141,7 +151,7 @@ impl PinnedTenant {
                 uploads.push_back(spawn_task(
                     async move { repository.write_bytes(&path, bytes).await },
                 ));
-                pack_id = rand::random();
+                pack_id = self.generate_object_id();
             }
         }
         for upload in uploads {

@@ -2,14 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_protocol::backup::{PinDescription, TenantSummary};
 use pagefork_types::{Lsn, SegmentIndex};
 
 use crate::{
     digests::DigestPlan,
-    format::{Manifest, ObjectKind, SegmentReference, TenantEntry, TenantKey},
+    expiry::is_tenant_continued,
+    format::{Manifest, ManifestExtensions, ObjectKind, SegmentReference, TenantEntry, TenantKey},
     job::BackupJob,
     pin::run_with_pin,
     repository::is_damage,
@@ -18,6 +19,10 @@ use crate::{
 };
 
 const MAX_CONCURRENT_SEGMENTS: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+#[error("its log may have been rolled back or recovered by force")]
+pub(crate) struct Discontinuity;
 
 pub(crate) struct TenantCopy {
     pub entry: TenantEntry,
@@ -74,6 +79,10 @@ impl BackupJob {
         let (mut previous, mut verified_at) = (None, self.start_time);
         if let Some(entry) = previous_entry {
             let manifest = self.repository.read_manifest(&entry).await?;
+            ensure!(
+                !self.requires_continuity || is_tenant_continued(&manifest, pin.lsn, description),
+                Discontinuity
+            );
             // A tenant whose log has gone back may have reused LSNs.
             if description.pin_history.contains_history(&manifest.description.pin_history)
                 == Some(true)
@@ -90,6 +99,8 @@ impl BackupJob {
                 verified_at = entry.verified_at;
             }
         }
+        let previous_manifest = previous.as_ref().map(|previous| &previous.manifest);
+        let token_list_id = self.copy_token_list(key, description, previous_manifest).await?;
         let job = self.clone();
         let tenant =
             Arc::new(PinnedTenant { job, key, pin: pin.clone(), tree, digest_plan, previous });
@@ -103,13 +114,16 @@ impl BackupJob {
             lsn: pin.lsn,
             description: description.clone(),
             segments,
-            extensions: Default::default(),
+            extensions: ManifestExtensions { token_list_id },
         };
         Ok(TenantEntry {
             name: summary.name.clone(),
             key,
             fingerprint: pin.version.fingerprint,
-            manifest_id: self.repository.write_object(key, ObjectKind::Manifest, &manifest).await?,
+            manifest_id: self
+                .repository
+                .write_object(key, ObjectKind::Manifest, self.object_tag, &manifest)
+                .await?,
             branch_count: description.timelines.iter().filter(|it| it.branch.is_some()).count()
                 as u64,
             verified_at,

@@ -14,7 +14,7 @@ use pagefork_protocol::{
     },
     record::{Commit, Record, RecordOutcome, STAGE_RENEWAL_INTERVAL},
     retention::TimelineLink,
-    tenant::{Engine, TimelineAttributes},
+    tenant::TimelineAttributes,
 };
 use pagefork_types::{
     Lsn, PageBatch, PageBatchBuilder, PageRange, PageWrite, SegmentIndex, StageId, TenantId,
@@ -32,6 +32,7 @@ use crate::{
 
 mod overwrites;
 mod source_digests;
+mod tokens;
 
 const MAX_CONCURRENT_TIMELINES: usize = 16;
 const MAX_CONCURRENT_INDEXES: usize = 8;
@@ -92,8 +93,8 @@ pub async fn restore_tenant(
     entry: TenantEntry,
     name: String,
 ) -> Result<bool> {
-    let Manifest { description, segments, .. } = job.repository.read_manifest(&entry).await?;
-    let (engine, page_size) = (description.engine, description.layout.page_size);
+    let manifest = job.repository.read_manifest(&entry).await?;
+    let (engine, page_size) = (manifest.description.engine, manifest.description.layout.page_size);
     let request = BeginRestore { name, source: entry.manifest_id, engine, page_size };
     let (tenant_id, RecordOutcome::RestoreBegun { attempt, layout }) =
         send_first_request(&job.client, &request).await?
@@ -101,13 +102,9 @@ pub async fn restore_tenant(
         return Ok(false);
     };
 
-    // Only PostgreSQL has passwords.
-    if engine != Engine::Sqlite {
-        for step in
-            job.revocation_sources.list_password_steps(&entry, &description, attempt).await?
-        {
-            submit_record(&job.client, tenant_id, Record::RestoreBackup(step)).await?;
-        }
+    let Manifest { lsn, mut description, segments, .. } = manifest;
+    for step in tokens::list_access_steps(&job, &entry, lsn, &mut description, attempt).await? {
+        submit_record(&job.client, tenant_id, Record::RestoreBackup(step)).await?;
     }
 
     let tree = Tree::new(&description)?;
@@ -188,6 +185,11 @@ impl TenantRestore {
             let branches = timelines.iter().map(|it| (new_ids[&it.link.id], it.branch.clone()));
             let step = RestoreStep::CompleteTimelines { attempt, timelines: branches.collect() };
             self.submit_record(Record::RestoreBackup(step)).await?;
+        }
+        // A successor has a branch, whose ID its extensions can change.
+        let mut timelines = Vec::from_iter(&description.timelines);
+        timelines.sort_by_key(|timeline| timeline.branch.is_none());
+        for timelines in timelines.chunks(MAX_TIMELINES_PER_RESTORE_STEP) {
             let extensions = timelines.iter().map(|timeline| {
                 let mut extensions = timeline.extensions.clone();
                 extensions.successor_id = extensions.successor_id.map(|id| new_ids[&id]);

@@ -9,10 +9,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use crate::{
-    Repository,
+    Repository, convert_time,
     format::{Manifest, ObjectId, Root, TenantEntry},
-    repository::{RestoreSource, ignore_damage},
+    repository::ignore_damage,
     segment_verification::verify_segment,
+    selection::{BackupSelector, RestoreSource},
     spawn_task,
     tree::Tree,
 };
@@ -22,6 +23,8 @@ const MAX_CONCURRENT_TENANTS: usize = 8;
 #[derive(Debug, Serialize)]
 pub struct VerifyReport {
     pub id: String,
+    /// See [`crate::RestoreReport::complete_until`].
+    pub complete_until: jiff::Timestamp,
     pub tenant_count: usize,
     pub verified_pages: u64,
 }
@@ -29,11 +32,11 @@ pub struct VerifyReport {
 /// Selects the backup as a restore does.
 pub async fn verify_backup(
     repository: &Arc<Repository>,
-    backup_id: Option<&str>,
+    selector: &BackupSelector,
     tenants: &[String],
 ) -> Result<VerifyReport> {
     let RestoreSource { id, root, .. } =
-        repository.select_restore_source(backup_id, tenants).await?;
+        repository.select_restore_source(selector, tenants).await?;
     let page_counts: Vec<u64> = stream::iter(root.tenants)
         .map(async |entry| {
             let result = spawn_task(verify_tenant(repository.clone(), entry.clone())).await;
@@ -49,6 +52,7 @@ pub async fn verify_backup(
     );
     Ok(VerifyReport {
         id,
+        complete_until: convert_time(root.created_at),
         tenant_count: page_counts.len(),
         verified_pages: page_counts.iter().sum(),
     })
@@ -58,6 +62,7 @@ pub async fn verify_backup(
 pub(crate) async fn verify_tenant(repository: Arc<Repository>, entry: TenantEntry) -> Result<u64> {
     let manifest = repository.read_manifest(&entry).await?;
     let (tree, layout) = (Tree::new(&manifest.description)?, manifest.description.layout);
+    repository.read_token_list(entry.key, &manifest).await?;
     let mut page_count = 0;
     for reference in manifest.segments.values() {
         page_count += verify_segment(&repository, entry.key, layout, &tree, reference).await?;
@@ -112,8 +117,13 @@ async fn verify_changed_segments(
     verified_segments: &FxHashSet<VerifiedSegment>,
 ) -> Result<Vec<VerifiedSegment>> {
     let older_manifest = ignore_damage(repository.read_manifest(older).await)?;
-    let older_segments = older_manifest.map(|manifest| manifest.segments).unwrap_or_default();
-    let Manifest { description, segments, .. } = repository.read_manifest(newer).await?;
+    let (older_segments, older_extensions) =
+        older_manifest.map(|it| (it.segments, it.extensions)).unwrap_or_default();
+    let manifest = repository.read_manifest(newer).await?;
+    if manifest.extensions.token_list_id != older_extensions.token_list_id {
+        repository.read_token_list(newer.key, &manifest).await?;
+    }
+    let Manifest { description, segments, .. } = manifest;
     let (tree, mut changed_segments) = (Tree::new(&description)?, Vec::new());
     for (index, reference) in segments {
         let segment = (newer.manifest_id, index);

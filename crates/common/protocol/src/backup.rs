@@ -10,8 +10,10 @@ use pagefork_types::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    changes::*,
     pages::*,
     record_submission::{BeginRestore, SubmitRecord},
+    tokens::*,
 };
 use crate::{
     define_request, define_tenant_request,
@@ -21,8 +23,10 @@ use crate::{
     tenant::{Engine, TenantSettings, TimelineAttributes},
 };
 
+mod changes;
 mod pages;
 mod record_submission;
+mod tokens;
 
 /// A request is a `POST` to this path plus its method number. Both bodies are in the wire encoding.
 pub const HTTP_PATH_PREFIX: &str = "/internal/backup/v1/";
@@ -111,6 +115,8 @@ define_extensions! {
         0 => pub revocations: Option<TenantRevocations>,
         /// A password without an origin counts as set on each branch that precedes this time.
         1 => pub password_upgrade_time: Option<Timestamp>,
+        /// Changes with the response to [`ExportTokenList`]. `None` if that is empty.
+        2 => pub token_list_checksum: Option<u64>,
     }
 }
 
@@ -136,6 +142,8 @@ define_extensions! {
         1 => pub successor_id: Option<TimelineId>,
         /// See `SnapshotInfo::has_lost_fork_point`.
         2 => pub has_lost_fork_point: bool,
+        /// That of a live branch. A restore sends it only if it keeps the tokens, and with translated IDs.
+        3 => pub identity: Option<BranchIdentity>,
     }
 }
 
@@ -168,7 +176,7 @@ pub struct PinDescription {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantVersion {
-    /// A checksum of the tenant's settings, segments, live branches, revocations and pin history.
+    /// A checksum of the tenant's settings, segments, live branches, tokens and pin history.
     pub fingerprint: u64,
     /// Whether the tenant has ever been deleted and undeleted.
     pub is_undeleted: bool,
@@ -303,19 +311,25 @@ pub enum RestoreStep {
     SetParents { attempt: Lsn, branch_parents: Vec<(TimelineId, TimelineId)> },
     /// Like `Finish`, but infers no parent.
     FinishWithKnownParents { attempt: Lsn, settings: Box<TenantSettings> },
-    /// The timelines must be complete. Outcome: `Done`.
+    /// The timelines must be complete, and each successor must have its identity. Outcome: `Done`.
     ExtendTimelines { attempt: Lsn, timelines: Vec<(TimelineId, TimelineDescriptionExtensions)> },
     /// Disables the passwords that these tokens of a source tenant have set. Outcome: `Done`.
     AddRevocations { attempt: Lsn, revocations: Box<Revocations> },
     /// See [`TenantDescriptionExtensions::password_upgrade_time`]. Outcome: `Done`.
     SetPasswordUpgradeTime { attempt: Lsn, time: Timestamp },
+    /// Sets the generation and the origins, and extends both lists. Precedes `ExtendTimelines`. Outcome: `Done`.
+    AddTokens { attempt: Lsn, tokens: Box<TenantTokens> },
 }
 
 /// Over HTTP: the tenant called `name`, or the next tenants in the order of their names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SummarizeTenants {
     Named(String),
-    After(Option<(String, TenantId)>),
+    After {
+        cursor: Option<(String, TenantId)>,
+        /// If present, the tenants of other partitions are `Unavailable`, without a wait for their leaders.
+        partition_ids: Option<Vec<PartitionId>>,
+    },
 }
 define_request!(450, SummarizeTenants => Vec<TenantSummary>);
 
@@ -367,6 +381,7 @@ mod tests {
 /// Reports that a backup of all tenants has succeeded. Its only effect is an audit event.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompleteBackup {
-    pub backup_id: String,
+    /// `None` reports that the archive is current.
+    pub backup_id: Option<String>,
 }
 define_request!(515, CompleteBackup => ());

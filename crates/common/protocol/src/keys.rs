@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use pagefork_types::{Result, Timestamp, TokenId, ensure, error, mix_bits};
+use pagefork_types::{BootstrapId, Result, Timestamp, TokenId, codec, ensure, error, mix_bits};
 use serde::{Deserialize, Serialize};
 
 use crate::define_request;
@@ -13,6 +13,9 @@ use crate::define_request;
 const MAX_KEY_COUNT: usize = 16;
 /// Every copy of the cluster map has these keys.
 const MAX_NAMED_KEY_COUNT: usize = 64;
+const MAX_IMPORTED_KEY_COUNT: usize = 256;
+/// Exceeds every `TokenKeys::version`. JSON numbers are exact up to twice this.
+const MIN_IMPORTED_KEY_ID: u64 = 1 << 52;
 const MAX_NAME_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,9 @@ pub enum KeyKind {
     /// What remains of a revoked `NamedAdmin` key with `AdminRole::Full`. It signs nothing, and ends the
     /// tenants' tokens that have its [`TokenKey::get_creator_id`].
     RevokedAdmin,
+    /// The `Signing` key `key_id` of another cluster. Its tokens are valid only in the tenants that were restored with
+    /// them. It stays in the list after it has retired, so that a later restore cannot add it again.
+    Imported { cluster_id: BootstrapId, key_id: u64 },
 }
 
 impl KeyKind {
@@ -35,6 +41,10 @@ impl KeyKind {
 
     pub fn is_rotatable(self) -> bool {
         matches!(self, Self::Admin | Self::Signing)
+    }
+
+    pub fn is_imported(self) -> bool {
+        matches!(self, Self::Imported { .. })
     }
 
     pub fn get_name(self) -> Option<AdminName> {
@@ -79,7 +89,7 @@ impl fmt::Display for AdminName {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenKey {
-    /// The `version` that introduced the key.
+    /// The `version` that introduced the key, or the result of [`compute_imported_key_id`].
     pub id: u64,
     pub kind: KeyKind,
     pub salt: u128,
@@ -98,7 +108,73 @@ impl TokenKey {
             self.kind,
             KeyKind::NamedAdmin { role: AdminRole::Full, .. } | KeyKind::RevokedAdmin
         )
-        .then(|| TokenId(mix_bits(self.id) | 1))
+        .then(|| compute_creator_id(self.id))
+    }
+
+    /// Returns the ID by which the key's tokens name it.
+    pub fn get_original_id(&self) -> u64 {
+        if let KeyKind::Imported { key_id, .. } = self.kind { key_id } else { self.id }
+    }
+}
+
+pub(crate) fn compute_creator_id(key_id: u64) -> TokenId {
+    TokenId(mix_bits(key_id) | 1)
+}
+
+pub(crate) fn hash_cluster_id(cluster_id: BootstrapId) -> u64 {
+    codec::encode(&cluster_id).iter().fold(1, |hash, &byte| mix_bits(hash ^ u64::from(byte)))
+}
+
+/// Returns the ID that a key of `cluster_id` has in every other cluster. Passwords store it, so it must not change.
+pub(crate) fn compute_imported_key_id(cluster_id: BootstrapId, key_id: u64) -> u64 {
+    let hash = mix_bits(hash_cluster_id(cluster_id) ^ key_id) % MIN_IMPORTED_KEY_ID;
+    if key_id >= MIN_IMPORTED_KEY_ID { key_id } else { MIN_IMPORTED_KEY_ID | hash }
+}
+
+/// The keys of tenants' tokens that one cluster has created or imported. Part of the backup format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SigningKeys {
+    pub cluster_id: BootstrapId,
+    /// Each key of `cluster_id` up to this ID that `keys` lacks has retired.
+    pub version: u64,
+    pub keys: Vec<SigningKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SigningKey {
+    /// The cluster that created the key.
+    pub cluster_id: BootstrapId,
+    pub key_id: u64,
+    pub salt: u128,
+    pub retires_at: Option<Timestamp>,
+}
+
+/// Adds the keys that `keys` lacks, and applies the retirements of `source` to the others.
+fn import_keys(keys: &mut Vec<TokenKey>, source: &SigningKeys, now: Timestamp) {
+    for key in keys.iter_mut() {
+        if let KeyKind::Imported { cluster_id, key_id } = key.kind {
+            let is_same = |it: &&SigningKey| (it.cluster_id, it.key_id) == (cluster_id, key_id);
+            let retires_at = match source.keys.iter().find(is_same) {
+                Some(source_key) => source_key.retires_at,
+                None => (cluster_id == source.cluster_id && key_id <= source.version)
+                    .then(Timestamp::default),
+            };
+            key.retires_at = key.retires_at.into_iter().chain(retires_at).min();
+        }
+    }
+    for &SigningKey { cluster_id, key_id, salt, retires_at } in &source.keys {
+        let (id, kind) =
+            (compute_imported_key_id(cluster_id, key_id), KeyKind::Imported { cluster_id, key_id });
+        if keys.iter().all(|key| key.id != id) {
+            keys.push(TokenKey {
+                id,
+                kind,
+                salt,
+                request_key: 0,
+                created_at: Some(now),
+                retires_at,
+            });
+        }
     }
 }
 
@@ -137,13 +213,34 @@ impl TokenKeys {
         revoked_keys.any(|key| key.get_creator_id() == Some(creator_id))
     }
 
+    /// Returns whether a later version may have created or imported the key.
+    pub fn is_unknown_key(&self, key_id: u64) -> bool {
+        key_id > self.version && self.keys.iter().all(|key| key.id != key_id)
+    }
+
     /// Returns whether the key had ended at `time`. One that is newer than these keys has not.
     pub fn has_key_ended(&self, key_id: u64, time: Timestamp) -> bool {
         let is_active = |key: &TokenKey| {
             key.kind != KeyKind::RevokedAdmin
                 && key.retires_at.is_none_or(|end_time| time < end_time)
         };
-        key_id <= self.version && !self.keys.iter().any(|key| key.id == key_id && is_active(key))
+        let key = self.keys.iter().find(|key| key.id == key_id);
+        key.map_or(key_id <= self.version, |key| !is_active(key))
+    }
+
+    /// `own_cluster_id` is the ID of the cluster that has these keys.
+    pub fn export_signing_keys(&self, own_cluster_id: BootstrapId) -> SigningKeys {
+        let export_key = |key: &TokenKey| {
+            let cluster_id = match key.kind {
+                KeyKind::Signing => own_cluster_id,
+                KeyKind::Imported { cluster_id, .. } => cluster_id,
+                _ => return None,
+            };
+            let (key_id, salt, retires_at) = (key.get_original_id(), key.salt, key.retires_at);
+            Some(SigningKey { cluster_id, key_id, salt, retires_at })
+        };
+        let keys = self.keys.iter().filter_map(export_key).collect();
+        SigningKeys { cluster_id: own_cluster_id, version: self.version, keys }
     }
 
     /// Returns the keys after `change`.
@@ -167,8 +264,11 @@ impl TokenKeys {
                         "admin token {name} already exists"
                     );
                 }
-                let is_replaced =
-                    |other: KeyKind| other == kind || kind == KeyKind::Admin && other.is_admin();
+                let is_replaced = |other: KeyKind| match kind {
+                    KeyKind::Admin => other.is_admin(),
+                    KeyKind::Signing => other == kind || other.is_imported(),
+                    _ => other == kind,
+                };
                 let overlap_end = overlap.map(|overlap| now + overlap);
                 for key in keys.iter_mut().filter(|key| is_replaced(key.kind)) {
                     key.retires_at = key.retires_at.into_iter().chain(overlap_end).min();
@@ -183,6 +283,7 @@ impl TokenKeys {
                     retires_at,
                 });
             }
+            ChangeTokenKeys::Import(ref source) => import_keys(&mut keys, source, now),
             ChangeTokenKeys::Retire { key_id }
             | ChangeTokenKeys::RetireOnce { key_id, .. }
             | ChangeTokenKeys::RevokeOnce { key_id, .. } => {
@@ -199,7 +300,9 @@ impl TokenKeys {
                             retires_at: None,
                             ..key
                         });
-                        keys.sort_by_key(|key| key.id);
+                    }
+                    Some(key) if key.kind.is_imported() => {
+                        keys.push(TokenKey { retires_at: Some(Timestamp::default()), ..key });
                     }
                     Some(TokenKey { kind: KeyKind::NamedAdmin { .. }, .. }) => {}
                     Some(key) if key.id == self.get_current_key(key.kind).id => {
@@ -219,7 +322,13 @@ impl TokenKeys {
                 });
             }
         }
-        keys.retain(|key| key.retires_at.is_none_or(|time| time > now));
+        keys.sort_by_key(|key| key.id);
+        keys.retain(|key| key.kind.is_imported() || key.retires_at.is_none_or(|time| time > now));
+        ensure!(
+            keys.iter().filter(|key| key.kind.is_imported()).count() <= MAX_IMPORTED_KEY_COUNT,
+            InvalidArgument,
+            "restores have already added {MAX_IMPORTED_KEY_COUNT} keys to the cluster; omit --keep-tokens"
+        );
         let named_count = keys.iter().filter_map(|key| key.kind.get_name()).count();
         ensure!(
             named_count <= MAX_NAMED_KEY_COUNT,
@@ -269,6 +378,8 @@ pub enum ChangeTokenKeys {
         request_key: u64,
         key_id: u64,
     },
+    /// Adds another cluster's keys as `KeyKind::Imported`.
+    Import(SigningKeys),
 }
 define_request!(152, ChangeTokenKeys => ChangedTokenKeys, needs_ticket = true);
 

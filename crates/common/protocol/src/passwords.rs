@@ -57,7 +57,7 @@ define_tenant_request!(275, CheckPassword => PasswordStatus);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PasswordStatus {
     /// It opens the branch for as long as this token of the tenant is not revoked. A password of an earlier
-    /// release, or of the tenant from whose backup this one was restored, has none.
+    /// release, or of a token that a restore has not kept, has none.
     Valid(Option<TokenIdentity>),
     /// It came from a protected branch.
     Protected,

@@ -3,12 +3,13 @@
 
 use std::ops::RangeInclusive;
 
-use pagefork_types::{TenantId, Timestamp, TokenId};
+use pagefork_types::{BootstrapId, TenantId, Timestamp, TokenId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    backup::TokenLineage,
     define_request, define_tenant_request,
-    keys::{KeyKind, TokenKeys},
+    keys::{KeyKind, TokenKeys, compute_imported_key_id},
     tenant::Principal,
 };
 
@@ -42,13 +43,34 @@ impl From<&TokenKeys> for KeyStates {
 }
 
 impl KeyStates {
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn list_revoked_admin_ids(&self) -> &[TokenId] {
+        &self.revoked_admin_ids
+    }
+
+    /// Returns the states of the keys that were imported from `cluster_id`, whose keys had `version`, under their IDs
+    /// in that cluster.
+    pub(crate) fn select_imported_keys(&self, cluster_id: BootstrapId, version: u64) -> Self {
+        let find_key = |key_id| {
+            let imported_id = compute_imported_key_id(cluster_id, key_id);
+            self.signing_keys.iter().find(|(id, _)| *id == imported_id).map(|it| (key_id, it.1))
+        };
+        // The other cluster may have imported keys too, and those have the same IDs here.
+        let imported_keys = self.signing_keys.iter().copied().filter(|&(id, _)| id > self.version);
+        let signing_keys = (1..=version).filter_map(find_key).chain(imported_keys).collect();
+        Self { version: 0, signing_keys, revoked_admin_ids: Vec::new() }
+    }
+
     fn is_revoked(&self, token: TokenIdentity, now: Timestamp) -> bool {
-        let has_active_key = self.signing_keys.iter().any(|&(key_id, retires_at)| {
-            key_id == token.key_id && retires_at.is_none_or(|time| now < time)
-        });
+        let has_key_ended = match self.signing_keys.iter().find(|(id, _)| *id == token.key_id) {
+            Some((_, retires_at)) => retires_at.is_some_and(|time| time <= now),
+            None => token.key_id <= self.version,
+        };
         let first_creator_id = token.principal.get_creators().list_ids().next();
-        (token.key_id <= self.version && !has_active_key)
-            || first_creator_id.is_some_and(|id| self.revoked_admin_ids.contains(&id))
+        has_key_ended || first_creator_id.is_some_and(|id| self.revoked_admin_ids.contains(&id))
     }
 }
 
@@ -99,6 +121,9 @@ pub struct TenantRevocations {
     pub own: Revocations,
     /// Those of the tenant from whose backup this one was restored, and of that tenant's sources.
     pub inherited: Vec<Revocations>,
+    /// `None` before version 8 of the backup format.
+    #[serde(deserialize_with = "codec::deserialize_since::<8, _, _>")]
+    pub lineage: Option<TokenLineage>,
 }
 
 /// Over HTTP, and to a log partition: a linearizable read. The response is `None` unless the tenant is complete,

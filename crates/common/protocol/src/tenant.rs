@@ -281,6 +281,14 @@ impl TokenCreators {
         self.list_ids().next().is_none()
     }
 
+    /// Has no effect on an empty chain.
+    pub fn map_first_id(mut self, convert_id: impl FnOnce(TokenId) -> TokenId) -> Self {
+        if !self.is_empty() {
+            self.0[0] = convert_id(self.0[0]);
+        }
+        self
+    }
+
     /// Returns `None` if the chain has [`Self::MAX_COUNT`] entries.
     pub fn append_id(mut self, id: TokenId) -> Option<Self> {
         let count = self.list_ids().count();

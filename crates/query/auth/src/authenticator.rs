@@ -33,6 +33,8 @@ use crate::{
     token::{Grant, VerifiedToken, parse_key_id},
 };
 
+mod restored_tokens;
+
 /// About 400 bytes each. Only tokens with a valid signature are cached.
 const MAX_CACHED_TOKENS: usize = 65_536;
 const MAX_CACHED_NAMES: usize = 16_384;
@@ -171,6 +173,11 @@ impl Authenticator {
         Ok(self.verify_token(token)?.get_principal())
     }
 
+    /// Returns the ID of a tenant token's tenant, unless it is another cluster's token whose tenant was not found yet.
+    pub fn get_tenant_id(&self, token: &str) -> Result<Option<TenantId>> {
+        Ok(self.verify_signature(token)?.get_local_grant().map(|(tenant_id, _)| tenant_id))
+    }
+
     /// Like [`Self::check_token`], and refuses a named admin token unless its role `is_permitted`.
     pub fn check_role(
         &self,
@@ -207,7 +214,7 @@ impl Authenticator {
     /// Authenticates and runs `operation`, without the lookup of [`Self::authenticate`].
     ///
     /// `operation` must send the tenant ID to the catalog and return its `TenantNotFound`. It then
-    /// runs once more if the admin token was used and `tenant_name` now names another tenant.
+    /// runs once more if `tenant_name` now names another tenant, and the token is valid there too.
     pub async fn run_with_access<T, F: Future<Output = Result<T>>>(
         &self,
         token: Option<&str>,
@@ -216,17 +223,25 @@ impl Authenticator {
     ) -> Result<T> {
         self.wait_for_keys(token).await?;
         let token = self.verify_token(token)?;
-        let mut cached_id = match &token.claims.grant {
-            Grant::Tenant(grant) if grant.tenant_name == tenant_name => Some(grant.tenant_id),
+        let mut cached_grant = match &token.claims.grant {
+            Grant::Tenant(grant) if grant.tenant_name == tenant_name => token.get_local_grant(),
             Grant::Tenant(_) => return Err(create_missing_tenant_error(tenant_name)),
-            Grant::Admin => self.0.directory.get_tenant_id(tenant_name),
+            Grant::Admin => {
+                self.0.directory.get_tenant_id(tenant_name).map(|id| (id, token.get_principal()))
+            }
         };
-        let (principal, expires_at) = (token.get_principal(), token.claims.get_expiry_time());
+        let (expires_at, cached_id) =
+            (token.claims.get_expiry_time(), cached_grant.map(|(id, _)| id));
         loop {
-            let may_be_stale = principal.is_admin() && cached_id.is_some();
-            let tenant_id = match cached_id.take() {
-                Some(tenant_id) => tenant_id,
-                None => Box::pin(self.resolve_tenant(tenant_name)).await?,
+            let may_be_stale = cached_grant.is_some();
+            let (tenant_id, principal) = match (cached_grant.take(), &token.claims.grant) {
+                (Some(grant), _) => grant,
+                (None, Grant::Admin) => {
+                    (Box::pin(self.resolve_tenant(tenant_name)).await?, token.get_principal())
+                }
+                (None, Grant::Tenant(grant)) => {
+                    Box::pin(self.find_restored_grant(&token, grant, cached_id)).await?
+                }
             };
             let result = match self.refuse_revoked_token(tenant_id, principal).await {
                 Ok(()) => operation(Access { tenant_id, principal, expires_at }).await,
@@ -362,7 +377,8 @@ impl Authenticator {
         Some(match &token.claims.grant {
             Grant::Admin => Actor::Admin { key_id: token.key.id, name: token.key.kind.get_name() },
             Grant::Tenant(grant) => {
-                Actor::Token { tenant_id: grant.tenant_id, token_id: grant.token_id }
+                let tenant_id = token.get_local_grant().map(|(id, _)| id).unwrap_or_default();
+                Actor::Token { tenant_id, token_id: grant.token_id }
             }
         })
     }
@@ -370,8 +386,9 @@ impl Authenticator {
     /// Like [`Self::identify_actor`], but returns `None` for a token that has expired or is known to be revoked.
     pub async fn identify_valid_actor(&self, token: &str) -> Option<Actor> {
         let actor = self.identify_actor(token).await?;
-        let principal = self.verify_token(Some(token)).ok()?.get_principal();
-        let Actor::Token { tenant_id, .. } = actor else { return Some(actor) };
+        let grant = self.verify_token(Some(token)).ok()?.get_local_grant();
+        let Actor::Token { .. } = actor else { return Some(actor) };
+        let (tenant_id, principal) = grant?;
         // Does not wait for the answer, because the request's handler may not need the catalog.
         let status = self.get_revocation_status(tenant_id, principal);
         if !status.is_confirmed(RENEWAL_AGE) {
@@ -391,8 +408,8 @@ impl Authenticator {
             }
         };
         let mut result = token.check_validity(self.0.clock.get_time());
-        if let (Ok(()), Grant::Tenant(grant)) = (&result, &token.claims.grant) {
-            result = self.refuse_revoked_token(grant.tenant_id, token.get_principal()).await;
+        if let (Ok(()), Some((tenant_id, principal))) = (&result, token.get_local_grant()) {
+            result = self.refuse_revoked_token(tenant_id, principal).await;
         }
         match result {
             Err(_) if token.refusal_count.fetch_add(1, Ordering::Relaxed) < MAX_REFUSAL_COUNT => {

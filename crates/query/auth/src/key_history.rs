@@ -73,7 +73,10 @@ impl KeyHistory {
         while keys.len() > MAX_KEY_COUNT {
             keys.pop_first();
         }
-        for key in current_keys.iter().filter(|key| key.kind != KeyKind::RevokedAdmin) {
+        for key in current_keys
+            .iter()
+            .filter(|key| key.kind != KeyKind::RevokedAdmin && !key.kind.is_imported())
+        {
             // A stored key with this ID can belong to a former cluster.
             keys.entry(key.id).or_insert_with(|| (key.clone(), 0)).0 = key.clone();
         }

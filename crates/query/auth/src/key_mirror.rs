@@ -159,6 +159,7 @@ impl KeyMirror {
     fn compute_admin_lease_delay(&self, change: &ChangeTokenKeys) -> Option<Duration> {
         let (kind, overlap) = match *change {
             ChangeTokenKeys::Rotate { kind, overlap, .. } => (kind, overlap?),
+            ChangeTokenKeys::Import(_) => return None,
             ChangeTokenKeys::Retire { key_id }
             | ChangeTokenKeys::RetireOnce { key_id, .. }
             | ChangeTokenKeys::RevokeOnce { key_id, .. } => {

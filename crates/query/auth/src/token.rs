@@ -9,15 +9,20 @@
 //!
 //! The grant of a token that another token created also has `by`, the IDs of its creators.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::{
+    sync::{OnceLock, atomic::AtomicU64},
+    time::Duration,
+};
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use pagefork_protocol::{
+    backup::ExportedKeys,
     keys::{AdminRole, KeyKind, TokenKey, TokenKeys},
     tenant::{Principal, TokenCreators, TokenScope},
 };
 use pagefork_rpc::JoinSecret;
-use pagefork_types::{Result, TenantId, Timestamp, TokenId, ensure, error};
+use pagefork_types::{BootstrapId, Result, TenantId, Timestamp, TokenId, ensure, error};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const RETIRED_KEY_MESSAGE: &str = "the token's key has been rotated and retired; use a new token";
@@ -38,6 +43,12 @@ pub struct TenantGrant {
     /// The name of the branch of a `TokenScope::Run`, which a fork without a parent uses.
     #[serde(rename = "parent", default, skip_serializing_if = "Option::is_none")]
     pub default_parent: Option<String>,
+}
+
+impl TenantGrant {
+    pub(crate) fn get_principal(&self) -> Principal {
+        Principal::from_token(self.token_id, self.scope, self.creators)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +79,8 @@ pub(crate) struct VerifiedToken {
     pub key: TokenKey,
     /// Whether it was created from an admin token that is revoked.
     has_revoked_creator: bool,
+    /// The tenant in which a restore has made the token valid, and its principal there. See `restored_tokens.rs`.
+    pub restored_grant: OnceLock<Box<Mutex<(TenantId, Principal)>>>,
     /// The version of the keys that verified it.
     pub keys_version: u64,
     /// See `Authenticator::check_refusal_limit`.
@@ -75,10 +88,22 @@ pub(crate) struct VerifiedToken {
 }
 
 impl VerifiedToken {
+    /// Returns the tenant and the principal in this cluster. `None` for an admin token, and for another cluster's
+    /// token until its tenant is found: the ID in its claims may be that of an unrelated tenant.
+    pub fn get_local_grant(&self) -> Option<(TenantId, Principal)> {
+        match (self.restored_grant.get(), &self.claims.grant) {
+            (Some(grant), _) => Some(*grant.lock()),
+            (None, Grant::Tenant(grant)) if self.key.kind == KeyKind::Signing => {
+                Some((grant.tenant_id, grant.get_principal()))
+            }
+            _ => None,
+        }
+    }
+
     pub fn get_principal(&self) -> Principal {
         let role = match (&self.claims.grant, self.key.kind) {
             (Grant::Tenant(grant), _) => {
-                return Principal::from_token(grant.token_id, grant.scope, grant.creators);
+                return self.get_local_grant().map_or_else(|| grant.get_principal(), |it| it.1);
             }
             (Grant::Admin, KeyKind::NamedAdmin { role, .. }) => role,
             (Grant::Admin, _) => AdminRole::Full,
@@ -145,6 +170,14 @@ impl TokenSigner {
         })
     }
 
+    /// `own_cluster_id` is the ID of this signer's cluster.
+    pub fn export_signing_keys(&self, own_cluster_id: BootstrapId) -> ExportedKeys {
+        ExportedKeys {
+            secret_checksum: self.secret.derive_key("checksum in backups"),
+            keys: self.keys.export_signing_keys(own_cluster_id),
+        }
+    }
+
     pub fn create_admin_token(&self) -> String {
         self.sign_admin_token(self.keys.get_current_key(KeyKind::Admin))
     }
@@ -180,12 +213,19 @@ impl TokenSigner {
     }
 
     fn derive_secret(&self, key: &TokenKey) -> [u8; 32] {
-        self.secret.derive_key(&format!("token key {} with salt {}", key.id, key.salt))
+        self.secret.derive_key(&format!(
+            "token key {} with salt {}",
+            key.get_original_id(),
+            key.salt
+        ))
     }
 
     fn sign_claims(&self, claims: &Claims, key: &TokenKey) -> String {
-        let header =
-            Header { typ: None, kid: Some(key.id.to_string()), ..Header::new(Algorithm::HS256) };
+        let header = Header {
+            typ: None,
+            kid: Some(key.get_original_id().to_string()),
+            ..Header::new(Algorithm::HS256)
+        };
         let secret = EncodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
         jsonwebtoken::encode(&header, claims, &secret)
             .expect("HS256 signs any claims with an HMAC key")
@@ -195,21 +235,33 @@ impl TokenSigner {
     pub(crate) fn verify_token(&self, token: &str) -> Result<VerifiedToken> {
         let create_error =
             || error!(Unauthenticated, "the token is malformed or was not issued by this cluster");
-        let key_id =
-            parse_key_id(token).filter(|&id| id <= self.keys.version).ok_or_else(create_error)?;
-        let key = self.find_key(key_id)?;
+        let key_id = parse_key_id(token).ok_or_else(create_error)?;
         let mut validation = Validation::new(Algorithm::HS256);
         validation.required_spec_claims.clear();
         validation.validate_exp = false;
-        let secret = DecodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
-        let claims = (jsonwebtoken::decode::<Claims>(token, &secret, &validation).ok())
-            .map(|decoded| decoded.claims)
-            .filter(|claims| (claims.grant == Grant::Admin) == key.kind.is_admin())
-            .ok_or_else(create_error)?;
-        let has_revoked_creator = matches!(&claims.grant, Grant::Tenant(grant)
+        let decode_claims = |key: &TokenKey| {
+            let secret =
+                DecodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
+            (jsonwebtoken::decode::<Claims>(token, &secret, &validation).ok())
+                .map(|decoded| decoded.claims)
+                .filter(|claims| (claims.grant == Grant::Admin) == key.kind.is_admin())
+        };
+        // Imported keys can have the same original ID as each other, and as a key of this cluster.
+        let mut keys = (self.keys.keys.iter())
+            .filter(|key| key.get_original_id() == key_id && key.kind != KeyKind::RevokedAdmin);
+        let Some((claims, key)) = keys.find_map(|key| Some((decode_claims(key)?, key))) else {
+            if key_id <= self.keys.version {
+                self.find_key(key_id)?;
+            }
+            return Err(create_error());
+        };
+        // The restored tenant has the revoked admin tokens of another cluster.
+        let has_revoked_creator = !key.kind.is_imported()
+            && matches!(&claims.grant, Grant::Tenant(grant)
             if grant.creators.list_ids().next().is_some_and(|id| self.keys.is_revoked_admin(id)));
         Ok(VerifiedToken {
             has_revoked_creator,
+            restored_grant: OnceLock::new(),
             claims,
             key: key.clone(),
             keys_version: self.keys.version,

@@ -56,6 +56,12 @@ pub struct Catalog {
     pub(crate) moves: Moves,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<9, _, _>")]
     extensions: pagefork_types::codec::NoExtensions,
+    /// Counts the changes of tenants in this process. No command reads it.
+    #[serde(skip)]
+    change_number: u64,
+    /// The `change_number` at which a tenant last moved or was purged.
+    #[serde(skip)]
+    removal_change_number: u64,
 }
 
 /// What the indexes that span tenants record of one tenant.
@@ -307,6 +313,8 @@ impl Catalog {
             return None;
         }
         let tenant = Arc::make_mut(self.tenants.get_mut(&tenant_id)?);
+        self.change_number += 1;
+        tenant.change_number = self.change_number;
         let (old_values, was_serving) = (IndexedValues::compute(tenant), tenant.is_serving());
         let (now, rules_version, settings) = (self.time, self.rules_version, &self.settings);
         let output = modify(tenant, &mut ApplyContext { now, rules_version, settings, effects });
@@ -330,6 +338,8 @@ impl Catalog {
     }
 
     pub(crate) fn remove_tenant(&mut self, tenant_id: TenantId, effects: &mut Effects) {
+        self.change_number += 1;
+        self.removal_change_number = self.change_number;
         let Some(tenant) = self.tenants.remove(&tenant_id) else { return };
         self.update_indexes(tenant_id, IndexedValues::compute(&tenant), IndexedValues::default());
         if tenant.is_serving() {
@@ -374,6 +384,21 @@ impl Catalog {
 
     pub fn get_backlog_bytes(&self) -> u64 {
         self.backlog_bytes
+    }
+
+    pub fn get_change_number(&self) -> u64 {
+        self.change_number
+    }
+
+    /// Returns the tenants that may have changed after `change_number`, or `None` if one has moved or has been
+    /// purged since then. Visits every tenant.
+    pub fn list_changed_tenants(
+        &self,
+        change_number: u64,
+    ) -> Option<impl Iterator<Item = (&TenantId, &Arc<Tenant>)>> {
+        let tenants =
+            self.tenants.iter().filter(move |(_, tenant)| tenant.change_number > change_number);
+        (self.removal_change_number <= change_number).then_some(tenants)
     }
 
     pub fn get_rules_version(&self) -> RulesVersion {

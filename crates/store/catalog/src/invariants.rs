@@ -18,6 +18,24 @@ use crate::{
 };
 
 impl Catalog {
+    /// Panics if [`Self::list_changed_tenants`] omits a tenant whose backup would differ from that in `previous`.
+    pub fn check_changed_tenants(&self, previous: &Self) {
+        let Some(changed_tenants) = self.list_changed_tenants(previous.get_change_number()) else {
+            return;
+        };
+        let changed_ids = Vec::from_iter(changed_tenants.map(|(id, _)| id));
+        assert!(previous.tenants.keys().all(|id| self.tenants.contains_key(id)));
+        for (id, tenant) in self.tenants.iter().filter(|(id, _)| !changed_ids.contains(id)) {
+            if !std::sync::Arc::ptr_eq(tenant, &previous.tenants[id]) {
+                assert_eq!(
+                    tenant.compute_backup_status(),
+                    previous.tenants[id].compute_backup_status(),
+                    "tenant_id={id}"
+                );
+            }
+        }
+    }
+
     /// Panics if an index or counter disagrees with the timelines. Takes time proportional to their number.
     pub fn check_invariants(&self) {
         let mut expected_deadlines = BTreeSet::new();

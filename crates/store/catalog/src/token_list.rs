@@ -57,10 +57,16 @@ impl TokenList {
             "the tenant has reached its limit of {token_count} valid tokens; revoke some, and create \
              tokens with ttl_seconds"
         );
-        expired_ids.into_iter().chain([token.id]).for_each(|id| self.remove_token(id));
+        expired_ids.into_iter().for_each(|id| self.remove_token(id));
+        self.insert_token(token);
+        Ok(())
+    }
+
+    /// Ignores the limit.
+    pub fn insert_token(&mut self, token: TokenInfo) {
+        self.remove_token(token.id);
         self.dependents.extend(list_dependencies(&token));
         self.tokens.insert(token.id, token);
-        Ok(())
     }
 
     pub fn remove_token_with_descendants(&mut self, token_id: TokenId) {

@@ -76,6 +76,10 @@ impl Tokens {
         self.generation
     }
 
+    pub fn restore_generation(&mut self, generation: u16, has_legacy_tokens: bool) {
+        (self.generation, self.is_generation_latest) = (generation, !has_legacy_tokens);
+    }
+
     pub fn get_revoked_count(&self) -> usize {
         self.revoked_ids.len()
     }

@@ -30,7 +30,7 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
                 ChangeTokenKeys::Rotate { request_key, .. } => {
                     (Command::RotateTokenKey(request), Some(request_key))
                 }
-                ChangeTokenKeys::Retire { .. } => (command, None),
+                ChangeTokenKeys::Retire { .. } | ChangeTokenKeys::Import(_) => (command, None),
                 ChangeTokenKeys::RetireOnce { request_key, .. }
                 | ChangeTokenKeys::RevokeOnce { request_key, .. } => {
                     (Command::ApplyWithKey { request_key, command: command.into() }, None)

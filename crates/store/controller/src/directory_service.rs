@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
-    backup::GetMapVersion,
+    backup::{GetDirectoryVersion, GetMapVersion, ReadClocks},
     directory::{
         CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
         DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListPredecessors, ListTenants,
@@ -38,6 +38,18 @@ const MAX_MOVE_RESTARTS: u32 = 3;
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, _: ReadClocks| {
+        Ok(vec![controller.clock.get_time()])
+    });
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, _: GetDirectoryVersion| {
+            let directory_version =
+                controller.read_directory().await?.name_changes.get_last_version();
+            let map_version = controller.state_machine.read_state().membership.get_map().version;
+            Ok((map_version, directory_version))
+        },
+    );
     router.add_route(
         controller.clone(),
         async |controller: Arc<Controller>, IsRequestKeyUsed { request_key }| {

@@ -23,7 +23,7 @@ mod ticket_service;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use pagefork_membership::{Cluster, SharedBootstrapId};
-use pagefork_platform::{Environment, RandomSource};
+use pagefork_platform::{Clock, Environment, RandomSource};
 use pagefork_protocol::cluster_version::ClusterVersion;
 use pagefork_replication::{Group, ReplicationConfig, ReplicationHost};
 use pagefork_rpc::{Router, RpcClient};
@@ -105,6 +105,7 @@ struct Controller {
     /// Takes effect only if this replica is the cluster's first leader.
     initial_settings: ClusterSettings,
     config: ControllerConfig,
+    clock: Arc<dyn Clock>,
     random: Arc<dyn RandomSource>,
     bootstrap_id: SharedBootstrapId,
     /// By address, what the log and storage nodes have reported while the cluster's ID was `Legacy`.
@@ -177,6 +178,7 @@ pub async fn start_controller(
         group,
         initial_settings,
         config,
+        clock: environment.clock,
         random: environment.random,
         bootstrap_id,
         reported_bootstrap_ids: Mutex::default(),

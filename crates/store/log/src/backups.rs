@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     backup::{
-        DescribePin, GetTenantStatuses, IsTenantDeleted, ListPinnedTimelines,
-        MAX_TENANTS_PER_SUMMARY, TenantStatus,
+        ChangeCursor, DescribePin, GetTenantStatuses, IsTenantDeleted, ListPartitionChanges,
+        ListPinnedTimelines, ListTokenOrigins, MAX_TENANTS_PER_SUMMARY, PartitionChanges,
+        TenantStatus,
     },
     revocations::{GetRevocations, TenantRevocations},
     routing::Routed,
     tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Result, ensure};
+use pagefork_types::{Result, ensure, error};
 
 use crate::{
     node::LogNode,
@@ -33,6 +34,11 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     });
     router.add_route(node.clone(), get_tenant_statuses);
     router.add_route(node.clone(), get_revocations);
+    router.add_route(node.clone(), list_partition_changes);
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let ListTokenOrigins { tenant_id } = request;
+        Ok(state.catalog.find_tenant(tenant_id, Principal::Admin)?.get_token_origins().to_vec())
+    });
     add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
         let IsTenantDeleted { tenant_id } = request;
         state.catalog.check_deletion_is_confirmed(tenant_id)?;
@@ -74,4 +80,28 @@ async fn get_revocations(
         tenant.map(|tenant| tenant.describe_revocations())
     };
     Ok(node.context.environment.run_bulk_blocking(describe_revocations).await)
+}
+
+async fn list_partition_changes(
+    node: Arc<LogNode>,
+    ListPartitionChanges { partition_id, cursor }: ListPartitionChanges,
+) -> Result<PartitionChanges> {
+    let partition = node.confirm_partition(partition_id).await?;
+    let (catalog, term_nonce) = {
+        let state = partition.machine.0.read();
+        let leader = (state.leader.as_ref()).ok_or_else(|| {
+            error!(Unavailable, "this node does not lead partition {partition_id}")
+        })?;
+        (state.catalog.clone(), leader.term_nonce)
+    };
+    let list_changes = move || {
+        let statuses = (cursor.filter(|cursor| cursor.term_nonce == term_nonce))
+            .and_then(|cursor| catalog.list_changed_tenants(cursor.change_number))
+            .map(|tenants| {
+                tenants.map(|(&id, tenant)| (id, tenant.compute_backup_status())).collect()
+            });
+        let cursor = ChangeCursor { term_nonce, change_number: catalog.get_change_number() };
+        PartitionChanges { cursor, statuses }
+    };
+    Ok(node.context.environment.run_bulk_blocking(list_changes).await)
 }

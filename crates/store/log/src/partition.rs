@@ -252,6 +252,7 @@ impl StateMachine for PartitionMachine {
             .collect();
         if let Some(previous_catalog) = previous_catalog {
             catalog.check_invariants();
+            catalog.check_changed_tenants(&previous_catalog);
             catalog.check_retention_updates(&previous_catalog);
         }
         *needs_erasure.get_mut() |= effects.needs_erasure;

@@ -38,6 +38,23 @@ async fn fire_an_alert_for_as_long_as_each_problem_lasts() {
         metrics.lines().filter(|it| it.starts_with("pagefork_problems{")).map(create_test),
     );
     assert!(!tests.is_empty(), "{metrics}");
+    run_rule_tests(&tests).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Prometheus"]
+async fn fire_an_alert_only_for_a_follower_that_has_stopped() {
+    // The backup times of a running follower, of one that stops after 500 minutes, and of a daily job.
+    let tests = [("0+60x600", 0), ("0+60x500 30000x100", 1), ("1x300 18000x300", 0)].map(|(values, count)| {
+        let expression = r#"count(ALERTS{alertname="PageforkArchiveLagging",alertstate="firing"}) or vector(0)"#;
+        let check = json!({"expr": expression, "eval_time": "510m", "exp_samples": [{"labels": "{}", "value": count}]});
+        let series = json!({"series": "pagefork_last_backup_timestamp_seconds", "values": values});
+        json!({"interval": "1m", "input_series": [series], "promql_expr_test": [check]})
+    });
+    run_rule_tests(&tests).await;
+}
+
+async fn run_rule_tests(tests: &[Value]) {
     let file = tempfile::NamedTempFile::new().unwrap();
     let config = json!({"rule_files": [format!("{REPOSITORY_PATH}/{RULES_PATH}")], "tests": tests});
     fs::write(&file, config.to_string()).unwrap();

@@ -170,7 +170,7 @@ async fn create_session_token(
     tenant_name: &str,
 ) -> Result<String> {
     let authenticator = &service.authenticator;
-    if key_id > authenticator.get_signer().get_keys().version {
+    if authenticator.get_signer().get_keys().is_unknown_key(key_id) {
         authenticator.read_current_keys().await?;
     }
     let grant = principal.get_token().map(|(token_id, scope)| TenantGrant {

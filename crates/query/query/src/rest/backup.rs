@@ -17,10 +17,10 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request as Message,
     backup::{
-        BeginRestore, ComparePositions, CompleteBackup, DescribePin, GetBootstrapId, GetMapVersion,
-        GetTenantStatuses, HTTP_PATH_PREFIX, IsTenantDeleted, ListPinnedTimelines,
-        ListReplicaVersions, MAX_TENANTS_PER_SUMMARY, ReadBlocks, RestoreStep, SubmitRecord,
-        SummarizeTenants, TenantStatus, TenantSummary,
+        ARCHIVE_PROGRESS_DETAIL, BeginRestore, ComparePositions, CompleteBackup, DescribePin,
+        GetBootstrapId, GetMapVersion, GetTenantStatuses, HTTP_PATH_PREFIX, ImportSigningKeys,
+        IsTenantDeleted, ListPinnedTimelines, ListReplicaVersions, MAX_TENANTS_PER_SUMMARY,
+        ReadBlocks, RestoreStep, SubmitRecord, SummarizeTenants, TenantStatus, TenantSummary,
     },
     cluster::NodeState,
     directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
@@ -46,7 +46,9 @@ use super::{
     request_key::generate_random_key,
 };
 
+mod changes;
 mod replica_selector;
+mod tokens;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
 
@@ -60,6 +62,12 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         Default::default();
     Router::new()
         .merge(create_route(&cluster, summarize_tenants))
+        .merge(create_route(&cluster, changes::list_cluster_changes))
+        .merge(create_route(&cluster, changes::read_clocks))
+        .merge(create_route(&cluster, tokens::export_token_list))
+        .merge(create_route(&cluster, tokens::export_signing_keys))
+        .merge(create_route(&cluster, tokens::import_signing_keys))
+        .merge(create_route(&cluster, tokens::list_tenants_by_name))
         .merge(create_route(
             &cluster,
             async |context: RequestContext, _, request: GetMapVersion| {
@@ -84,7 +92,10 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         .merge(create_route(
             &cluster,
             async |context: RequestContext, _, request: CompleteBackup| {
-                context.set_audit_detail(&format!("finish backup {}", request.backup_id));
+                match request.backup_id {
+                    Some(id) => context.set_audit_detail(&format!("finish backup {id}")),
+                    None => context.set_audit_detail(&ARCHIVE_PROGRESS_DETAIL),
+                }
                 Ok(())
             },
         ))
@@ -172,6 +183,7 @@ fn create_route<M: Message, F: Future<Output = Result<M::Response>> + Send>(
             SummarizeTenants::METHOD,
             CompleteBackup::METHOD,
             BeginRestore::METHOD,
+            ImportSigningKeys::METHOD,
             SubmitRecord::METHOD,
         ]
         .contains(&M::METHOD)
@@ -190,20 +202,23 @@ async fn summarize_tenants(
 ) -> Result<Vec<TenantSummary>> {
     context.set_audit_detail(&"start a backup");
     let directory = &context.state.cluster;
-    let entries = match request {
+    let (entries, partition_ids) = match request {
         SummarizeTenants::Named(name) => {
             context.set_audit_tenant(&name);
-            vec![directory.query_controller(&ResolveTenant { name }).await?]
+            (vec![directory.query_controller(&ResolveTenant { name }).await?], None)
         }
-        SummarizeTenants::After(after) => {
+        SummarizeTenants::After { cursor: after, partition_ids } => {
             if after.is_some() {
                 context.exempt_from_audit();
             }
             let request = ListTenants { deleted: false, after, limit: MAX_TENANTS_PER_SUMMARY };
-            directory.query_controller(&request).await?
+            (directory.query_controller(&request).await?, partition_ids)
         }
     };
-    let tenant_ids = entries.iter().map(|entry| entry.id).collect();
+    let is_requested = |&id: &TenantId| {
+        partition_ids.as_ref().is_none_or(|ids| ids.contains(&cluster.locate_tenant(id)))
+    };
+    let tenant_ids = entries.iter().map(|entry| entry.id).filter(is_requested).collect();
     let create_request = |partition_id, tenant_ids| GetTenantStatuses { partition_id, tenant_ids };
     let mut statuses = BTreeMap::new();
     for (tenant_ids, result) in cluster.query_tenants(tenant_ids, create_request).await {

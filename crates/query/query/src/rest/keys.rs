@@ -22,7 +22,8 @@ pub(super) async fn list_keys(
 ) -> RestResult<Json<KeyList>> {
     context.require_admin(None)?;
     let keys = read_accepted_keys(&context).await?;
-    let unnamed_keys = keys.keys.iter().filter(|key| key.kind.is_rotatable());
+    let unnamed_keys =
+        keys.keys.iter().filter(|key| key.kind.is_rotatable() || key.kind.is_imported());
     Ok(Json(KeyList { keys: unnamed_keys.map(|key| describe_key(key, &keys)).collect() }))
 }
 
@@ -99,9 +100,9 @@ fn describe_key(key: &TokenKey, keys: &TokenKeys) -> Key {
             keys::KeyKind::Admin
             | keys::KeyKind::NamedAdmin { .. }
             | keys::KeyKind::RevokedAdmin => KeyKind::Admin,
-            keys::KeyKind::Signing => KeyKind::Signing,
+            keys::KeyKind::Signing | keys::KeyKind::Imported { .. } => KeyKind::Signing,
         },
-        current: keys.get_current_key(key.kind).id == key.id,
+        current: !key.kind.is_imported() && keys.get_current_key(key.kind).id == key.id,
         created_at: key.created_at.map(convert_to_api_time),
         retires_at: key.retires_at.map(convert_to_api_time),
     }

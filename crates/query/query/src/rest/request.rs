@@ -396,7 +396,12 @@ impl RequestContext {
         let token = self.get_token().expect("RestRequest requires a token");
         let tenant_id = match self.state.authenticator.get_signer().read_tenant_grant(token)? {
             None => None,
-            Some(grant) if grant.tenant_name == tenant => Some(grant.tenant_id),
+            Some(grant) if grant.tenant_name == tenant => {
+                match self.state.authenticator.get_tenant_id(token)? {
+                    None => return Ok(()),
+                    tenant_id => tenant_id,
+                }
+            }
             // Every copy with another tenant's token is refused.
             Some(_) => return Ok(()),
         };

@@ -4,6 +4,7 @@ use axum::response::Response;
 use pagefork_api::{PageOptions, TokenAccess, TokenList, TokenSummary};
 use pagefork_auth::Access;
 use pagefork_protocol::{
+    backup::ListTokenOrigins,
     keys::TokenKeys,
     tenant::{Principal, TokenScope},
     token_list::{ListTokens, TokenInfo},
@@ -81,7 +82,11 @@ async fn find_initial_token(
     access: Access,
 ) -> Result<Option<(TokenId, TokenSummary)>> {
     let (tenant, _) = context.fetch_tenant(access).await?;
-    let id = compute_initial_token_id(tenant.id, tenant.token_generation);
+    let origins =
+        context.state.cluster.query_tenant(&ListTokenOrigins { tenant_id: tenant.id }).await?;
+    let origin = origins.iter().find(|origin| origin.generation >= tenant.token_generation);
+    let issuer_id = origin.map_or(tenant.id, |origin| origin.tenant_id);
+    let id = compute_initial_token_id(issuer_id, tenant.token_generation);
     let principal = Principal::Token { id, scope: TokenScope::Tenant };
     match context.fetch_branch(Access { principal, ..access }, MAIN_BRANCH).await {
         Err(error) if error.code == ErrorCode::Unauthenticated => return Ok(None),

@@ -9,6 +9,7 @@ use axum::{Json, http::StatusCode};
 use pagefork_api::{CreateTokenRequest, Token, TokenAccess, TokenDescription};
 use pagefork_auth::{Access, TenantGrant, round_expiry_time};
 use pagefork_protocol::{
+    backup::ListTokenOrigins,
     record::{
         IdempotencyKey, Record, RecordOutcome, StoredOutcome, check_branch_id, check_has_ttl,
     },
@@ -50,8 +51,9 @@ pub(super) async fn describe_token(
         Err(error) if error.code != ErrorCode::BranchNotFound => return Err(error.into()),
         _ => {}
     }
-    let (access, branch_id) =
-        (Some(describe_access(grant.scope)), grant.scope.get_branch_id().map(|id| id.0));
+    // A restore translates the scope's branch ID.
+    let scope = context.get_principal()?.get_token().map_or(grant.scope, |(_, scope)| scope);
+    let (access, branch_id) = (Some(describe_access(scope)), scope.get_branch_id().map(|id| id.0));
     Ok(Json(TokenDescription { tenant: Some(grant.tenant_name), access, branch_id }))
 }
 
@@ -316,12 +318,20 @@ pub(super) async fn revoke_token(
     let Some((info, _)) = context.run_with_key(&tenant, key, fetch_tenant).await? else {
         return Ok(StatusCode::NO_CONTENT);
     };
-    let token_id = parse_token_id(info.id, &public_id).ok_or_else(|| {
-        // The message omits the ID, in case the caller passed the token itself.
-        let message = format!("tenant {tenant:?} has no token with this id");
-        RestError::new(StatusCode::NOT_FOUND, "token_not_found", message)
-    })?;
-    let record = if token_id == compute_initial_token_id(info.id, token_id.get_generation())
+    // A token keeps the public ID that it had before a restore.
+    let origins =
+        context.state.cluster.query_tenant(&ListTokenOrigins { tenant_id: info.id }).await;
+    let origins =
+        origins.map_err(|cause| error!(Unavailable, "nothing was revoked: {}", cause.message))?;
+    let mut tenant_ids = origins.iter().map(|origin| origin.tenant_id).chain([info.id]);
+    let token_id =
+        tenant_ids.clone().find_map(|id| parse_token_id(id, &public_id)).ok_or_else(|| {
+            // The message omits the ID, in case the caller passed the token itself.
+            let message = format!("tenant {tenant:?} has no token with this id");
+            RestError::new(StatusCode::NOT_FOUND, "token_not_found", message)
+        })?;
+    let record = if tenant_ids
+        .any(|id| token_id == compute_initial_token_id(id, token_id.get_generation()))
         || may_have_unrecorded_descendants(&context.state, &tenant, info.id, token_id).await?
     {
         Record::RevokeInitialToken { token_id }

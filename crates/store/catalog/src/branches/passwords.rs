@@ -38,7 +38,13 @@ impl Catalog {
         let is_revoked = (tenant.extensions.inherited_revocations.iter())
             .filter(|revocations| revocations.tenant_created_at == tenant_created_at)
             .any(|revocations| revocations.is_revoked(token, self.get_time()));
-        Ok(if is_revoked { PasswordStatus::Revoked } else { PasswordStatus::Valid(None) })
+        if is_revoked {
+            return Ok(PasswordStatus::Revoked);
+        }
+        // If the restore has kept the token, it can still be revoked.
+        let mut origins = tenant.extensions.token_origins.iter();
+        let origin = origins.find(|origin| origin.tenant_created_at == tenant_created_at);
+        Ok(PasswordStatus::Valid(origin.and_then(|origin| origin.translate_identity(token))))
     }
 }
 

@@ -8,8 +8,9 @@ use std::{collections::BTreeSet, time::Duration};
 use arcstr::ArcStr;
 use pagefork_protocol::{
     backup::{
-        BranchDescription, MAX_TIMELINES_PER_RESTORE_STEP, MAX_TOKENS_PER_RESTORE_STEP,
-        RestoreSource, RestoreStep, TimelineDescriptionExtensions,
+        BranchDescription, BranchIdentity, MAX_TIMELINES_PER_RESTORE_STEP,
+        MAX_TOKENS_PER_RESTORE_STEP, MIN_RESTORED_BRANCH_ID, RestoreSource, RestoreStep,
+        TimelineDescriptionExtensions,
     },
     record::RecordOutcome,
     tenant::{Engine, TenantSettings, TtlOrigin},
@@ -84,6 +85,10 @@ impl Tenant {
                 self.extensions.password_upgrade_time = Some(time);
                 Ok(RecordOutcome::Done)
             }
+            RestoreStep::AddTokens { attempt, tokens } => {
+                self.check_restore_step(attempt, 0)?;
+                self.restore_tokens(*tokens)
+            }
         }
     }
 
@@ -92,6 +97,7 @@ impl Tenant {
         timelines: Vec<(TimelineId, TimelineDescriptionExtensions)>,
         rules_version: RulesVersion,
     ) -> Result<RecordOutcome> {
+        let mut branch_ids = BTreeSet::new();
         for (timeline_id, extensions) in &timelines {
             let timeline = self.timelines.get_unpacked().get(timeline_id);
             ensure!(
@@ -99,21 +105,42 @@ impl Tenant {
                 InvalidArgument,
                 "timeline_id={timeline_id} does not exist, or has both a branch and a successor"
             );
+            if let Some(BranchIdentity { id, .. }) = extensions.identity {
+                let holder_id = self.names.locate_branch(id);
+                ensure!(
+                    timeline.is_some_and(|it| it.branch.is_some())
+                        && id.0 >= MIN_RESTORED_BRANCH_ID
+                        && (holder_id.0 == id.0 || holder_id == *timeline_id)
+                        && branch_ids.insert(id),
+                    InvalidArgument,
+                    "timeline_id={timeline_id} has no branch, or branch_id={id} may be in use"
+                );
+            }
         }
         for (timeline_id, extensions) in timelines {
             let TimelineDescriptionExtensions {
                 protection_epoch,
                 successor_id,
                 has_lost_fork_point,
+                identity,
             } = extensions;
+            if let Some(identity) = identity {
+                self.restore_identity(timeline_id, identity);
+            }
             self.timelines.get_timeline_mut(timeline_id).extensions.epoch = protection_epoch;
             self.recovered_timelines.extend(has_lost_fork_point.then_some(timeline_id));
             if let Some(successor_id) = successor_id {
-                // A restored branch has the ID of its timeline.
-                self.record_former_branch(timeline_id, BranchId(successor_id.0), rules_version);
+                let branch_id = self.get_restored_branch_id(successor_id);
+                self.record_former_branch(timeline_id, branch_id, rules_version);
             }
         }
         Ok(RecordOutcome::Done)
+    }
+
+    /// A restored branch has the ID of its timeline, unless it has received an identity.
+    fn get_restored_branch_id(&self, timeline_id: TimelineId) -> BranchId {
+        let timeline = self.timelines.get_unpacked().get(&timeline_id);
+        timeline.and_then(|it| it.branch.as_ref()).map_or(BranchId(timeline_id.0), |it| it.id)
     }
 
     /// Returns `None` unless a restore has begun and is incomplete.
@@ -136,7 +163,7 @@ impl Tenant {
             );
         }
         for &(timeline_id, parent_id) in branch_parents {
-            // A restored branch has the ID of its timeline.
+            let parent_id = self.get_restored_branch_id(parent_id);
             let branch = self.timelines.get_timeline_mut(timeline_id).branch.as_mut();
             branch.expect("the timeline has a branch").parent_id = Some(parent_id.0).into();
         }
@@ -172,6 +199,7 @@ impl Tenant {
         for &timeline_id in self.names.get_live().clone().values() {
             self.purge_branch(timeline_id, context);
         }
+        self.remove_restored_tokens(context.rules_version);
         self.extensions.inherited_revocations.clear();
         self.extensions.password_upgrade_time = None;
         let attempt = self.allocate_lsn();
@@ -325,7 +353,9 @@ impl Tenant {
         if context.rules_version.restarts_ttls_after_restore() {
             self.restart_ttls(context.now);
         }
-        self.tokens.randomize_generation(context.now);
+        if self.extensions.token_origins.is_empty() {
+            self.tokens.randomize_generation(context.now);
+        }
         // Closes the epoch, so that each branch's next commit records the head that it supersedes.
         self.advance_retention(context.now);
         // No earlier time resolves, because the tenant was incomplete then.

@@ -5,6 +5,7 @@
 //! Each branch therefore moves to a new timeline. A packed timeline, which nobody reads, moves at its undelete.
 
 mod backup_restore;
+mod backup_tokens;
 mod dropped_commits;
 mod tail;
 

@@ -5,14 +5,15 @@
 
 use pagefork_protocol::{
     backup::{
-        BranchDescription, MAX_TIMELINES_PER_LISTING, PIN_DURATION, PinAction, PinDescription,
-        PinId, PinnedTimeline, PinnedTimelines, TenantDescription, TenantDescriptionExtensions,
-        TenantStatus, TenantVersion, TimelineDescription, TimelineDescriptionExtensions,
+        BranchDescription, BranchIdentity, MAX_TIMELINES_PER_LISTING, PIN_DURATION, PinAction,
+        PinDescription, PinId, PinnedTimeline, PinnedTimelines, TenantDescription,
+        TenantDescriptionExtensions, TenantStatus, TenantVersion, TimelineDescription,
+        TimelineDescriptionExtensions,
     },
     record::RecordOutcome,
     retention::RetentionUpdate,
 };
-use pagefork_types::{BranchId, Result, TimelineId, Timestamp, ensure, error};
+use pagefork_types::{BranchId, Result, TimelineId, Timestamp, TokenId, ensure, error};
 
 use crate::{
     Tenant,
@@ -46,7 +47,7 @@ impl Timeline {
         self.branch.as_ref().is_some_and(|branch| branch.state.is_live())
     }
 
-    fn create_description(&self, pin: &Pin) -> PinnedTimeline {
+    fn create_description(&self, tenant: &Tenant, pin: &Pin) -> PinnedTimeline {
         let branch = self.branch.as_ref().filter(|branch| branch.state.is_live());
         let description = TimelineDescription {
             extensions: TimelineDescriptionExtensions {
@@ -54,6 +55,11 @@ impl Timeline {
                 successor_id: None,
                 has_lost_fork_point: branch.is_some()
                     && pin.recovered_timelines.contains(&self.link.id),
+                identity: branch.map(|branch| BranchIdentity {
+                    id: branch.id,
+                    creator_id: branch.creator.get_value().map(TokenId),
+                    run_id: tenant.run_forks.get(&branch.id).copied(),
+                }),
             },
             link: self.link,
             fork_attributes: self.fork_attributes,
@@ -165,7 +171,7 @@ impl Tenant {
         let mut remaining_timelines = pin.timelines.range(start_id..).map(|(_, timeline)| timeline);
         let timelines = (remaining_timelines.by_ref().take(MAX_TIMELINES_PER_LISTING))
             .filter(|timeline| timeline.has_live_branch() || timeline.child_count > 0)
-            .map(|timeline| timeline.create_description(pin))
+            .map(|timeline| timeline.create_description(self, pin))
             .collect();
         let next_id = remaining_timelines.next().map(|timeline| timeline.link.id);
         Ok(PinnedTimelines { lsn: pin.lsn, timelines, next_id })
@@ -187,6 +193,7 @@ impl Tenant {
             extensions: TenantDescriptionExtensions {
                 revocations: Some(self.describe_revocations()),
                 password_upgrade_time: Some(self.get_password_upgrade_time()),
+                token_list_checksum: self.compute_token_list_checksum(),
             },
             engine: self.engine,
             layout: self.layout,
@@ -198,7 +205,7 @@ impl Tenant {
         };
         // What a live timeline reads of its ancestors never changes.
         let live_timelines = (pin.timelines.values().filter(|timeline| timeline.has_live_branch()))
-            .map(|timeline| timeline.create_description(pin));
+            .map(|timeline| timeline.create_description(self, pin));
         let version = TenantVersion {
             restore_source: self.last_restore.map(|(source, _)| source),
             fingerprint: tenant.compute_fingerprint(live_timelines),

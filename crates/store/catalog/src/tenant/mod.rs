@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    backup::{PinId, RestoreSource},
+    backup::{PinId, RestoreSource, TokenLineage, TokenOrigin},
     directory::LiveTenant,
     policy::TenantPolicy,
     record::RecordOutcome,
@@ -77,6 +77,8 @@ pub struct Tenant {
     pub(crate) undelete_lsn: Lsn,
     /// When it got `RulesVersion::AcyclicParents`, or zero. See `Tenant::get_password_upgrade_time`.
     pub(crate) upgraded_at: Timestamp,
+    /// See `Catalog::list_changed_tenants`. It is not stored.
+    pub(crate) change_number: u64,
 
     pub(crate) timelines: Timelines,
     pub(crate) names: BranchNames,
@@ -103,6 +105,10 @@ pagefork_types::define_extensions! {
         0 => pub inherited_revocations: Vec<Arc<Revocations>>,
         /// That of the tenant from whose backup this one was restored. See `Tenant::get_password_upgrade_time`.
         1 => pub password_upgrade_time: Option<Timestamp>,
+        /// See `TokenLineage::origins`.
+        2 => pub token_origins: Vec<TokenOrigin>,
+        /// Whether a restore has kept tokens that 0.1.0 may have issued.
+        3 => pub has_restored_legacy_tokens: bool,
     }
 }
 
@@ -194,6 +200,7 @@ impl Tenant {
             lsn_offset: 0,
             undelete_lsn: Lsn::ZERO,
             upgraded_at: Timestamp(0),
+            change_number: 0,
             retention: Retention::new(context.rules_version),
             stages: OrdMap::new(),
             segments: Segments::default(),
@@ -242,7 +249,7 @@ impl Tenant {
 
     pub(crate) fn get_origin(&self) -> TenantOrigin {
         TenantOrigin {
-            is_legacy: self.creation_nonce.is_none(),
+            is_legacy: self.creation_nonce.is_none() || self.extensions.has_restored_legacy_tokens,
             is_restored: self.last_restore.is_some(),
         }
     }
@@ -257,6 +264,10 @@ impl Tenant {
         TenantRevocations {
             own: self.tokens.describe_revocations(self.created_at, self.get_origin()),
             inherited: inherited.map(|revocations| Revocations::clone(revocations)).collect(),
+            lineage: Some(TokenLineage {
+                issuing_generation: self.tokens.get_issuing_generation(self.get_origin()),
+                origins: self.extensions.token_origins.clone(),
+            }),
         }
     }
 

@@ -153,6 +153,7 @@ impl From<Tenant> for StoredTenant {
             name,
             retention,
             extensions,
+            change_number: _,
         } = tenant;
         let (timelines, packed_timelines, charged_page_count) = timelines.into_stored();
         let (live_branches, restorable_index, replaced_timelines) = names.into_stored();
@@ -243,6 +244,7 @@ impl From<StoredTenant> for Tenant {
             recovered_timelines: stored.recovered_timelines,
             undelete_lsn: stored.undelete_lsn,
             upgraded_at: stored.upgraded_at,
+            change_number: 0,
             name: stored.name,
             extensions: stored.extensions,
             timelines: Timelines::from_stored((

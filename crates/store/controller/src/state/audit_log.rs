@@ -4,7 +4,10 @@
 //! cannot erase the actions of another, or the administrator's.
 
 use imbl::{OrdMap, OrdSet, Vector};
-use pagefork_protocol::audit::{AppendAuditEvents, AuditEvent, ListAuditEvents};
+use pagefork_protocol::{
+    audit::{AppendAuditEvents, AuditEvent, ListAuditEvents},
+    backup::ARCHIVE_PROGRESS_DETAIL,
+};
 use pagefork_types::{TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +41,10 @@ impl AuditLog {
             self.recent_batch_ids.pop_front();
         }
         for event in batch.events {
+            let detail = event.detail.as_deref().map(|json| json.trim_matches('"'));
+            if detail == Some(ARCHIVE_PROGRESS_DETAIL) {
+                self.remove_repeated_event(&event);
+            }
             if self.events.len() == MAX_EVENT_COUNT {
                 self.evict_event();
             }
@@ -61,11 +68,25 @@ impl AuditLog {
         event.map(|event| event.time)
     }
 
+    fn remove_repeated_event(&mut self, event: &AuditEvent) {
+        let is_repeated = |other: &AuditEvent| {
+            other.detail == event.detail
+                && AuditEvent { time: event.time, ..other.clone() } == *event
+        };
+        if let Some((&event_id, _)) = self.events.iter().rfind(|(_, other)| is_repeated(other)) {
+            self.remove_event((event.actor_tenant_id, event_id));
+        }
+    }
+
     fn evict_event(&mut self) {
         let &(_, actor) = self.actors_by_count.get_max().expect("the log is not empty");
         let &key = self.event_ids.get_next(&(actor, 0)).expect("the actor has an event");
-        self.event_ids.remove(&key);
-        self.events.remove(&key.1);
+        self.remove_event(key);
+    }
+
+    fn remove_event(&mut self, (actor, event_id): (Actor, u64)) {
+        self.event_ids.remove(&(actor, event_id));
+        self.events.remove(&event_id);
         self.change_event_count(actor, -1);
     }
 

@@ -45,6 +45,10 @@ impl NameChanges {
         }
     }
 
+    pub fn get_last_version(&self) -> u64 {
+        self.last_version
+    }
+
     /// Returns the version of the last change that is still listed, or 0.
     pub fn get_listed_version(&self) -> u64 {
         self.by_version.get_max().map_or(0, |&(version, _)| version)

@@ -1,28 +1,40 @@
-use std::{num::NonZeroUsize, process::ExitCode, sync::Arc, time::Duration};
+use std::{
+    io::Write, num::NonZeroUsize, path::PathBuf, process::ExitCode, sync::Arc, time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use pagefork_backup::{
-    CreateOptions, Repository, RestoreOptions, create_backup, delete_backups, list_expired_backups,
-    restore_backup, verify_backup,
+    BackupSelector, CreateOptions, EncryptionKey, FollowEvent, FollowOptions, Repository,
+    RestoreOptions, create_backup, delete_backups, erase_tenants, find_tenants_to_erase,
+    follow_cluster, list_expired_backups, restore_backup, verify_backup,
 };
 
-use super::{ClientOptions, confirmation::Consequence, duration::parse_seconds, output::Output};
+use super::{
+    ClientOptions,
+    confirmation::Consequence,
+    duration::{parse_seconds, parse_time},
+    output::Output,
+};
+use crate::process::listen_for_stop_signal;
 
 pub const EXAMPLES: &str = "\
-`create` and `restore` require the admin token. The other commands need no cluster.
+`create`, `follow` and `restore` require the admin token. The other commands need no cluster.
 An s3:// location reads AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and
 AWS_ENDPOINT_URL.
 
 Examples:
   pagefork backup create s3://bucket/pagefork
   pagefork backup create /mnt/backups --tenant acme
+  pagefork backup follow s3://bucket/pagefork
   pagefork backup list s3://bucket/pagefork
   pagefork backup restore s3://bucket/pagefork
   pagefork backup restore s3://bucket/pagefork 12-5f3a09c4 --tenant acme --as acme-old
+  pagefork backup restore s3://bucket/pagefork --timestamp '2 hours ago' --tenant acme --as acme-old
   pagefork backup verify s3://bucket/pagefork
-  pagefork backup delete s3://bucket/pagefork --keep 30";
+  pagefork backup delete s3://bucket/pagefork --keep 30
+  pagefork backup erase s3://bucket/pagefork --tenant acme";
 
 const MAX_REPORTED_FAILURES: usize = 20;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
@@ -31,17 +43,38 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 pub struct Location {
     /// s3://BUCKET[/PREFIX], or a directory.
     location: String,
+    /// Encrypt the location with the key in this file. `openssl rand -hex 32` prints one.
+    #[arg(long, value_name = "FILE", env = "PAGEFORK_BACKUP_KEY_FILE")]
+    key_file: Option<PathBuf>,
+}
+
+impl Location {
+    fn open_repository(&self, may_create: bool) -> Result<Arc<Repository>> {
+        let key = self.key_file.as_deref().map(EncryptionKey::read_file).transpose()?;
+        Repository::open(&self.location, may_create, key)
+    }
 }
 
 #[derive(Args)]
 pub struct Selection {
     #[command(flatten)]
     location: Location,
-    /// An ID from `backup list` [default: the newest that has the tenants]
+    /// An ID from `backup list`, or ID.NUMBER for one of its points [default: the newest that has the tenants]
     backup: Option<String>,
+    /// Use the archive of `backup follow` at this time, such as 2027-01-06T08:00:00Z or '10 minutes ago'.
+    #[arg(long, value_name = "TIME", conflicts_with = "backup", value_parser = parse_time)]
+    timestamp: Option<jiff::Timestamp>,
     /// Only this tenant; can be repeated [default: all]
     #[arg(long = "tenant", value_name = "NAME")]
     tenants: Vec<String>,
+}
+
+impl Selection {
+    fn create_selector(&self) -> BackupSelector {
+        (self.backup.clone().map(BackupSelector::Id))
+            .or(self.timestamp.map(BackupSelector::Time))
+            .unwrap_or_default()
+    }
 }
 
 #[derive(Subcommand)]
@@ -61,6 +94,17 @@ pub enum BackupCommand {
         #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "0")]
         verify_interval: u64,
     },
+    /// Back up all tenants, and then archive their changes every 5 seconds until it is stopped.
+    Follow {
+        #[command(flatten)]
+        location: Location,
+        /// Begin a new backup after this time. `backup delete` removes a backup together with its points.
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "1h")]
+        backup_interval: u64,
+        /// Verify the objects that are shared with earlier backups once in this time.
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "1d")]
+        verify_interval: u64,
+    },
     /// List the backups, newest first, or the tenants of one.
     List {
         #[command(flatten)]
@@ -78,6 +122,9 @@ pub enum BackupCommand {
         /// Write nothing to the location. `backup delete --keep` must not run until the restore has succeeded.
         #[arg(long)]
         read_only: bool,
+        /// Keep the tenants' tokens. Needs an encrypted location, and a cluster with the join secret of its source.
+        #[arg(long, conflicts_with = "new_name")]
+        keep_tokens: bool,
     },
     /// Read a backup, and compare its branches with digests from their source.
     Verify(Selection),
@@ -86,11 +133,25 @@ pub enum BackupCommand {
         #[command(flatten)]
         location: Location,
         /// IDs from `backup list`.
-        #[arg(required_unless_present = "keep", conflicts_with = "keep")]
+        #[arg(required_unless_present_any = ["keep", "keep_within"], conflicts_with_all = ["keep", "keep_within"])]
         backups: Vec<String>,
         /// Delete all but this many newest backups of the cluster, and of each selection of tenants.
         #[arg(long, value_name = "COUNT")]
         keep: Option<NonZeroUsize>,
+        /// Also keep the backups and points of this period, such as 7d. Alone, it implies --keep 1.
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+        keep_within: Option<u64>,
+    },
+    /// Remove one tenant's data from every backup.
+    Erase {
+        #[command(flatten)]
+        location: Location,
+        /// The tenant's name.
+        #[arg(long, value_name = "NAME")]
+        tenant: String,
+        /// Only the tenant with this ID from `backup list LOCATION BACKUP` [default: all that had the name]
+        #[arg(long)]
+        id: Option<u64>,
     },
 }
 
@@ -103,16 +164,12 @@ impl BackupCommand {
         match self {
             Self::Create { location, tenants, full, verify_interval } => {
                 let client = options.create_client()?;
-                let repository = Repository::open(&location.location, true)?;
+                let repository = location.open_repository(true)?;
                 let verify_interval = Duration::from_secs(verify_interval);
                 let options = CreateOptions { tenants, is_full: full, verify_interval };
                 let backup = create_backup(&client, &repository, options);
                 let report = show_progress(&repository, backup).await?;
-                for error in &report.previous_backup_errors {
-                    eprintln!(
-                        "warning: copied in full, because the previous backup is unusable for {error}"
-                    );
-                }
+                report.list_warnings().for_each(|warning| eprintln!("warning: {warning}"));
                 let message = format!(
                     "Created backup {} of {} tenants, of which {} had changed. Uploaded {}.",
                     report.id,
@@ -132,8 +189,37 @@ impl BackupCommand {
                     messages.join("\n")
                 );
             }
+            Self::Follow { location, backup_interval, verify_interval } => {
+                let client = options.create_client()?;
+                let repository = location.open_repository(true)?;
+                let [backup_interval, verify_interval] =
+                    [backup_interval, verify_interval].map(Duration::from_secs);
+                let options = FollowOptions { backup_interval, verify_interval };
+                let print_event = &mut |event| match event {
+                    FollowEvent::BackupCreated { id, tenant_count } => {
+                        let message = format!(
+                            "Created backup {id} of {tenant_count} tenants, and following their changes."
+                        );
+                        // A closed output must not end the archive.
+                        let _ = output.print_message(
+                            &serde_json::json!({ "id": id, "tenant_count": tenant_count }),
+                            &message,
+                        );
+                        let _ = output.writer.flush();
+                    }
+                    FollowEvent::Warning(message) => eprintln!("warning: {message}"),
+                };
+                follow_cluster(
+                    &client,
+                    &repository,
+                    options,
+                    listen_for_stop_signal()?,
+                    print_event,
+                )
+                .await?;
+            }
             Self::List { location, backup } => {
-                let repository = Repository::open(&location.location, false)?;
+                let repository = location.open_repository(false)?;
                 if let Some(id) = backup {
                     let fields = ["name", "id", "created_at", "branch_count"];
                     output.print_list(&repository.list_tenants(&id).await?, &fields)?;
@@ -145,36 +231,46 @@ impl BackupCommand {
                         "tenant_count",
                         "branch_count",
                         "failed_tenant_count",
+                        "archived_until",
                     ];
                     output.print_list(&repository.list_backups().await?, &fields)?;
                 }
             }
-            Self::Restore {
-                selection: Selection { location, backup, tenants },
-                new_name,
-                read_only,
-            } => {
+            Self::Restore { selection, new_name, read_only, keep_tokens } => {
+                let (selector, Selection { location, tenants, .. }) =
+                    (selection.create_selector(), selection);
                 let client = options.create_client()?;
-                let repository = Repository::open(&location.location, false)?;
+                let repository = location.open_repository(false)?;
                 let options = RestoreOptions {
-                    backup_id: backup,
+                    selector,
                     tenants,
                     new_name,
                     is_read_only: read_only,
+                    keeps_tokens: keep_tokens,
                 };
                 let report =
                     show_progress(&repository, restore_backup(&client, &repository, options))
                         .await?;
+                let token_advice = match keep_tokens {
+                    true => "",
+                    false => {
+                        "\nTokens are not restored: `pagefork token rotate TENANT` prints a new one."
+                    }
+                };
                 let message = format!(
-                    "Restored and verified {} tenants of backup {}; {} had been restored before.\n\
-                     Tokens are not restored: `pagefork token rotate TENANT` prints a new one.",
-                    report.restored_tenant_count, report.id, report.skipped_tenant_count
+                    "Restored and verified {} tenants of backup {}, as of {}; {} had been restored before.{token_advice}",
+                    report.restored_tenant_count,
+                    report.id,
+                    report.complete_until,
+                    report.skipped_tenant_count
                 );
                 output.print_message(&report, &message)?;
             }
-            Self::Verify(Selection { location, backup, tenants }) => {
-                let repository = Repository::open(&location.location, false)?;
-                let verification = verify_backup(&repository, backup.as_deref(), &tenants);
+            Self::Verify(selection) => {
+                let (selector, Selection { location, tenants, .. }) =
+                    (selection.create_selector(), selection);
+                let repository = location.open_repository(false)?;
+                let verification = verify_backup(&repository, &selector, &tenants);
                 let report = show_progress(&repository, verification).await?;
                 let message = format!(
                     "Backup {} is intact: {} tenants, {} pages.",
@@ -182,10 +278,33 @@ impl BackupCommand {
                 );
                 output.print_message(&report, &message)?;
             }
-            Self::Delete { location, mut backups, keep } => {
-                let repository = Repository::open(&location.location, false)?;
+            Self::Erase { location, tenant, id } => {
+                let repository = location.open_repository(false)?;
+                let tenants =
+                    show_progress(&repository, find_tenants_to_erase(&repository, &tenant, id))
+                        .await?;
+                let description = format!(
+                    "tenant {tenant:?} with the IDs {:?} from every backup",
+                    tenants.list_ids()
+                );
+                output.confirm_action(&format!("Erase {description}"), Consequence::Permanent)?;
+                let report =
+                    show_progress(&repository, erase_tenants(&repository, tenants)).await?;
+                output.print_message(
+                    &report,
+                    &format!("Erased {description}, and freed {}.", ByteSize(report.freed_bytes)),
+                )?;
+            }
+            Self::Delete { location, mut backups, keep, keep_within } => {
+                let keep = keep.or(keep_within.and(Some(NonZeroUsize::MIN)));
+                let repository = location.open_repository(false)?;
                 if let Some(kept_count) = keep {
-                    let expired = list_expired_backups(&repository, kept_count.get()).await?;
+                    let expired = list_expired_backups(
+                        &repository,
+                        kept_count.get(),
+                        keep_within.map(Duration::from_secs),
+                    )
+                    .await?;
                     for id in expired.retained_ids {
                         let reason = if let Some(name) = expired.failed_names.get(&id) {
                             format!("the newest one failed for tenant {name:?}")
