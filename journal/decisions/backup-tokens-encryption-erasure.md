@@ -31,6 +31,14 @@ A password names its token under the source's IDs. The catalog translates it at 
 A model tester of the first design compared 144 combinations of token, branch and statement before and after two restores, and found them equal. It also found that a second
 `restore --keep-tokens` imported a retired key again. A retired imported key now stays in the list.
 
+A second model tester revoked a token, a creator, an admin token, a generation and a signing key in nine graphs of restores between three clusters. Four graphs revived some:
+
+| Graph | Cause | Fix |
+|---|---|---|
+| A and B are restored from one source, A revokes, and B's backup is restored; or the source itself revokes later | Only the successors of the restored tenant counted | Every tenant with a common origin counts |
+| A second cluster revokes an admin token of the first, and the tenant returns to the first | The revoked ID stayed a hash, and the tokens had their original creator again | Revocations are collected under each origin's IDs, and translated once |
+| A second cluster retires a key of the first, and either backup returns to the first (two graphs) | A cluster imports nothing about its own keys | The restore fails. Retiring the key there would end the tokens of tenants that are not restored |
+
 ## Encryption
 
 The commands use AES-256-GCM from `aws-lc-rs`, which TLS already needs. A restore reads ranges of packs, so each block is its own message.

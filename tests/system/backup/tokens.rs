@@ -231,8 +231,7 @@ pub async fn keep_the_revocations_of_deleted_tenants() {
         let mut modes = String::new();
         for token in &tokens {
             // SQL can select the deleted tenant for two more seconds.
-            let result = cluster.create_client(0, &token.token).get_branch("acme", "main").await;
-            modes.push(if result.is_ok() { 'w' } else { '-' });
+            modes.push(if can_get_branch(&cluster, &token.token).await { 'w' } else { '-' });
         }
         modes
     };
@@ -246,13 +245,13 @@ pub async fn keep_the_revocations_of_deleted_tenants() {
 }
 
 /// Returns the ID of a new `full` admin token, and a token of the tenant that it has created.
-async fn create_token_with_admin(cluster: &TestCluster, name: &str) -> (u64, String) {
+async fn create_token_with_admin(cluster: &TestCluster, name: &str) -> (u64, Token) {
     let request = CreateAdminTokenRequest { name: name.into(), role: AdminRole::Full };
     let admin = cluster.client.create_admin_token(&request).await.unwrap();
     let request =
         CreateTokenRequest { access: TokenAccess::Write, branch: None, ttl_seconds: None };
     let client = cluster.create_client(0, &admin.token.unwrap());
-    (admin.id, client.create_token("acme", &request).await.unwrap().token)
+    (admin.id, client.create_token("acme", &request).await.unwrap())
 }
 
 pub async fn separate_the_admin_tokens_of_two_clusters() {
@@ -274,7 +273,7 @@ pub async fn separate_the_admin_tokens_of_two_clusters() {
     target.client.revoke_admin_token(new_tokens[1].0).await.unwrap();
     let mut modes = String::new();
     for (_, token) in former_tokens.iter().chain(&new_tokens) {
-        modes += &probe_access(&target, token, &["main"]).await;
+        modes += &probe_access(&target, &token.token, &["main"]).await;
     }
     assert_eq!(modes, "w-ww-");
 }
@@ -295,6 +294,110 @@ pub async fn keep_a_retired_key_retired() {
     location.run_command(&target, &format!("restore {backup_id} --keep-tokens")).await;
     assert_eq!(probe_access(&target, &retired_token, &["main"]).await, "-");
     assert_eq!(probe_access(&target, &token, &["main"]).await, "w");
+}
+
+pub async fn keep_the_revocations_of_another_copy_of_the_source() {
+    let (cluster, location) = start_with_encryption(&["acme"]).await;
+    let revoked = create_token(&cluster, TokenAccess::Write, None).await;
+    let kept = create_token(&cluster, TokenAccess::Write, None).await;
+    let replace_tenant = async |backup_id: &str| {
+        purge_tenant(&cluster, "acme").await;
+        location.run_command(&cluster, &format!("restore {backup_id} --keep-tokens")).await;
+        wait_until(async || can_get_branch(&cluster, &kept.token).await, TEST_TIMEOUT).await;
+    };
+    let source_id = get_id(&location.run_command(&cluster, "create").await);
+    replace_tenant(&source_id).await;
+    let copy_id = get_id(&location.run_command(&cluster, "create").await);
+    replace_tenant(&source_id).await;
+    cluster.client.revoke_token("acme", &revoked.id).await.unwrap();
+    location.run_command(&cluster, "create").await;
+    replace_tenant(&copy_id).await;
+    assert!(!can_get_branch(&cluster, &revoked.token).await);
+}
+
+async fn can_get_branch(cluster: &TestCluster, token: &str) -> bool {
+    cluster.create_client(0, token).get_branch("acme", "main").await.is_ok()
+}
+
+pub async fn keep_the_revocations_of_an_undeleted_source() {
+    let (cluster, location) = start_with_encryption(&["acme"]).await;
+    let token = create_token(&cluster, TokenAccess::Write, None).await.token;
+    let send_request = async |method, path, body| {
+        cluster.client.send_raw(method, path, &[], body).await.unwrap().check_status().unwrap();
+    };
+    location.run_command(&cluster, "create").await;
+    send_request(Method::DELETE, "/v1/tenants/acme", "").await;
+    location.run_command(&cluster, "restore --keep-tokens").await;
+    location.run_command(&cluster, "create").await;
+    purge_tenant(&cluster, "acme").await;
+    send_request(Method::POST, "/v1/tenants/acme/undelete", "{}").await;
+    cluster.client.rotate_tokens("acme").await.unwrap();
+    send_request(Method::DELETE, "/v1/tenants/acme", "").await;
+    location.run_command(&cluster, "restore --keep-tokens").await;
+    cluster.client.get_branch("acme", "main").await.unwrap();
+    assert!(!can_get_branch(&cluster, &token).await);
+}
+
+/// `token list` shows no creator for a token of the cluster's own admin token.
+async fn find_creator_id(cluster: &TestCluster, token: &Token) -> Option<String> {
+    let page = cluster.client.list_tokens("acme", &PageOptions::default()).await.unwrap();
+    page.tokens.into_iter().find(|it| it.id[..16] == token.id[..16]).unwrap().creator_id
+}
+
+pub async fn keep_revocations_in_a_restore_to_the_first_cluster() {
+    let (first, location) = start_with_encryption(&["acme"]).await;
+    let retired_token = create_token(&first, TokenAccess::Write, None).await.token;
+    let request = RotateKeyRequest { kind: KeyKind::Signing, overlap_seconds: Some(86_400) };
+    first.client.rotate_key(&request).await.unwrap();
+    let retire_replaced_key = async |cluster: &TestCluster| {
+        let keys = cluster.client.list_keys().await.unwrap();
+        let key = keys.iter().find(|key| key.retires_at.is_some()).unwrap();
+        cluster.client.retire_key(key.id).await.unwrap();
+    };
+    let revoked = create_token_with_admin(&first, "a").await.1;
+    let kept = create_token_with_admin(&first, "b").await.1;
+    location.run_command(&first, "create").await;
+
+    let second = start_replacement_cluster(&first).await;
+    location.run_command(&second, "restore --keep-tokens").await;
+    let creator_id = find_creator_id(&second, &revoked).await.unwrap();
+    second.client.revoke_token("acme", &creator_id).await.unwrap();
+    retire_replaced_key(&second).await;
+    location.run_command(&second, "create").await;
+
+    purge_tenant(&first, "acme").await;
+    let error = location.capture_error(&first, "restore --keep-tokens").await;
+    assert_contains(&error, "has retired this cluster's signing key");
+    retire_replaced_key(&first).await;
+    location.run_command(&first, "restore --keep-tokens").await;
+    wait_until(async || can_get_branch(&first, &kept.token).await, TEST_TIMEOUT).await;
+    assert!(!can_get_branch(&first, &revoked.token).await);
+    assert!(!can_get_branch(&first, &retired_token).await);
+    assert_eq!(find_creator_id(&first, &kept).await, None);
+}
+
+pub async fn revoke_no_admin_token_of_another_cluster() {
+    let (first, location) = start_with_encryption(&["acme"]).await;
+    let (admin_id, kept) = create_token_with_admin(&first, "a").await;
+    let backup_id = get_id(&location.run_command(&first, "create").await);
+    let second = start_replacement_cluster(&first).await;
+    let request = CreateAdminTokenRequest { name: "a".into(), role: AdminRole::Full };
+    let second_admin_id = second.client.create_admin_token(&request).await.unwrap().id;
+    assert_eq!(second_admin_id, admin_id);
+    second.client.revoke_admin_token(admin_id).await.unwrap();
+    // The restore in place makes the admin token's ID a revoked ID of the tenant.
+    for _ in 0..2 {
+        location.run_command(&second, "restore --keep-tokens").await;
+        location.run_command(&second, "create").await;
+        purge_tenant(&second, "acme").await;
+    }
+
+    let third = start_replacement_cluster(&first).await;
+    for arguments in ["", &backup_id] {
+        location.run_command(&third, &format!("restore {arguments} --keep-tokens")).await;
+        wait_until(async || can_get_branch(&third, &kept.token).await, TEST_TIMEOUT).await;
+        purge_tenant(&third, "acme").await;
+    }
 }
 
 pub async fn refuse_to_keep_tokens_without_encryption() {

@@ -1,8 +1,8 @@
 //! Finds the revocations that disable tokens and passwords in a restored tenant.
 //!
 //! A leaked token is often revoked after the backup that is restored. So the tenant's newest backup, and the tenant
-//! itself if the cluster still has it, add their revocations. So does each *successor*: a tenant that an earlier restore
-//! gave the same tokens. They replace none, because a forced recovery can lose some.
+//! itself if the cluster still has it, add their revocations. So does each other tenant with some of the same
+//! tokens: its sources, and the tenants that were restored from it or from them. They replace none, because a forced recovery can lose some.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -66,19 +66,33 @@ pub(crate) struct SourceRevocations {
 }
 
 impl SourceRevocations {
-    pub fn list_keys(&self) -> impl Iterator<Item = &KeyStates> {
-        self.own.iter().filter_map(|revocations| revocations.keys.as_ref())
+    /// Returns the last known `TokenOrigin::keys_version`.
+    pub fn get_keys_version(&self, origin: &TokenOrigin) -> u64 {
+        let keys = self.list_revocations(origin).filter_map(|it| it.keys.as_ref());
+        keys.map(KeyStates::get_version).fold(origin.keys_version, u64::max)
     }
 
-    pub fn get_min_generation(&self) -> u16 {
-        self.own.iter().map(|it| *it.valid_generations.start()).max().unwrap_or_default()
+    fn list_revocations(&self, origin: &TokenOrigin) -> impl Iterator<Item = &Revocations> {
+        let created_at = origin.tenant_created_at;
+        self.own.iter().chain(&self.inherited).filter(move |it| it.tenant_created_at == created_at)
     }
 
-    /// Returns the IDs that the revoked tokens have in a tenant with `origin`, which describes the source.
-    pub fn list_revoked_ids(&self, origin: &TokenOrigin) -> BTreeSet<TokenId> {
-        let admin_ids = self.list_keys().flat_map(KeyStates::list_revoked_admin_ids);
-        let token_ids = self.own.iter().flat_map(|it| &it.revoked_ids);
-        admin_ids.chain(token_ids).map(|&id| origin.translate_creator_id(id)).collect()
+    pub fn get_min_generation(&self, origins: &[TokenOrigin]) -> u16 {
+        let revocations = origins.iter().flat_map(|origin| self.list_revocations(origin));
+        revocations.map(|it| *it.valid_generations.start()).max().unwrap_or_default()
+    }
+
+    /// Returns the IDs that the revoked tokens have in a tenant with `origins`.
+    pub fn list_revoked_ids(&self, origins: &[TokenOrigin]) -> BTreeSet<TokenId> {
+        let mut ids = BTreeSet::new();
+        for origin in origins {
+            for revocations in self.list_revocations(origin) {
+                let admin_ids = revocations.keys.iter().flat_map(KeyStates::list_revoked_admin_ids);
+                let original_ids = admin_ids.chain(&revocations.revoked_ids);
+                ids.extend(original_ids.map(|&id| origin.translate_creator_id(id)));
+            }
+        }
+        ids
     }
 }
 
@@ -110,7 +124,7 @@ impl RevocationSources {
         }
     }
 
-    /// Gives the cluster the last known keys of the tenants' clusters, and of their successors'.
+    /// Gives the cluster the last known keys of the tenants' clusters, and of the other holders of their names.
     pub async fn import_signing_keys(&self) -> Result<()> {
         for cluster in self.get_index().await?.copies.list_clusters(&self.tenant_names) {
             if let Some(keys) = &cluster.signing_keys {
@@ -203,21 +217,29 @@ impl RevocationSources {
                 .chain(&copy.cluster.keys)
                 .chain(source_id.map(|_| &index.keys)),
         );
+        all_keys.sort_by_key(|keys| keys.get_version());
         all_keys.dedup();
+        own.keys = all_keys.pop().cloned();
         let mut all_own =
             Vec::from_iter(all_keys.into_iter().map(|keys| describe_keys(&own, keys)));
         all_own.push(own);
-        for (state, keys) in other_states {
-            let mut origins = state.lineage.iter().flat_map(|lineage| &lineage.origins);
-            let is_source = |origin: &&TokenOrigin| {
-                (origin.tenant_id, origin.tenant_created_at) == (entry.key.id, tenant_created_at)
-            };
-            let revocations = Revocations { keys: keys.cloned(), ..state.own };
-            all_own.extend(origins.find(is_source).map(|it| it.convert_revocations(&revocations)));
-        }
+        let source_origins = lineage.iter().flat_map(|lineage| &lineage.origins);
         // The source could revoke the tokens that it had kept of its own sources.
-        for origin in lineage.iter().flat_map(|lineage| &lineage.origins) {
+        for origin in source_origins.clone() {
             inherited.extend(all_own.iter().map(|own| origin.convert_revocations(own)));
+        }
+        for (state, keys) in other_states {
+            let revocations = Revocations { keys: keys.cloned(), ..state.own };
+            let origins = state.lineage.iter().flat_map(|lineage| &lineage.origins);
+            let converted = origins.map(|origin| origin.convert_revocations(&revocations));
+            for revocations in converted.chain([revocations.clone()]) {
+                let created_at = revocations.tenant_created_at;
+                if created_at == tenant_created_at {
+                    all_own.push(revocations);
+                } else if source_origins.clone().any(|it| it.tenant_created_at == created_at) {
+                    inherited.push(revocations);
+                }
+            }
         }
         let has_identities =
             description.extensions.revocations.as_ref().is_some_and(|it| it.lineage.is_some());

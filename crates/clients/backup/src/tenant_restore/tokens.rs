@@ -69,7 +69,7 @@ async fn load_tokens(
     origins.push(TokenOrigin {
         cluster_id: source.cluster_id,
         is_other_cluster: false,
-        keys_version: source.list_keys().map(|keys| keys.get_version()).max().unwrap_or_default(),
+        keys_version: 0,
         tenant_id: entry.key.id,
         tenant_created_at: source.tenant_created_at,
         generation: lineage.issuing_generation,
@@ -77,18 +77,27 @@ async fn load_tokens(
         branch_id_offset: TokenOrigin::compute_branch_id_offset(&origins),
     });
     let cluster_id = job.revocation_sources.get_target_cluster_id().await?;
-    origins.iter_mut().for_each(|origin| origin.is_other_cluster = origin.cluster_id != cluster_id);
+    for origin in &mut origins {
+        origin.is_other_cluster = origin.cluster_id != cluster_id;
+        origin.keys_version = source.get_keys_version(origin);
+    }
     let origin = *origins.last().expect("the source is an origin");
 
-    let min_generation = source.get_min_generation();
-    let revoked_ids = source.list_revoked_ids(&origin);
+    let min_generation = source.get_min_generation(&origins);
+    let revoked_ids = source.list_revoked_ids(&origins);
+    // An admin token gets its original ID again in its own cluster.
+    let translate_creator_id = |id| {
+        let own_origins = origins.iter().filter(|it| !it.is_other_cluster);
+        let original_id = own_origins.filter_map(|it| it.find_original_admin_id(id)).next();
+        original_id.unwrap_or_else(|| origin.translate_creator_id(id))
+    };
     let mut listed_tokens = match &source.newest_manifest {
         Some(manifest) => job.repository.read_token_list(entry.key, manifest).await?,
         None => Vec::new(),
     };
     listed_tokens.retain_mut(|token| {
         let Some(scope) = origin.translate_scope(token.scope) else { return false };
-        (token.scope, token.creators) = (scope, origin.translate_creators(token.creators));
+        (token.scope, token.creators) = (scope, token.creators.map_first_id(translate_creator_id));
         let is_revoked =
             token.creators.list_ids().chain([token.id]).any(|id| revoked_ids.contains(&id));
         !is_revoked && token.id.get_generation() >= min_generation

@@ -4,13 +4,15 @@
 //! A token names a key, a tenant, and possibly a branch and the admin token that created it. A restore gives each of
 //! them another ID, and the tenant's [`TokenOrigin`] translates them.
 
+use std::collections::BTreeSet;
+
 use pagefork_types::{BootstrapId, BranchId, Lsn, TenantId, Timestamp, TokenId, mix_bits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     define_request, define_tenant_request,
     keys::{SigningKeys, compute_creator_id, compute_imported_key_id, hash_cluster_id},
-    revocations::{Revocations, TokenIdentity},
+    revocations::{KeyStates, Revocations, TokenIdentity},
     tenant::{Principal, TokenCreators, TokenScope},
     token_list::TokenInfo,
 };
@@ -78,7 +80,12 @@ impl TokenOrigin {
         TokenId(mix_bits(id.0 ^ hash_cluster_id(self.cluster_id)) | 1)
     }
 
-    pub fn translate_creators(&self, creators: TokenCreators) -> TokenCreators {
+    /// Returns the admin token of `cluster_id` that has `id` in the tenants of other clusters.
+    pub fn find_original_admin_id(&self, id: TokenId) -> Option<TokenId> {
+        self.list_admin_ids().find(|&original_id| self.translate_admin_id(original_id) == id)
+    }
+
+    fn translate_creators(&self, creators: TokenCreators) -> TokenCreators {
         creators.map_first_id(|id| self.translate_creator_id(id))
     }
 
@@ -104,6 +111,10 @@ impl TokenOrigin {
         let mut revoked_ids = revocations.revoked_ids.clone();
         let mut keys = revocations.keys.clone();
         if self.is_other_cluster {
+            // These IDs name admin tokens of the restored tenant's cluster.
+            let version = keys.as_ref().map_or(0, KeyStates::get_version).max(self.keys_version);
+            let admin_ids = BTreeSet::from_iter((1..=version).map(compute_creator_id));
+            revoked_ids.retain(|id| !admin_ids.contains(id));
             revoked_ids.extend(self.list_admin_ids().filter(|&id| {
                 revocations.revoked_ids.binary_search(&self.translate_admin_id(id)).is_ok()
             }));
@@ -177,7 +188,8 @@ pub struct ExportedKeys {
 pub struct ExportSigningKeys;
 define_request!(467, ExportSigningKeys => ExportedKeys);
 
-/// Over HTTP: adds the keys, except those of this cluster. Fails if the join secrets differ.
+/// Over HTTP: adds the keys, except those of this cluster. Fails if the join secrets differ, or if the other
+/// cluster has retired a key of this one that this one would still accept.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImportSigningKeys(pub ExportedKeys);
 define_request!(468, ImportSigningKeys => ());

@@ -46,15 +46,31 @@ pub(super) async fn import_signing_keys(
     context.set_audit_detail(&"import the signing keys of a backup");
     let (authenticator, cluster_id) =
         (&context.state.authenticator, cluster.get_map().bootstrap_id);
+    authenticator.read_current_keys().await?;
+    let own_keys = authenticator.get_signer().export_signing_keys(cluster_id);
     ensure!(
-        secret_checksum
-            == authenticator.get_signer().export_signing_keys(cluster_id).secret_checksum,
+        secret_checksum == own_keys.secret_checksum,
         InvalidArgument,
         "the backup's tokens need the join secret of its cluster; start the new cluster with that secret, or omit --keep-tokens"
     );
     // This cluster may have retired its own keys since the backup.
     if keys.cluster_id != cluster_id {
-        keys.keys.retain(|key| key.cluster_id != cluster_id);
+        let now = context.state.environment.clock.get_time();
+        // Retiring an own key here would also end the tokens of the tenants that are not restored.
+        for key in keys.keys.extract_if(.., |key| key.cluster_id == cluster_id) {
+            let Some(end_time) = key.retires_at.map(|time| time.max(now)) else { continue };
+            let is_accepted_later = own_keys.keys.keys.iter().any(|it| {
+                (it.cluster_id, it.key_id) == (cluster_id, key.key_id)
+                    && it.retires_at.is_none_or(|time| time > end_time)
+            });
+            ensure!(
+                !is_accepted_later,
+                InvalidArgument,
+                "another cluster of the location has retired this cluster's signing key {}; replace and retire that \
+                 key here too, or omit --keep-tokens",
+                key.key_id
+            );
+        }
         authenticator.change_keys(&ChangeTokenKeys::Import(keys)).await?;
     }
     Ok(())
