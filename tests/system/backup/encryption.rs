@@ -27,9 +27,18 @@ pub async fn encrypt_pages_and_names() {
     location.run_command(&cluster, "delete --keep 1 --yes").await;
 
     let assert_refusal = async |location: &Location, expected_message| {
-        for arguments in
-            ["create", "create --full", "follow", "list", "restore", "delete --keep 1 --yes"]
-        {
+        let root_path = fs::read_dir(location.directory.path().join("backups")).unwrap().next();
+        let delete_last =
+            format!("delete {} --yes", root_path.unwrap().unwrap().file_name().display());
+        for arguments in [
+            "create",
+            "create --full",
+            "follow",
+            "list",
+            "restore",
+            "delete --keep 1 --yes",
+            &delete_last,
+        ] {
             assert_contains(&location.capture_error(&cluster, arguments).await, expected_message);
         }
     };

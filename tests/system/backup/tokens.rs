@@ -188,6 +188,11 @@ pub async fn refuse_the_tokens_of_other_tenants() {
     for (option, expected_mode) in [("", "-"), ("--keep-tokens", "w")] {
         purge_tenant(&target, "acme").await;
         location.run_command(&target, &format!("restore {option}")).await;
+        let output =
+            location.create_command(&target, "restore --keep-tokens").output().await.unwrap();
+        let warnings = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{warnings}");
+        assert_eq!(warnings.contains("\"acme\" was already restored without"), option.is_empty());
         assert_eq!(probe_access(&target, &token, &["main"]).await, expected_mode);
         assert_eq!(probe_access(&target, &former_token, &["main"]).await, "-");
     }

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::{
     Repository,
+    encryption::KeyMismatch,
     expiry::list_marked_ids,
     format::{
         Erasure, FollowerId, ObjectId, ObjectTag, Root, TENANT_DIRECTORY, TenantEntry, TenantKey,
@@ -47,6 +48,15 @@ pub async fn delete_backups(
         let all_ids = repository.list_backup_ids().await?;
         for id in &ids {
             ensure!(all_ids.contains(id), "backup {id:?} does not exist");
+        }
+        // Only a read detects a wrong key, and no other backup may remain to be read.
+        let is_every_backup = all_ids.iter().all(|id| ids.contains(id));
+        for id in ids.iter().filter(|_| is_every_backup) {
+            if let Err(error) = repository.read_root(id).await
+                && error.is::<KeyMismatch>()
+            {
+                return Err(error);
+            }
         }
         check_followers(repository, &all_ids, &ids).await?;
         let (deleted_ids, mut kept_ids): (Vec<_>, Vec<_>) =

@@ -96,9 +96,9 @@ pub async fn restore_tenant(
     let manifest = job.repository.read_manifest(&entry).await?;
     let (engine, page_size) = (manifest.description.engine, manifest.description.layout.page_size);
     let request = BeginRestore { name, source: entry.manifest_id, engine, page_size };
-    let (tenant_id, RecordOutcome::RestoreBegun { attempt, layout }) =
-        send_first_request(&job.client, &request).await?
-    else {
+    let (tenant_id, outcome) = send_first_request(&job.client, &request).await?;
+    let RecordOutcome::RestoreBegun { attempt, layout } = outcome else {
+        tokens::check_kept_tokens(&job, &entry, tenant_id).await?;
         return Ok(false);
     };
 

@@ -8,11 +8,14 @@ use pagefork_protocol::{
         BranchIdentity, MAX_TOKENS_PER_MESSAGE, RestoreStep, TenantDescription, TenantTokens,
         TokenOrigin,
     },
+    revocations::GetRevocations,
     tenant::Engine,
 };
-use pagefork_types::Lsn;
+use pagefork_types::{Lsn, TenantId};
 
-use crate::{format::TenantEntry, job::RestoreJob, revocations::SourceRevocations};
+use crate::{
+    cluster::send_read, format::TenantEntry, job::RestoreJob, revocations::SourceRevocations,
+};
 
 /// Also gives the branches of `description`, which is the position `last_lsn` of `entry`, their new identities.
 pub async fn list_access_steps(
@@ -47,6 +50,24 @@ pub async fn list_access_steps(
         );
     }
     Ok(steps)
+}
+
+/// Warns if `job` keeps tokens, and an earlier run has restored `entry` as `tenant_id` without them.
+pub async fn check_kept_tokens(
+    job: &RestoreJob,
+    entry: &TenantEntry,
+    tenant_id: TenantId,
+) -> Result<()> {
+    if job.keeps_tokens {
+        let revocations = send_read(&job.client, &GetRevocations { tenant_id }).await?;
+        if revocations.and_then(|it| it.lineage).is_some_and(|it| it.origins.is_empty()) {
+            job.repository.warnings.add_message(format!(
+                "tenant {:?} was already restored without its tokens; to keep them, delete it and repeat this command",
+                entry.name
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the tokens under the IDs that they have in the restored tenant.
