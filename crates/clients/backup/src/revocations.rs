@@ -10,9 +10,12 @@ use anyhow::{Context, Result};
 use pagefork_protocol::{
     backup::{
         GetBootstrapId, ImportSigningKeys, ListTenantsByName, MAX_TOKENS_PER_RESTORE_STEP,
-        RestoreStep, TenantDescription, TokenLineage, TokenOrigin,
+        RestoreStep, TenantDescription,
     },
-    revocations::{GetKeyStates, GetRevocations, KeyStates, Revocations, TenantRevocations},
+    revocations::{
+        GetKeyStates, GetRevocations, KeyStates, Revocations, TenantRevocations, TokenLineage,
+        TokenOrigin,
+    },
 };
 use pagefork_sdk::ApiClient;
 use pagefork_types::{BootstrapId, Lsn, TenantId, Timestamp, TokenId};

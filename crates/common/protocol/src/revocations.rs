@@ -6,12 +6,14 @@ use std::ops::RangeInclusive;
 use pagefork_types::{BootstrapId, TenantId, Timestamp, TokenId, codec};
 use serde::{Deserialize, Serialize};
 
+pub use self::origins::{MIN_RESTORED_BRANCH_ID, TokenLineage, TokenOrigin};
 use crate::{
-    backup::TokenLineage,
     define_request, define_tenant_request,
     keys::{KeyKind, TokenKeys, compute_imported_key_id},
     tenant::Principal,
 };
+
+mod origins;
 
 /// Suffices to check a token's revocation, and is no credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +55,7 @@ impl KeyStates {
 
     /// Returns the states of the keys that were imported from `cluster_id`, whose keys had `version`, under their IDs
     /// in that cluster.
-    pub(crate) fn select_imported_keys(&self, cluster_id: BootstrapId, version: u64) -> Self {
+    fn select_imported_keys(&self, cluster_id: BootstrapId, version: u64) -> Self {
         let find_key = |key_id| {
             let imported_id = compute_imported_key_id(cluster_id, key_id);
             self.signing_keys.iter().find(|(id, _)| *id == imported_id).map(|it| (key_id, it.1))

@@ -6,9 +6,8 @@ use anyhow::Result;
 use pagefork_protocol::{
     backup::{
         BranchIdentity, MAX_TOKENS_PER_MESSAGE, RestoreStep, TenantDescription, TenantTokens,
-        TokenOrigin,
     },
-    revocations::GetRevocations,
+    revocations::{GetRevocations, TokenOrigin},
     tenant::Engine,
 };
 use pagefork_types::{Lsn, TenantId};

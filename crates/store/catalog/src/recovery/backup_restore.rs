@@ -9,10 +9,10 @@ use arcstr::ArcStr;
 use pagefork_protocol::{
     backup::{
         BranchDescription, BranchIdentity, MAX_TIMELINES_PER_RESTORE_STEP,
-        MAX_TOKENS_PER_RESTORE_STEP, MIN_RESTORED_BRANCH_ID, RestoreSource, RestoreStep,
-        TimelineDescriptionExtensions,
+        MAX_TOKENS_PER_RESTORE_STEP, RestoreSource, RestoreStep, TimelineDescriptionExtensions,
     },
     record::RecordOutcome,
+    revocations::MIN_RESTORED_BRANCH_ID,
     tenant::{Engine, TenantSettings, TtlOrigin},
 };
 use pagefork_types::{

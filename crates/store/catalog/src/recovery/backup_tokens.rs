@@ -1,8 +1,9 @@
 //! Installs the tokens of a backup's tenant in a restored one.
 
 use pagefork_protocol::{
-    backup::{BranchIdentity, MAX_TOKENS_PER_MESSAGE, TenantTokens, TokenOrigin},
+    backup::{BranchIdentity, MAX_TOKENS_PER_MESSAGE, TenantTokens},
     record::RecordOutcome,
+    revocations::TokenOrigin,
 };
 use pagefork_types::{Result, TimelineId, Timestamp, ensure, mix_bits};
 

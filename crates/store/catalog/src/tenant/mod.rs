@@ -7,12 +7,12 @@ use std::{sync::Arc, time::Duration};
 use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    backup::{PinId, RestoreSource, TokenLineage, TokenOrigin},
+    backup::{PinId, RestoreSource},
     directory::LiveTenant,
     policy::TenantPolicy,
     record::RecordOutcome,
     retention::LeaseId,
-    revocations::{Revocations, TenantRevocations},
+    revocations::{Revocations, TenantRevocations, TokenLineage, TokenOrigin},
     tenant::{Engine, TenantInfo, TenantSettings, TenantUsage},
 };
 use pagefork_types::{
