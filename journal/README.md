@@ -153,6 +153,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
 - [An audit of forwarded writes, leader handovers and file requests together](measurements/audit-of-new-paths.md)
 - [The PostgreSQL branch job without FUSE](measurements/postgres-job-without-fuse.md)
+- [The PostgreSQL branch job at 200 jobs a second](measurements/postgres-job-at-200.md)
 
 ## Bugs
 

@@ -121,4 +121,4 @@ The kernel no longer caches lookups. One run of each development build, side by 
 | `CREATE DATABASE ... STRATEGY file_copy` | 2.3 | 4.2 |
 | `DROP DATABASE` | 1.4 | 0.4 |
 
-The copy is slower, and has not been profiled.
+The copy was slower because it made one storage request for each file. [That is fixed](postgres-preloading.md#scans-and-thousands-of-files).

@@ -68,6 +68,6 @@ Starting the first instance without a zygote would save one clone, but would mak
 |---|---|
 | Request a checkpoint with a signal | It saves one backend for each checkpoint, and those are now rare |
 | A smaller image of shared memory | 3.7 MB of it are preallocated hash tables, mostly for locks and for `SERIALIZABLE`. Smaller tables change settings that users see. A prototype copied them in a `SIGSEGV` handler, and mapped rarely used libraries in the same way. It saved 40% of the memory and no CPU, but a system call on such a page fails with `EFAULT` instead of faulting |
-| A cold tenant's start in a few storage requests | It needs a stored list of the start's pages |
+| A cold tenant's start in a few storage requests | It needs a stored list of the start's pages. The [base image](postgres-base-image.md) has since provided one |
 
 The huge pages were not measured with fragmented memory, where a fault can wait for compaction, nor at a high rate.
