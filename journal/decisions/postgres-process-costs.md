@@ -3,9 +3,10 @@
 ## Problem
 
 PostgreSQL's processes took [93 to 98 ms of CPU for each branch job](../measurements/postgres-job-without-fuse.md), half of it in the kernel, and throughput stopped while a quarter of the cores were idle.
-The target was 50 ms. **It is missed: the changes below save about an eighth.**
+The target was 50 ms. **It is narrowly missed.** On [a quiet machine with 32 cores](../measurements/postgres-job-at-200.md), at 200 offered jobs/s, the figure fell from 77 to 85 ms to 51 to 54.
+That includes the changes to the page reads, and only the earlier build was overloaded. The changes below alone save about an eighth at a low rate.
 
-## Why cores were idle
+## Waits that left cores idle
 
 A trace of `sched_switch` and `sched_waking` on 8 saturated cores, for 3 s and 122 starts, gave the uninterruptible waits of the instances:
 
@@ -17,6 +18,10 @@ A trace of `sched_switch` and `sched_waking` on 8 saturated cores, for 3 s and 1
 | A lock of a library's file in `fork` | 84 ms | |
 
 The zygote, the spawner and the cgroups' mutex, which I had suspected, were minor. The first two waits are gone. In a trace afterwards, the instances' waits summed to 132 ms in 2 s, and 4% of the saturated cores' samples were idle.
+
+**That was not the whole cause.** On 32 cores at 200 jobs/s, 8.0 to 8.7 cores are still idle while commits miss their limit, and the slowest statements wait 37 to 76 ms in the instance.
+Two guesses remain unmeasured: the instances' low CPU weight can keep the load balancer from moving a waiting backend, and the kernel of the development VM starts with `sched_vcpu_pack=15`, which is not a mainline option.
+A trace of the run queues on 32 cores would tell.
 
 ## Where the CPU went
 
