@@ -52,7 +52,7 @@ one tenant has a fifth of the jobs, and reports are as old as the real ones. At 
 | Ask the home before each fork | Chosen for PostgreSQL, where a round trip is 1% of the job. The home counts the forks of all senders, and declines if it has become worse than the sender's second choice. SQLite uses cached reports |
 | Gossip, or levels in the controller's heartbeats | Not needed: the reports for each job stay bounded in the model |
 
-Locality matters more than expected. With all penalties at 0.4 times their value, a PostgreSQL job made 129 page reads instead of 56, and the p99 first row rose from 0.8 to 4 s.
+Locality matters more than expected. With all penalties at 0.4 times their value, a PostgreSQL job made 99 page reads instead of 52, and the p99 first row rose from 0.8 to 4 s.
 The log's leader changed in the same period, so that is not the penalties' effect alone.
 
 A start moves by a request that makes the peer the owner, after which the login is forwarded as any other. Forwarding the login itself would have needed a second way to notice a failed peer.
@@ -63,7 +63,27 @@ The limit was one unfinished start for each core. With round trips of 3 ms a sta
 node finishes in 1 s, or in 250 ms while it has no free core. In [the first run on machines](../measurements/placement-on-machines.md), one tenant's starts took 7 s while the node's others were
 prompt, and 156 of its admitted jobs failed. A tenant with four starts older than 1 s is therefore refused too.
 
+Two later changes came from the runs, and were measured only together with others. A fork asks four nodes instead of two before it is refused; at 500 jobs/s, 0.7% had been refused and then none.
+And the level of the instance count was lowered from 3 to 1, because a slow node has few instances and so attracted forks.
+
+## Admission of SQLite forks
+
+The load was the median tenant's delay. On a saturated core the fair queue gives that tenant 10 ms and the heaviest ones seconds, so 2,761 jobs failed at 1,500 jobs/s without one refusal.
+The level now follows the most overloaded tenant, and a node that limits a tenant does not pass its forks to a saturated peer. 56 then failed, but that build also needs less CPU.
+
+## On one machine
+
+Four query nodes had one core each, and a real-time process took two thirds of the first. Each build ran the PostgreSQL job once, with 8 tenants, for 12 and 15 s:
+
+| | 86d52a43 | First version |
+|---|---|---|
+| 12 jobs/s: p99 first row; refused | 3,869 ms; 9 | 328 ms; 0 |
+| 20 jobs/s | 4,022 ms; 37 | 2,454 ms; 0 |
+
+Without a slow node, an earlier version with larger penalties had 758 ms at 20 jobs/s against 413, and a quarter fewer page reads. Random placement has the shorter tail while every node is warm and equal.
+
 ## Page reads
 
 A proportional rule needs a large difference to move much: the former one moved two thirds of the ranges only at three times the latency. Now each storage node has a penalty that integrates its excess over
 1.3 times the latency of the segment's other replicas. It applies to all of the node's segments, so quiet segments make room for a hot one.
+Only unit tests isolate its effect. Reads cannot go beyond the three replicas, and the busiest storage machines [still saturate](../measurements/placement-on-machines.md#sqlite).
