@@ -649,11 +649,8 @@ fn detect_each_broken_collection_rule() {
         ENABLED_FAULT.set(Some(fault));
         let run =
             if fault == ReviveCollectedTimeline { run_seed_with_lost_deletions } else { run_seed };
-        let seed_count = match fault {
-            SkipDeletedDescendants | ReviveCollectedTimeline => 100,
-            _ => 10,
-        };
-        let mut errors = (0..seed_count).filter_map(|seed| run(seed).err());
+        // Which seeds detect a fault depends on the layers' sizes. The search ends at the first.
+        let mut errors = (0..100).filter_map(|seed| run(seed).err());
         let is_detected = errors.any(|error| match fault {
             SkipDeletedDescendants => error.code == ErrorCode::PositionNotRetained,
             _ => error.message.starts_with("wrong pages"),
