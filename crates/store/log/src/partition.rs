@@ -306,14 +306,36 @@ impl StateMachine for PartitionMachine {
     fn restore_snapshot(&self, catalog: Catalog) {
         // A restart may have interrupted an erasure, a leader's snapshot may contain purges, and a removed
         // replica learns of no later purge.
-        let checks_invariants = self.0.read().checks_invariants;
-        let state = PartitionState {
+        let mut state = self.0.write();
+        let restored_state = PartitionState {
             catalog,
             needs_erasure: true.into(),
-            checks_invariants,
+            checks_invariants: state.checks_invariants,
+            allowed_rules_version: state.allowed_rules_version,
             ..Default::default()
         };
-        let previous_state = std::mem::replace(&mut *self.0.write(), state);
+        let previous_state = std::mem::replace(&mut *state, restored_state);
+        // Freeing the previous catalog must not block readers.
+        drop(state);
         drop(previous_state);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A replica restores a snapshot, or the initial state, each time its group opens.
+    #[test]
+    fn propose_the_allowed_rules_version_after_restoring_a_snapshot() {
+        for allowed_version in [RulesVersion::AcyclicParents, RulesVersion::CURRENT] {
+            let machine = PartitionMachine::default();
+            machine.allow_rules_version(allowed_version);
+            machine.restore_snapshot(Catalog::default());
+            let Some(Command::SetRulesVersion(version)) = machine.get_upgrade_command() else {
+                panic!("no upgrade command for allowed_version={allowed_version:?}");
+            };
+            assert_eq!(version, allowed_version);
+        }
     }
 }
