@@ -175,6 +175,10 @@ async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
         async || try_query(&session, "SELECT length(repeat('x', 110000000 + id)) FROM items").await;
     retry_until_success(allocate, TEST_TIMEOUT).await;
 
+    // A start alone makes too few file requests for the last check.
+    run_query(&session, "CREATE TABLE pages AS SELECT generate_series(1, 1000000); CHECKPOINT")
+        .await;
+
     // A quota can only lengthen the time, so this bound holds on a machine of any speed or load.
     let quota = Some(QuotaUpdate { sql_cpu_millis_per_second: Some(100), ..Default::default() });
     let request = UpdateTenantRequest { quota, ..Default::default() };
