@@ -65,7 +65,7 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
         wait_until(has_bootstrap_id, TEST_TIMEOUT).await;
     }
     cluster.stop().await;
-    let previous_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 9 };
+    let previous_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 10 };
     for node in &description.nodes {
         let result = previous_format
             .read_file::<()>(&pagefork_platform::OsFileSystem, &node.data_dir.join("identity"));

@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use crate::{NodeConfig, get_role_name};
 
 const FILE_NAME: &str = "identity";
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 10 };
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 11 };
 /// These have the same content. A node replaces such a file at once, so that its release refuses the directory.
-const SAME_CONTENT_VERSIONS: [u32; 7] = [3, 4, 5, 6, 7, 8, 9];
+const SAME_CONTENT_VERSIONS: [u32; 8] = [3, 4, 5, 6, 7, 8, 9, 10];
 /// These hold only an [`Identity`]. A node replaces such a file before it writes anything else.
 const PREVIOUS_VERSIONS: [u32; 2] = [1, 2];
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
