@@ -77,6 +77,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [PostgreSQL logs, autovacuum and memory](decisions/postgres-logs-and-idle-work.md)
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
+- [The size of a PostgreSQL instance](decisions/postgres-sizing.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
 - [Cloning PostgreSQL instances from a zygote](decisions/postgres-zygotes.md)
 - [Quotas and fairness on the log](decisions/quotas.md)

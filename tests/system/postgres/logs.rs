@@ -132,3 +132,39 @@ pub async fn report_a_long_statement_at_the_memory_limit(major_version: u8) -> T
     assert!(entries.iter().any(|entry| entry.message.starts_with("ERROR:  42P01")), "{entries:?}");
     Ok(())
 }
+
+pub async fn list_and_terminate_sessions(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    fixture.fork_branch("main", "fork", None).await;
+    let token = fixture.create_token(TokenAccess::Write, Some("fork")).await;
+    let writer = connect_url(&fixture.format_url(1, "fork"), &token.token).await.unwrap();
+    let sql = "BEGIN; CREATE TABLE größen (a int, b int)";
+    run_query(&writer, sql).await;
+    let reader = fixture.connect(0, "main").await;
+    run_query(&reader, "SELECT 1").await;
+    try_query(&reader, "ALTER ROLE missing PASSWORD 'secret'").await.unwrap_err();
+
+    let sessions = fixture.admin.list_sessions(TENANT).await.unwrap().sessions;
+    let fields = sessions
+        .iter()
+        .map(|it| (&*it.branch, it.token_id.as_ref(), &*it.state, it.holds_write_lock, &*it.sql));
+    let expected_fields = [
+        ("fork", Some(&token.id), "idle_in_transaction", true, sql),
+        (
+            "main",
+            sessions[1].token_id.as_ref(),
+            "idle",
+            false,
+            "ALTER ROLE missing PASSWORD [redacted]",
+        ),
+    ];
+    assert_eq!(Vec::from_iter(fields), expected_fields);
+    fixture.admin.create_tenant(&create_tenant_request("other", major_version)).await.unwrap();
+    assert_eq!(fixture.admin.list_sessions("other").await.unwrap(), Default::default());
+    assert!(!fixture.admin.terminate_session("other", &sessions[0].id).await.unwrap());
+    assert!(fixture.admin.terminate_session(TENANT, &sessions[0].id).await.unwrap());
+    try_query(&writer, "COMMIT").await.unwrap_err();
+    try_query(&fixture.connect(0, "fork").await, "TABLE größen").await.unwrap_err();
+    assert_eq!(run_query(&reader, "SELECT 1").await, "1");
+    Ok(())
+}

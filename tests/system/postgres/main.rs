@@ -43,6 +43,7 @@ mod sandbox;
 mod sequences;
 mod sessions;
 mod shutdown;
+mod sizing;
 mod spilling;
 mod start_placement;
 mod storage;
@@ -237,6 +238,7 @@ fn main() -> ExitCode {
         log_outages::keep_the_instance_when_a_token_expires_during_its_commit: [18],
         logs::show_errors_slow_statements_and_stops: [18],
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
+        logs::list_and_terminate_sessions: [15, 18],
         logs::analyze_without_warnings_about_catalogs: [15, 18],
         logs::report_a_long_statement_at_the_memory_limit: [15, 18],
         file_requests::transfer_vectors_that_exceed_a_slot: [15],
@@ -326,6 +328,8 @@ fn main() -> ExitCode {
         spilling::leave_the_disk_reserve_free: [15],
         spilling::expect_failure_one_tenant_takes_all_temporary_space: [18],
         start_placement::start_on_a_peer_while_local_starts_wait: [15],
+        sizing::apply_the_settings_of_tenants_and_branches: [15, 18],
+        sizing::keep_the_settings_in_a_backup: [18],
         storage::fork_deeply_under_load: [15, 18],
         storage::write_little_in_a_fork_without_recorded_versions: [15, 18],
         storage::write_little_in_a_fork_of_a_busy_parent: [15, 18],

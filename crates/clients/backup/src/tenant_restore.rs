@@ -204,6 +204,11 @@ impl TenantRestore {
             let step = RestoreStep::SetParents { attempt, branch_parents: pairs.collect() };
             self.submit_record(Record::RestoreBackup(step)).await?;
         }
+        let settings = description.extensions.instance_settings;
+        if settings != Default::default() {
+            let step = RestoreStep::SetInstanceSettings { attempt, settings: settings.into() };
+            self.submit_record(Record::RestoreBackup(step)).await?;
+        }
         let settings = description.settings.into();
         let step = match branch_parents {
             Some(_) => RestoreStep::FinishWithKnownParents { attempt, settings },

@@ -8,6 +8,13 @@ use crate::{
     rest::{add_query, format_branch_path, format_tenant_path},
 };
 
+fn format_instance_path(tenant: &str, branch: Option<&str>) -> String {
+    match branch {
+        Some(branch) => format_branch_path(tenant, branch, "/instance"),
+        None => format_tenant_path(tenant, "/instance"),
+    }
+}
+
 impl ApiClient {
     pub async fn list_sessions(&self, tenant: &str) -> Result<SessionList> {
         self.get_json(&format_tenant_path(tenant, "/sessions")).await
@@ -75,6 +82,24 @@ impl ApiClient {
 
     pub async fn list_logs(&self, tenant: &str, branch: &str) -> Result<BranchLogs> {
         self.get_json(&format_branch_path(tenant, branch, "/logs")).await
+    }
+
+    /// Without `branch`, it returns the settings of the tenant.
+    pub async fn get_instance(
+        &self,
+        tenant: &str,
+        branch: Option<&str>,
+    ) -> Result<InstanceSettings> {
+        self.get_json(&format_instance_path(tenant, branch)).await
+    }
+
+    pub async fn update_instance(
+        &self,
+        tenant: &str,
+        branch: Option<&str>,
+        request: &UpdateInstanceRequest,
+    ) -> Result<InstanceSettings> {
+        self.send_json(Method::PATCH, &format_instance_path(tenant, branch), request).await
     }
 
     pub async fn list_changed_pages(

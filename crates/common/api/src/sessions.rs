@@ -6,13 +6,13 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SessionList {
     pub sessions: Vec<SessionSummary>,
-    /// The recent statements that took at least a second, newest first.
+    /// The recent statements that took at least a second, newest first. Those of PostgreSQL are only in each branch's logs.
     pub slow_statements: Vec<SlowStatement>,
     /// The query nodes whose entries are missing, because they did not respond.
     pub unreachable_node_ids: Vec<u32>,
 }
 
-/// An open Hrana stream.
+/// An open Hrana stream, or a PostgreSQL backend.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SessionSummary {
     /// Begins with the ID of its query node.
@@ -24,6 +24,7 @@ pub struct SessionSummary {
     pub state: String,
     /// The time since `state` last changed.
     pub state_millis: u64,
+    /// For PostgreSQL, whether its transaction has written or locked a row.
     pub holds_write_lock: bool,
     /// The start of the running or last statement, without its arguments.
     pub sql: String,

@@ -17,6 +17,7 @@ pub use self::{
 };
 use crate::{
     define_request, define_tenant_request,
+    instances::InstanceSettings,
     passwords::ProtectionEpoch,
     retention::TimelineLink,
     revocations::{Revocations, TenantRevocations},
@@ -117,6 +118,7 @@ define_extensions! {
         1 => pub password_upgrade_time: Option<Timestamp>,
         /// Changes with the response to [`ExportTokenList`]. `None` if that is empty.
         2 => pub token_list_checksum: Option<u64>,
+        8 => pub instance_settings: InstanceSettings,
     }
 }
 
@@ -144,6 +146,8 @@ define_extensions! {
         2 => pub has_lost_fork_point: bool,
         /// That of a live branch. A restore sends it only if it keeps the tokens, and with translated IDs.
         3 => pub identity: Option<BranchIdentity>,
+        /// The values that a live branch does not inherit from its tenant.
+        8 => pub instance_settings: InstanceSettings,
     }
 }
 
@@ -319,6 +323,8 @@ pub enum RestoreStep {
     SetPasswordUpgradeTime { attempt: Lsn, time: Timestamp },
     /// Sets the generation and the origins, and extends both lists. Precedes `ExtendTimelines`. Outcome: `Done`.
     AddTokens { attempt: Lsn, tokens: Box<TenantTokens> },
+    /// Sets those of the tenant. Outcome: `Done`.
+    SetInstanceSettings { attempt: Lsn, settings: Box<InstanceSettings> },
 }
 
 /// Over HTTP: the tenant called `name`, or the next tenants in the order of their names.

@@ -13,6 +13,7 @@ pub mod confirmation;
 pub mod directory;
 pub mod forwarding;
 pub mod history;
+pub mod instances;
 pub mod keys;
 pub mod lookup;
 pub mod metrics;

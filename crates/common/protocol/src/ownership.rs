@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     define_request, define_tenant_request,
+    instances::InstanceSettings,
     lookup::SnapshotInfo,
     passwords::ProtectionEpoch,
     record::{AppendRecord, AppendResponse},
@@ -50,6 +51,7 @@ pub struct OwnerInfo {
     pub owner_lease: NodeLeaseState,
     /// Whether the branch has had a TTL since its creation.
     pub is_throwaway: bool,
+    pub instance_settings: InstanceSettings,
     /// A reset, an undelete and a restore keep it.
     pub branch_created_at: Timestamp,
     /// For a restored tenant, the time of the restore.

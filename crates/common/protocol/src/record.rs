@@ -19,6 +19,7 @@ use crate::{
     backup::{PinAction, PinId, RestoreStep},
     chunk::ChunkReference,
     define_request, define_tenant_request,
+    instances::InstanceSettingsUpdate,
     lookup::{LockOwner, TenantUpdate},
     retention::LeaseId,
     revocations::TokenIdentity,
@@ -264,6 +265,8 @@ pub enum Record {
     /// An `AddStageChunk` whose pages, all of one segment, its replicas have received by
     /// [`crate::stage::UploadChunk`]. Outcome: `Done`.
     AddUploadedChunk(ChunkReference),
+    /// Changes the settings of a branch's instance, or without `branch` the tenant's. Outcome: `Done`.
+    ConfigureInstances { branch: Option<String>, update: Box<InstanceSettingsUpdate> },
 }
 
 /// Selects restorable timelines.
@@ -346,6 +349,7 @@ impl Record {
                 | Self::ResetBranch { .. }
                 | Self::ResetToParent { .. }
                 | Self::RegisterToken(_)
+                | Self::ConfigureInstances { .. }
                 | Self::DeleteBranch { .. }
                 | Self::PurgeBranch { .. }
                 | Self::PurgeDeletedBranches(_)

@@ -35,7 +35,10 @@ mod work_tracker;
 
 use std::sync::Arc;
 
-pub use activity::{Activity, ListActivity, SessionPhase, SessionReport, TerminateSession};
+pub use activity::{
+    Activity, ListActivity, SessionPhase, SessionReport, StatementReport, TenantActivity,
+    TerminateSession,
+};
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
 pub use limits::MAX_REQUEST_BYTES;
 use pagefork_auth::Authenticator;

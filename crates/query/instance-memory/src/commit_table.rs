@@ -8,8 +8,8 @@ pub struct CommitTable {
     pub has_changes: AtomicU64,
     /// The heap memory of all sessions. Only the instance accesses it.
     pub allocated_bytes: AtomicI64,
-    /// By the server's process number, which is below 200.
-    pub slots: [CommitSlot; 255],
+    /// By the server's process number.
+    pub slots: [CommitSlot; crate::MAX_PROCESS_COUNT],
 }
 
 #[repr(C)]

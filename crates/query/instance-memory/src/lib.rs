@@ -23,7 +23,7 @@ pub use client::{Client, Doorbells};
 pub use doorbell::{DOORBELL_DIRECTORY, DoorbellDecoder, DoorbellMessage, FALLBACK_DESCRIPTOR};
 pub use file_id::FileId;
 pub use listing::{decode_entry, encode_entry};
-pub use memory::{InstanceMemory, SLOT_COUNT};
+pub use memory::{InstanceMemory, MAX_PROCESS_COUNT, SLOT_COUNT};
 pub use messages::{
     FileKind, FileStatus, MAX_HANDLE_COUNT, MAX_PATH_BYTES, OpenFlags, Operation, Reply, Request,
 };

@@ -10,7 +10,9 @@ use crate::{
     slot::{Slot, SlotData, SlotHeader},
 };
 
-/// A process uses one slot at a time, and the server has fewer than 200 processes.
+/// Covers the highest `max_sessions`, and the server's other processes.
+pub const MAX_PROCESS_COUNT: usize = 1100;
+/// A process uses one slot at a time, and waits while all are claimed.
 pub const SLOT_COUNT: usize = 1 << u8::BITS;
 const SIZE_VERSION_COUNT: usize = 256;
 

@@ -142,8 +142,7 @@ impl Backend {
             }),
             None => Box::new(PasswordAuthorizer),
         };
-        // The key begins with the process ID in the sandbox's namespace.
-        let pid = u32::from_be_bytes(*key.first_chunk().expect("a key has 8 bytes"));
+        let pid = wire::get_process_id(key);
         self.registration =
             Some(volume.add_client_backend(pid, self.process.0.clone(), authorizer));
     }

@@ -82,7 +82,7 @@ impl BranchLogs {
 
 /// Truncates `message` at the first literal after the keyword `PASSWORD`, and removes the text that a syntax
 /// error quotes before it.
-fn redact_password(message: &mut String) {
+pub fn redact_password(message: &mut String) {
     const KEYWORD: &str = "password";
     const QUOTATION_PREFIX: &str = " at or near ";
     let Some(start) = message.to_ascii_lowercase().find(KEYWORD) else { return };

@@ -125,6 +125,7 @@ async fn authenticate_client(
         token,
         role_login,
         must_publish_verifiers: false,
+        must_apply_settings: false,
         client_ip: Some(client_ip),
         database,
         settings: parameters,

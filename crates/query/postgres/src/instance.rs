@@ -24,6 +24,7 @@ use crate::{
     fork_preparation::run_checkpoints,
     get_major_version,
     installation::Installation,
+    limits::Limits,
     pacing::pace_processes,
     registry::Instance,
     server::{SOCKET_NAME, Server},
@@ -69,18 +70,24 @@ async fn try_run_instance(
     let major_version = get_major_version(info.snapshot.engine)?;
     let installation = runtime.get_installation(Some(major_version)).await?;
     let priority = Priority::from_protection(info.snapshot.is_protected);
+    let limits = Limits::resolve(&service.options, info);
     let create_sandbox = async {
         Box::pin(wait_before_start(service, tenant.id, info)).await?;
         let start_permit = service.start_queue.acquire_permit(tenant.id, priority).await?;
         let cgroup = tenant.get_cgroup(service, runtime).await?;
         let command = create_command(service, installation, info);
-        let request =
-            CloneRequest { tenant_id: tenant.id, cgroup: cgroup.clone(), installation, command };
+        let request = CloneRequest {
+            tenant_id: tenant.id,
+            cgroup: cgroup.clone(),
+            installation,
+            command,
+            memory_limit_bytes: limits.memory_bytes,
+        };
         let pool = runtime.get_sandbox_pool().await?;
         runtime.templates.record_start(installation, &pool);
         let (sandbox, zygote_use) = match runtime.zygotes.create_clone(pool, request).await {
             Some((sandbox, zygote_use)) => (sandbox, Some(zygote_use)),
-            None => (runtime.take_sandbox().await?, None),
+            None => (runtime.take_sandbox(limits.memory_bytes).await?, None),
         };
         Ok::<_, Error>((start_permit, cgroup, sandbox, zygote_use))
     };
@@ -131,6 +138,7 @@ async fn try_run_instance(
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
         let server = Server::new(
             volume.clone(),
+            limits,
             info.snapshot.undelete_lsn,
             socket_file,
             major_version,
@@ -158,7 +166,7 @@ async fn try_run_instance(
                 || if info.is_throwaway { 0 } else { volume.get_operation_count() };
             let instance_count = service.metrics.count_instance(started_at.elapsed());
             tokio::select! {
-                () = instance.wait_until_stopping_after_work(service.idle_timeout, count_operations) => Ok(Some(instance_count)),
+                () = instance.wait_until_stopping_after_work(limits.idle_timeout, count_operations) => Ok(Some(instance_count)),
                 never = run_checkpoints(&server) => match never {},
             }
         };
@@ -170,7 +178,17 @@ async fn try_run_instance(
         Ok(stop_server(&sandbox, &mut log).await)
     };
     let pace = async {
-        Some(pace_processes(service, tenant, paced_processes?, priority, &extra_memory_bytes).await)
+        Some(
+            pace_processes(
+                service,
+                tenant,
+                paced_processes?,
+                priority,
+                limits.memory_bytes,
+                &extra_memory_bytes,
+            )
+            .await,
+        )
     };
     let result = tokio::select! {
         biased;
@@ -222,8 +240,10 @@ fn create_command(
     installation: &Installation,
     info: &OwnerInfo,
 ) -> Vec<OsString> {
-    let shared_buffer_bytes = service.options.get_shared_buffer_bytes(info.snapshot.is_protected);
-    let command = installation.create_command(shared_buffer_bytes);
+    let limits = Limits::resolve(&service.options, info);
+    let mut command =
+        installation.create_command(limits.get_shared_buffer_bytes(info.snapshot.is_protected));
+    command.push(limits.format_session_option().into());
     add_preloaded_extensions(command, installation, &service.options.list_extensions(), info)
 }
 

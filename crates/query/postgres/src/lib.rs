@@ -25,7 +25,9 @@ mod handshake;
 mod host_restrictions;
 mod installation;
 mod instance;
+mod limits;
 mod metrics;
+mod open_sessions;
 mod options;
 mod owner_calls;
 mod owner_link;
@@ -80,14 +82,15 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     branch_logs::BranchLogs, cancellation::CancelKeys, descriptor_budget::DescriptorBudget,
-    forwarding::ForwardedSessions, metrics::Metrics, owner_calls::SilentOwners,
-    owner_link::OwnerLinks, registry::Registry, role_login::RoleLogins, runtime::Runtime,
-    session_request::SessionRequest, start_queue::StartQueue,
+    forwarding::ForwardedSessions, metrics::Metrics, open_sessions::OpenSessions,
+    owner_calls::SilentOwners, owner_link::OwnerLinks, registry::Registry, role_login::RoleLogins,
+    runtime::Runtime, session_request::SessionRequest, start_queue::StartQueue,
 };
 pub use crate::{
     branch_logs::LogEntry,
     extensions::DEFAULT_EXTENSIONS,
     installation::{Installation, find_installations, select_installation},
+    open_sessions::{BackendReport, ListBackends, TerminateBackend},
     options::PostgresOptions,
     server::can_read_verifiers,
 };
@@ -140,6 +143,7 @@ struct Service {
     runtime: OnceCell<Runtime>,
     registry: Registry,
     cancel_keys: CancelKeys,
+    open_sessions: OpenSessions,
     branch_logs: BranchLogs,
     forwarded_sessions: ForwardedSessions,
     owner_links: OwnerLinks,
@@ -213,6 +217,7 @@ impl PostgresService {
             runtime: OnceCell::new(),
             registry: Registry::default(),
             cancel_keys: CancelKeys::new(),
+            open_sessions: OpenSessions::default(),
             branch_logs: BranchLogs::new(),
             forwarded_sessions: ForwardedSessions::default(),
             owner_links: OwnerLinks::default(),
@@ -226,6 +231,7 @@ impl PostgresService {
         commit_visibility::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
+        open_sessions::add_routes(&service, router);
         session::add_routes(&service, router);
         Self(service)
     }
@@ -299,6 +305,13 @@ impl PostgresService {
         let branch =
             BranchAddress { tenant_id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
         let request = SessionRequest::create_internal(branch);
+        session::route_session(&self.0, &request).await.map(drop)
+    }
+
+    /// Restarts the branch's instance if it runs with other settings than the catalog has.
+    pub async fn apply_instance_settings(&self, branch: BranchAddress) -> Result<()> {
+        let request =
+            SessionRequest { must_apply_settings: true, ..SessionRequest::create_internal(branch) };
         session::route_session(&self.0, &request).await.map(drop)
     }
 

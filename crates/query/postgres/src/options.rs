@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use pagefork_protocol::instances::MIN_MEMORY_BYTES;
 use pagefork_sandbox::MAX_SANDBOXES;
 use rustix::process::{Resource, getrlimit};
 
@@ -10,11 +11,7 @@ use crate::extensions::{DEFAULT_EXTENSIONS, parse_extension_name};
 const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;
 /// Idle instances then take at most half of the [`crate::descriptor_budget`].
 const DESCRIPTORS_PER_INSTANCE: u64 = 8;
-const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
-/// Shared buffers take this fraction of the memory limit. An unprotected branch has fewer, because
-/// initializing them is a part of every start; see journal/measurements/postgres-start-time.md.
-const PROTECTED_BUFFER_DIVISOR: u64 = 8;
-const UNPROTECTED_BUFFER_DIVISOR: u64 = 32;
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize(MIN_MEMORY_BYTES);
 
 /// The options of `up` and `node` that concern PostgreSQL.
 #[derive(Clone, Debug, clap::Args)]
@@ -27,10 +24,10 @@ pub struct PostgresOptions {
     /// The address in postgresql:// URLs, behind a proxy [default: that of the HTTP URLs]
     #[arg(long = "postgres-public-address", value_name = "HOST:PORT", value_parser = parse_address)]
     pub public_address: Option<String>,
-    /// The memory limit of each instance. shared_buffers is 1/8 of it on a protected branch, else 1/32.
+    /// The default memory limit of an instance. shared_buffers is 1/8 of it on a protected branch, else 1/32.
     #[arg(long = "postgres-memory-limit", value_name = "SIZE", default_value = "1GiB", value_parser = parse_memory_limit)]
     pub memory_limit_bytes: u64,
-    /// How long an instance runs without a connection. It can stop after 1/12 of that while the node is short of
+    /// How long an instance runs without a connection by default. It can stop after 1/12 of that while the node is short of
     /// memory, file descriptors or process IDs.
     #[arg(long = "postgres-idle-timeout-seconds", value_name = "SECONDS", default_value_t = 60)]
     pub idle_timeout_seconds: u32,
@@ -58,12 +55,6 @@ impl PostgresOptions {
             .min(get_descriptor_limit() / DESCRIPTORS_PER_INSTANCE)
             .min(MAX_SANDBOXES.into());
         self.max_instances.map_or(default_count, u64::from) as usize
-    }
-
-    pub(crate) fn get_shared_buffer_bytes(&self, is_protected: bool) -> u64 {
-        let divisor =
-            if is_protected { PROTECTED_BUFFER_DIVISOR } else { UNPROTECTED_BUFFER_DIVISOR };
-        self.memory_limit_bytes / divisor
     }
 
     pub(crate) fn list_extensions(&self) -> Vec<&str> {

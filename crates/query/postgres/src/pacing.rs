@@ -32,10 +32,11 @@ pub async fn pace_processes(
     tenant: &Tenant,
     processes: ProcessTree,
     priority: Priority,
+    memory_limit_bytes: u64,
     extra_memory_bytes: &AtomicU64,
 ) -> Error {
     let quota = service.client.get_tenant_quota(tenant.id);
-    let limit_bytes = service.options.memory_limit_bytes.saturating_mul(KILL_MEMORY_FACTOR);
+    let limit_bytes = memory_limit_bytes.saturating_mul(KILL_MEMORY_FACTOR);
     let (mut interval, mut charged_time) = (MIN_SAMPLE_INTERVAL, Duration::ZERO);
     loop {
         time::sleep(interval).await;

@@ -106,11 +106,17 @@ impl Runtime {
     }
 
     pub async fn get_template(&self, installation: &Installation) -> Result<Arc<Template>> {
-        self.templates.get_template(installation, self.take_sandbox()).await
+        self.templates
+            .get_template(installation, self.take_sandbox(self.spawner_config.memory_limit_bytes))
+            .await
     }
 
-    pub async fn take_sandbox(&self) -> Result<Sandbox> {
-        self.get_sandbox_pool().await?.take_sandbox().await.map_err(create_sandbox_error)
+    pub async fn take_sandbox(&self, memory_limit_bytes: u64) -> Result<Sandbox> {
+        self.get_sandbox_pool()
+            .await?
+            .take_sandbox_with_limit(memory_limit_bytes)
+            .await
+            .map_err(create_sandbox_error)
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     backend::Backend,
+    limits::{Limits, RESERVED_SESSION_COUNT},
     session_request::SessionRequest,
     wire::{self, CancelKey, Parameters, send_bytes},
 };
@@ -45,9 +46,6 @@ const ADMIN_SETTINGS: [(&str, &str); 15] = [
     ("client_min_messages", "error"),
 ];
 const MAX_LOGIN_MEMORY_PERCENT: u64 = 80;
-const MAX_SESSION_COUNT: usize = 97;
-/// With these, the tenant token or the admin token can end the other sessions.
-const RESERVED_SESSION_COUNT: usize = 2;
 /// The first sessions of an instance log in without a measurement of its memory.
 const UNCHECKED_SESSION_COUNT: usize = 2;
 /// In a `DataRow`, the column count and the value's length come first.
@@ -127,6 +125,7 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
 
 pub struct Server {
     pub volume: Volume,
+    pub limits: Limits,
     /// Identifies the branch that had the timeline when the volume was attached.
     pub undelete_lsn: Option<Lsn>,
     /// The checkpoint that forks are waiting for.
@@ -156,6 +155,7 @@ impl Login {
 impl Server {
     pub fn new(
         volume: Volume,
+        limits: Limits,
         undelete_lsn: Option<Lsn>,
         socket_file: OwnedFd,
         major_version: u8,
@@ -163,30 +163,26 @@ impl Server {
     ) -> Arc<Self> {
         Arc::new(Self {
             volume,
+            limits,
             undelete_lsn,
             checkpoint: Mutex::default(),
             socket_file,
             major_version,
             memory_gauge,
-            session_permits: Semaphore::new(MAX_SESSION_COUNT).into(),
+            session_permits: Semaphore::new(limits.session_count).into(),
             reserved_permits: Semaphore::new(RESERVED_SESSION_COUNT).into(),
         })
     }
 
     /// The caller keeps the result until the session ends.
-    pub async fn admit_session(
-        &self,
-        request: &SessionRequest,
-        limit_bytes: u64,
-    ) -> Result<OwnedSemaphorePermit> {
+    pub async fn admit_session(&self, request: &SessionRequest) -> Result<OwnedSemaphorePermit> {
+        let max_count = self.limits.session_count;
         let acquire_permit = async {
             let permit = self.session_permits.clone().try_acquire_owned().map_err(|_| {
-                error!(QuotaExceeded, "too many sessions: the branch has {MAX_SESSION_COUNT}")
+                error!(QuotaExceeded, "too many sessions: the branch has {max_count}")
             })?;
-            if MAX_SESSION_COUNT - self.session_permits.available_permits()
-                > UNCHECKED_SESSION_COUNT
-            {
-                self.check_free_memory(limit_bytes).await?;
+            if max_count - self.session_permits.available_permits() > UNCHECKED_SESSION_COUNT {
+                self.check_free_memory().await?;
             }
             Ok(permit)
         };
@@ -197,7 +193,8 @@ impl Server {
     }
 
     /// A session's first allocations cannot fail, so a new one needs some free memory.
-    async fn check_free_memory(&self, limit_bytes: u64) -> Result<()> {
+    async fn check_free_memory(&self) -> Result<()> {
+        let limit_bytes = self.limits.memory_bytes;
         let used_bytes = self.memory_gauge.clone().measure_bytes().await.unwrap_or(0);
         ensure!(
             used_bytes < limit_bytes / 100 * MAX_LOGIN_MEMORY_PERCENT,

@@ -128,6 +128,12 @@ async fn run_session(
         protocol.is_request_held.clone(),
         request.client_ip,
     );
+    let _listing = service.open_sessions.add_session(
+        Arc::downgrade(server),
+        &request.branch,
+        &backend.process,
+        cancel_key,
+    );
     let _session_count = service.metrics.count_session();
     protocol.send_response(client, &response).await?;
     let wait_for_drain_timeout = async {
@@ -156,11 +162,7 @@ async fn open_session(service: &Arc<Service>, request: &SessionRequest) -> Resul
         let instance_count = service.registry.count_instances();
         let descriptors =
             service.descriptors.acquire_permit(request.branch.tenant_id, instance_count)?;
-        let permits = (
-            permit,
-            descriptors,
-            server.admit_session(request, service.options.memory_limit_bytes).await?,
-        );
+        let permits = (permit, descriptors, server.admit_session(request).await?);
         let login = server.open_client_connection(role, password_origin, request);
         let result = login.count_as(Stage::Instance).await;
         // A backend on a fenced volume reports an I/O error, unless it is killed first.
@@ -246,7 +248,8 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
         let token_identity = request.token.as_ref().map(|(_, identity)| *identity);
         let password_origin = format_password_origin(token_identity, &info);
-        match acquire_instance(service, tenant_id, info).count_as(Stage::InstanceStart).await {
+        let acquire_lease = acquire_instance(service, tenant_id, info, request.must_apply_settings);
+        match acquire_lease.count_as(Stage::InstanceStart).await {
             Ok(lease) => {
                 if request.must_publish_verifiers {
                     Box::pin(publish_verifiers(&lease.server)).await?;

@@ -20,6 +20,8 @@ pub struct SessionRequest {
     pub role_login: Option<RoleLogin>,
     /// Whether the owner must first rewrite the files of [`crate::role_login`].
     pub must_publish_verifiers: bool,
+    /// Whether an instance with outdated limits must restart even if it has sessions.
+    pub must_apply_settings: bool,
     pub client_ip: Option<IpAddr>,
     pub database: Bytes,
     /// The other parameters of the startup packet.
@@ -43,6 +45,7 @@ impl SessionRequest {
             token: None,
             role_login: None,
             must_publish_verifiers: false,
+            must_apply_settings: false,
             client_ip: None,
             database: DEFAULT_DATABASE.into(),
             settings: Vec::new(),

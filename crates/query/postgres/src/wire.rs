@@ -110,6 +110,11 @@ fn encode_packet(code: u32, body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32 + 8).to_be_bytes(), &code.to_be_bytes(), body].concat()
 }
 
+/// Returns the ID of the key's backend, in the sandbox's namespace.
+pub fn get_process_id(key: CancelKey) -> u32 {
+    u32::from_be_bytes(*key.first_chunk().expect("a key has 8 bytes"))
+}
+
 pub fn encode_message(message_type: u8, body: &[u8]) -> Vec<u8> {
     [&[message_type][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
 }

@@ -36,6 +36,7 @@ struct ZygoteKey {
     tenant_id: TenantId,
     /// Names the major version and every setting that differs between instances.
     command: Vec<OsString>,
+    memory_limit_bytes: u64,
     file_versions: FileVersions,
 }
 
@@ -74,6 +75,7 @@ pub struct CloneRequest<'a> {
     pub cgroup: Option<Arc<TenantCgroup>>,
     pub installation: &'a Installation,
     pub command: Vec<OsString>,
+    pub memory_limit_bytes: u64,
 }
 
 impl Zygotes {
@@ -89,19 +91,23 @@ impl Zygotes {
         pool: Arc<SandboxPool>,
         request: CloneRequest<'_>,
     ) -> Option<(Sandbox, ZygoteUse)> {
-        let CloneRequest { tenant_id, cgroup, installation, command } = request;
+        let CloneRequest { tenant_id, cgroup, installation, command, memory_limit_bytes } = request;
         if !VERIFIED_MAJOR_VERSIONS.contains(&installation.major_version) {
             return None;
         }
-        let key =
-            ZygoteKey { tenant_id, command, file_versions: installation.read_file_versions() };
+        let key = ZygoteKey {
+            tenant_id,
+            command,
+            memory_limit_bytes,
+            file_versions: installation.read_file_versions(),
+        };
         let start_zygote = || {
             let program = Program {
                 command: key.command.clone(),
                 environment: installation.create_zygote_environment(),
                 nice_increment: 0,
             };
-            spawn_zygote_start(pool, program, cgroup)
+            spawn_zygote_start(pool, program, memory_limit_bytes, cgroup)
         };
         let start = self.get_or_insert_start(&key, start_zygote)?;
         let create_clone = async { Some(start.await?.create_clone().await) };
@@ -146,10 +152,13 @@ impl Zygotes {
 fn spawn_zygote_start(
     pool: Arc<SandboxPool>,
     program: Program,
+    memory_limit_bytes: u64,
     cgroup: Option<Arc<TenantCgroup>>,
 ) -> ZygoteStart {
     let start_zygote = async move {
-        let result = time::timeout(CLONE_TIMEOUT, Zygote::start(pool, &program, cgroup)).await;
+        let result =
+            time::timeout(CLONE_TIMEOUT, Zygote::start(pool, &program, memory_limit_bytes, cgroup))
+                .await;
         (result.unwrap_or_else(|timeout| Err(timeout.into())))
             .inspect_err(
                 |error| tracing::warn!(%error, "PostgreSQL instances start without a zygote"),

@@ -33,7 +33,7 @@ pub struct SpawnerConfig {
     pub doorbell_directory: PathBuf,
     /// Has the descriptors of the system catalogs. The node can add files to it later.
     pub relcache_directory: PathBuf,
-    /// Bounds `/tmp` and each process's private memory.
+    /// That of the prepared sandboxes.
     pub memory_limit_bytes: u64,
     /// Removed with their descendants once the node and every sandbox have ended.
     pub cgroup_directories: Vec<PathBuf>,
@@ -45,6 +45,8 @@ pub struct SpawnerConfig {
 pub struct CreateSandbox {
     pub user_id: u32,
     pub is_zygote: bool,
+    /// Bounds `/tmp` and each process's private memory.
+    pub memory_limit_bytes: u64,
 }
 
 impl CreateSandbox {

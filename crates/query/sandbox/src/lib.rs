@@ -145,7 +145,7 @@ impl SandboxPool {
             prepared_sandboxes: Mutex::default(),
             slots: Arc::default(),
         });
-        let first_sandbox = pool.create_sandbox().await?;
+        let first_sandbox = pool.create_sandbox(config.memory_limit_bytes).await?;
         pool.prepared_sandboxes.lock().push(first_sandbox);
         (1..PREPARED_SANDBOX_COUNT).for_each(|_| pool.prepare_sandbox());
         Ok(pool)
@@ -158,7 +158,7 @@ impl SandboxPool {
     pub async fn take_sandbox(self: &Arc<Self>) -> io::Result<Sandbox> {
         loop {
             let Some(sandbox) = self.prepared_sandboxes.lock().pop() else {
-                return self.create_sandbox().await;
+                return self.create_sandbox(self.memory_limit_bytes).await;
             };
             self.prepare_sandbox();
             // Its process may have been killed since it was prepared.
@@ -168,20 +168,32 @@ impl SandboxPool {
         }
     }
 
+    /// Only the sandboxes with the default limit are prepared.
+    pub async fn take_sandbox_with_limit(
+        self: &Arc<Self>,
+        limit_bytes: u64,
+    ) -> io::Result<Sandbox> {
+        match limit_bytes == self.memory_limit_bytes {
+            true => self.take_sandbox().await,
+            false => self.create_sandbox(limit_bytes).await,
+        }
+    }
+
     fn prepare_sandbox(self: &Arc<Self>) {
         let pool = self.clone();
         tokio::spawn(async move {
-            match pool.create_sandbox().await {
+            match pool.create_sandbox(pool.memory_limit_bytes).await {
                 Ok(sandbox) => pool.prepared_sandboxes.lock().push(sandbox),
                 Err(error) => tracing::warn!(%error, "cannot prepare a sandbox"),
             }
         });
     }
 
-    async fn create_sandbox(&self) -> io::Result<Sandbox> {
+    async fn create_sandbox(&self, memory_limit_bytes: u64) -> io::Result<Sandbox> {
         let slot = Slot::allocate(self.slots.clone());
-        let request = CreateSandbox { user_id: slot.get_user_id(), is_zygote: false };
-        self.request_sandbox(&self.channel, &request.encode(), slot, None).await
+        let request =
+            CreateSandbox { user_id: slot.get_user_id(), is_zygote: false, memory_limit_bytes };
+        self.request_sandbox(&self.channel, &request.encode(), slot, memory_limit_bytes, None).await
     }
 
     /// `parent` is the channel of the spawner or of a zygote.
@@ -190,6 +202,7 @@ impl SandboxPool {
         parent: &AsyncChannel,
         request: &[u8],
         slot: Slot,
+        memory_limit_bytes: u64,
         network_namespace: Option<OwnedFd>,
     ) -> io::Result<Sandbox> {
         let (channel, sandbox_socket) = create_channel()?;
@@ -204,7 +217,7 @@ impl SandboxPool {
             launcher: Some((channel, pipe::Receiver::from_owned_fd(output.into())?)),
             pidfd: register_descriptor(pidfd)?,
             temporary_directory: Some(temporary_directory),
-            memory_limit_bytes: self.memory_limit_bytes,
+            memory_limit_bytes,
             cgroup: None,
             zygote_namespaces: None,
             slot,

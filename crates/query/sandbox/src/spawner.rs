@@ -102,7 +102,8 @@ fn serve_requests(
     // SAFETY: the handler only makes a system call. `signal` restarts an interrupted call.
     unsafe { libc::signal(libc::SIGCHLD, reap_children as *const () as libc::sighandler_t) };
     loop {
-        let (CreateSandbox { user_id, is_zygote }, descriptors) = receive_message(channel)?;
+        let (CreateSandbox { user_id, is_zygote, memory_limit_bytes }, descriptors) =
+            receive_message(channel)?;
         let [sandbox_channel, output] = convert_to_array(descriptors)?;
         // A zygote has no PID namespace of its own, whose end would kill its clones. It keeps some
         // capabilities, so it must not stay in the host's user namespace.
@@ -116,7 +117,8 @@ fn serve_requests(
         match fork_into_namespaces(namespace_flags) {
             Ok(Some(_)) => {}
             Ok(None) => {
-                let Err(error) = run_sandbox(&sandbox_channel, output, identity, config);
+                let Err(error) =
+                    run_sandbox(&sandbox_channel, output, identity, memory_limit_bytes);
                 // The node reads the channel before it has sent a program, and the output afterwards.
                 let _ = writeln!(io::stderr(), "{error:#}");
                 let _ = report_status(&sandbox_channel, Err(error));
@@ -143,7 +145,7 @@ fn run_sandbox(
     channel: &OwnedFd,
     output: OwnedFd,
     Identity { user_id, is_zygote, must_switch_user }: Identity,
-    config: &SpawnerConfig,
+    memory_limit_bytes: u64,
 ) -> Result<Infallible> {
     stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
     stdio::dup2_stdout(&output)?;
@@ -156,7 +158,7 @@ fn run_sandbox(
     rustix::system::sethostname(b"pagefork")?;
     // A zygote can create no file before the node has mapped its user.
     if !is_zygote {
-        mount_temporary_directory(user_id, config.memory_limit_bytes)?;
+        mount_temporary_directory(user_id, memory_limit_bytes)?;
     }
     install_filter()?;
     let pidfd = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
@@ -171,9 +173,9 @@ fn run_sandbox(
         rustix::io::write(file, b"0").context("cannot join a cgroup")?;
     }
     // The preloaded library raises the soft limit of the processes that start during recovery.
-    let recovery_bytes = config.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
+    let recovery_bytes = memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
     for (resource, soft_limit, hard_limit) in
-        [(Resource::Core, 0, 0), (Resource::Data, config.memory_limit_bytes, recovery_bytes)]
+        [(Resource::Core, 0, 0), (Resource::Data, memory_limit_bytes, recovery_bytes)]
     {
         process::setrlimit(
             resource,
@@ -184,7 +186,7 @@ fn run_sandbox(
         switch_user(user_id).with_context(|| format!("cannot switch to user_id={user_id}"))?;
     }
     if is_zygote {
-        mount_temporary_directory(user_id, config.memory_limit_bytes)?;
+        mount_temporary_directory(user_id, memory_limit_bytes)?;
         mount_placeholder_volume()?;
         keep_zygote_capabilities().context("cannot keep the capabilities of a zygote")?;
         stdio::dup2_stdin(channel)?;

@@ -32,11 +32,15 @@ impl Zygote {
     pub async fn start(
         pool: Arc<SandboxPool>,
         program: &Program,
+        memory_limit_bytes: u64,
         tenant_cgroup: Option<Arc<TenantCgroup>>,
     ) -> io::Result<Self> {
         let slot = Slot::allocate(pool.slots.clone());
-        let request = CreateSandbox { user_id: slot.get_user_id(), is_zygote: true };
-        let process = pool.request_sandbox(&pool.channel, &request.encode(), slot, None).await?;
+        let request =
+            CreateSandbox { user_id: slot.get_user_id(), is_zygote: true, memory_limit_bytes };
+        let process = pool
+            .request_sandbox(&pool.channel, &request.encode(), slot, memory_limit_bytes, None)
+            .await?;
         let mut zygote = Self { pool, process: None, namespaces: Arc::default() };
         let process = zygote.process.insert(process);
         if process::geteuid().is_root() {
@@ -66,11 +70,17 @@ impl Zygote {
         let slot = Slot::allocate(self.pool.slots.clone());
         let (user_id, group_id) = slot.get_owner_ids();
         let mut request = [user_id, group_id].map(u32::to_le_bytes).concat();
-        request.extend(self.pool.memory_limit_bytes.to_le_bytes());
         let process = self.get_process();
+        request.extend(process.memory_limit_bytes.to_le_bytes());
         let (channel, _) = process.launcher.as_ref().expect("a zygote keeps its channel");
         let namespace = self.namespaces.take_namespace();
-        let request_sandbox = self.pool.request_sandbox(channel, &request, slot, namespace);
+        let request_sandbox = self.pool.request_sandbox(
+            channel,
+            &request,
+            slot,
+            process.memory_limit_bytes,
+            namespace,
+        );
         let sandbox = process.resume_during(request_sandbox).await?;
         Ok(Sandbox { zygote_namespaces: Some(Arc::downgrade(&self.namespaces)), ..sandbox })
     }

@@ -28,6 +28,7 @@ mod command;
 mod commits;
 mod deadlines;
 mod idempotency;
+mod instance_settings;
 mod invariants;
 mod lookups;
 mod migrations;

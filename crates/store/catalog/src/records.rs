@@ -207,6 +207,9 @@ impl Tenant {
                 }
                 Ok(outcome)
             }
+            Record::ConfigureInstances { branch, update } => {
+                self.configure_instances(principal, branch.as_deref(), *update)
+            }
             Record::SetTenantName(name) => {
                 self.name = Some(name.into());
                 Ok(RecordOutcome::Done)

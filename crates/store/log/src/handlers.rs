@@ -7,6 +7,7 @@ use pagefork_catalog::{Command, RecordCommand};
 use pagefork_protocol::{
     backup::PinAction,
     cluster::LeaderPartition,
+    instances::GetInstanceSettings,
     lookup::{
         GetBranch, GetTenantUpdate, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants,
         ReleaseLock, RenewLock,
@@ -117,6 +118,11 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let GetTenantUpdate { tenant_id, known_lsn, commit_lsns } = request;
         let event_filter = EventFilter::from_commit_lsns(commit_lsns);
         Ok(state.create_update(tenant_id, known_lsn, event_filter))
+    });
+    add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
+        let GetInstanceSettings { tenant_id, principal, branch } = request;
+        let tenant = state.catalog.find_tenant(tenant_id, principal)?;
+        tenant.get_instance_settings(principal, branch.as_deref())
     });
     router.add_route(node.clone(), get_ancestry);
 }

@@ -23,7 +23,7 @@ pub use self::{
     handle::{Instance, InstanceLease},
     reclamation::reclaim_instances,
 };
-use crate::{Service, instance::run_instance, server::Server, tenant::Tenant};
+use crate::{Service, instance::run_instance, limits::Limits, server::Server, tenant::Tenant};
 
 /// A quota or an outage can delay a stop without a limit, so a login then evicts another instance.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,11 +61,13 @@ enum Admission {
 }
 
 /// Returns a lease on the timeline's instance, and starts it if necessary. Fails with `HeadMoved` if
-/// `info` is out of date.
+/// `info` is out of date. An instance with other limits restarts if it has no session, or with
+/// `must_apply_settings`.
 pub async fn acquire_instance(
     service: &Arc<Service>,
     tenant_id: TenantId,
     info: OwnerInfo,
+    must_apply_settings: bool,
 ) -> Result<InstanceLease> {
     let key = (tenant_id, info.snapshot.timeline.id);
     let owner_epoch = info.owner.as_ref().map(|owner| owner.epoch);
@@ -94,6 +96,14 @@ pub async fn acquire_instance(
         HeadMoved,
         "the timeline was undeleted during the login, and may belong to another branch"
     );
+    if server.limits != Limits::resolve(&service.options, &info) {
+        // Leases are reserved only under the registry's lock.
+        let _registry = service.registry.0.lock();
+        if must_apply_settings || instance.0.borrow().lease_count == 1 {
+            instance.set_stop_reason(error!(Unavailable, "the instance's settings have changed"));
+            return Err(error!(HeadMoved, "the instance restarts with new settings"));
+        }
+    }
     Ok(InstanceLease { server, reservation })
 }
 

@@ -16,6 +16,7 @@ mod error;
 mod history;
 mod idempotency;
 mod import_key;
+mod instances;
 mod keys;
 mod legacy_tokens;
 mod logs;
@@ -131,6 +132,8 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::read_page))
         .routes(routes!(transfer::import_database, transfer::export_database))
         .routes(routes!(history::list_history))
+        .routes(routes!(instances::get_tenant_instance, instances::update_tenant_instance))
+        .routes(routes!(instances::get_branch_instance, instances::update_branch_instance))
         .routes(routes!(logs::list_logs))
         .routes(routes!(diff::diff_branch))
         .routes(routes!(changed_pages::list_changed_pages))

@@ -1,15 +1,18 @@
-//! Lists and terminates a tenant's SQLite sessions on all query nodes.
+//! Lists and terminates a tenant's sessions on all query nodes.
 
 use axum::{Json, response::Response};
 use futures_util::{TryFutureExt, future::join_all};
 use pagefork_api::{MAX_LIST_LIMIT, SessionList, SessionSummary, SlowStatement};
 use pagefork_auth::Access;
-use pagefork_hrana::{ListActivity, SessionPhase, SessionReport, TerminateSession};
+use pagefork_hrana::{
+    ListActivity, SessionPhase, SessionReport, StatementReport, TenantActivity, TerminateSession,
+};
+use pagefork_postgres::{BackendReport, ListBackends, TerminateBackend};
 use pagefork_protocol::{
     cluster::NodeRole,
     tenant::{Engine, Principal},
 };
-use pagefork_types::{NodeId, Result, ensure, error};
+use pagefork_types::{NodeId, Result, error};
 
 use super::{
     cluster_metrics::wait_for_response,
@@ -20,30 +23,42 @@ use super::{
 };
 
 /// Requires the tenant token or the admin token.
-async fn resolve_tenant(context: &RequestContext, name: &str) -> Result<Access> {
+async fn resolve_tenant(context: &RequestContext, name: &str) -> Result<(Access, Engine)> {
     let fetch_tenant =
-        |access| context.fetch_tenant(access).map_ok(move |(info, _)| (access, info));
-    let (access, info) = context.run_with_access(name, fetch_tenant).await?;
-    ensure!(
-        info.engine == Engine::Sqlite,
-        InvalidArgument,
-        "this tenant's engine is postgres; use pg_stat_activity and pg_terminate_backend on its branch"
-    );
-    Ok(access)
+        |access| context.fetch_tenant(access).map_ok(move |(info, _)| (access, info.engine));
+    context.run_with_access(name, fetch_tenant).await
 }
 
-/// List a SQLite tenant's open sessions and recent slow statements
+fn convert_backend_report(report: BackendReport) -> SessionReport {
+    let BackendReport { id, branch, principal, state, duration, has_written, sql } = report;
+    let phase = match state.as_str() {
+        "idle" => SessionPhase::Idle,
+        _ if state.starts_with("idle in transaction") => SessionPhase::IdleInTransaction,
+        _ => SessionPhase::Active,
+    };
+    let statement = StatementReport { branch, principal, sql, duration, stage_times: None };
+    SessionReport { id, phase, holds_lock: has_written, statement }
+}
+
+/// List a tenant's open sessions and recent slow statements
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/sessions", params(("tenant" = String, Path)),
     responses((status = 200, description = "The sessions", body = SessionList)))]
 pub(super) async fn list_sessions(
     RestRequest { context, path: tenant, .. }: RestRequest<String>,
 ) -> RestResult<Response> {
-    let access = resolve_tenant(&context, &tenant).await?;
+    let (access, engine) = resolve_tenant(&context, &tenant).await?;
     let (tenant_id, cluster) = (access.tenant_id, &context.state.cluster);
     let node_ids = Vec::from_iter(cluster.get_map().list_nodes(NodeRole::Query).map(|it| it.id));
     let quota = context.state.client.get_tenant_quota(tenant_id);
     let permit = quota.clone().acquire_list_permit(MAX_LIST_LIMIT).await?;
-    let send_request = |&id| wait_for_response(cluster.send_to_node(id, &ListActivity(tenant_id)));
+    let send_request = |&id| async move {
+        if engine == Engine::Sqlite {
+            return wait_for_response(cluster.send_to_node(id, &ListActivity(tenant_id))).await;
+        }
+        let reports = wait_for_response(cluster.send_to_node(id, &ListBackends(tenant_id))).await?;
+        let sessions = reports.into_iter().map(convert_backend_report).collect();
+        Some(TenantActivity { sessions, slow_statements: Vec::new() })
+    };
     let responses = join_all(Vec::from_iter(node_ids.iter().map(send_request))).await;
     let format_principal =
         |principal: Principal| principal.get_token().map(|(id, _)| format_token_id(tenant_id, id));
@@ -97,8 +112,8 @@ pub(super) async fn list_sessions(
 pub(super) async fn terminate_session(
     RestRequest { context, path: (tenant, id), .. }: RestRequest<(String, String)>,
 ) -> RestResult<Json<bool>> {
-    let (tenant_id, cluster) =
-        (resolve_tenant(&context, &tenant).await?.tenant_id, &context.state.cluster);
+    let (Access { tenant_id, .. }, engine) = resolve_tenant(&context, &tenant).await?;
+    let cluster = &context.state.cluster;
     let (node_id, session_id) = (id.split_once('-'))
         .and_then(|(node, session)| {
             Some((NodeId(node.parse().ok()?), u64::from_str_radix(session, 16).ok()?))
@@ -109,8 +124,16 @@ pub(super) async fn terminate_session(
     if cluster.get_map().get_node(node_id).is_none_or(|it| it.descriptor.role != NodeRole::Query) {
         return Ok(Json(false));
     }
-    let response = cluster.send_to_node(node_id, &TerminateSession { tenant_id, session_id });
-    let was_open = (wait_for_response(response).await)
-        .ok_or_else(|| error!(OutcomeUnknown, "query node {node_id} did not respond"))?;
+    let response = if engine == Engine::Sqlite {
+        wait_for_response(
+            cluster.send_to_node(node_id, &TerminateSession { tenant_id, session_id }),
+        )
+        .await
+    } else {
+        wait_for_response(cluster.send_to_node(node_id, &TerminateBackend(tenant_id, session_id)))
+            .await
+    };
+    let was_open =
+        response.ok_or_else(|| error!(OutcomeUnknown, "query node {node_id} did not respond"))?;
     Ok(Json(was_open))
 }

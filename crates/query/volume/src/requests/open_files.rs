@@ -5,11 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use pagefork_instance_memory::{Errno, FileId, MAX_HANDLE_COUNT, OpenFlags, Request, SLOT_COUNT};
+use pagefork_instance_memory::{
+    Errno, FileId, MAX_HANDLE_COUNT, MAX_PROCESS_COUNT, OpenFlags, Request,
+};
 use pagefork_pagefs::InodeId;
 use pagefork_types::Lsn;
 
-const MAX_FILE_COUNT: usize = SLOT_COUNT * MAX_HANDLE_COUNT;
+const MAX_FILE_COUNT: usize = MAX_PROCESS_COUNT * MAX_HANDLE_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct StoredFile {
@@ -65,7 +67,7 @@ mod tests {
         let create_request =
             |process_id, handle| Request { process_id, ..Request::new(Operation::Read, handle, 0) };
         let mut files = OpenFiles::default();
-        for process_id in 0..SLOT_COUNT as u32 {
+        for process_id in 0..MAX_PROCESS_COUNT as u32 {
             assert_eq!(files.check_capacity(), Ok(()));
             for handle in 0..=u8::MAX {
                 let file = OpenFile::Lsn(Lsn(process_id.into()));

@@ -194,7 +194,9 @@ impl Tenant {
     pub(crate) fn keep_branch_references(&mut self, purge: impl FnOnce(&mut Self)) {
         let references =
             (self.run_forks.clone(), self.restored_copies.clone(), self.token_list.clone());
+        let instance_settings = self.extensions.branch_instance_settings.clone();
         purge(self);
+        self.extensions.branch_instance_settings = instance_settings;
         (self.run_forks, self.restored_copies, self.token_list) = references;
     }
 
@@ -207,6 +209,7 @@ impl Tenant {
         self.record_former_branch(timeline_id, branch.id, context.rules_version);
         if !branch.state.is_replaced() {
             self.run_forks.remove(&branch.id);
+            self.extensions.branch_instance_settings.remove(&branch.id);
             self.restored_copies.remove(&branch.id);
             self.token_list
                 .remove_tokens_of_branch(branch.id, branch.creator.get_value().map(TokenId));

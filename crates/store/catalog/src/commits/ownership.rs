@@ -128,6 +128,7 @@ impl Catalog {
             owner,
             owner_lease: NodeLeaseState::Expired,
             is_throwaway: branch.state.is_throwaway(),
+            instance_settings: tenant.resolve_instance_settings(branch.id),
             branch_created_at: branch.created_at,
             tenant_created_at: tenant.created_at,
             protection_epoch: (self.rules_version.records_protection_epochs())

@@ -85,6 +85,11 @@ impl Tenant {
                 self.extensions.password_upgrade_time = Some(time);
                 Ok(RecordOutcome::Done)
             }
+            RestoreStep::SetInstanceSettings { attempt, settings } => {
+                self.check_restore_step(attempt, 0)?;
+                self.extensions.instance_settings = *settings;
+                Ok(RecordOutcome::Done)
+            }
             RestoreStep::AddTokens { attempt, tokens } => {
                 self.check_restore_step(attempt, 0)?;
                 self.restore_tokens(*tokens)
@@ -123,10 +128,15 @@ impl Tenant {
                 successor_id,
                 has_lost_fork_point,
                 identity,
+                instance_settings,
             } = extensions;
             if let Some(identity) = identity {
                 self.restore_identity(timeline_id, identity);
             }
+            self.set_own_instance_settings(
+                self.get_restored_branch_id(timeline_id),
+                instance_settings,
+            );
             self.timelines.get_timeline_mut(timeline_id).extensions.epoch = protection_epoch;
             self.recovered_timelines.extend(has_lost_fork_point.then_some(timeline_id));
             if let Some(successor_id) = successor_id {
@@ -202,6 +212,7 @@ impl Tenant {
         self.remove_restored_tokens(context.rules_version);
         self.extensions.inherited_revocations.clear();
         self.extensions.password_upgrade_time = None;
+        self.extensions.instance_settings = Default::default();
         let attempt = self.allocate_lsn();
         self.last_restore = Some((source, attempt));
         Ok(RecordOutcome::RestoreBegun { attempt, layout: self.layout })

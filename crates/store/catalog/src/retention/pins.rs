@@ -53,6 +53,8 @@ impl Timeline {
             extensions: TimelineDescriptionExtensions {
                 protection_epoch: self.extensions.epoch,
                 successor_id: None,
+                instance_settings: (branch.map(|it| tenant.get_own_instance_settings(it.id)))
+                    .unwrap_or_default(),
                 has_lost_fork_point: branch.is_some()
                     && pin.recovered_timelines.contains(&self.link.id),
                 identity: branch.map(|branch| BranchIdentity {
@@ -193,6 +195,7 @@ impl Tenant {
             extensions: TenantDescriptionExtensions {
                 revocations: Some(self.describe_revocations()),
                 password_upgrade_time: Some(self.get_password_upgrade_time()),
+                instance_settings: self.extensions.instance_settings,
                 token_list_checksum: self.compute_token_list_checksum(),
             },
             engine: self.engine,

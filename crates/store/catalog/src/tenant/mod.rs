@@ -9,6 +9,7 @@ use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
     backup::{PinId, RestoreSource},
     directory::LiveTenant,
+    instances::InstanceSettings,
     policy::TenantPolicy,
     record::RecordOutcome,
     retention::LeaseId,
@@ -109,6 +110,10 @@ pagefork_types::define_extensions! {
         2 => pub token_origins: Vec<TokenOrigin>,
         /// Whether a restore has kept tokens that 0.1.0 may have issued.
         3 => pub has_restored_legacy_tokens: bool,
+        8 => pub instance_settings: InstanceSettings,
+        /// Has the live and restorable branches that override a value of `instance_settings`.
+        #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+        9 => pub branch_instance_settings: OrdMap<BranchId, InstanceSettings>,
     }
 }
 

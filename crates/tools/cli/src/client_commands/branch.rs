@@ -15,6 +15,7 @@ use super::{
     confirmation::{Consequence, create_removal_precondition, restrict_to_tenant},
     detached_copy::create_detached_branch,
     duration::{create_update, parse_seconds},
+    instance::InstanceOptions,
     output::Output,
     paging::collect_pages,
     position::PositionOptions,
@@ -128,6 +129,16 @@ pub enum SingleBranchCommand {
     },
     /// Show a PostgreSQL branch's recent errors, slow statements, starts and stops, oldest first.
     Logs { tenant: String, branch: String },
+    /// Show or change the settings of a PostgreSQL branch's instance, which takes them at its next start.
+    Instance {
+        tenant: String,
+        branch: String,
+        #[command(flatten)]
+        options: InstanceOptions,
+        /// If the instance runs with other settings, restart it now. Its sessions end.
+        #[arg(long)]
+        restart: bool,
+    },
     /// Change a branch's TTL or protection.
     #[command(group(ArgGroup::new("changes").required(true).multiple(true)))]
     Update {
@@ -217,6 +228,9 @@ impl SingleBranchCommand {
             }
             Self::Show { tenant, branch } => client.get_branch(&tenant, &branch).await?,
             Self::Url(command) => return command.run(client, output).await,
+            Self::Instance { tenant, branch, options, restart } => {
+                return options.run(client, output, (&tenant, Some(&branch)), restart).await;
+            }
             Self::History { tenant, branch, limit } => {
                 let entries = collect_pages(limit, async |options| {
                     let page = client.list_history(&tenant, &branch, &options).await?;

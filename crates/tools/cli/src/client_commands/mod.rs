@@ -13,6 +13,7 @@ pub mod confirmation;
 mod detached_copy;
 mod directory_import;
 pub mod duration;
+mod instance;
 mod key;
 pub mod output;
 mod paging;

@@ -11,11 +11,12 @@ use super::{
     confirmation::{Consequence, restrict_to_tenant},
     detached_copy::create_tenant_from_template,
     duration::{create_update, parse_seconds},
+    instance::InstanceOptions,
     output::Output,
 };
 
 pub const EXAMPLES: &str = "\
-Every command but `usage TENANT` and `sessions` requires the admin token.
+Every command but `usage TENANT`, `sessions` and `instance` requires the admin token.
 
 Examples:
   pagefork tenant create acme --retention 7d
@@ -25,6 +26,7 @@ Examples:
   pagefork tenant show acme
   pagefork tenant update acme --default-ttl 1h
   pagefork tenant update acme --quota max_branches=500,write_bytes_per_second=20MiB
+  pagefork tenant instance shop --memory 4GiB --idle-timeout 10m
   pagefork tenant usage acme --json
   pagefork tenant sessions acme --slow
   pagefork tenant top --limit 5
@@ -142,15 +144,21 @@ pub enum TenantCommand {
         #[arg(group = "changes")]
         quota: Vec<(String, u64)>,
     },
+    /// Show or change the settings of a PostgreSQL tenant's instances. Each takes them at its next start.
+    Instance {
+        tenant: String,
+        #[command(flatten)]
+        options: InstanceOptions,
+    },
     /// Show a tenant's sizes and cumulative counters.
     Usage {
         /// Omit it to list all tenants.
         tenant: Option<String>,
     },
-    /// List a SQLite tenant's open sessions, their statements, and which hold a write lock.
+    /// List a tenant's open sessions, their statements, and which hold a write lock.
     Sessions {
         tenant: String,
-        /// List the recent statements that took at least a second instead.
+        /// SQLite: list the recent statements that took at least a second instead.
         #[arg(long)]
         slow: bool,
         /// Stop this session's statement, and fail its transaction.
@@ -250,6 +258,9 @@ impl TenantCommand {
                 };
                 output
                     .print_object(&client.update_tenant(&tenant, &request).await?, TENANT_FIELDS)?;
+            }
+            Self::Instance { tenant, options } => {
+                options.run(client, output, (&tenant, None), false).await?
             }
             Self::Top { limit } => {
                 output.print_list(&client.list_top_tenants(limit).await?.tenants, TOP_FIELDS)?;

@@ -4,6 +4,7 @@ mod balancing;
 mod cut_links;
 mod departed_copies;
 pub mod fixture;
+mod instance_settings;
 mod interruptions;
 mod lost_moves;
 mod recoveries;
