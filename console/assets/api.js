@@ -6,7 +6,7 @@
 /**
  * @typedef {object} Identity
  * @property {string | null} tenant
- * @property {"tenant" | "read" | "write" | "fork" | "run" | null} access
+ * @property {"tenant" | "read" | "write" | "fork" | "run" | "replication" | null} access
  * @property {number} [branch_id]
  *
  * @typedef {{name: string, engine: "sqlite" | "postgres", created_at: string}} Tenant

@@ -28,6 +28,7 @@ mod imports;
 mod local_server;
 mod lockouts;
 mod log_outages;
+mod logical_replication;
 mod logs;
 mod neighbors;
 mod passwords;
@@ -236,6 +237,13 @@ fn main() -> ExitCode {
         imports::leave_nothing_after_failure: [15, 18],
         log_outages::keep_the_instance_during_a_long_log_outage: [18],
         log_outages::keep_the_instance_when_a_token_expires_during_its_commit: [18],
+        logical_replication::stream_every_commit_through_kills_of_the_owner: [15, 18],
+        logical_replication::keep_each_change_of_a_slot_after_a_kill: [15, 18],
+        logical_replication::send_no_commit_before_it_is_durable: [18],
+        logical_replication::keep_slots_only_on_their_own_timeline: [15, 18],
+        logical_replication::permit_only_logical_replication_with_pgoutput: [15, 18],
+        logical_replication::end_a_stream_at_a_revocation_or_a_restart: [18],
+        logical_replication::count_retained_wal_against_the_quota: [18],
         logs::show_errors_slow_statements_and_stops: [18],
         logs::hide_parameters_and_passwords_of_failed_statements: [15, 18],
         logs::list_and_terminate_sessions: [15, 18],

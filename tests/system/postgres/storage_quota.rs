@@ -14,7 +14,7 @@ use crate::{
 const RANDOM_BYTES: &str =
     "(SELECT string_agg(sha512(int8send(id * 24 + part)), '') FROM generate_series(1, 24) AS part)";
 
-async fn set_storage_quota(fixture: &Fixture, max_bytes: u64) {
+pub async fn set_storage_quota(fixture: &Fixture, max_bytes: u64) {
     let quota = Some(QuotaUpdate { max_storage_bytes: Some(max_bytes), ..Default::default() });
     let request = UpdateTenantRequest { quota, ..Default::default() };
     fixture.admin.update_tenant(TENANT, &request).await.unwrap();

@@ -7,6 +7,7 @@ pub struct InstanceSettings {
     pub memory_bytes: Option<u64>,
     pub max_sessions: Option<u64>,
     pub idle_timeout_seconds: Option<u64>,
+    pub logical_replication: bool,
 }
 
 /// An absent field keeps its value. With `null`, a branch has the value of its tenant, and a tenant that of
@@ -26,6 +27,10 @@ pub struct UpdateInstanceRequest {
     #[serde(deserialize_with = "crate::deserialize_nullable")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idle_timeout_seconds: Option<Option<u64>>,
+    /// For a branch: whether clients can create slots and stream its changes. It implies `restart`, and
+    /// `false` drops the slots.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub logical_replication: Option<bool>,
     /// For a branch: if its instance runs with other settings, restart it now, which ends its sessions.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub restart: bool,

@@ -4,7 +4,8 @@ use utoipa::ToSchema;
 
 /// `read` reads branches, and `write` also commits to them. `fork` forks a parent, and uses, forks,
 /// resets and deletes only its own forks. `run` is a `fork` token that also reads and writes its one
-/// parent. `tenant` manages every branch and token of the tenant.
+/// parent. `tenant` manages every branch and token of the tenant. `replication` reads like `read`, and uses
+/// PostgreSQL's logical replication slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum TokenAccess {
@@ -13,6 +14,7 @@ pub enum TokenAccess {
     Fork,
     Run,
     Tenant,
+    Replication,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

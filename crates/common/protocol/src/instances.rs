@@ -15,14 +15,16 @@ const MAX_IDLE_TIMEOUT_SECONDS: u64 = 7 * 24 * 60 * 60;
 /// Without a value, a branch has that of its tenant, and a tenant that of the query node. The catalog and backups
 /// store it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InstanceSettings<T = Option<u64>> {
+pub struct InstanceSettings<T = Option<u64>, Flag = bool> {
     pub memory_bytes: T,
     pub max_sessions: T,
     pub idle_timeout_seconds: T,
+    /// Only a branch has it.
+    pub has_logical_replication: Flag,
 }
 
 /// `None` keeps a value, and `Some(None)` removes it.
-pub type InstanceSettingsUpdate = InstanceSettings<Option<Option<u64>>>;
+pub type InstanceSettingsUpdate = InstanceSettings<Option<Option<u64>>, Option<bool>>;
 
 impl InstanceSettings {
     pub fn apply_update(self, update: InstanceSettingsUpdate) -> Result<Self> {
@@ -53,6 +55,8 @@ impl InstanceSettings {
                 update.idle_timeout_seconds.unwrap_or(self.idle_timeout_seconds),
                 0..=MAX_IDLE_TIMEOUT_SECONDS,
             )?,
+            has_logical_replication: (update.has_logical_replication)
+                .unwrap_or(self.has_logical_replication),
         })
     }
 
@@ -61,6 +65,7 @@ impl InstanceSettings {
             memory_bytes: self.memory_bytes.or(defaults.memory_bytes),
             max_sessions: self.max_sessions.or(defaults.max_sessions),
             idle_timeout_seconds: self.idle_timeout_seconds.or(defaults.idle_timeout_seconds),
+            ..self
         }
     }
 }

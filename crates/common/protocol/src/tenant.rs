@@ -311,13 +311,19 @@ pub enum TokenScope {
     Fork(Option<BranchId>),
     /// Read, write and fork the branch, and use like `Fork` the forks that this ID created with this scope.
     Run(BranchId),
+    /// Like `Read`, and use PostgreSQL's logical replication slots.
+    Replication(Option<BranchId>),
 }
 
 impl TokenScope {
     pub fn get_branch_id(self) -> Option<BranchId> {
         match self {
             Self::Tenant => None,
-            Self::Read(id) | Self::Write(id) | Self::LegacyFork(id) | Self::Fork(id) => id,
+            Self::Read(id)
+            | Self::Write(id)
+            | Self::LegacyFork(id)
+            | Self::Fork(id)
+            | Self::Replication(id) => id,
             Self::Run(id) => Some(id),
         }
     }

@@ -20,6 +20,7 @@ mod init_forks;
 mod initialization;
 mod namespace;
 mod postgres;
+mod replication_slots;
 mod spill_file;
 mod startup;
 mod transaction;

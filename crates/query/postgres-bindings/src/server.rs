@@ -84,8 +84,17 @@ pub unsafe fn has_owner_privileges() -> bool {
     has_privs_of_role(GetUserId(), get_role_oid(c"postgres".as_ptr(), true))
 }
 
-/// Runs `sql` as the bootstrap superuser. It resolves names only to built-in objects.
+/// Runs `sql` with [`run_as_superuser`].
 pub unsafe fn run_superuser_sql(sql: *const c_char) {
+    run_as_superuser(|| {
+        SPI_connect();
+        SPI_execute(sql, false, 0);
+        SPI_finish();
+    });
+}
+
+/// Runs `execute` as the bootstrap superuser. It resolves names only to built-in objects.
+pub unsafe fn run_as_superuser(execute: impl Fn() + Copy) {
     let (mut user_id, mut context) = (0, 0);
     GetUserIdAndSecContext(&mut user_id, &mut context);
     // After an error, the abort of the transaction or savepoint restores the user and the setting.
@@ -93,9 +102,7 @@ pub unsafe fn run_superuser_sql(sql: *const c_char) {
     let nest_level = NewGUCNestLevel();
     let (name, value) = (c"search_path".as_ptr(), c"pg_catalog, pg_temp".as_ptr());
     set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
-    SPI_connect();
-    SPI_execute(sql, false, 0);
-    SPI_finish();
+    execute();
     AtEOXact_GUC(true, nest_level);
     SetUserIdAndSecContext(user_id, context);
 }

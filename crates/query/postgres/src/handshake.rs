@@ -13,6 +13,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Service, cancellation,
+    logical_replication::check_replication_access,
+    replication_commands::filter_commands,
     role_login::authenticate_role,
     session::serve_session,
     session_request::SessionRequest,
@@ -63,6 +65,9 @@ pub async fn serve_connection(
                 match timeout_at(deadline, start).await {
                     Ok(Ok(request)) => {
                         set_tenant(request.branch.tenant_id);
+                        if request.is_replication {
+                            stream = filter_commands(stream);
+                        }
                         return serve_session(service, stream, request).await;
                     }
                     Ok(Err(error)) => error,
@@ -91,10 +96,18 @@ async fn authenticate_client(
         .filter(|name| !name.is_empty() && *name != user_name)
         .unwrap_or(DEFAULT_DATABASE.into());
     let replication = remove_parameter(&mut parameters, "replication");
+    let is_replication = replication.as_deref() == Some(b"database");
     ensure!(
-        replication.is_none_or(|value| matches!(&value[..], b"false" | b"off" | b"no" | b"0")),
+        is_replication
+            || replication
+                .is_none_or(|value| matches!(&value[..], b"false" | b"off" | b"no" | b"0")),
         InvalidArgument,
-        "replication connections are not supported; fork the branch, or use pg_dump"
+        "physical replication connections are not supported; use replication=database, or fork the branch"
+    );
+    ensure!(
+        !is_replication || role_name.is_none(),
+        PermissionDenied,
+        "a replication connection needs a token as its password, and no role in its user name"
     );
     // The backend would compare it with the verifier of the token's role, without a rate limit.
     ensure!(
@@ -120,10 +133,14 @@ async fn authenticate_client(
         let token = (token, TokenIdentity { principal, key_id });
         (BranchAddress { tenant_id, principal, name: branch_name }, Some(token), None)
     };
+    if is_replication {
+        check_replication_access(branch.principal)?;
+    }
     Ok(SessionRequest {
         branch,
         token,
         role_login,
+        is_replication,
         must_publish_verifiers: false,
         must_apply_settings: false,
         client_ip: Some(client_ip),

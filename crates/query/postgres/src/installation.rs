@@ -190,16 +190,21 @@ impl Installation {
     /// Fails if the server cannot run an instance. Runs `postgres`, and so blocks.
     pub(crate) fn check_server(&self) -> Result<()> {
         self.check_minor_version()?;
+        let problem = "cannot run a branch; install a build with LZ4 and syncfs";
+        self.check_settings(&BUILD_DEPENDENT_SETTINGS, problem)
+    }
+
+    /// Fails with `problem` unless the server accepts `settings`. Runs `postgres`, and so blocks.
+    pub(crate) fn check_settings(&self, settings: &[&str], problem: &str) -> Result<()> {
         // With `-C` first, the server only validates its settings, and may run as root.
         let output = Command::new(self.bin_directory.join("postgres"))
             .args(["-C", "wal_compression", "-D", "/", "--config_file=/dev/null"])
-            .args(BUILD_DEPENDENT_SETTINGS)
+            .args(settings)
             .output()?;
         ensure!(
             output.status.success(),
             InvalidArgument,
-            "PostgreSQL {}.{} in {} cannot run a branch; install a build with LZ4 and syncfs, and restart \
-             the query node: {}",
+            "PostgreSQL {}.{} in {} {problem}, and restart the query node: {}",
             self.major_version,
             self.minor_version,
             self.bin_directory.display(),

@@ -25,6 +25,7 @@ use crate::{
     get_major_version,
     installation::Installation,
     limits::Limits,
+    logical_replication,
     pacing::pace_processes,
     registry::Instance,
     server::{SOCKET_NAME, Server},
@@ -110,6 +111,7 @@ async fn try_run_instance(
                 .await?;
         }
         let conversion = Box::pin(UnloggedConversion::prepare_files(&volume)).await?;
+        Box::pin(logical_replication::prepare_slots(&volume, info)).await?;
         let program = create_program(service, installation, info);
         let shared_files = Some(volume.create_shared_files()?);
         let output = match sandbox.start_program(&program, cgroup, shared_files).await {
@@ -152,6 +154,7 @@ async fn try_run_instance(
             sandbox.lower_memory_limit().await?;
             let upgrade_databases = async {
                 Box::pin(conversion.update_catalogs(&server)).await?;
+                Box::pin(logical_replication::prepare_server(&server, info)).await?;
                 update_indexes(&server, &collation_versions).await
             };
             tokio::select! {
@@ -244,6 +247,7 @@ fn create_command(
     let mut command =
         installation.create_command(limits.get_shared_buffer_bytes(info.snapshot.is_protected));
     command.push(limits.format_session_option().into());
+    logical_replication::add_server_arguments(&mut command, info);
     add_preloaded_extensions(command, installation, &service.options.list_extensions(), info)
 }
 

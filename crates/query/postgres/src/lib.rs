@@ -26,6 +26,7 @@ mod host_restrictions;
 mod installation;
 mod instance;
 mod limits;
+mod logical_replication;
 mod metrics;
 mod open_sessions;
 mod options;
@@ -38,6 +39,7 @@ mod registry;
 mod relay;
 mod relcache_files;
 mod remote_session;
+mod replication_commands;
 mod role_login;
 mod runtime;
 mod server;
@@ -297,6 +299,13 @@ impl PostgresService {
         }
         runtime.get_template(installation).await?;
         Ok(Engine::Postgres { major_version: installation.major_version })
+    }
+
+    /// Fails if this node could not run a branch of `engine` with logical replication.
+    pub async fn check_logical_replication(&self, engine: Engine) -> Result<()> {
+        let runtime = self.0.get_runtime().await?;
+        let installation = runtime.get_installation(Some(get_major_version(engine)?)).await?;
+        logical_replication::check_installation(installation.clone()).await
     }
 
     /// Creates the data directory of a new tenant, so that its forks share it. Otherwise the first

@@ -23,6 +23,7 @@ pub struct Limits {
     pub memory_bytes: u64,
     pub session_count: usize,
     pub idle_timeout: Duration,
+    pub has_logical_replication: bool,
 }
 
 impl Limits {
@@ -36,6 +37,7 @@ impl Limits {
             idle_timeout: Duration::from_secs(
                 settings.idle_timeout_seconds.unwrap_or(options.idle_timeout_seconds.into()),
             ),
+            has_logical_replication: settings.has_logical_replication,
         }
     }
 

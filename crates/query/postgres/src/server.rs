@@ -120,6 +120,10 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
     if token_role == Role::Reader {
         settings.push(("default_transaction_read_only".into(), "on".into()));
     }
+    settings.push(("pagefork.can_use_slots".into(), request.can_use_slots().to_string().into()));
+    if request.is_replication {
+        settings.push(("replication".into(), "database".into()));
+    }
     (role_name, settings)
 }
 
@@ -236,7 +240,7 @@ impl Server {
         self.open_connection(role_name, database, &settings).await
     }
 
-    /// `settings` must not contain `user`, `database` or `replication`.
+    /// `settings` must not contain `user` or `database`.
     async fn open_connection(
         &self,
         role_name: &str,

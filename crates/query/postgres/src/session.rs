@@ -23,6 +23,7 @@ use crate::{
     Service,
     descriptor_budget::DescriptorPermit,
     instance::create_killed_error,
+    logical_replication,
     password_origin::format_password_origin,
     protocol_state::ProtocolState,
     registry::{InstanceLease, acquire_instance, create_stopping_error},
@@ -145,6 +146,10 @@ async fn run_session(
         biased;
         result = relay_session(client, backend.get_stream(), &lease, token, protocol) => result,
         error = wait_for_drain_timeout => Err(error),
+        // A WAL sender would delay the shutdown until its client has confirmed all WAL.
+        () = lease.wait_for_stop_reason(), if request.is_replication => {
+            Err(lease.get_stop_reason().expect("the wait has ended"))
+        }
     }
 }
 
@@ -210,6 +215,9 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
     while attempt_count < MAX_ROUTING_ATTEMPTS {
         let info = service.client.find_owner(&request.branch).count_as(Stage::Lookup).await?;
         crate::get_major_version(info.snapshot.engine)?;
+        if request.is_replication {
+            logical_replication::check_is_enabled(&info)?;
+        }
         match info.owner.as_ref().filter(|owner| owner.address != service.address) {
             Some(owner) if info.owner_lease != NodeLeaseState::Expired => {
                 let node_lease = service.client.hold_node_lease(tenant_id, &service.address);
@@ -244,7 +252,8 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         {
             continue;
         }
-        let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
+        let is_writable = info.snapshot.is_writable && !request.is_replication;
+        let role = if is_writable { Role::Owner } else { Role::Reader };
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
         let token_identity = request.token.as_ref().map(|(_, identity)| *identity);
         let password_origin = format_password_origin(token_identity, &info);

@@ -3,7 +3,10 @@
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use pagefork_protocol::{revocations::TokenIdentity, tenant::Principal};
+use pagefork_protocol::{
+    revocations::TokenIdentity,
+    tenant::{Principal, TokenScope},
+};
 use pagefork_store_client::BranchAddress;
 use pagefork_types::TenantId;
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,8 @@ pub struct SessionRequest {
     /// node opens the session only to start the instance.
     pub token: Option<(String, TokenIdentity)>,
     pub role_login: Option<RoleLogin>,
+    /// Whether the client has sent `replication=database`.
+    pub is_replication: bool,
     /// Whether the owner must first rewrite the files of [`crate::role_login`].
     pub must_publish_verifiers: bool,
     /// Whether an instance with outdated limits must restart even if it has sessions.
@@ -38,12 +43,18 @@ pub struct RoleLogin {
 }
 
 impl SessionRequest {
+    pub fn can_use_slots(&self) -> bool {
+        self.is_replication
+            || matches!(self.branch.principal.get_token(), Some((_, TokenScope::Replication(_))))
+    }
+
     /// Returns a request of the node itself, which starts the instance.
     pub fn create_internal(branch: BranchAddress) -> Self {
         Self {
             branch,
             token: None,
             role_login: None,
+            is_replication: false,
             must_publish_verifiers: false,
             must_apply_settings: false,
             client_ip: None,

@@ -21,6 +21,7 @@ mod pending_prefetches;
 mod pinning;
 mod policy;
 mod prefetch;
+mod replication_slots;
 mod requests;
 mod shared_memory;
 mod spilling;

@@ -86,6 +86,11 @@ impl Volume {
         self.0.branch.remove_init_forks().await
     }
 
+    /// Call it before any process has accessed the volume. Returns whether there was a slot.
+    pub async fn remove_replication_slots(&self) -> Result<bool> {
+        self.0.branch.remove_replication_slots().await
+    }
+
     /// Commits every file once, unless that would copy a parent's changes. A new fork keeps deferring.
     pub async fn persist_within_stop_limit(&self) -> Result<()> {
         if self.is_within_stop_limit().await {

@@ -33,7 +33,9 @@ impl Tenant {
         let is_creator = branch.creator.get_value() == Some(id.0);
         match scope {
             TokenScope::Tenant => true,
-            TokenScope::Read(_) => is_in_scope && matches!(permission, Describe | Read),
+            TokenScope::Read(_) | TokenScope::Replication(_) => {
+                is_in_scope && matches!(permission, Describe | Read)
+            }
             TokenScope::Write(_) => is_in_scope && matches!(permission, Describe | Read | Write),
             TokenScope::LegacyFork(_) => {
                 (is_in_scope && matches!(permission, Describe | Fork))

@@ -51,9 +51,13 @@ impl TokenOrigin {
     }
 
     pub fn translate_scope(&self, mut scope: TokenScope) -> Option<TokenScope> {
-        use TokenScope::{Fork, LegacyFork, Read, Run, Write};
-        if let Read(Some(id)) | Write(Some(id)) | LegacyFork(Some(id)) | Fork(Some(id)) | Run(id) =
-            &mut scope
+        use TokenScope::{Fork, LegacyFork, Read, Replication, Run, Write};
+        if let Read(Some(id))
+        | Write(Some(id))
+        | LegacyFork(Some(id))
+        | Fork(Some(id))
+        | Run(id)
+        | Replication(Some(id)) = &mut scope
         {
             *id = self.translate_branch_id(*id)?;
         }

@@ -17,10 +17,12 @@ mod message_boundaries;
 mod page_pruning;
 mod password_origins;
 mod passwords;
+mod publications;
 mod raw_xml;
 mod read_only;
 mod relation_access;
 mod schema_changes;
+mod slot_access;
 mod storage_quota;
 mod token_roles;
 mod unlogged_relations;
@@ -60,6 +62,7 @@ pub unsafe fn install_hooks() {
     message_boundaries::install_message_hook();
     raw_xml::install_output_function();
     read_only::define_setting();
+    slot_access::define_setting();
     passwords::define_settings();
 }
 
@@ -205,6 +208,7 @@ unsafe extern "C" fn process_utility(
     passwords::reset_statement();
     custom_settings::grant_stored_settings((*statement).utilityStmt);
     let execute = || extensions::run_command((*statement).utilityStmt, execute);
+    let execute = || publications::run_command((*statement).utilityStmt, execute);
     let execute = || token_roles::run_command(command, execute);
     let execute = || vacuum_warnings::run_command((*statement).utilityStmt, execute);
     let execute = || bulk_writes::run_command(command, execute);
@@ -233,6 +237,7 @@ unsafe extern "C" fn handle_object_access(
         _ if read_only::is_read_only() => {}
         (OAT_FUNCTION_EXECUTE, _) => {
             commits::HAS_CALLED_NEXTVAL.set_if(object_id == F_NEXTVAL);
+            slot_access::check_function(object_id);
             import_commands::record_function_call(object_id);
             commits::HAS_CHANGED_DATA.set_if(storage_quota::check_function(object_id));
         }

@@ -9,6 +9,7 @@ use std::{
     ptr,
 };
 
+use super::slot_access;
 #[cfg(any(feature = "postgres15", feature = "postgres16"))]
 use crate::bindings::MyBackendId as MyProcNumber;
 use crate::{bindings::*, global::Global, server::*};
@@ -116,6 +117,7 @@ pub unsafe fn check_function(function_id: Oid) {
     if is_built_in_function(function_id) {
         inspect_function_name(function_id, |name| {
             let is_writing = match is_volatile_function(function_id) {
+                true if slot_access::is_permitted_to_reader(name) => false,
                 true => !matches_any_pattern(name, READING_VOLATILE_FUNCTIONS),
                 false => matches_any_pattern(name, WRITING_STABLE_FUNCTIONS),
             };

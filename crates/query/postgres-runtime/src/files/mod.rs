@@ -22,6 +22,7 @@ mod directory_streams;
 mod file_streams;
 mod open_files;
 mod path_calls;
+mod replication_slots;
 mod status_calls;
 
 use std::ffi::{CStr, c_char};

@@ -7,7 +7,7 @@ use pagefork_instance_memory::{Errno, OpenFlags, Operation, Request};
 
 use super::{
     DATA_DIRECTORY, IS_IN_DATA_DIRECTORY, LOCK_FILE_PATH, convert_result, find_volume_path,
-    open_files::OpenFile,
+    open_files::OpenFile, replication_slots::persist_slot_change,
 };
 use crate::node::get_client;
 
@@ -68,7 +68,10 @@ replace_functions! {
     fn [rename](path: *const c_char, new_path: *const c_char) -> c_int {
         match (find_volume_path(path), find_volume_path(new_path)) {
             (None, None) => syscall(SYS_renameat2, AT_FDCWD, path, AT_FDCWD, new_path, 0) as c_int,
-            (Some(path), Some(new_path)) => convert_result(get_client().rename_file(path, new_path).and(Ok(0))),
+            (Some(path), Some(new_path)) => {
+                let result = get_client().rename_file(path, new_path);
+                convert_result(result.and_then(|_| persist_slot_change(new_path)).and(Ok(0)))
+            }
             _ => convert_result(Err(Errno::XDEV)),
         }
     }

@@ -75,9 +75,21 @@ async fn fetch_settings(
             "only a PostgreSQL tenant has instances"
         );
         let request = GetInstanceSettings { tenant_id, principal, branch: branch.map(Into::into) };
-        let instances::InstanceSettings { memory_bytes, max_sessions, idle_timeout_seconds } =
-            context.state.cluster.query_tenant(&request).await?;
-        Ok((access, InstanceSettings { memory_bytes, max_sessions, idle_timeout_seconds }))
+        let instances::InstanceSettings {
+            memory_bytes,
+            max_sessions,
+            idle_timeout_seconds,
+            has_logical_replication: logical_replication,
+        } = context.state.cluster.query_tenant(&request).await?;
+        Ok((
+            access,
+            InstanceSettings {
+                memory_bytes,
+                max_sessions,
+                idle_timeout_seconds,
+                logical_replication,
+            },
+        ))
     };
     context.run_with_access(tenant, fetch).await
 }
@@ -90,10 +102,31 @@ async fn update_settings(
 ) -> Result<InstanceSettings> {
     context.set_audit_detail(&body);
     context.restrict_precondition(&[])?;
-    let UpdateInstanceRequest { memory_bytes, max_sessions, idle_timeout_seconds, restart } = body;
-    ensure!(branch.is_some() || !restart, InvalidArgument, "restart applies only to a branch");
-    let (Access { tenant_id, principal, .. }, _) = fetch_settings(context, tenant, branch).await?;
-    let update = InstanceSettingsUpdate { memory_bytes, max_sessions, idle_timeout_seconds };
+    let UpdateInstanceRequest {
+        memory_bytes,
+        max_sessions,
+        idle_timeout_seconds,
+        logical_replication,
+        restart,
+    } = body;
+    let restart = restart || logical_replication.is_some();
+    ensure!(
+        branch.is_some() || !restart,
+        InvalidArgument,
+        "restart and logical_replication apply only to a branch"
+    );
+    let (access @ Access { tenant_id, principal, .. }, _) =
+        fetch_settings(context, tenant, branch).await?;
+    if let (Some(name), Some(true)) = (branch, logical_replication) {
+        let engine = context.fetch_branch(access, name).await?.engine;
+        context.state.postgres.check_logical_replication(engine).await?;
+    }
+    let update = InstanceSettingsUpdate {
+        memory_bytes,
+        max_sessions,
+        idle_timeout_seconds,
+        has_logical_replication: logical_replication,
+    };
     let record =
         Record::ConfigureInstances { branch: branch.map(Into::into), update: update.into() };
     context.append_record(tenant, record).await?;

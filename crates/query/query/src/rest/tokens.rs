@@ -61,6 +61,7 @@ pub(super) fn describe_access(scope: TokenScope) -> TokenAccess {
     match scope {
         TokenScope::Tenant => TokenAccess::Tenant,
         TokenScope::Read(_) => TokenAccess::Read,
+        TokenScope::Replication(_) => TokenAccess::Replication,
         TokenScope::Write(_) => TokenAccess::Write,
         TokenScope::Fork(_) | TokenScope::LegacyFork(_) => TokenAccess::Fork,
         TokenScope::Run(_) => TokenAccess::Run,
@@ -136,7 +137,7 @@ async fn resolve_outcome_once(
     let is_final = result.as_ref().err().is_none_or(|error| error.code.is_final_refusal());
     let is_always_refused = matches!(
         access.principal.get_token(),
-        Some((_, TokenScope::Read(_) | TokenScope::Write(_)))
+        Some((_, TokenScope::Read(_) | TokenScope::Replication(_) | TokenScope::Write(_)))
     );
     if key.is_some() && is_final && !is_always_refused {
         let record = Record::StoreOutcome(result.into());
@@ -203,6 +204,7 @@ async fn resolve_grant(
     let Access { tenant_id, principal, .. } = access;
     let create_scope = |branch_id: Option<BranchId>| match request.access {
         TokenAccess::Read => TokenScope::Read(branch_id),
+        TokenAccess::Replication => TokenScope::Replication(branch_id),
         TokenAccess::Write => TokenScope::Write(branch_id),
         TokenAccess::Fork => TokenScope::Fork(branch_id),
         TokenAccess::Run => TokenScope::Run(branch_id.expect("access=run requires branch")),

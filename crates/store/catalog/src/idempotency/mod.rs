@@ -38,7 +38,7 @@ fn compute_memory_limit(max_backlog_bytes: u64) -> u64 {
 /// Returns whether the scope of `principal` excludes `record` in every state of the tenant.
 fn is_outside_scope(principal: Principal, record: &Record) -> bool {
     match principal.get_token() {
-        Some((_, TokenScope::Read(_))) => true,
+        Some((_, TokenScope::Read(_) | TokenScope::Replication(_))) => true,
         Some((_, TokenScope::Write(_))) => {
             !matches!(record.strip_precondition(), Record::Commit(_) | Record::StoreOutcome(_))
         }

@@ -2,7 +2,7 @@ use anyhow::{Context, Result};
 use clap::{ArgGroup, Subcommand};
 use pagefork_sdk::{
     ApiClient, CreateBranchRequest, Precondition, ResetBranchRequest, UndeleteBranchRequest,
-    UpdateBranchRequest,
+    UpdateBranchRequest, UpdateInstanceRequest,
 };
 use serde_json::json;
 
@@ -139,7 +139,7 @@ pub enum SingleBranchCommand {
         #[arg(long)]
         restart: bool,
     },
-    /// Change a branch's TTL or protection.
+    /// Change a branch's TTL, protection or logical replication.
     #[command(group(ArgGroup::new("changes").required(true).multiple(true)))]
     Update {
         tenant: String,
@@ -154,6 +154,10 @@ pub enum SingleBranchCommand {
         /// Protect the branch from deletion and reset, which also removes its TTL.
         #[arg(long, group = "changes", num_args = 0..=1, default_missing_value = "true")]
         protected: Option<bool>,
+        /// PostgreSQL: let clients create slots and stream changes. A change restarts the branch's instance, and
+        /// `false` drops the slots.
+        #[arg(long, group = "changes", num_args = 0..=1, default_missing_value = "true")]
+        logical_replication: Option<bool>,
     },
     /// Replace a branch's data, and keep its name, URL and tokens. `undelete` restores the old data.
     Reset {
@@ -253,10 +257,19 @@ impl SingleBranchCommand {
                     logs.entries.iter().map(|entry| format!("{:.3} {}", entry.time, entry.message));
                 return Ok(output.print_message(&logs, &Vec::from_iter(lines).join("\n"))?);
             }
-            Self::Update { tenant, branch, ttl, no_ttl, protected } => {
-                let request =
-                    UpdateBranchRequest { ttl_seconds: create_update(ttl, no_ttl), protected };
-                client.update_branch(&tenant, &branch, &request).await?
+            Self::Update { tenant, branch, ttl, no_ttl, protected, logical_replication } => {
+                if logical_replication.is_some() {
+                    let request =
+                        UpdateInstanceRequest { logical_replication, ..Default::default() };
+                    client.update_instance(&tenant, Some(&branch), &request).await?;
+                }
+                match (create_update(ttl, no_ttl), protected) {
+                    (None, None) => client.get_branch(&tenant, &branch).await?,
+                    (ttl_seconds, protected) => {
+                        let request = UpdateBranchRequest { ttl_seconds, protected };
+                        client.update_branch(&tenant, &branch, &request).await?
+                    }
+                }
             }
             Self::Reset {
                 tenant,

@@ -42,13 +42,19 @@ impl InstanceOptions {
     ) -> Result<()> {
         let values = [self.memory, self.max_sessions, self.idle_timeout].map(|it| Some(it?.0));
         let [memory_bytes, max_sessions, idle_timeout_seconds] = values;
-        let request =
-            UpdateInstanceRequest { memory_bytes, max_sessions, idle_timeout_seconds, restart };
+        let request = UpdateInstanceRequest {
+            memory_bytes,
+            max_sessions,
+            idle_timeout_seconds,
+            logical_replication: None,
+            restart,
+        };
         let settings = match restart || values.iter().any(Option::is_some) {
             true => client.update_instance(tenant, branch, &request).await?,
             false => client.get_instance(tenant, branch).await?,
         };
-        Ok(output
-            .print_object(&settings, &["memory_bytes", "max_sessions", "idle_timeout_seconds"])?)
+        let fields =
+            ["memory_bytes", "max_sessions", "idle_timeout_seconds", "logical_replication"];
+        Ok(output.print_object(&settings, &fields[..if branch.is_some() { 4 } else { 3 }])?)
     }
 }

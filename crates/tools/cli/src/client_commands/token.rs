@@ -26,7 +26,8 @@ pub enum TokenCommand {
     Create {
         tenant: String,
         /// read, write, fork (fork a parent, and use, fork, reset and delete only those forks), run (like
-        /// fork, and also read and write the parent) or tenant (manage every branch and token).
+        /// fork, and also read and write the parent), tenant (manage every branch and token) or replication
+        /// (read, and use PostgreSQL's logical replication slots).
         #[arg(long, value_parser = parse_access)]
         access: TokenAccess,
         /// Restrict the token to this branch, or a fork token to this parent.
