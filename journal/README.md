@@ -8,6 +8,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Audit log](decisions/audit-log.md)
 - [Checking a backup against its source, at a cost that follows change](decisions/backup-digests.md)
 - [Backups](decisions/backup.md)
+- [Setup keys](decisions/setup-keys.md)
 - [A continuous archive](decisions/continuous-archive.md)
 - [Tokens, encryption and erasure in backups](decisions/backup-tokens-encryption-erasure.md)
 - [Dividing a request's time between stages](decisions/stage-timings.md)

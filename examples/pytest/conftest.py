@@ -1,5 +1,6 @@
-"""Gives each test its own fork of `main`, or of the fork of an enclosing `pagefork branch run`.
+"""Gives each test, or each worker of pytest-xdist, its own fork.
 
+The parent is `main`, or the fork of an enclosing `pagefork branch run`.
 Set PAGEFORK_URL, PAGEFORK_TENANT and PAGEFORK_TOKEN. A fork token is enough.
 """
 
@@ -7,6 +8,7 @@ import json
 import os
 import sqlite3
 from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from urllib.parse import quote
 from urllib.request import Request, urlopen
 
@@ -30,13 +32,32 @@ def send_request(
         return bytes(response.read())
 
 
+@contextmanager
+def create_fork() -> Iterator[str]:
+    """Yields the fork's URL, and then deletes the fork."""
+    fork = json.loads(send_request("POST", "branches", {"ttl_seconds": FORK_TTL_SECONDS}))
+    try:
+        yield fork["url"]
+    finally:
+        # The name may have passed to another branch.
+        precondition = f"tenant_id={fork['tenant_id']}&branch_id={fork['id']}"
+        path = f"branches/{quote(fork['name'], safe='')}"
+        send_request("DELETE", path, precondition=precondition)
+
+
+@pytest.fixture(scope="session")
+def worker_database_url() -> Iterator[str]:
+    """Yields the URL of a SQLite or PostgreSQL fork that the tests of one worker share.
+
+    Connect with PAGEFORK_TOKEN as the token or password.
+    """
+    with create_fork() as url:
+        yield url
+
+
 @pytest.fixture
 def database() -> Iterator[sqlite3.Connection]:
-    """Yields a connection with the interface of sqlite3's."""
-    fork = json.loads(send_request("POST", "branches", {"ttl_seconds": FORK_TTL_SECONDS}))
-    connection = turso_serverless.connect(fork["url"], auth_token=os.environ["PAGEFORK_TOKEN"])
-    yield connection
-    connection.close()
-    # The name may have passed to another branch.
-    precondition = f"tenant_id={fork['tenant_id']}&branch_id={fork['id']}"
-    send_request("DELETE", f"branches/{quote(fork['name'], safe='')}", precondition=precondition)
+    """Yields a connection to a new SQLite fork, with the interface of sqlite3's."""
+    token = os.environ["PAGEFORK_TOKEN"]
+    with create_fork() as url, closing(turso_serverless.connect(url, auth_token=token)) as result:
+        yield result

@@ -20,6 +20,14 @@ inputs:
   ttl-seconds:
     description: The branch expires this long after the last run that created or reused it.
     default: "604800"
+  setup-key:
+    description: >-
+      Runs with the same token, parent and key fork one shared result of `setup`, which is kept for an hour.
+      Use a hash of the migrations. It needs `pagefork` on the PATH.
+    default: ""
+  setup:
+    description: A shell command that prepares the branch in DATABASE_URL, such as a migration. It needs `setup-key`.
+    default: ""
   operation:
     description: >-
       `create` reuses an existing branch, `recreate` replaces it with a new fork, `reset` gives it the parent's data
@@ -51,5 +59,7 @@ runs:
         PAGEFORK_BRANCH: ${{ inputs.branch }}
         PAGEFORK_PARENT: ${{ inputs.parent }}
         PAGEFORK_TTL_SECONDS: ${{ inputs.ttl-seconds }}
+        PAGEFORK_SETUP_KEY: ${{ inputs.setup-key }}
+        PAGEFORK_SETUP: ${{ inputs.setup }}
         PAGEFORK_OPERATION: ${{ inputs.operation }}
       run: bash "$GITHUB_ACTION_PATH/branch.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The action's only step; action.yml describes the variables. Needs curl and jq, and for a diff pagefork.
+# The action's only step; action.yml describes the variables. Needs curl and jq, and for a diff or a setup pagefork.
 #
 # It touches only a branch that was created with a TTL. The author of a pull request chooses its Git
 # branch name, and must not gain access to a permanent branch by naming it.
@@ -78,20 +78,38 @@ delete_branch() {
   send_request DELETE "branches/$(encode_segment "$PAGEFORK_BRANCH")" "" "$precondition" || return 0
 }
 
+# Sets `source` to the branch whose data the new or reset branch gets.
+prepare_source() {
+  [[ -n ${PAGEFORK_SETUP_KEY:-}${PAGEFORK_SETUP:-} ]] || return 0
+  [[ -n ${PAGEFORK_SETUP_KEY:-} && -n ${PAGEFORK_SETUP:-} ]] ||
+    exit_with_error "the inputs setup-key and setup need each other, and one is empty"
+  source=$(pagefork branch setup --parent="$PAGEFORK_PARENT" --setup-key="$PAGEFORK_SETUP_KEY" \
+    --setup="$PAGEFORK_SETUP" -- "$PAGEFORK_TENANT") || exit_with_error "the setup failed"
+}
+
 # Takes the field that applies to an existing branch: if_not_exists or replace. A further argument resets the branch.
 create_branch() {
-  local body url token
+  local body url token source=$PAGEFORK_PARENT parent=
   [[ $PAGEFORK_TTL_SECONDS =~ ^[1-9][0-9]*$ ]] ||
     exit_with_error "the input ttl-seconds must be a positive integer"
-  body=$(jq --null-input --arg name "$PAGEFORK_BRANCH" --arg parent "$PAGEFORK_PARENT" \
+  # The check must precede the request, which renews or replaces an existing branch.
+  if find_branch && [[ $1 == if_not_exists ]]; then
+    # A renewal must name the branch's parent, which may be the result of an earlier setup.
+    parent=$(read_field parent)
+    [[ $parent == pagefork:setup-* ]] || parent=$PAGEFORK_PARENT
+  fi
+  if [[ -z $parent || -n ${2:-} ]]; then
+    prepare_source
+    # The setup may have taken long.
+    [[ $source == "$PAGEFORK_PARENT" ]] || find_branch || true
+  fi
+  body=$(jq --null-input --arg name "$PAGEFORK_BRANCH" --arg parent "${parent:-$source}" \
     --argjson ttl "$PAGEFORK_TTL_SECONDS" --arg field "$1" \
     '{$name, $parent, ttl_seconds: $ttl, ($field): true}')
-  # The check must precede the request, which renews or replaces an existing branch.
-  find_branch || true
   send_request POST branches "$body" || exit_with_error "$(read_field message)"
   require_ttl
   if [[ -n ${2:-} ]]; then
-    body=$(jq --null-input --arg source "$PAGEFORK_PARENT" '{$source}')
+    body=$(jq --null-input --arg source "$source" '{$source}')
     send_request POST "branches/$(encode_segment "$PAGEFORK_BRANCH")/reset" "$body" "$precondition" ||
       exit_with_error "$(read_field message)"
   fi

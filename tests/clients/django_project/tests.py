@@ -25,5 +25,6 @@ class RollbackTest(TransactionTestCase):
 
 class WorkerDatabaseTest(TestCase):
     def test_use_copied_database(self) -> None:
-        self.assertRegex(connection.settings_dict["NAME"], r"^test_postgres_\d$|-worker-\d/")
+        address = "{NAME} {USER}".format_map(connection.settings_dict)
+        self.assertRegex(address, r"^test_postgres_\d |-worker-\d(/|$)")
         self.assertEqual(User.objects.count(), 0)

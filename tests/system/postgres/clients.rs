@@ -92,6 +92,25 @@ pub async fn run_django(major_version: u8) -> TestResult {
     assert_contains(&output, "Found 3 test(s)");
     let main = fixture.connect(0, "main").await;
     assert_eq!(run_query(&main, "SELECT count(*) FROM django_migrations").await, "1");
+
+    // This backend gives each worker a fork. The tests truncate the tables of their database.
+    run_query(&main, "INSERT INTO django_project_account (name) VALUES ('Grace')").await;
+    let script = "DATABASE_URL=$0 PYTHONPATH=../../examples/django PYTHONDONTWRITEBYTECODE=1 PGPASSWORD=$PAGEFORK_TOKEN \
+        .venv/bin/python -m django test --settings=django_project.fork_settings $1";
+    for (parent, tests, is_passed) in [
+        ("main", "django_project.tests.RollbackTest", false),
+        ("feature~balance", "--parallel=3 django_project", true),
+    ] {
+        let mut command = fixture.create_command("/bin/sh");
+        command.args(["-c", script, &fixture.format_url(0, parent), tests]);
+        command.env("PAGEFORK_URL", fixture.admin.get_url()).env("PAGEFORK_TOKEN", &fixture.token);
+        let result = try_command(command.current_dir(format!("{TESTS_DIRECTORY}/clients"))).await;
+        // The tests expect no account, so they fail on the forks of `main`.
+        assert_eq!(result.is_ok(), is_passed, "{result:?}");
+        result.err().inspect(|output| assert_contains(output, "AssertionError: 1 != 0"));
+        assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 2);
+    }
+    assert_eq!(run_query(&main, "SELECT name FROM django_project_account").await, "Grace");
     Ok(())
 }
 

@@ -368,6 +368,7 @@ fn main() -> ExitCode {
         workflow::copy_without_original_values: [15, 18],
         workflow::diff_branches_and_run_the_example_pipeline: [15, 18],
         workflow::run_migration_tools: [18],
+        workflow::share_a_setup: [18],
         unlogged::store_every_declaration_as_logged: [15, 18],
         unlogged::keep_rows_after_a_kill_and_in_forks: [15, 18],
         unlogged::convert_the_tables_of_a_stopped_branch: [15, 18],

@@ -30,6 +30,17 @@ pub async fn run_migration_tools(major_version: u8) -> TestResult {
     Ok(())
 }
 
+pub async fn share_a_setup(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let token = fixture.create_token(TokenAccess::Fork, Some("main")).await.token;
+    let script = r#"seq 4 | xargs -P 4 -I {} pagefork branch run acme --setup-key v1 \
+        --setup 'pagefork sql acme "$PAGEFORK_BRANCH" "CREATE TABLE t AS SELECT gen_random_uuid() AS id"' -- \
+        sh -c 'pagefork sql acme "$PAGEFORK_BRANCH" "DELETE FROM t RETURNING id"' | grep -E '^[0-9a-f-]{36}$' | uniq -c"#;
+    let output = run_script(&fixture, &token, script).await;
+    assert_eq!(output.split_whitespace().step_by(2).collect::<Vec<_>>(), ["4"], "{output}");
+    Ok(())
+}
+
 /// Returns whether any allocated page of the branch's file system, its WAL included, has an original value.
 async fn has_original_value(fixture: &Fixture, tenant: &str, branch: &str) -> bool {
     const SUPERBLOCK_PAGE_NUMBERS: [u32; 2] = [0, 8192];

@@ -89,6 +89,17 @@ impl ApiClient {
         self.send_until_admitted(request).await?.check_status()?.parse_json()
     }
 
+    pub async fn claim_setup(&self, tenant: &str, request: &SetupRequest) -> Result<Setup> {
+        let uri = self.create_uri(&format_tenant_path(tenant, "/setups"))?;
+        let request = self.create_json_request(Method::POST, &uri, request);
+        self.send_until_admitted(request).await?.check_status()?.parse_json()
+    }
+
+    /// The client's precondition must have the claimed branch's `timeline_id` as `source_timeline_id`.
+    pub async fn complete_setup(&self, tenant: &str, request: &SetupRequest) -> Result<Setup> {
+        self.send_json(Method::POST, &format_tenant_path(tenant, "/setups/complete"), request).await
+    }
+
     pub async fn list_branches(&self, tenant: &str, options: &ListOptions) -> Result<BranchList> {
         self.get_json(&add_query(&format_tenant_path(tenant, "/branches"), options)).await
     }

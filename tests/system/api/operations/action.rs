@@ -41,6 +41,8 @@ async fn run_action_with_inputs(
         ("parent", "main"),
         ("ttl-seconds", "3600"),
         ("operation", "create"),
+        ("setup-key", ""),
+        ("setup", ""),
     ]);
     inputs.extend(overrides.iter().copied());
     let variables = definition.lines().filter_map(|line| {
@@ -102,6 +104,38 @@ async fn create_reuse_recreate_and_delete_branch() {
         run("delete").await;
     }
     fixture.assert_no_change().await;
+}
+
+#[tokio::test]
+#[ignore = "needs curl, jq"]
+async fn fork_the_result_of_a_setup() {
+    let fixture = &Fixture::start().await;
+    for (operation, key, added_count, expected_count) in [
+        ("create", "a", 1, 2),
+        ("create", "b", 2, 2),
+        ("reset", "b", 2, 3),
+        ("recreate", "a", 5, 2),
+        ("reset", "", 0, 1),
+    ] {
+        let sql = "INSERT INTO users VALUES ('Grace');".repeat(added_count);
+        let setup = format!(r#"pagefork sql acme "$PAGEFORK_BRANCH" "{sql}""#);
+        let inputs = [
+            ("token", fixture.fork_token.as_str()),
+            ("operation", operation),
+            ("setup-key", key),
+            ("setup", if key.is_empty() { "" } else { &setup }),
+        ];
+        run_action_with_inputs(fixture, &inputs).await.unwrap();
+        assert_eq!(fixture.count_users("pr-1").await, expected_count, "{operation} {key}");
+    }
+    for (setup, expected_text) in [("false", "the setup failed"), ("", "need each other")] {
+        let inputs = [("branch", "pr-2"), ("setup-key", "c"), ("setup", setup)];
+        assert_contains(
+            &run_action_with_inputs(fixture, &inputs).await.unwrap_err(),
+            expected_text,
+        );
+        fixture.admin.get_branch("acme", "pr-2").await.unwrap_err();
+    }
 }
 
 #[tokio::test]

@@ -23,10 +23,10 @@ async fn copy_example(name: &str) -> TempDir {
 async fn run_pytest_example() {
     let (directory, fixture) = tokio::join!(copy_example("pytest"), Fixture::start());
     let pytest_path = format!("{REPOSITORY_PATH}/tests/clients/.venv/bin/pytest");
-    let mut command = fixture.create_command(&pytest_path, &fixture.fork_token, &[]);
+    let mut command = fixture.create_command(&pytest_path, &fixture.fork_token, &["-n", "2"]);
     let output =
         capture_output(command.env("PAGEFORK_TENANT", "acme").current_dir(&directory)).await;
-    assert_contains(&output.unwrap(), "2 passed");
+    assert_contains(&output.unwrap(), "6 passed");
     fixture.assert_no_change().await;
 }
 

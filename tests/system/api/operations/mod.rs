@@ -12,4 +12,5 @@ mod fixture;
 mod prometheus;
 mod proxies;
 mod sessions;
+mod setup_keys;
 mod tutorial;

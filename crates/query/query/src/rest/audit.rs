@@ -2,7 +2,8 @@
 //!
 //! Every REST request that can change something and has a genuine token becomes an event, whatever
 //! its outcome. The exceptions are the bulk of all requests: forks that change no existing branch but a
-//! throwaway, and deletions of throwaways. An event goes to the node's log and to the `AuditQueue` before the response.
+//! throwaway, claims of setups, and deletions of throwaways.
+//! An event goes to the node's log and to the `AuditQueue` before the response.
 
 use std::sync::{Arc, OnceLock};
 
@@ -56,7 +57,8 @@ pub(super) async fn audit_request(
     next: Next,
 ) -> Response {
     let (method, uri) = (request.method(), request.uri());
-    let is_fork = method == Method::POST && uri.path().ends_with("/branches");
+    let is_fork = method == Method::POST
+        && ["/branches", "/setups"].iter().any(|suffix| uri.path().ends_with(suffix));
     let token = get_bearer_token(request.headers()).filter(|_| !method.is_safe() && !is_fork);
     let kind = if is_fork { RequestKind::Fork } else { RequestKind::Rest };
     let run_request = |request| RequestScope::new(next.run(request)).time_request(kind);

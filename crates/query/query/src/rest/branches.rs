@@ -16,7 +16,9 @@ use pagefork_protocol::{
     tenant::{BranchInfo, Engine, Position, TtlOrigin},
 };
 use pagefork_store_client::{BranchAddress, ListPermit};
-use pagefork_types::{ErrorCode, Lsn, PageNumber, Result, TimelineId, error, validate_branch_name};
+use pagefork_types::{
+    ErrorCode, Lsn, PageNumber, Result, TimelineId, ensure, error, validate_branch_name,
+};
 
 use super::{
     audit::audit_fork,
@@ -26,6 +28,9 @@ use super::{
     request::{NoFields, RequestContext, RestRequest},
     time::{convert_from_api_time, convert_to_api_time},
 };
+
+/// Git forbids ':' in a branch name.
+pub(super) const SETUP_NAME_PREFIX: &str = "pagefork:setup-";
 
 /// The names of a tenant and a branch.
 type BranchPath = (String, String);
@@ -49,7 +54,7 @@ pub(super) async fn create_branch(
         _ => None,
     };
     let fork = Fork {
-        name: body.name.map(check_name).transpose()?,
+        name: body.name.map(check_new_name).transpose()?,
         parent: body.parent.map_or_else(|| context.get_default_parent(), check_name)?,
         position: parse_position(body.lsn, body.timestamp)?,
         ttl_seconds: body.ttl_seconds,
@@ -223,7 +228,7 @@ pub(super) async fn undelete_branch(
     let record = Record::RestoreBranch {
         name: check_name(name)?,
         timeline_id: body.timeline_id.map(TimelineId),
-        new_name: body.new_name.map(check_name).transpose()?,
+        new_name: body.new_name.map(check_new_name).transpose()?,
     };
     append_branch_record(&context, &tenant, record).await
 }
@@ -275,6 +280,15 @@ fn check_name(name: String) -> Result<String> {
     validate_branch_name(&name).map(|()| name)
 }
 
+fn check_new_name(name: String) -> Result<String> {
+    ensure!(
+        !name.starts_with(SETUP_NAME_PREFIX),
+        InvalidArgument,
+        "branch names that begin with {SETUP_NAME_PREFIX:?} are reserved for setup keys"
+    );
+    check_name(name)
+}
+
 pub(super) fn parse_position(
     lsn: Option<u64>,
     timestamp: Option<jiff::Timestamp>,
@@ -303,7 +317,7 @@ async fn append_branch_record(
     }
 }
 
-fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> Branch {
+pub(super) fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> Branch {
     Branch {
         id: info.id.0,
         url: context.format_branch_url(

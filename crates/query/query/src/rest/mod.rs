@@ -28,6 +28,7 @@ mod request;
 mod request_key;
 mod routing;
 mod sessions;
+mod setups;
 mod tenants;
 mod time;
 mod token_id;
@@ -128,6 +129,8 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::get_branch, branches::update_branch, branches::delete_branch))
         .routes(routes!(branches::reset_branch))
         .routes(routes!(branches::undelete_branch))
+        .routes(routes!(setups::claim_setup))
+        .routes(routes!(setups::complete_setup))
         .routes(routes!(bulk_purge::purge_deleted_branches))
         .routes(routes!(branches::read_page))
         .routes(routes!(transfer::import_database, transfer::export_database))

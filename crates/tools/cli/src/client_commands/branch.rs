@@ -10,6 +10,7 @@ use super::{
     branch_diff::DiffCommand,
     branch_purge::PurgeCommand,
     branch_run::RunCommand,
+    branch_setup::SetupOptions,
     branch_tree::print_tree,
     branch_url::UrlCommand,
     confirmation::{Consequence, create_removal_precondition, restrict_to_tenant},
@@ -28,6 +29,7 @@ Examples:
   pagefork branch create acme masked --parent masking --detach
   pagefork branch run acme -- npm test
   pagefork branch run acme --parent staging -- sh -c 'echo $DATABASE_URL'
+  pagefork branch run acme --setup-key v42 --setup 'npm run migrate' -- npm test
   pagefork branch list acme --deleted
   pagefork branch tree acme
   pagefork branch show acme feature/login --json
@@ -73,6 +75,9 @@ pub enum BranchCommand {
     /// The command gets the fork's URL in DATABASE_URL, and a token for that fork and its own forks in
     /// PAGEFORK_TOKEN, and for PostgreSQL in PGPASSWORD. DATABASE_URL_WITH_TOKEN holds both.
     Run(RunCommand),
+    /// Run a setup command unless its key has a result, and print the name of the branch that holds the result.
+    #[command(mut_arg("setup_key", |argument| argument.required(true)))]
+    Setup(SetupOptions),
     /// Show how a branch's schema and rows differ from its fork point, or from another branch.
     Diff(DiffCommand),
 }

@@ -1,61 +1,32 @@
 //! `pagefork branch run`: runs a command on a fork that lives exactly as long.
 //!
-//! Invariants:
-//! - The command receives the caller's token neither in `PAGEFORK_TOKEN` nor in `PGPASSWORD`.
-//! - The fork has a TTL from its creation on, so it expires if this process is killed.
-//! - No request affects another branch with the fork's name, or the fork while it has no TTL.
+//! Invariant: the fork has a TTL from its creation on, so it expires if this process is killed.
 
-use std::{
-    env, ffi::OsString, io, os::unix::process::ExitStatusExt, process::ExitCode, time::Duration,
-};
+use std::{ffi::OsString, process::ExitCode};
 
-use anyhow::{Context, Result, ensure};
-use clap::builder::NonEmptyStringValueParser;
-use pagefork_postgres_transfer::select_database;
-use pagefork_sdk::{
-    ApiClient, ApiError, Branch, CreateBranchRequest, CreateTokenRequest, Precondition,
-    TokenAccess, UpdateBranchRequest, is_postgres_url,
-};
-use tokio::{
-    process::Command,
-    time::{self, Instant},
-};
+use anyhow::Result;
+use pagefork_sdk::{ApiClient, Branch, CreateBranchRequest, Precondition};
+use tokio::time::Instant;
 
 use super::{
-    confirmation::{create_temporary_fork_precondition, restrict_to_temporary_fork},
+    branch_setup::{SetupOptions, SetupOutcome},
     duration::parse_seconds,
-    position::PositionOptions,
-    signal_forwarder::SignalForwarder,
+    fork_runner::{ForkRunner, send_with_retries},
 };
 
-/// Outlasts a change of leader, or a burst above the tenant's quota.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_DELAY: Duration = Duration::from_millis(500);
-const MIN_RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
-const RENEWALS_PER_TTL: u32 = 3;
-const DATABASE_VARIABLE: &str = "PAGEFORK_DATABASE";
-/// As a shell reports them.
-const NOT_EXECUTABLE_EXIT_CODE: u8 = 126;
-const NOT_FOUND_EXIT_CODE: u8 = 127;
-const SIGNAL_EXIT_CODE_BASE: i32 = 128;
+/// With more failed setups of other runs, waiting for each in turn would take longer than running it.
+const MAX_FAILED_SETUP_COUNT: usize = 2;
 
 #[derive(clap::Args)]
 pub struct RunCommand {
-    tenant: String,
-    /// The branch to fork [default: the fork of the enclosing `branch run`, or main].
-    #[arg(long, value_name = "BRANCH")]
-    parent: Option<String>,
     #[command(flatten)]
-    position: PositionOptions,
+    options: SetupOptions,
     /// How long the fork survives if this process is killed.
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "5m")]
     ttl: u64,
     /// If the command fails, keep the fork for this long, such as 2h.
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
     keep_on_failure: Option<u64>,
-    /// The PostgreSQL database in DATABASE_URL [default: that of the enclosing `branch run`, or the tenant's].
-    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
-    database: Option<String>,
     /// The program and its arguments. No shell interprets them.
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -63,235 +34,62 @@ pub struct RunCommand {
 
 impl RunCommand {
     pub async fn run(self, client: &ApiClient) -> Result<ExitCode> {
-        let request = CreateBranchRequest {
-            parent: self.parent.clone(),
-            lsn: self.position.lsn,
-            timestamp: self.position.timestamp,
-            ttl_seconds: Some(self.ttl),
-            ..CreateBranchRequest::default()
-        };
-        let fork_time = Instant::now();
-        let fork =
-            send_with_retries(client, async |it| it.create_branch(&self.tenant, &request).await)
-                .await?;
-        let client = &restrict_to_temporary_fork(client, &fork);
-        let result = tokio::select! {
-            result = self.run_child(client, &fork) => result,
-            never = self.renew_fork(client, &fork, fork_time) => match never {},
-        };
-        match (self.keep_on_failure, &result) {
-            (Some(seconds @ 1..), Ok(code)) if *code != ExitCode::SUCCESS => {
-                self.keep_fork(client, &fork, seconds).await
+        let SetupOptions { tenant, parent, position, .. } = &self.options;
+        loop {
+            let mut request = CreateBranchRequest {
+                ttl_seconds: Some(self.ttl),
+                ..CreateBranchRequest::default()
+            };
+            let (mut fork_client, mut has_shared_setup) = (client.clone(), false);
+            match self.options.prepare_setup(client, MAX_FAILED_SETUP_COUNT).await? {
+                SetupOutcome::Failed(code) => return Ok(code),
+                SetupOutcome::Ready(result) => {
+                    fork_client = client.with_precondition(&Precondition {
+                        tenant_id: Some(result.tenant_id),
+                        ..Precondition::default()
+                    });
+                    (request.parent, has_shared_setup) = (Some(result.name), true);
+                }
+                SetupOutcome::NotShared => {
+                    (request.parent, request.lsn, request.timestamp) =
+                        (parent.clone(), position.lsn, position.timestamp);
+                }
             }
-            _ => self.delete_fork(client, &fork).await,
-        }
-        result
-    }
-
-    async fn keep_fork(&self, client: &ApiClient, fork: &Branch, ttl_seconds: u64) {
-        let request = UpdateBranchRequest { ttl_seconds: Some(Some(ttl_seconds)), protected: None };
-        let update_ttl =
-            async |it: &ApiClient| it.update_branch(&self.tenant, &fork.name, &request).await;
-        match send_with_retries(client, update_ttl).await {
-            Ok(Branch { name, url, .. }) => eprintln!(
-                "note: the command failed, so branch {name} is kept for {ttl_seconds} s at {url}"
-            ),
-            Err(error) => eprintln!("warning: cannot keep branch {}: {error}", fork.name),
-        }
-    }
-
-    async fn delete_fork(&self, client: &ApiClient, fork: &Branch) {
-        let delete_fork =
-            async |it: &ApiClient| it.delete_branch(&self.tenant, &fork.name, false).await;
-        if let Err(error) = send_with_retries(client, delete_fork).await {
-            let remark = if is_transient(&error) { ", which expires by itself" } else { "" };
-            eprintln!("warning: cannot delete branch {}{remark}: {error}", fork.name);
-        }
-    }
-
-    /// Returns `--database`, or else that of an enclosing run on the same tenant.
-    fn select_database(&self) -> Option<String> {
-        let is_same_tenant = env::var("PAGEFORK_TENANT").is_ok_and(|name| name == self.tenant);
-        self.database.clone().or(env::var(DATABASE_VARIABLE).ok().filter(|_| is_same_tenant))
-    }
-
-    async fn run_child(&self, client: &ApiClient, fork: &Branch) -> Result<ExitCode> {
-        let database = self.select_database();
-        ensure!(
-            database.is_none() || is_postgres_url(&fork.url),
-            "--database applies only to a PostgreSQL tenant"
-        );
-        let url = select_database(&fork.url, database.as_deref());
-        let branch = Some(fork.name.clone());
-        let request = CreateTokenRequest { access: TokenAccess::Run, branch, ttl_seconds: None };
-        let token =
-            send_with_retries(client, async |it| it.create_token(&self.tenant, &request).await)
-                .await?
-                .token;
-        let mut command = Command::new(&self.command[0]);
-        command.args(&self.command[1..]).envs([
-            ("DATABASE_URL", url.as_str()),
-            ("DATABASE_URL_WITH_TOKEN", &add_token_to_url(&url, &token)),
-            ("PAGEFORK_TOKEN", &token),
-            ("PAGEFORK_URL", client.get_url()),
-            ("PAGEFORK_TENANT", &self.tenant),
-            ("PAGEFORK_BRANCH", &fork.name),
-        ]);
-        command.env_remove(DATABASE_VARIABLE).envs(database.map(|name| (DATABASE_VARIABLE, name)));
-        command.envs(client.get_absolute_ca_file().map(|path| ("PAGEFORK_CA_FILE", path)));
-        if is_postgres_url(&fork.url) {
-            client.set_libpq_certificates(command.env("PGPASSWORD", &token).as_std_mut());
-        } else if env::var("PGPASSWORD").is_ok_and(|it| it.trim().as_bytes() == client.get_token())
-        {
-            command.env_remove("PGPASSWORD");
-        }
-
-        let signal_forwarder = SignalForwarder::install_handlers(&mut command)?;
-        let child = match command.spawn() {
-            Ok(child) => child,
-            Err(error) => {
-                eprintln!("error: cannot run {:?}: {error}", self.command[0]);
-                let is_missing = error.kind() == io::ErrorKind::NotFound;
-                return Ok(
-                    if is_missing { NOT_FOUND_EXIT_CODE } else { NOT_EXECUTABLE_EXIT_CODE }.into()
-                );
+            let fork_time = Instant::now();
+            let create_fork = async |it: &ApiClient| it.create_branch(tenant, &request).await;
+            match send_with_retries(&fork_client, create_fork).await {
+                // The setup's result has just expired.
+                Err(error) if has_shared_setup && error.get_code() == Some("branch_not_found") => {}
+                fork => return self.run_on_fork(client, &fork?, fork_time, has_shared_setup).await,
             }
-        };
-        let status = signal_forwarder.forward_until_exit(child).await?;
-        let signal_code = status.signal().map(|signal| SIGNAL_EXIT_CODE_BASE + signal);
-        Ok((status.code().or(signal_code).context("the command has no status")? as u8).into())
+        }
     }
 
-    async fn renew_fork(
+    async fn run_on_fork(
         &self,
         client: &ApiClient,
-        fork @ Branch { name, .. }: &Branch,
+        fork: &Branch,
         fork_time: Instant,
-    ) -> std::convert::Infallible {
-        // A delayed renewal must not shorten the TTL that `keep_fork` has set.
-        let max_ttl_seconds = Some(self.ttl);
-        let client = client.with_precondition(&Precondition {
-            max_ttl_seconds,
-            ..create_temporary_fork_precondition(fork)
-        });
-        let interval = Duration::from_secs(self.ttl) / RENEWALS_PER_TTL;
-        let request = UpdateBranchRequest { ttl_seconds: Some(Some(self.ttl)), protected: None };
-        let client = &client.with_timeout(interval.max(MIN_RENEWAL_TIMEOUT));
-        let renew = async |it: &ApiClient| it.update_branch(&self.tenant, name, &request).await;
-        renew_periodically(client, name, fork_time, interval, renew).await
-    }
-}
-
-/// Does not wait for the next `interval` after a transient failure, because the fork could expire first.
-/// `fork_time` is the time of the first attempt to create the fork.
-async fn renew_periodically<T>(
-    client: &ApiClient,
-    name: &str,
-    fork_time: Instant,
-    interval: Duration,
-    send_renewal: impl AsyncFn(&ApiClient) -> Result<T, ApiError>,
-) -> std::convert::Infallible {
-    let mut renewal_time = fork_time + interval;
-    loop {
-        time::sleep_until(renewal_time).await;
-        // The TTL may count from the first attempt, even if only the last one gets a response.
-        renewal_time = Instant::now() + interval;
-        if let Err(error) = send_with_retries(client, &send_renewal).await {
-            eprintln!("warning: cannot renew the TTL of branch {name}: {error}");
-            if is_transient(&error) || matches!(error.get_status(), Some(500..)) {
-                renewal_time = Instant::now() + RETRY_DELAY;
+        has_shared_setup: bool,
+    ) -> Result<ExitCode> {
+        let runner = ForkRunner::new(client, &self.options.tenant, fork);
+        let run_commands = async {
+            let setup_code = match has_shared_setup {
+                true => ExitCode::SUCCESS,
+                false => self.options.run_setup(&runner).await?,
+            };
+            if setup_code != ExitCode::SUCCESS {
+                return Ok(setup_code);
             }
-        }
-    }
-}
-
-fn is_transient(error: &ApiError) -> bool {
-    matches!(error.get_status(), Some(429 | 502..=504))
-        || matches!(
-            error,
-            ApiError::Connect { .. }
-                | ApiError::Transport(_)
-                | ApiError::Timeout(_)
-                | ApiError::Proxy { .. }
-        )
-}
-
-/// Repeats a request that was refused for the moment or whose outcome is unknown. It applies once.
-async fn send_with_retries<T>(
-    client: &ApiClient,
-    send_request: impl AsyncFn(&ApiClient) -> Result<T, ApiError>,
-) -> Result<T, ApiError> {
-    let client = client.with_idempotency_key(&format!("{:x}", rand::random::<u128>()))?;
-    let client = client.with_timeout(client.get_timeout().min(RETRY_TIMEOUT));
-    let deadline = Instant::now() + RETRY_TIMEOUT;
-    loop {
-        match send_request(&client).await {
-            Err(error) if is_transient(&error) && Instant::now() < deadline => {
-                time::sleep(RETRY_DELAY).await
-            }
-            result => return result,
-        }
-    }
-}
-
-/// A token has only characters that need no escaping, and a `url` escapes '@' in its user name.
-fn add_token_to_url(url: &str, token: &str) -> String {
-    if is_postgres_url(url) {
-        url.replacen('@', &format!(":{token}@"), 1)
-    } else {
-        format!("{url}?authToken={token}")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn renew_as_soon_as_the_node_accepts_connections() {
-        let client = ApiClient::new("http://127.0.0.1", "").unwrap();
-        let (ttl, is_renewed) = (Duration::from_secs(300), std::cell::Cell::new(false));
-        let restart_time = Instant::now() + ttl - 4 * RETRY_DELAY;
-        let send_renewal = async |_: &ApiClient| {
-            if Instant::now() < restart_time {
-                return Err(ApiError::Connect { url: String::new(), cause: "refused".into() });
-            }
-            is_renewed.set(true);
-            Ok(())
+            runner.run_command(&self.command, self.options.get_database().as_deref()).await
         };
-        let renewals = renew_periodically(
-            &client,
-            "fork",
-            Instant::now(),
-            ttl / RENEWALS_PER_TTL,
-            send_renewal,
-        );
-        time::timeout(ttl - RETRY_DELAY, renewals).await.unwrap_err();
-        assert!(is_renewed.get());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn renew_before_the_expiry_of_a_fork_whose_response_was_late() {
-        let client = ApiClient::new("http://127.0.0.1", "").unwrap();
-        let (ttl, is_renewed) = (Duration::from_secs(30), std::cell::Cell::new(false));
-        let fork_time = Instant::now();
-        time::sleep(Duration::from_secs(23)).await;
-        let send_renewal = async |_: &ApiClient| {
-            is_renewed.set(true);
-            Ok(())
-        };
-        let renewals =
-            renew_periodically(&client, "fork", fork_time, ttl / RENEWALS_PER_TTL, send_renewal);
-        time::timeout_at(fork_time + ttl, renewals).await.unwrap_err();
-        assert!(is_renewed.get());
-    }
-
-    #[test]
-    fn add_token_for_each_engine() {
-        assert_eq!(add_token_to_url("http://h/db/t/b/", "x.y"), "http://h/db/t/b/?authToken=x.y");
-        assert_eq!(
-            add_token_to_url("postgresql://t%2Fb@h:1/d", "x.y"),
-            "postgresql://t%2Fb:x.y@h:1/d"
-        );
+        let result = runner.renew_during(self.ttl, fork_time, run_commands).await;
+        match (self.keep_on_failure, &result) {
+            (Some(seconds @ 1..), Ok(code)) if *code != ExitCode::SUCCESS => {
+                runner.keep_fork(seconds).await
+            }
+            _ => runner.delete_fork().await,
+        }
+        result
     }
 }

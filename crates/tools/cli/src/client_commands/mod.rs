@@ -7,12 +7,14 @@ mod branch;
 pub mod branch_diff;
 mod branch_purge;
 mod branch_run;
+mod branch_setup;
 mod branch_tree;
 mod branch_url;
 pub mod confirmation;
 mod detached_copy;
 mod directory_import;
 pub mod duration;
+mod fork_runner;
 mod instance;
 mod key;
 pub mod output;
@@ -210,7 +212,10 @@ impl ClientOptions {
 
 impl ClientCommand {
     pub fn is_branch_run(&self) -> bool {
-        matches!(self, Self::Branch { command: BranchCommand::Run(_), .. })
+        matches!(
+            self,
+            Self::Branch { command: BranchCommand::Run(_) | BranchCommand::Setup(_), .. }
+        )
     }
 
     pub async fn run(self) -> Result<ExitCode> {
@@ -219,6 +224,9 @@ impl ClientCommand {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }
             Self::Branch { command: BranchCommand::Run(command), options } => {
+                command.run(&options.create_client()?).await.map_err(add_advice)
+            }
+            Self::Branch { command: BranchCommand::Setup(command), options } => {
                 command.run(&options.create_client()?).await.map_err(add_advice)
             }
             Self::Branch { command: BranchCommand::Diff(command), options } => {

@@ -1,6 +1,15 @@
 //! Delivers this process's SIGINT, SIGQUIT, SIGTERM and SIGHUP to a child process.
 
-use std::{io, mem::MaybeUninit, process::ExitStatus, ptr};
+use std::{
+    io,
+    mem::MaybeUninit,
+    process::ExitStatus,
+    ptr,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use anyhow::{Context, Result};
 use futures_util::StreamExt;
@@ -10,13 +19,25 @@ use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook_tokio::SignalsInfo;
 use tokio::process::{Child, Command};
 
+const FORWARDED_SIGNALS: [c_int; 4] = [SIGINT, SIGQUIT, SIGTERM, SIGHUP];
+
+/// Read before the first handlers are installed, which replace the dispositions that this process inherited.
+static IGNORED_SIGNALS: LazyLock<Vec<c_int>> =
+    LazyLock::new(|| [SIGHUP, SIGQUIT].into_iter().filter(|&it| is_signal_ignored(it)).collect());
+static RECEIVED_SIGNAL: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
+
+/// Returns the last signal since the first `install_handlers`, unless the children ignore it.
+pub fn get_received_signal() -> Option<c_int> {
+    Some(RECEIVED_SIGNAL.load(Ordering::SeqCst) as c_int).filter(|&signal| signal != 0)
+}
+
 pub struct SignalForwarder(SignalsInfo<WithRawSiginfo>);
 
 impl SignalForwarder {
     /// Call it before `command` is spawned, so that no signal ends this process while the child runs.
     pub fn install_handlers(command: &mut Command) -> io::Result<Self> {
         // `exec` keeps an ignored signal ignored, as `nohup` requires, but resets a handled one.
-        for signal in [SIGHUP, SIGQUIT].into_iter().filter(|&signal| is_signal_ignored(signal)) {
+        for &signal in &*IGNORED_SIGNALS {
             // SAFETY: `signal` is async-signal-safe.
             unsafe {
                 command.pre_exec(move || {
@@ -25,7 +46,10 @@ impl SignalForwarder {
                 })
             };
         }
-        SignalsInfo::new([SIGINT, SIGQUIT, SIGTERM, SIGHUP]).map(Self)
+        for signal in FORWARDED_SIGNALS.into_iter().filter(|it| !IGNORED_SIGNALS.contains(it)) {
+            signal_hook::flag::register_usize(signal, RECEIVED_SIGNAL.clone(), signal as usize)?;
+        }
+        SignalsInfo::new(FORWARDED_SIGNALS).map(Self)
     }
 
     pub async fn forward_until_exit(mut self, mut child: Child) -> Result<ExitStatus> {
