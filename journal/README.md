@@ -82,6 +82,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The size of a PostgreSQL instance](decisions/postgres-sizing.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
 - [Cloning PostgreSQL instances from a zygote](decisions/postgres-zygotes.md)
+- [One memory account for a query node](decisions/query-memory-account.md)
 - [Quotas and fairness on the log](decisions/quotas.md)
 - [Moving segments and partitions](decisions/rebalancing.md)
 - [Forced recovery together with backups and quotas](decisions/recovery-with-backups-and-quotas.md)

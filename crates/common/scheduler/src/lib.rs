@@ -2,13 +2,16 @@
 //!
 //! [`TokenBucket`] limits one tenant's rate. [`FairQueue`] orders the requests of many tenants by
 //! the cost that each tenant has caused, and [`FairSemaphore`] grants permits in that order.
-//! [`TenantCache`] divides cache space. In an overload, [`ForkAdmission`] refuses new jobs, and [`MemoryQueue`]
+//! [`TenantCache`] divides cache space, and [`limiter::Limiter`] a share of a [`MemoryAccount`].
+//! In an overload, [`ForkAdmission`] refuses new jobs, and [`MemoryQueue`]
 //! delays statements until their memory is free. [`TimedRequest`] measures what a request waits for.
 
 mod adaptive_rate;
 mod fair_queue;
 mod fair_semaphore;
 mod fork_admission;
+pub mod limiter;
+mod memory_account;
 mod memory_queue;
 mod stage_times;
 mod stage_totals;
@@ -19,6 +22,7 @@ mod token_bucket;
 pub use fair_queue::{FairQueue, Priority, QueueFull, QueueLimits};
 pub use fair_semaphore::{FairSemaphore, Permit, PermitRequest, SemaphoreConfig};
 pub use fork_admission::{ForkAdmission, ReadLoad};
+pub use memory_account::{AccountLimits, MemoryAccount, MemoryClass, MemoryShare, Refusal};
 pub use memory_queue::{
     MemoryQueue, MemoryQueueConfig, MemoryRequestKind, MemoryUsage, ReservationId,
 };

@@ -98,6 +98,15 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
         Self { shards: (0..shard_count).map(create_shard).collect() }
     }
 
+    /// Evicts the entries that no longer fit.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        for shard in &self.shards {
+            let shard = &mut *shard.0.write();
+            shard.capacity_bytes = capacity_bytes / self.shards.len() as u64;
+            shard.evict_excess_entries();
+        }
+    }
+
     pub fn get_size_bytes(&self) -> u64 {
         self.shards.iter().map(|shard| shard.0.read().size_bytes).sum()
     }
@@ -159,9 +168,7 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
         shard.queues[0].push_back(key);
         *shard.tenant_bytes.entry(key.0).or_default() += u64::from(size_bytes);
         shard.size_bytes += u64::from(size_bytes);
-        while shard.size_bytes > shard.capacity_bytes {
-            shard.examine_oldest_entry();
-        }
+        shard.evict_excess_entries();
     }
 
     pub fn remove(&self, key: &(TenantId, K)) {
@@ -197,6 +204,12 @@ impl<K: Copy + Eq + Hash, V> Shard<K, V> {
             if *tenant_bytes.get() == 0 {
                 tenant_bytes.remove();
             }
+        }
+    }
+
+    fn evict_excess_entries(&mut self) {
+        while self.size_bytes > self.capacity_bytes {
+            self.examine_oldest_entry();
         }
     }
 
@@ -315,6 +328,17 @@ mod tests {
             tokio::time::advance(ACTIVITY_INTERVAL).await;
         }
         assert_eq!(read_keys(&cache, 0, 0..CAPACITY * 3 / 4), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn follow_changes_of_the_capacity() {
+        let cache = create_cache();
+        for entry_count in [CAPACITY, CAPACITY / 8, 0, CAPACITY] {
+            cache.set_capacity(u64::from(entry_count) * 4096);
+            assert!(cache.get_size_bytes() <= u64::from(entry_count) * 4096);
+            read_keys(&cache, 1, 0..2 * CAPACITY);
+            assert_eq!(cache.get_size_bytes(), u64::from(entry_count) * 4096);
+        }
     }
 
     #[tokio::test(start_paused = true)]

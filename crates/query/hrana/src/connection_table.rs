@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use pagefork_scheduler::MemoryShare;
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -22,6 +23,9 @@ pub enum ConnectionOwner {
 
 pub struct ConnectionTable {
     max_count: usize,
+    /// What each connection adds to `memory_share`.
+    connection_bytes: usize,
+    memory_share: Arc<MemoryShare>,
     state: Mutex<TableState>,
 }
 
@@ -66,9 +70,13 @@ pub struct ConnectionSlot {
 }
 
 impl ConnectionTable {
-    pub fn new(max_count: usize) -> Arc<Self> {
+    pub fn new(
+        max_count: usize,
+        connection_bytes: usize,
+        memory_share: Arc<MemoryShare>,
+    ) -> Arc<Self> {
         assert!(max_count > 0, "max_count must not be 0");
-        Arc::new(Self { max_count, state: Mutex::default() })
+        Arc::new(Self { max_count, connection_bytes, memory_share, state: Mutex::default() })
     }
 
     pub fn add_connection(self: &Arc<Self>) -> Arc<ConnectionSlot> {
@@ -85,6 +93,7 @@ impl ConnectionTable {
         owner: ConnectionOwner,
         eviction: CancellationToken,
     ) -> Arc<ConnectionSlot> {
+        self.memory_share.add_allocated_bytes(self.connection_bytes);
         let mut state = self.state.lock();
         if state.owners.len() == self.max_count {
             let (_, owner) = state.owners_by_count.last().expect("a full table has an owner");
@@ -123,6 +132,7 @@ impl ConnectionSlot {
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         self.table.state.lock().remove_entry(self.id);
+        self.table.memory_share.remove_bytes(self.table.connection_bytes);
     }
 }
 
@@ -134,7 +144,7 @@ mod tests {
     fn evict_only_connections_of_the_flood() {
         for flood_owner in [ConnectionOwner::Unauthenticated, ConnectionOwner::Tenant(TenantId(9))]
         {
-            let table = ConnectionTable::new(100);
+            let table = ConnectionTable::new(100, 1, Arc::default());
             let connect = |owner| {
                 let slot = table.add_connection();
                 slot.set_owner(owner);
@@ -150,6 +160,7 @@ mod tests {
                 Some(940)
             );
             drop((tenant_slots, flood_slots));
+            assert_eq!(table.memory_share.get_used_bytes(), 0);
             let state = table.state.lock();
             assert!(state.connections.is_empty() && state.owners_by_count.is_empty());
         }

@@ -40,7 +40,7 @@ pub use activity::{
     TerminateSession,
 };
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
-pub use limits::MAX_REQUEST_BYTES;
+pub use limits::{MAX_REQUEST_BYTES, create_memory_limit};
 use pagefork_auth::Authenticator;
 use pagefork_membership::{Cluster, Homes};
 use pagefork_protocol::tenant::Position;
@@ -73,7 +73,7 @@ pub struct HranaConfig {
     pub public_origin: PublicOrigin,
     pub join_secret: JoinSecret,
     /// Bounds requests, responses and stored SQL. One tenant may use half of it.
-    pub memory_budget_bytes: u64,
+    pub memory_limiter: Arc<Limiter>,
     pub work_tracker: WorkTracker,
 }
 
@@ -164,7 +164,7 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         address,
         public_origin,
         join_secret,
-        memory_budget_bytes,
+        memory_limiter,
         work_tracker,
     } = config;
     let service = Arc::new(Service {
@@ -179,7 +179,7 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         token_contexts: TokenContexts::new(),
         baton_cipher: BatonCipher::new(&join_secret),
         stream_limiter: Limiter::new(limits::STREAM_LIMIT),
-        memory_limiter: Limiter::new(limits::create_memory_limit(memory_budget_bytes)),
+        memory_limiter,
         pinned_streams: Arc::default(),
         forwarded_replies: ForwardedReplies::default(),
         work_tracker,

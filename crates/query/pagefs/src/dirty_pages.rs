@@ -8,13 +8,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::Arc,
 };
 
 use bytes::Bytes;
+use pagefork_scheduler::{MemoryClass, MemoryShare};
 use pagefork_types::{PageNumber, PageRange};
 
 use crate::{
@@ -34,18 +32,23 @@ const MAX_RESERVE_PAGE_COUNT: usize = 8192;
 /// The memory for uncommitted pages, shared by all file systems of a node.
 pub struct MemoryBudget {
     max_page_count: usize,
-    page_count: AtomicUsize,
+    share: Arc<MemoryShare>,
     spill_directory: PathBuf,
 }
 
 impl MemoryBudget {
     pub fn new(max_bytes: u64, spill_directory: PathBuf) -> Self {
         let max_page_count = (max_bytes / PAGE_BYTES) as usize;
-        Self { max_page_count, page_count: AtomicUsize::new(0), spill_directory }
+        Self { max_page_count, share: Arc::default(), spill_directory }
+    }
+
+    /// Pages then also spill while the share's account is short of memory.
+    pub fn with_share(self, share: Arc<MemoryShare>) -> Self {
+        Self { share, ..self }
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.page_count.load(Ordering::Relaxed) as u64 * PAGE_BYTES
+        self.share.get_used_bytes() as u64
     }
 }
 
@@ -231,7 +234,7 @@ impl DirtyPages {
         match self.pages.remove(&page_number) {
             Some(Location::Memory(_)) => {
                 self.memory_page_count -= 1;
-                self.budget.page_count.fetch_sub(1, Ordering::Relaxed);
+                self.budget.share.remove_bytes(PAGE_SIZE);
             }
             Some(Location::Excess(_)) => drop(self.excess_page_numbers.remove(&page_number)),
             Some(Location::Spilled(slot)) => self.free_slots.push(slot),
@@ -240,10 +243,11 @@ impl DirtyPages {
     }
 
     fn reserve_memory(&mut self) -> bool {
-        let MemoryBudget { max_page_count, page_count, .. } = &*self.budget;
-        let increment = |count| (count < *max_page_count).then_some(count + 1);
+        let MemoryBudget { max_page_count, share, .. } = &*self.budget;
         let is_reserved = self.memory_page_count < max_page_count / MEMORY_SHARE_DIVISOR
-            && page_count.try_update(Ordering::Relaxed, Ordering::Relaxed, increment).is_ok();
+            && share
+                .try_add_bytes(PAGE_SIZE, max_page_count * PAGE_SIZE, MemoryClass::Spillable)
+                .is_ok();
         self.memory_page_count += usize::from(is_reserved);
         is_reserved
     }
@@ -251,6 +255,6 @@ impl DirtyPages {
 
 impl Drop for DirtyPages {
     fn drop(&mut self) {
-        self.budget.page_count.fetch_sub(self.memory_page_count, Ordering::Relaxed);
+        self.budget.share.remove_bytes(self.memory_page_count * PAGE_SIZE);
     }
 }

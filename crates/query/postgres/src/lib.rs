@@ -75,7 +75,7 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 pub use pagefork_sandbox::{Cgroup, SPAWNER_SUBCOMMAND};
-use pagefork_scheduler::{Isolation, Stage, StageFutureExt};
+use pagefork_scheduler::{Isolation, MemoryShare, Stage, StageFutureExt};
 use pagefork_store_client::{BranchAddress, Client};
 use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};
 use quick_cache::sync::Cache;
@@ -119,6 +119,7 @@ pub struct PostgresConfig {
     pub directory: PathBuf,
     /// The memory for file data that is not in the log yet.
     pub volume_memory_bytes: u64,
+    pub volume_memory_share: Arc<MemoryShare>,
 }
 
 /// One per query node. Clones share the state.
@@ -136,6 +137,7 @@ struct Service {
     address: String,
     directory: PathBuf,
     volume_memory_bytes: u64,
+    volume_memory_share: Arc<MemoryShare>,
     idle_timeout: Duration,
     max_instance_count: usize,
     core_count: u64,
@@ -216,6 +218,7 @@ impl PostgresService {
             address: config.address,
             directory: config.directory,
             volume_memory_bytes: config.volume_memory_bytes,
+            volume_memory_share: config.volume_memory_share,
             runtime: OnceCell::new(),
             registry: Registry::default(),
             cancel_keys: CancelKeys::new(),

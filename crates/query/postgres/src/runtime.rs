@@ -47,6 +47,7 @@ impl Runtime {
             spill_directory,
             node_address: service.address.clone(),
             memory_budget_bytes: service.volume_memory_bytes,
+            memory_share: service.volume_memory_share.clone(),
         };
         let own_cgroup = (!service.options.has_no_cgroups).then(Cgroup::find_own_cgroup);
         let file_server = FileServer::start(service.client.clone(), file_server_config)?;

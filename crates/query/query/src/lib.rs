@@ -7,6 +7,7 @@ mod cpu_probe;
 mod forwarded_writes;
 mod limited_input;
 mod local_connector;
+mod memory;
 mod node_load;
 mod park_delay;
 mod postgres_http;
@@ -24,11 +25,13 @@ use std::sync::Arc;
 
 use axum::http::Uri;
 use pagefork_auth::{Authenticator, PublicCertificate};
-use pagefork_hrana::{Activity, HranaConfig, PublicOrigin, create_hrana_service};
+use pagefork_hrana::{
+    Activity, HranaConfig, PublicOrigin, create_hrana_service, create_memory_limit,
+};
 use pagefork_membership::{Homes, NodeContext};
 use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
-use pagefork_sqlite::{EngineConfig, SqliteEngine};
+use pagefork_sqlite::{EngineConfig, Limiter, SqliteEngine};
 use pagefork_store_client::Client;
 use pagefork_types::{Result, ensure};
 use prometheus_client::registry::Registry;
@@ -37,6 +40,7 @@ use tokio::net::TcpListener;
 use crate::{
     cpu_probe::CpuProbe,
     forwarded_writes::Committer,
+    memory::{NodeMemory, PAGE_CACHE_PARTS, POSTGRES_PAGE_PARTS, REQUEST_PARTS, SQLITE_PARTS},
     node_load::NodeLoadSource,
     readiness::Readiness,
     rest::{AuditQueue, DiffRunner, RestState},
@@ -49,11 +53,6 @@ pub use crate::{
     rest::{DiffFunction, DiffJob, DiffResult},
     shutdown::QueryNode,
 };
-
-/// Shares of the memory budget, in parts of 32. The page cache's indexes take the other 3.
-const PAGE_CACHE_SHARE: u64 = 12;
-const SQLITE_SHARE: u64 = 12;
-const REQUEST_SHARE: u64 = 5;
 
 pub struct QueryConfig {
     pub http_listener: TcpListener,
@@ -102,8 +101,9 @@ pub async fn start_query_node(
     let mut registry = Registry::default();
     registry.register_collector(Box::new(stage_metrics::StageMetrics));
     let http_metrics = HttpMetrics::register(&mut registry);
-    let get_share_bytes = |share| memory_budget_bytes / 32 * share;
-    let cache_bytes = page_cache_bytes.unwrap_or(get_share_bytes(PAGE_CACHE_SHARE));
+    let memory = NodeMemory::new(memory_budget_bytes);
+    registry.register_collector(Box::new(memory.clone()));
+    let cache_bytes = page_cache_bytes.unwrap_or(memory.get_part_bytes(PAGE_CACHE_PARTS));
     let client = Client::create_with_bulk_runtime(
         environment.clone(),
         cluster.clone(),
@@ -111,11 +111,13 @@ pub async fn start_query_node(
         &mut registry,
         Some(bulk_runtime),
     );
+    tokio::spawn(memory.clone().resize_page_cache(client.clone(), cache_bytes));
     client.set_batch_pacing(pagefork_store_client::BatchPacing::from_core_count(sql_thread_count));
     let engine_config = EngineConfig {
         isolation,
         thread_count: sql_thread_count,
-        ..EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE))
+        memory_share: memory.sqlite.clone(),
+        ..EngineConfig::new(data_directory.join("tmp"), memory.get_part_bytes(SQLITE_PARTS))
     };
     let authenticator =
         Authenticator::start(&join_secret, &environment, cluster.clone(), &data_directory).await;
@@ -136,7 +138,8 @@ pub async fn start_query_node(
         certificate: certificate.clone(),
         address: address.clone(),
         directory: data_directory.join("postgres"),
-        volume_memory_bytes: get_share_bytes(SQLITE_SHARE),
+        volume_memory_bytes: memory.get_part_bytes(POSTGRES_PAGE_PARTS),
+        volume_memory_share: memory.postgres_pages.clone(),
     };
     let postgres = PostgresService::new(postgres_config, router, &mut registry);
     let shutdown = ShutdownState::default();
@@ -167,7 +170,10 @@ pub async fn start_query_node(
         },
         join_secret,
         work_tracker: shutdown.sql_work.clone(),
-        memory_budget_bytes: get_share_bytes(REQUEST_SHARE),
+        memory_limiter: Limiter::create_with_share(
+            create_memory_limit(memory.get_part_bytes(REQUEST_PARTS)),
+            memory.requests.clone(),
+        ),
     };
     client.start_storage_monitor(address.clone());
     client.start_log_monitor(address.clone());
@@ -182,7 +188,7 @@ pub async fn start_query_node(
         authenticator.clone(),
         hrana.clone(),
         postgres.clone(),
-        memory_budget_bytes,
+        &memory,
         http_metrics,
     );
     let diff_runner = DiffRunner::new(run_diff_job, memory_budget_bytes);

@@ -42,6 +42,7 @@ use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
 
 use crate::{
     limited_input::{HeaderAllowance, LimitedInput},
+    memory::NodeMemory,
     park_delay::PendingRequest,
     postgres_http,
     postgres_tunnel::{self, ClientConnection},
@@ -53,8 +54,11 @@ use crate::{
 
 /// The node admits one connection for this much of its memory budget. See [`ConnectionTable`].
 const BUDGET_BYTES_PER_CONNECTION: u64 = 64 * 1024;
-/// Likewise for a connection that has sent a long header, which takes up to about 280 KiB.
+/// Likewise for a connection that has sent a long header.
 const BUDGET_BYTES_PER_LONG_HEADER: u64 = 2 << 20;
+/// What such connections are charged: the typical size of an idle one, and the largest with a long header.
+const CONNECTION_BYTES: usize = 20 << 10;
+const LONG_HEADER_BYTES: usize = 280 << 10;
 /// Bounds each of a connection's read and write buffers.
 const MAX_BUFFER_BYTES: usize = 128 * 1024;
 const MAX_HEADER_BYTES: usize = 64 * 1024;
@@ -113,19 +117,25 @@ impl HttpServer {
         authenticator: Authenticator,
         hrana: HranaService,
         postgres: PostgresService,
-        memory_budget_bytes: u64,
+        memory: &NodeMemory,
         metrics: Arc<HttpMetrics>,
     ) -> Self {
         // The other half of the file descriptors is for other nodes and for temporary files.
         let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
-        let max_count = (memory_budget_bytes / BUDGET_BYTES_PER_CONNECTION).min(descriptor_count);
+        let max_count = (memory.budget_bytes / BUDGET_BYTES_PER_CONNECTION).min(descriptor_count);
         Self {
             authenticator,
             hrana,
             postgres,
-            connections: ConnectionTable::new(max_count as usize),
+            connections: ConnectionTable::new(
+                max_count as usize,
+                CONNECTION_BYTES,
+                memory.connections.clone(),
+            ),
             long_headers: ConnectionTable::new(
-                memory_budget_bytes.div_ceil(BUDGET_BYTES_PER_LONG_HEADER) as usize,
+                memory.budget_bytes.div_ceil(BUDGET_BYTES_PER_LONG_HEADER) as usize,
+                LONG_HEADER_BYTES,
+                memory.connections.clone(),
             ),
             metrics,
             is_closing: Arc::default(),

@@ -23,6 +23,8 @@ pub struct EngineConfig {
     pub temporary_directory: PathBuf,
     /// Bounds SQLite's heap and the buffers of transactions. One tenant may use half of it.
     pub memory_budget_bytes: u64,
+    /// Counts that memory.
+    pub memory_share: Arc<pagefork_scheduler::MemoryShare>,
     /// Bounds the memory of idle connections.
     pub pool_bytes: u64,
     /// Bounds the heap memory that SQLite uses for one connection.
@@ -37,6 +39,7 @@ impl EngineConfig {
         Self {
             temporary_directory,
             memory_budget_bytes,
+            memory_share: Arc::default(),
             pool_bytes: memory_budget_bytes / 4,
             max_connection_bytes: 512 << 20,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
@@ -83,7 +86,11 @@ impl SqliteEngine {
             client,
             scratch_space: ScratchSpace::new(
                 config.temporary_directory,
-                MemoryBudget::new(config.memory_budget_bytes as usize, config.max_connection_bytes),
+                MemoryBudget::create_with_share(
+                    config.memory_budget_bytes as usize,
+                    config.max_connection_bytes,
+                    config.memory_share,
+                ),
             ),
             connections: ConnectionPool::new(config.pool_bytes as usize),
             stacks: StackPool::default(),

@@ -34,7 +34,6 @@ mod index_allowlist;
 mod index_repair;
 mod interrupt;
 mod journal_file;
-mod limiter;
 mod memory;
 mod overflow_scan;
 mod page_cache_hook;
@@ -66,8 +65,8 @@ pub use full_text_indexes::{
 pub use functions::provide_math_functions;
 pub use index_allowlist::{ImportCheck, TableDefinition};
 pub use interrupt::Interrupt;
-pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};
+pub use pagefork_scheduler::limiter::{Limit, Limiter, Permit};
 pub use session::{
     Session, SessionState,
     speculation::{AttemptOutcome, Speculation, is_repeatable_transaction},

@@ -9,6 +9,7 @@ use std::{
     sync::Arc,
 };
 
+use pagefork_scheduler::MemoryShare;
 use pagefork_types::TenantId;
 use rusqlite::ffi;
 
@@ -30,14 +31,23 @@ pub(crate) struct MemoryBudget {
 }
 
 impl MemoryBudget {
+    #[cfg(test)]
     pub fn new(max_bytes: usize, max_account_bytes: usize) -> Self {
+        Self::create_with_share(max_bytes, max_account_bytes, Arc::default())
+    }
+
+    pub fn create_with_share(
+        max_bytes: usize,
+        max_account_bytes: usize,
+        share: Arc<MemoryShare>,
+    ) -> Self {
         let max_tenant_bytes = max_bytes / 2;
         let limit = Limit {
             unit: "bytes of SQL memory",
             per_tenant: max_tenant_bytes,
             per_node: max_bytes,
         };
-        let limiter = Limiter::new(limit);
+        let limiter = Limiter::create_with_share(limit, share);
         Self {
             admission: MemoryAdmission::new(limiter.clone()),
             limiter,

@@ -69,6 +69,10 @@ impl PageCache {
         self.0.insert(key, page, size_bytes);
     }
 
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.set_capacity(capacity_bytes);
+    }
+
     pub fn estimate_free_bytes(&self) -> u64 {
         self.0.estimate_free_bytes()
     }

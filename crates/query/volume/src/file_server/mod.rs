@@ -24,6 +24,7 @@ pub struct FileServerConfig {
     /// This node's RPC address, at which other nodes reach the owner of a branch.
     pub node_address: String,
     pub memory_budget_bytes: u64,
+    pub memory_share: Arc<pagefork_scheduler::MemoryShare>,
 }
 
 #[derive(Clone)]
@@ -46,13 +47,16 @@ impl FileServer {
             spill_directory,
             node_address,
             memory_budget_bytes,
+            memory_share,
         } = config;
         std::fs::create_dir_all(&spill_directory)?;
         let channels = Arc::default();
         start_doorbell_threads(&doorbell_directory, &channels).map_err(|cause| {
             error!(Unavailable, "cannot serve FIFOs in {}: {cause}", doorbell_directory.display())
         })?;
-        let budget = Arc::new(MemoryBudget::new(memory_budget_bytes, spill_directory));
+        let budget = Arc::new(
+            MemoryBudget::new(memory_budget_bytes, spill_directory).with_share(memory_share),
+        );
         let (histories, runtime) = (AccessHistories::default(), Handle::current());
         Ok(Self(Arc::new(FileServerState {
             client,

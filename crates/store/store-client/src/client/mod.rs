@@ -130,6 +130,11 @@ impl Client {
         }))
     }
 
+    /// Replaces the `cache_bytes` of the pages, but not that of their indexes.
+    pub fn set_cache_capacity(&self, cache_bytes: u64) {
+        self.0.cache.set_capacity(cache_bytes);
+    }
+
     /// From now on, the write quota delays no admitted commit. It is for a node that is about to exit.
     pub fn disable_write_throttling(&self) {
         let _ = self.0.is_write_throttling_disabled.set(());

@@ -7,16 +7,14 @@
 //! - Any other tenant leaves 8 times what it already holds, so that many that are almost heavy cannot
 //!   fill that quarter either.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use pagefork_scheduler::MemoryUsage;
 use pagefork_types::{Result, TenantId, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+
+use crate::{MemoryClass, MemoryShare, MemoryUsage, Refusal};
 
 const SHARD_COUNT: usize = 32;
 /// A tenant is heavy if it holds more than this fraction of `per_node`.
@@ -33,12 +31,12 @@ pub struct Limit {
 
 impl Limit {
     /// Returns the usage above which a tenant is heavy.
-    pub(crate) fn get_heavy_tenant_threshold(&self) -> usize {
+    pub fn get_heavy_tenant_threshold(&self) -> usize {
         self.per_node / HEAVY_TENANT_DIVISOR
     }
 
     /// Returns the part of `per_node` into which heavy tenants can grow.
-    pub(crate) fn get_heavy_tenants_limit(&self) -> usize {
+    pub fn get_heavy_tenants_limit(&self) -> usize {
         self.per_node - self.per_node / RESERVE_DIVISOR
     }
 }
@@ -46,7 +44,7 @@ impl Limit {
 /// Counts the use of one resource on this node. A tenant that uses none has no entry.
 pub struct Limiter {
     limit: Limit,
-    node_usage: AtomicUsize,
+    node_usage: Arc<MemoryShare>,
     tenant_usage: [Mutex<FxHashMap<TenantId, usize>>; SHARD_COUNT],
 }
 
@@ -59,7 +57,12 @@ pub struct Permit {
 
 impl Limiter {
     pub fn new(limit: Limit) -> Arc<Self> {
-        Arc::new(Self { limit, node_usage: AtomicUsize::new(0), tenant_usage: Default::default() })
+        Self::create_with_share(limit, Arc::default())
+    }
+
+    /// The share's account can refuse a permit too.
+    pub fn create_with_share(limit: Limit, node_usage: Arc<MemoryShare>) -> Arc<Self> {
+        Arc::new(Self { limit, node_usage, tenant_usage: Default::default() })
     }
 
     pub fn create_empty_permit(self: &Arc<Self>, tenant_id: TenantId) -> Permit {
@@ -72,7 +75,7 @@ impl Limiter {
         Ok(permit)
     }
 
-    pub(crate) fn get_limit(&self) -> Limit {
+    pub fn get_limit(&self) -> Limit {
         self.limit
     }
 
@@ -83,7 +86,7 @@ impl Limiter {
 
 impl MemoryUsage for Limiter {
     fn get_node_bytes(&self) -> usize {
-        self.node_usage.load(Relaxed)
+        self.node_usage.get_used_bytes()
     }
 
     fn get_tenant_bytes(&self, tenant_id: TenantId) -> usize {
@@ -126,14 +129,24 @@ impl Permit {
             QuotaExceeded,
             "the tenant has reached its limit of {per_tenant} {unit} on this query node"
         );
-        if tenant_usage > self.limiter.limit.get_heavy_tenant_threshold() {
+        let class = if tenant_usage > self.limiter.limit.get_heavy_tenant_threshold() {
             per_node = self.limiter.limit.get_heavy_tenants_limit();
+            MemoryClass::Heavy
         } else {
             per_node -= (tenant_usage - increase) * (HEAVY_TENANT_DIVISOR / RESERVE_DIVISOR);
-        }
-        let add_increase = |usage| Some(usage + increase).filter(|&usage| usage <= per_node);
-        self.limiter.node_usage.fetch_update(Relaxed, Relaxed, add_increase).map_err(|_| {
-            error!(Unavailable, "this query node has reached its limit of {per_node} {unit}")
+            MemoryClass::Light
+        };
+        let result = self.limiter.node_usage.try_add_bytes(increase, per_node, class);
+        result.map_err(|refusal| match refusal {
+            Refusal::ShareLimit => {
+                error!(Unavailable, "this query node has reached its limit of {per_node} {unit}")
+            }
+            Refusal::AccountLimit => {
+                error!(
+                    Unavailable,
+                    "this query node's memory budget has no room for {increase} {unit}"
+                )
+            }
         })?;
         shard.insert(self.tenant_id, tenant_usage);
         self.amount = amount;
@@ -146,7 +159,7 @@ impl Permit {
             return;
         }
         let decrease = std::mem::replace(&mut self.amount, amount) - amount;
-        self.limiter.node_usage.fetch_sub(decrease, Relaxed);
+        self.limiter.node_usage.remove_bytes(decrease);
         let mut shard = self.limiter.get_shard(self.tenant_id).lock();
         let usage = shard.get_mut(&self.tenant_id).expect("a tenant with a permit has an entry");
         *usage -= decrease;
@@ -216,7 +229,7 @@ mod tests {
         drop(first.take_amount());
         second.grow_to(160).unwrap();
         drop((first, second, light_permits));
-        assert_eq!(limiter.node_usage.load(Relaxed), 0);
+        assert_eq!(limiter.node_usage.get_used_bytes(), 0);
         assert!(limiter.tenant_usage.iter().all(|shard| shard.lock().is_empty()));
     }
 }

@@ -1,0 +1,28 @@
+# One memory account for a query node
+
+A query node divided its budget into 32 parts and handed out 44: 15 for the page cache with its indexes, 12 for SQLite, 5 for requests, and 12 more for PostgreSQL's uncommitted pages.
+SQLite's idle connections (3), comparisons of branches (1) and client connections came on top. Each counted alone, so only a node with one engine stayed near its budget. A pooler would have added thousands of clients.
+
+| Option | Result |
+|---|---|
+| Divide the 32 parts without overlap | Not built. A node with one engine would lose a third of its statements' memory to the other, unused |
+| One counter for all uses, in a tree of node, tenant and request | Not built. Every request would change a cache line that all threads and both engines share, and SQLite's queue for memory would have to follow thresholds that move |
+| Sample the counters, and shrink only the cache | Not built. The other uses alone can reach 29 parts and the connections 14, so it bounds nothing |
+| **Each use keeps its counter and limit, and takes a grant from the account in steps of 1/512 of the budget** | Chosen |
+
+A change of a share is the same compare-and-swap as before, followed by a load from the same cache line. The account's lock is taken only when a share crosses a step, which is 2 MiB by default.
+A share returns its grant three steps late, so a load at a boundary does not alternate.
+
+## Who is refused first
+
+Uncommitted PostgreSQL pages can go to a file, so they get no memory that the page cache would have to give up. Heavy tenants stop three parts before the limit, which keeps the promise of each
+`Limiter` across shares: heavy tenants cannot make a light one fail. A connection is charged but never refused, because its table already displaces the connections of a flood.
+
+The cache shrinks in a task of its own. Evicting within the grant would drop `Bytes` that can hold a permit, while the caller holds that limiter's lock.
+
+The cache does not grow beyond its former 12 parts while the shares are empty. The allocator keeps freed pages for 10 s, so a burst would take the process far past its budget.
+
+## What is not counted
+
+A connection's charge is a constant: 2,500 idle forwarded PostgreSQL connections took 51 MiB, or 21 KiB each. The buffers of a busy one can reach 256 KiB.
+With a budget below 819 MiB, the limit for requests stays at 128 MiB so that the largest request fits, and the account grows by the difference.
