@@ -9,7 +9,7 @@ use tokio_postgres::Client;
 
 use crate::{
     fixture::*,
-    sessions::{find_checkpointer, read_status_field},
+    sessions::{find_checkpointer, find_processes, read_status_field},
     volume_files::VolumeFiles,
 };
 
@@ -43,8 +43,7 @@ fn read_program_address(pid: Pid) -> String {
 /// Returns the identities of its writable shared mappings, sockets and pipes.
 fn list_shareable_objects(pid: Pid) -> BTreeSet<String> {
     let maps = read_process_file(pid, "maps");
-    // The inode of a System V segment is its ID within its IPC namespace.
-    let mappings = maps.lines().filter(|line| line.contains("rw-s") && !line.contains("SYSV"));
+    let mappings = maps.lines().filter(|line| line.contains("rw-s"));
     let inodes = mappings.map(|line| line.split_whitespace().skip(3).take(2).collect());
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
     let targets = descriptors.flat_map(|entry| fs::read_link(entry.unwrap().path()));
@@ -71,9 +70,12 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
             objects.len() >= 4 && objects.is_disjoint(&list_shareable_objects(b)),
             "{objects:?}"
         );
-        for name in ["mnt", "pid", "ipc", "net", "uts"] {
+        for name in ["mnt", "pid"] {
             assert_ne!(read_namespace(a, name), read_namespace(b, name));
         }
+        // They share the other namespaces. The unit test of the filter shows that no call can use those.
+        assert_eq!(read_status_field(a, "Seccomp:").unwrap(), "2");
+        assert!(!read_process_file(a, "maps").contains("SYSV"));
         let user_ids = [a, b].map(|pid| fs::metadata(format!("/proc/{pid}")).unwrap().uid());
         assert!(!geteuid().is_root() || user_ids[0] != user_ids[1]);
     }
@@ -102,25 +104,50 @@ pub async fn share_no_state_between_clones(major_version: u8) -> TestResult {
     Ok(())
 }
 
-pub async fn reuse_only_the_network_namespace_of_an_ended_clone(major_version: u8) -> TestResult {
+pub async fn reuse_only_the_cgroup_of_an_ended_instance(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let (_first_session, first) = start_fork(&fixture, "first").await;
     let (_second_session, second) = start_fork(&fixture, "second").await;
-    // The kernel reuses the number of a namespace that nothing refers to.
-    let _open_namespace = fs::File::open(format!("/proc/{first}/ns/net")).unwrap();
-    let [first_namespace, second_namespace] = [first, second].map(|pid| read_namespace(pid, "net"));
+    let [first_cgroup, second_cgroup] = [first, second].map(|it| read_process_file(it, "cgroup"));
+    if !first_cgroup.contains("/instance-") {
+        return Err(MissingRequirement("the query node cannot create cgroups".into()));
+    }
+    assert_ne!(first_cgroup, second_cgroup);
     fixture.admin.delete_branch(TENANT, "first", false).await.unwrap();
-    let (mut sessions, mut namespaces) = (Vec::new(), BTreeSet::from([second_namespace]));
+    let (mut sessions, mut cgroups) = (Vec::new(), BTreeSet::from([second_cgroup]));
     let start_until_reuse = async {
-        while !namespaces.contains(&first_namespace) {
+        while !cgroups.contains(&first_cgroup) {
             let (session, pid) = start_fork(&fixture, &format!("fork-{}", sessions.len())).await;
-            assert!(namespaces.insert(read_namespace(pid, "net")));
+            assert!(cgroups.insert(read_process_file(pid, "cgroup")));
             sessions.push(session);
         }
     };
     tokio::time::timeout(TEST_TIMEOUT, start_until_reuse).await.unwrap();
+    assert!(!fixture.list_sandboxes().contains(&first));
     let (_last_session, last) = start_fork(&fixture, "last").await;
-    assert!(!namespaces.contains(&read_namespace(last, "net")));
+    assert!(!cgroups.contains(&read_process_file(last, "cgroup")));
+    Ok(())
+}
+
+pub async fn map_libraries_at_their_first_use(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let parent_session = fixture.connect(0, "main").await;
+    run_query(&parent_session, "CREATE TABLE items (id integer PRIMARY KEY, name text)").await;
+    fixture.fork_branch("main", "fork", None).await;
+    for (sql, expected_result) in [
+        ("SELECT (xpath('/a/text()', '<a>b</a>'))[1]", "b"),
+        ("SELECT 'a' < 'B' COLLATE \"en-x-icu\"", "t"),
+        ("SELECT left(encode(sha256('a'), 'hex'), 8)", "ca978112"),
+        ("DO $$ BEGIN END $$; SELECT 1", "1"),
+    ] {
+        let session = fixture.connect(0, "fork").await;
+        run_query(&session, "INSERT INTO items SELECT count(*), 'a' FROM items").await;
+        let [_, backend] = find_processes(&fixture, &session).await;
+        let has_library = || read_process_file(backend, "maps").contains("libxml2");
+        assert!(!has_library());
+        assert_eq!(run_query(&session, sql).await, expected_result);
+        assert!(has_library(), "{sql}");
+    }
     Ok(())
 }
 

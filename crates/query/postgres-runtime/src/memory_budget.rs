@@ -211,6 +211,16 @@ unsafe extern "C" fn free(block: *mut c_void) {
     budget.record_freed_bytes(size_bytes);
 }
 
+/// For memory that must not be refused. The server may have used all of the process's soft limit.
+pub unsafe fn run_beyond_soft_limit<T>(allocate: impl FnOnce() -> T) -> T {
+    let mut limit = mem::zeroed::<rlimit>();
+    getrlimit(RLIMIT_DATA, &mut limit);
+    setrlimit(RLIMIT_DATA, &rlimit { rlim_cur: limit.rlim_max, ..limit });
+    let result = allocate();
+    setrlimit(RLIMIT_DATA, &limit);
+    result
+}
+
 /// This library's own allocations are outside the budget and the process's soft limit, because Rust aborts if one fails.
 struct UncountedAllocator;
 
@@ -221,14 +231,8 @@ static ALLOCATOR: UncountedAllocator = UncountedAllocator;
 unsafe impl GlobalAlloc for UncountedAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let allocate = || __libc_memalign(layout.align(), layout.size());
-        let (mut block, mut limit) = (allocate(), mem::zeroed::<rlimit>());
-        // The server may have used all of the soft limit.
-        if block.is_null() && getrlimit(RLIMIT_DATA, &mut limit) == 0 {
-            setrlimit(RLIMIT_DATA, &rlimit { rlim_cur: limit.rlim_max, ..limit });
-            block = allocate();
-            setrlimit(RLIMIT_DATA, &limit);
-        }
-        block.cast()
+        let block = allocate();
+        if block.is_null() { run_beyond_soft_limit(allocate) } else { block }.cast()
     }
 
     unsafe fn dealloc(&self, block: *mut u8, _: Layout) {

@@ -16,6 +16,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use pagefork_types::TenantId;
+use parking_lot::Mutex;
 use procfs::{ProcResult, process::Process};
 
 /// Short, so that a tenant at its limit is slowed evenly instead of stalled.
@@ -25,6 +26,11 @@ const MIN_CPU_QUOTA_MICROS: u64 = 1000;
 /// delay the node's threads, which serve every tenant. See journal/decisions/postgres-sandbox.md.
 const ROOT_CPU_WEIGHT: u64 = 6;
 const ROOT_CPU_SHARES: u64 = 64;
+/// The kernel removes a memory cgroup under a machine-wide lock, in a time that grows with the number of mounted
+/// file systems, and each instance mounts one. See journal/decisions/postgres-kernel-costs.md.
+const MAX_FREE_CGROUP_COUNT: usize = 256;
+/// An ended instance's page cache and `/tmp` can still be charged, and would count against the next one's limit.
+const MAX_INHERITED_BYTES: u64 = 32 << 20;
 /// The leaf into which a node moves itself on cgroup v2, where an inner cgroup has no processes.
 const NODE_LEAF_NAME: &str = "pagefork-node";
 
@@ -148,8 +154,7 @@ impl Cgroup {
 
     /// Returns the memory of its processes and descendants, with their page cache and kernel memory.
     pub fn read_memory_bytes(&self) -> Result<u64> {
-        let name = if self.is_version_2 { "memory.current" } else { "memory.usage_in_bytes" };
-        Ok(fs::read_to_string(self.memory_directory.join(name))?.trim().parse()?)
+        read_memory_bytes(&self.memory_directory, self.is_version_2)
     }
 
     pub fn list_directories(&self) -> Vec<PathBuf> {
@@ -159,31 +164,35 @@ impl Cgroup {
 
     pub fn create_tenant(&self, id: TenantId) -> io::Result<TenantCgroup> {
         self.set_up_root()?;
-        let tenant =
-            TenantCgroup(self.create_child(&create_unique_name(&format!("tenant-{}", id.0)))?);
+        let cgroup = self.create_child(&create_unique_name(&format!("tenant-{}", id.0)))?;
+        let tenant = TenantCgroup { cgroup, free_directories: Mutex::default() };
         // Swap would extend an instance's memory limit. The file is absent if the kernel has no swap.
         let name = if self.is_version_2 { "memory.swap.max" } else { "memory.swappiness" };
-        if tenant.0.memory_directory.join(name).exists() {
-            write_value(&tenant.0.memory_directory, name, 0)?;
+        if tenant.cgroup.memory_directory.join(name).exists() {
+            write_value(&tenant.cgroup.memory_directory, name, 0)?;
         }
         Ok(tenant)
     }
 }
 
 /// Tenants have equal weights, whatever their numbers of processes. Dropping it removes it.
-pub struct TenantCgroup(Cgroup);
+pub struct TenantCgroup {
+    cgroup: Cgroup,
+    /// The memory cgroups of its ended instances, which later ones reuse.
+    free_directories: Mutex<Vec<PathBuf>>,
+}
 
 impl TenantCgroup {
     /// Returns the CPU time of its processes and descendants, past ones included.
     pub fn read_cpu_time(&self) -> Result<Duration> {
-        self.0.read_cpu_time()
+        self.cgroup.read_cpu_time()
     }
 
     pub fn set_cpu_limit(&self, micros_per_second: u64) -> io::Result<()> {
-        let directory = &self.0.cpu_directory;
+        let directory = &self.cgroup.cpu_directory;
         let quota_micros = (micros_per_second / (1_000_000 / CPU_PERIOD_MICROS))
             .clamp(MIN_CPU_QUOTA_MICROS, u32::MAX.into());
-        if self.0.is_version_2 {
+        if self.cgroup.is_version_2 {
             return write_value(
                 directory,
                 "cpu.max",
@@ -206,8 +215,10 @@ impl TenantCgroup {
         memory_limit_bytes: u64,
     ) -> io::Result<(InstanceCgroup, Vec<File>)> {
         let Cgroup { is_version_2, cpu_directory, accounting_directory, memory_directory } =
-            &self.0;
-        let directory = memory_directory.join(create_unique_name("instance"));
+            &self.cgroup;
+        let free_directory = self.free_directories.lock().pop();
+        let directory =
+            free_directory.unwrap_or_else(|| memory_directory.join(create_unique_name("instance")));
         let member_paths = if *is_version_2 {
             write_value(memory_directory, "cgroup.subtree_control", "+memory")?;
             vec![directory.join("cgroup.procs")]
@@ -215,11 +226,15 @@ impl TenantCgroup {
             // Unlike `cgroup.procs`, `tasks` moves the writer without waiting for an RCU grace period.
             [cpu_directory, accounting_directory, &directory].map(|path| path.join("tasks")).into()
         };
-        fs::create_dir_all(&directory)?;
+        // Even a failing `mkdir` locks the parent directory.
+        if !directory.exists() {
+            fs::create_dir_all(&directory)?;
+        }
         let limit_name = if *is_version_2 { "memory.max" } else { "memory.limit_in_bytes" };
         let memory_limit_path = directory.join(limit_name);
-        let cgroup = InstanceCgroup { directory, memory_limit_path, _tenant: self };
-        write_value(&cgroup.directory, limit_name, memory_limit_bytes)?;
+        let cgroup =
+            InstanceCgroup { directory: Some(directory.clone()), memory_limit_path, tenant: self };
+        write_value(&directory, limit_name, memory_limit_bytes)?;
         let files = member_paths.iter().map(|path| File::options().write(true).open(path));
         Ok((cgroup, files.collect::<io::Result<_>>()?))
     }
@@ -227,20 +242,36 @@ impl TenantCgroup {
 
 impl Drop for TenantCgroup {
     fn drop(&mut self) {
-        self.0.list_directories().iter().for_each(|directory| remove_cgroup_tree(directory));
+        self.cgroup.list_directories().iter().for_each(|directory| remove_cgroup_tree(directory));
     }
 }
 
 /// Dropping it removes it, provided that its processes have exited.
 pub struct InstanceCgroup {
-    directory: PathBuf,
+    /// Absent once it is released.
+    directory: Option<PathBuf>,
     pub memory_limit_path: PathBuf,
-    _tenant: Arc<TenantCgroup>,
+    tenant: Arc<TenantCgroup>,
+}
+
+impl InstanceCgroup {
+    /// Leaves it to the tenant's next instance. Its processes must have exited.
+    pub fn release_for_reuse(mut self) {
+        let read_bytes = |it: &PathBuf| read_memory_bytes(it, self.tenant.cgroup.is_version_2).ok();
+        let charged_bytes = self.directory.as_ref().and_then(read_bytes);
+        if charged_bytes.is_none_or(|bytes| bytes > MAX_INHERITED_BYTES) {
+            return;
+        }
+        let free_directories = &mut *self.tenant.free_directories.lock();
+        if free_directories.len() < MAX_FREE_CGROUP_COUNT {
+            free_directories.extend(self.directory.take());
+        }
+    }
 }
 
 impl Drop for InstanceCgroup {
     fn drop(&mut self) {
-        let _ = fs::remove_dir(&self.directory);
+        let _ = self.directory.as_ref().map(fs::remove_dir);
     }
 }
 
@@ -269,6 +300,11 @@ pub(crate) fn find_directories<const N: usize>(
 fn create_unique_name(prefix: &str) -> String {
     static SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
     format!("{prefix}-{}", SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed))
+}
+
+fn read_memory_bytes(directory: &Path, is_version_2: bool) -> Result<u64> {
+    let name = if is_version_2 { "memory.current" } else { "memory.usage_in_bytes" };
+    Ok(fs::read_to_string(directory.join(name))?.trim().parse()?)
 }
 
 fn format_root_name(node_pid: u32) -> String {

@@ -1,6 +1,6 @@
 //! Sandboxes, as the node sees them. Each has its own user and its own PID, mount, network, IPC and
 //! UTS namespaces. A few are prepared ahead, so that an instance starts with one `execve`. The clones
-//! of one [`Zygote`] need none.
+//! of one [`Zygote`] need none. They share its network, IPC and UTS namespaces, which their system call filter makes unusable.
 //!
 //! Invariant: two live sandboxes of a privileged node never share a user ID. An unprivileged node has
 //! only its own, and separates its sandboxes by their namespaces alone.
@@ -9,7 +9,6 @@ mod cgroups;
 mod channel;
 mod headroom;
 mod memory_gauge;
-mod namespace_pool;
 mod process_tree;
 mod root;
 mod spawner;
@@ -21,7 +20,7 @@ use std::{
     os::fd::{AsFd, OwnedFd},
     pin::pin,
     process::Stdio,
-    sync::{Arc, Weak},
+    sync::Arc,
     time::Duration,
 };
 
@@ -42,7 +41,6 @@ use tokio::{
 use self::{
     cgroups::InstanceCgroup,
     channel::{AsyncChannel, CreateSandbox, convert_to_array, create_channel, register_descriptor},
-    namespace_pool::{NamespacePool, open_network_namespace},
 };
 pub use self::{
     cgroups::{Cgroup, TenantCgroup},
@@ -193,7 +191,7 @@ impl SandboxPool {
         let slot = Slot::allocate(self.slots.clone());
         let request =
             CreateSandbox { user_id: slot.get_user_id(), is_zygote: false, memory_limit_bytes };
-        self.request_sandbox(&self.channel, &request.encode(), slot, memory_limit_bytes, None).await
+        self.request_sandbox(&self.channel, &request.encode(), slot, memory_limit_bytes).await
     }
 
     /// `parent` is the channel of the spawner or of a zygote.
@@ -203,15 +201,11 @@ impl SandboxPool {
         request: &[u8],
         slot: Slot,
         memory_limit_bytes: u64,
-        network_namespace: Option<OwnedFd>,
     ) -> io::Result<Sandbox> {
         let (channel, sandbox_socket) = create_channel()?;
         let (output, output_writer) = io::pipe()?;
-        let files = Vec::from_iter(
-            [sandbox_socket, output_writer.into()].into_iter().chain(network_namespace),
-        );
-        parent.send_bytes(request, &Vec::from_iter(files.iter().map(AsFd::as_fd))).await?;
-        drop(files);
+        parent.send_bytes(request, &[sandbox_socket.as_fd(), output_writer.as_fd()]).await?;
+        drop((sandbox_socket, output_writer));
         let [pidfd, temporary_directory] = convert_to_array(channel.receive_status().await?)?;
         Ok(Sandbox {
             launcher: Some((channel, pipe::Receiver::from_owned_fd(output.into())?)),
@@ -219,7 +213,7 @@ impl SandboxPool {
             temporary_directory: Some(temporary_directory),
             memory_limit_bytes,
             cgroup: None,
-            zygote_namespaces: None,
+            is_clone: false,
             slot,
         })
     }
@@ -235,8 +229,7 @@ pub struct Sandbox {
     temporary_directory: Option<OwnedFd>,
     memory_limit_bytes: u64,
     cgroup: Option<InstanceCgroup>,
-    /// Present in a clone.
-    zygote_namespaces: Option<Weak<NamespacePool>>,
+    is_clone: bool,
     slot: Slot,
 }
 
@@ -273,7 +266,7 @@ impl Sandbox {
             (cgroup, member_files) = tokio::task::spawn_blocking(create_cgroup).await??;
             self.cgroup = Some(cgroup);
         }
-        let message = match self.zygote_namespaces.is_some() {
+        let message = match self.is_clone {
             true => program.nice_increment.to_le_bytes().into(),
             false => codec::encode(program),
         };
@@ -345,12 +338,12 @@ impl Sandbox {
 
     /// Kills its processes, and returns once they have exited.
     pub async fn destroy(self) {
-        let pool = self.zygote_namespaces.as_ref().and_then(Weak::upgrade);
-        let namespace = pool.as_ref().and_then(|_| open_network_namespace(&self).ok());
         self.send_signal(Signal::KILL);
         self.wait_for_exit().await;
-        pool.zip(namespace).into_iter().for_each(|(pool, namespace)| pool.add_namespace(namespace));
         // Removing a cgroup takes a machine-wide lock.
-        tokio::task::spawn_blocking(|| drop(self));
+        tokio::task::spawn_blocking(|| {
+            let mut sandbox = self;
+            sandbox.cgroup.take().map(InstanceCgroup::release_for_reuse)
+        });
     }
 }

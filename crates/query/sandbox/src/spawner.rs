@@ -160,7 +160,7 @@ fn run_sandbox(
     if !is_zygote {
         mount_temporary_directory(user_id, memory_limit_bytes)?;
     }
-    install_filter()?;
+    install_filter(is_zygote)?;
     let pidfd = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
     let directory = rustix::fs::open("/tmp", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     send_message(channel, &Status::Ok(()), &[pidfd.as_fd(), directory.as_fd()])?;

@@ -4,6 +4,9 @@
 //!
 //! All sandboxes can write to the node's FIFOs. No permitted call waits while it holds a FIFO's lock, as `splice`
 //! would, or changes its capacity, or adds a signal to each of the node's reads.
+//!
+//! The clones of a zygote share its IPC and network namespaces. They have no call for an object of the first, and no
+//! way to reach another's socket: `connect` is refused, and so are datagram sockets, which can send without it.
 
 use std::{collections::BTreeMap, env, io};
 
@@ -27,8 +30,7 @@ const PERMITTED_CALLS: &[c_long] = &[
     SYS_truncate, SYS_umask, SYS_unlinkat, SYS_utimensat, SYS_write, SYS_writev,
     // Memory
     SYS_brk, SYS_futex, SYS_madvise, SYS_membarrier, SYS_memfd_create, SYS_mmap, SYS_mprotect,
-    SYS_mremap, SYS_msync, SYS_munmap, SYS_semctl, SYS_semget, SYS_semop, SYS_semtimedop, SYS_shmat,
-    SYS_shmctl, SYS_shmdt, SYS_shmget,
+    SYS_mremap, SYS_msync, SYS_munmap,
     // Processes
     SYS_execve, SYS_exit, SYS_exit_group, SYS_getcpu, SYS_getegid, SYS_geteuid, SYS_getgid,
     SYS_getgroups, SYS_getpgid, SYS_getpid, SYS_getppid, SYS_getpriority, SYS_getrandom, SYS_getresgid,
@@ -48,6 +50,19 @@ const PERMITTED_CALLS: &[c_long] = &[
     // The setup of a sandbox. They need capabilities, which it drops before it reads its volume.
     SYS_capget, SYS_capset, SYS_mount, SYS_setgroups, SYS_setresgid, SYS_setresuid, SYS_umount2,
 ];
+/// Only a sandbox with its own IPC namespace has them. `initdb` needs them.
+const SYSTEM_V_CALLS: &[c_long] = &[
+    SYS_semctl,
+    SYS_semget,
+    SYS_semop,
+    SYS_semtimedop,
+    SYS_shmat,
+    SYS_shmctl,
+    SYS_shmdt,
+    SYS_shmget,
+];
+/// The bits of the argument of `socket` that are not flags.
+const SOCKET_TYPE_MASK: u64 = 0xf;
 #[cfg(target_arch = "x86_64")]
 #[rustfmt::skip]
 const ARCHITECTURE_CALLS: &[c_long] = &[
@@ -61,8 +76,8 @@ const ARCHITECTURE_CALLS: &[c_long] = &[
 const ARCHITECTURE_CALLS: &[c_long] = &[38, 84, 223];
 
 /// Applies to the calling thread and all that it starts. Requires `CAP_SYS_ADMIN` or `no_new_privs`.
-pub fn install_filter() -> Result<()> {
-    let mut program = compile_filter()?;
+pub fn install_filter(is_zygote: bool) -> Result<()> {
+    let mut program = compile_filter(is_zygote)?;
     let header = sock_fprog { len: program.len().try_into()?, filter: program.as_mut_ptr().cast() };
     // Without this flag, Linux before 5.16 disables speculative stores for the process.
     let flags = SECCOMP_FILTER_FLAG_SPEC_ALLOW;
@@ -72,8 +87,9 @@ pub fn install_filter() -> Result<()> {
     Ok(())
 }
 
-fn compile_filter() -> Result<BpfProgram> {
-    let numbers = PERMITTED_CALLS.iter().chain(ARCHITECTURE_CALLS);
+fn compile_filter(is_zygote: bool) -> Result<BpfProgram> {
+    let system_v_calls = if is_zygote { &[] } else { SYSTEM_V_CALLS };
+    let numbers = PERMITTED_CALLS.iter().chain(ARCHITECTURE_CALLS).chain(system_v_calls);
     let mut rules = BTreeMap::from_iter(numbers.map(|&number| (number, Vec::new())));
     // A call is permitted if it meets all conditions of one of its rules. Each compares the argument at an index.
     let create_rule = |conditions: &[(u8, SeccompCmpOp, u64)]| {
@@ -82,13 +98,13 @@ fn compile_filter() -> Result<BpfProgram> {
         });
         SeccompRule::new(conditions.collect::<Result<_, _>>()?)
     };
+    let stream_conditions =
+        &[(0, Eq, AF_UNIX as u64), (1, MaskedEq(SOCKET_TYPE_MASK), SOCK_STREAM as u64)];
     for (number, conditions) in [
         (SYS_clone, &[(0, MaskedEq(CLONE_NEWUSER as u64), 0)][..]),
         (SYS_unshare, &[(0, MaskedEq(CLONE_NEWUSER as u64), 0)]),
-        // Like `unshare`, it needs a capability.
-        (SYS_setns, &[(1, Eq, CLONE_NEWNET as u64)]),
-        (SYS_socket, &[(0, Eq, AF_UNIX as u64)]),
-        (SYS_socketpair, &[(0, Eq, AF_UNIX as u64)]),
+        (SYS_socket, stream_conditions),
+        (SYS_socketpair, stream_conditions),
         (SYS_fcntl, &[(1, Ne, F_SETPIPE_SZ as u64), (1, Ne, F_SETFL as u64)]),
         (SYS_fcntl, &[(1, Eq, F_SETFL as u64), (2, MaskedEq(O_ASYNC as u64), 0)]),
         (SYS_ioctl, &[(1, Ne, FIOASYNC)]),
@@ -108,10 +124,14 @@ mod tests {
     fn refuse_calls_that_the_server_does_not_need() {
         let check_calls = || {
             rustix::thread::set_no_new_privs(true).unwrap();
-            install_filter().unwrap();
+            install_filter(true).unwrap();
             for (number, first_argument, expected_errno) in [
-                (SYS_socket, AF_UNIX, EINVAL),
-                (SYS_socket, AF_NETLINK, ENOSYS),
+                (SYS_shmget, -1, ENOSYS),
+                (SYS_shmat, -1, ENOSYS),
+                (SYS_semget, -1, ENOSYS),
+                (SYS_msgsnd, -1, ENOSYS),
+                (SYS_mq_open, -1, ENOSYS),
+                (SYS_sethostname, -1, ENOSYS),
                 (SYS_connect, -1, ENOSYS),
                 (SYS_clone, CLONE_FS | CLONE_NEWNS, EINVAL),
                 (SYS_clone, CLONE_FS | CLONE_NEWUSER, ENOSYS),
@@ -132,6 +152,22 @@ mod tests {
                     Some(expected_errno),
                     "number={number}"
                 );
+            }
+            for (family, socket_type, expected_errno) in [
+                (AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, EPROTONOSUPPORT),
+                (AF_UNIX, SOCK_DGRAM, ENOSYS),
+                // The kernel treats it as a datagram socket.
+                (AF_UNIX, SOCK_RAW, ENOSYS),
+                (AF_NETLINK, SOCK_STREAM, ENOSYS),
+            ] {
+                let mut descriptors = [0; 2];
+                for number in [SYS_socket, SYS_socketpair] {
+                    // SAFETY: the protocol is invalid, and `descriptors` has space for a result.
+                    let result =
+                        unsafe { syscall(number, family, socket_type, -1, &raw mut descriptors) };
+                    let errno = io::Error::last_os_error().raw_os_error();
+                    assert_eq!((result, errno), (-1, Some(expected_errno)), "type={socket_type}");
+                }
             }
             for (number, command, argument, expected_errno) in [
                 (SYS_fcntl, F_GETFL, O_ASYNC, EBADF),

@@ -4,7 +4,7 @@
 //! cannot use the node's codec, so its two messages consist of little-endian fields:
 //!
 //! - To the zygote, in place of `CreateSandbox`: the user ID and group ID (`u32`), and the size of
-//!   `/tmp` (`u64`). A third descriptor is a network namespace for the clone.
+//!   `/tmp` (`u64`).
 //! - To the clone, in place of `Program`: `nice_increment` (`i32`).
 //!   Its descriptors are those of the cgroups, and then the files that it shares with the node.
 
@@ -16,7 +16,6 @@ use tokio::io::AsyncReadExt;
 
 use crate::{
     Program, Sandbox, SandboxPool, Slot, TenantCgroup, USER_IDS_PER_NODE, channel::CreateSandbox,
-    namespace_pool::NamespacePool,
 };
 
 /// Dropping it ends its process, but not its clones.
@@ -24,7 +23,6 @@ pub struct Zygote {
     pool: Arc<SandboxPool>,
     /// Present until it is dropped.
     process: Option<Sandbox>,
-    namespaces: Arc<NamespacePool>,
 }
 
 impl Zygote {
@@ -39,9 +37,9 @@ impl Zygote {
         let request =
             CreateSandbox { user_id: slot.get_user_id(), is_zygote: true, memory_limit_bytes };
         let process = pool
-            .request_sandbox(&pool.channel, &request.encode(), slot, memory_limit_bytes, None)
+            .request_sandbox(&pool.channel, &request.encode(), slot, memory_limit_bytes)
             .await?;
-        let mut zygote = Self { pool, process: None, namespaces: Arc::default() };
+        let mut zygote = Self { pool, process: None };
         let process = zygote.process.insert(process);
         if process::geteuid().is_root() {
             map_sandbox_users(process)?;
@@ -73,16 +71,10 @@ impl Zygote {
         let process = self.get_process();
         request.extend(process.memory_limit_bytes.to_le_bytes());
         let (channel, _) = process.launcher.as_ref().expect("a zygote keeps its channel");
-        let namespace = self.namespaces.take_namespace();
-        let request_sandbox = self.pool.request_sandbox(
-            channel,
-            &request,
-            slot,
-            process.memory_limit_bytes,
-            namespace,
-        );
+        let request_sandbox =
+            self.pool.request_sandbox(channel, &request, slot, process.memory_limit_bytes);
         let sandbox = process.resume_during(request_sandbox).await?;
-        Ok(Sandbox { zygote_namespaces: Some(Arc::downgrade(&self.namespaces)), ..sandbox })
+        Ok(Sandbox { is_clone: true, ..sandbox })
     }
 }
 

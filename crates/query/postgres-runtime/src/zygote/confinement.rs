@@ -1,5 +1,5 @@
 //! Moves a clone into a sandbox of its own. It inherits the zygote's root directory, resource limits,
-//! `no_new_privs` and user namespace.
+//! `no_new_privs`, and its user, network, IPC and UTS namespaces.
 
 use std::{
     ffi::{CStr, CString},
@@ -24,13 +24,8 @@ pub unsafe fn fork_into_pid_namespace() -> c_long {
     syscall(SYS_clone, flags, 0usize, 0usize, 0usize, 0usize)
 }
 
-/// `network_namespace` is that of an earlier clone, whose processes have exited.
-pub unsafe fn enter_namespaces(network_namespace: Option<File>) -> io::Result<()> {
-    match network_namespace {
-        Some(file) => check_result("setns", setns(file.as_raw_fd(), CLONE_NEWNET))?,
-        None => check_result("unshare", unshare(CLONE_NEWNET))?,
-    };
-    check_result("unshare", unshare(CLONE_NEWNS | CLONE_NEWIPC | CLONE_NEWUTS)).map(drop)
+pub unsafe fn enter_mount_namespace() -> io::Result<()> {
+    check_result("unshare", unshare(CLONE_NEWNS)).map(drop)
 }
 
 fn take_bytes<const N: usize>(message: &mut &[u8]) -> io::Result<[u8; N]> {

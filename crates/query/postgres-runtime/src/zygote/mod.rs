@@ -9,13 +9,15 @@
 pub mod background_processes;
 mod confinement;
 mod control_file;
+mod deferred_libraries;
 mod descriptors;
+mod faults;
 mod huge_pages;
 mod interposed;
-mod library_data;
 mod messages;
 mod predicate_locks;
 mod shared_memory;
+mod system_v;
 
 use std::{
     env,
@@ -67,21 +69,21 @@ unsafe fn serve_clone_requests() -> io::Result<()> {
     PROCESS_ROLE.set(ProcessRole::ClonedPostmaster);
     let image = MemoryImage::capture()?;
     load_default_locale();
-    library_data::remap_library_data()?;
     descriptors::check_all_are_replaceable()?;
+    faults::install_handler()?;
+    deferred_libraries::unmap_libraries()?;
     confinement::remove_placeholder()?;
     confinement::prepare_temporary_directory()?;
     prctl(PR_SET_NAME, c"postgres-zygote".as_ptr());
     send_success(STDIN_FILENO, [])?;
     loop {
-        let Some((request, mut files)) = receive_message(STDIN_FILENO)? else { _exit(0) };
-        let network_namespace = (files.len() > 2).then(|| files.remove(2));
+        let Some((request, files)) = receive_message(STDIN_FILENO)? else { _exit(0) };
         // If a step fails, the node reads the end of the clone's channel.
         let Ok([channel, output]) = <[File; 2]>::try_from(files) else { continue };
         if confinement::fork_into_pid_namespace() == 0 {
             descriptors::replace_standard_streams(output)?;
             let memory_files = MemoryImage::create_files()?;
-            confinement::enter_namespaces(network_namespace)?;
+            confinement::enter_mount_namespace()?;
             // Only the instance of an unprotected branch has a lower priority.
             if confinement::enter_sandbox(&request, channel.as_raw_fd())? > 0 {
                 background_processes::enable_deferral()?;

@@ -6,7 +6,7 @@
 
 use std::{
     ffi::CStr,
-    io, mem,
+    io,
     ops::Range,
     os::{fd::AsRawFd, unix::fs::FileExt},
     ptr, slice,
@@ -81,14 +81,9 @@ impl PredicateLockTables {
         ]))
     }
 
-    /// Runs in a clone, once it has its own segment. Its children inherit the protection and the handler.
+    /// Runs in a clone, once it has its own segment. Its children inherit the protection.
     pub unsafe fn restore_on_access(self) -> io::Result<()> {
         INACCESSIBLE_TABLES.set(Some((self, map_shared_memory(None)?)));
-        let mut action: sigaction = mem::zeroed();
-        (action.sa_sigaction, action.sa_flags) = (handle_fault as *const () as usize, SA_SIGINFO);
-        // Other processes wait for the copy, so no other handler may interrupt it.
-        sigfillset(&mut action.sa_mask);
-        check_result("sigaction", sigaction(SIGSEGV, &action, ptr::null_mut()))?;
         self.set_protection(PROT_NONE).map_err(io::Error::from_raw_os_error)
     }
 
@@ -102,30 +97,20 @@ impl PredicateLockTables {
     }
 }
 
-unsafe extern "C" fn handle_fault(_: c_int, info: &siginfo_t, _: *mut c_void) {
-    let errno = *__errno_location();
-    // A signal that a process has sent has no address.
-    let is_table = |tables: PredicateLockTables| {
-        info.si_code > 0 && tables.contains_address(info.si_addr().addr())
-    };
-    match INACCESSIBLE_TABLES.take() {
-        Some((tables, state))
-            if is_table(tables) && tables.set_protection(PROT_READ | PROT_WRITE).is_ok() =>
-        {
-            if !state.has_begun.swap(true, SeqCst) {
-                for Table { address, content } in tables.0 {
-                    address.copy_from_nonoverlapping(content.as_ptr(), content.len());
-                }
-                state.is_complete.store(true, SeqCst);
-            }
-            while !state.is_complete.load(SeqCst) {
-                nanosleep(&COPY_POLL_INTERVAL, ptr::null_mut());
-            }
-        }
-        _ => {
-            signal(SIGSEGV, SIG_DFL);
-            raise(SIGSEGV);
-        }
+/// Runs in the handler of `SIGSEGV`. Returns whether `address` has become accessible.
+pub unsafe fn restore_tables(address: usize) -> bool {
+    let Some((tables, state)) = INACCESSIBLE_TABLES.take() else { return false };
+    if !tables.contains_address(address) || tables.set_protection(PROT_READ | PROT_WRITE).is_err() {
+        return false;
     }
-    *__errno_location() = errno;
+    if !state.has_begun.swap(true, SeqCst) {
+        for Table { address, content } in tables.0 {
+            address.copy_from_nonoverlapping(content.as_ptr(), content.len());
+        }
+        state.is_complete.store(true, SeqCst);
+    }
+    while !state.is_complete.load(SeqCst) {
+        nanosleep(&COPY_POLL_INTERVAL, ptr::null_mut());
+    }
+    true
 }

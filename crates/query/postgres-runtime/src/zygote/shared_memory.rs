@@ -129,18 +129,8 @@ impl MemoryImage {
         }
         self.predicate_lock_tables.restore_on_access()?;
         huge_pages::use_huge_buffers();
-        replace_system_v_segment()
+        // At its shutdown, the server removes the control segment by this name.
+        let handle = (*UsedShmemSegAddr.cast::<PGShmemHeader>()).dsm_control;
+        File::create(format!("/dev/shm/PostgreSQL.{handle}")).map(drop)
     }
-}
-
-/// The segment has only a header. The server removes it by its ID, which is equal for the first segment
-/// of every IPC namespace.
-unsafe fn replace_system_v_segment() -> io::Result<()> {
-    let address = UsedShmemSegAddr.cast::<PGShmemHeader>();
-    let header = address.read();
-    let id = check_result("shmget", shmget(IPC_PRIVATE, size_of_val(&header), 0o600))?;
-    check_result("shmat", shmat(id, address.cast(), SHM_REMAP) as isize)?;
-    address.write(header);
-    // At its shutdown, the server removes the control segment by this name.
-    File::create(format!("/dev/shm/PostgreSQL.{}", header.dsm_control)).map(drop)
 }
