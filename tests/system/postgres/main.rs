@@ -388,6 +388,7 @@ fn main() -> ExitCode {
         zygotes::keep_a_zygote_only_for_repeated_starts: [15],
         zygotes::refuse_an_invalid_control_file: [15, 18],
         zygotes::replace_zygote_after_an_upgrade: [15],
+        zygotes::start_the_checkpointer_on_demand: [15, 18],
         zygotes::start_background_processes_on_demand: [15, 18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()

@@ -55,10 +55,18 @@ pub async fn find_processes(fixture: &Fixture, session: &Client) -> [Pid; 2] {
 /// The session's instance must be the first node's only one.
 pub async fn find_checkpointer(fixture: &Fixture, session: &Client) -> Pid {
     let sql = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
-    let inner_pid = Some(run_query(session, sql).await);
+    // A wait with a timeout starts a deferred checkpointer.
+    let is_running =
+        async || !run_query(session, &format!("SELECT pg_sleep(0.01); {sql}")).await.is_empty();
+    wait_until(is_running, TEST_TIMEOUT).await;
     let [postmaster, _] = find_processes(fixture, session).await;
-    let mut pids = list_children(postmaster).into_iter();
-    pids.find(|&pid| read_status_field(pid, "NSpid:") == inner_pid).unwrap()
+    find_child(postmaster, &run_query(session, sql).await)
+}
+
+/// `inner_pid` is its ID within the instance.
+pub fn find_child(postmaster: Pid, inner_pid: &str) -> Pid {
+    let has_inner_pid = |&pid: &Pid| read_status_field(pid, "NSpid:").as_deref() == Some(inner_pid);
+    list_children(postmaster).into_iter().find(has_inner_pid).unwrap()
 }
 
 /// The login waits for the stop of the instance that it has evicted, whose checkpointer is paused.

@@ -9,7 +9,7 @@ use tokio_postgres::Client;
 
 use crate::{
     fixture::*,
-    sessions::{find_checkpointer, find_processes, read_status_field},
+    sessions::{find_checkpointer, find_child, read_status_field},
     volume_files::VolumeFiles,
 };
 
@@ -133,7 +133,7 @@ pub async fn map_libraries_at_their_first_use(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let parent_session = fixture.connect(0, "main").await;
     run_query(&parent_session, "CREATE TABLE items (id integer PRIMARY KEY, name text)").await;
-    fixture.fork_branch("main", "fork", None).await;
+    let (_first_session, postmaster) = start_fork(&fixture, "fork").await;
     for (sql, expected_result) in [
         ("SELECT (xpath('/a/text()', '<a>b</a>'))[1]", "b"),
         ("SELECT 'a' < 'B' COLLATE \"en-x-icu\"", "t"),
@@ -142,7 +142,7 @@ pub async fn map_libraries_at_their_first_use(major_version: u8) -> TestResult {
     ] {
         let session = fixture.connect(0, "fork").await;
         run_query(&session, "INSERT INTO items SELECT count(*), 'a' FROM items").await;
-        let [_, backend] = find_processes(&fixture, &session).await;
+        let backend = find_child(postmaster, &run_query(&session, "SELECT pg_backend_pid()").await);
         let has_library = || read_process_file(backend, "maps").contains("libxml2");
         assert!(!has_library());
         assert_eq!(run_query(&session, sql).await, expected_result);
@@ -237,6 +237,32 @@ pub async fn replace_zygote_after_an_upgrade(major_version: u8) -> TestResult {
     let (_third_session, third) = start_fork(&fixture, "third").await;
     let [first, second, third] = [first, second, third].map(read_program_address);
     assert!(first == second && second != third, "addresses: {first}, {second}, {third}");
+    Ok(())
+}
+
+pub async fn start_the_checkpointer_on_demand(major_version: u8) -> TestResult {
+    const COUNT_CHECKPOINTERS: &str =
+        "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
+    let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items (id integer)").await;
+    // The last one passes `max_wal_size` with few records, and does not wait for its checkpoint.
+    let write_much_wal = "SELECT count(pg_logical_emit_message(true, 'a', repeat('a', 4000000))) \
+                           FROM generate_series(1, 40)";
+    for (index, sql) in [
+        "CHECKPOINT",
+        "DROP TABLE items",
+        "CREATE DATABASE other STRATEGY file_copy",
+        write_much_wal,
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let (session, _) = start_fork(&fixture, &format!("fork-{index}")).await;
+        assert_eq!(run_query(&session, COUNT_CHECKPOINTERS).await, "0");
+        run_query(&session, sql).await;
+        let has_checkpointer = async || run_query(&session, COUNT_CHECKPOINTERS).await == "1";
+        wait_until(has_checkpointer, TEST_TIMEOUT).await;
+    }
     Ok(())
 }
 

@@ -5,13 +5,15 @@ use std::{
     fs::File,
     os::fd::{AsRawFd, BorrowedFd, RawFd},
     ptr, slice,
+    time::Duration,
 };
 
 use libc::*;
 
 use super::{
-    PROCESS_ROLE, ProcessRole, background_processes, descriptors, exit_on_error, huge_pages,
-    serve_clone_requests,
+    PROCESS_ROLE, ProcessRole,
+    background_processes::{self, prepare_sleep},
+    descriptors, exit_on_error, huge_pages, serve_clone_requests,
     shared_memory::{self, Mapping},
 };
 use crate::{
@@ -67,6 +69,50 @@ unsafe extern "C" fn kill(pid: c_int, signal: c_int) -> c_int {
     background_processes::record_signal(pid, signal);
     // A signal handler can call this function, and must not call `dlsym`.
     syscall(SYS_kill, pid, signal) as c_int
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn epoll_wait(
+    descriptor: RawFd,
+    events: *mut c_void,
+    max_count: c_int,
+    mut timeout_millis: c_int,
+) -> c_int {
+    type Signature = unsafe extern "C" fn(RawFd, *mut c_void, c_int, c_int) -> c_int;
+    if let Ok(millis @ 1..) = timeout_millis.try_into() {
+        timeout_millis = prepare_sleep(Duration::from_millis(millis)).as_millis() as c_int;
+    }
+    find_original!(c"epoll_wait", Signature)(descriptor, events, max_count, timeout_millis)
+}
+
+/// `pg_usleep` calls it since version 16, and may return early.
+#[cfg(not(feature = "postgres15"))]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn nanosleep(time: &timespec, remainder: *mut timespec) -> c_int {
+    type Signature = unsafe extern "C" fn(&timespec, *mut timespec) -> c_int;
+    let original = find_original!(c"nanosleep", Signature);
+    if !remainder.is_null() || time.tv_sec != 0 {
+        return original(time, remainder);
+    }
+    let tv_nsec = prepare_sleep(Duration::from_nanos(time.tv_nsec as u64)).as_nanos() as _;
+    original(&timespec { tv_nsec, ..*time }, remainder)
+}
+
+/// `pg_usleep` of version 15 calls it without descriptors.
+#[cfg(feature = "postgres15")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn select(
+    count: c_int,
+    readers: usize,
+    writers: usize,
+    errors: usize,
+    timeout: *mut timeval,
+) -> c_int {
+    type Signature = unsafe extern "C" fn(c_int, usize, usize, usize, *mut timeval) -> c_int;
+    if let Some(time) = timeout.as_mut().filter(|it| count == 0 && it.tv_sec == 0) {
+        time.tv_usec = prepare_sleep(Duration::from_micros(time.tv_usec as u64)).as_micros() as _;
+    }
+    find_original!(c"select", Signature)(count, readers, writers, errors, timeout)
 }
 
 /// Each child of the postmaster calls it, so that one signal reaches its own children too. A session would also get
