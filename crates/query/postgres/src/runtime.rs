@@ -67,6 +67,9 @@ impl Runtime {
                 &installations,
                 &service.options.list_extensions(),
             ),
+            frequent_executables: (installations.iter())
+                .flat_map(|it| it.bin_directory.join("postgres").canonicalize())
+                .collect(),
             doorbell_directory,
             relcache_directory: relcache_directory.clone(),
             memory_limit_bytes: service.options.memory_limit_bytes,

@@ -29,6 +29,9 @@ pub struct SpawnerConfig {
     pub read_only_paths: Vec<PathBuf>,
     /// Files below those paths, each with a text that a sandbox sees after its content.
     pub file_suffixes: Vec<(PathBuf, String)>,
+    /// Executables below those paths that run very often. A sandbox sees a copy in huge pages, until the host
+    /// removes or replaces the file.
+    pub frequent_executables: Vec<PathBuf>,
     /// Has the FIFOs through which an instance announces its requests.
     pub doorbell_directory: PathBuf,
     /// Has the descriptors of the system catalogs. The node can add files to it later.

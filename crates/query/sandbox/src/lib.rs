@@ -8,6 +8,7 @@
 mod cgroups;
 mod channel;
 mod headroom;
+mod huge_executable;
 mod memory_gauge;
 mod process_tree;
 mod root;

@@ -4,8 +4,11 @@
 use std::{
     ffi::CString,
     fs::{self, File},
-    io,
-    os::unix::{ffi::OsStrExt, fs::symlink},
+    io::{self, Write},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{OpenOptionsExt, symlink},
+    },
     path::Path,
 };
 
@@ -17,10 +20,11 @@ use rustix::{
     process,
 };
 
-use crate::channel::SpawnerConfig;
+use crate::{channel::SpawnerConfig, huge_executable::align_segments};
 
 pub const DATA_DIRECTORY: &str = "/data";
 pub const FILES_DIRECTORY: &str = "/pagefork";
+const TMPFS_FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
 /// Builds the root that every sandbox inherits, and detaches the host's. Requires a mount namespace
 /// of its own.
@@ -28,6 +32,8 @@ pub fn enter_root(config: &SpawnerConfig, files: &[(String, Vec<u8>)]) -> Result
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("cannot make the mounts private")?;
     mount_tmpfs(&config.root_directory, "mode=755")?;
+    // A kernel without huge pages refuses the option.
+    let _ = mount::mount_remount(&config.root_directory, TMPFS_FLAGS, c"huge=within_size");
     process::chdir(&config.root_directory)?;
     process::umask(Mode::from_raw_mode(0o022));
     for directory in [DATA_DIRECTORY, FILES_DIRECTORY, "/dev", "/etc", "/tmp"] {
@@ -45,8 +51,10 @@ pub fn enter_root(config: &SpawnerConfig, files: &[(String, Vec<u8>)]) -> Result
     }
     for (path, suffix) in config.file_suffixes.iter().filter(|(path, _)| strip_root(path).exists())
     {
-        mount_extended_copy(path, suffix)
-            .with_context(|| format!("cannot replace {}", path.display()))?;
+        mount_changed_copy(path, |content| content.extend(suffix.bytes()))?;
+    }
+    for path in config.frequent_executables.iter().filter(|path| strip_root(path).exists()) {
+        mount_changed_copy(path, |content| _ = align_segments(content))?;
     }
     for (source, target) in [
         (&config.doorbell_directory, DOORBELL_DIRECTORY),
@@ -81,8 +89,7 @@ fn strip_root(path: &Path) -> &Path {
 }
 
 fn mount_tmpfs(directory: &Path, options: &str) -> Result<()> {
-    let flags = MountFlags::NOSUID | MountFlags::NODEV;
-    mount::mount("tmpfs", directory, "tmpfs", flags, CString::new(options)?.as_c_str())
+    mount::mount("tmpfs", directory, "tmpfs", TMPFS_FLAGS, CString::new(options)?.as_c_str())
         .with_context(|| format!("cannot mount a tmpfs on {}", directory.display()))
 }
 
@@ -102,13 +109,22 @@ fn bind_read_only(path: &Path) -> io::Result<()> {
     set_read_only(target, libc::AT_RECURSIVE)
 }
 
-/// Covers the sandboxes' view of the host's `path` with a copy that ends in `suffix`.
-fn mount_extended_copy(path: &Path, suffix: &str) -> io::Result<()> {
-    let copy_path = strip_root(FILES_DIRECTORY.as_ref()).join(strip_root(path));
-    fs::create_dir_all(copy_path.parent().unwrap_or(&copy_path))?;
-    fs::write(&copy_path, [&fs::read(path)?, suffix.as_bytes()].concat())?;
-    mount::mount_bind(&copy_path, strip_root(path))?;
-    set_read_only(strip_root(path), 0)
+/// Covers the sandboxes' view of the host's `path` with a copy.
+fn mount_changed_copy(path: &Path, change_content: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+    let mount_copy = || {
+        let mut content = fs::read(path)?;
+        change_content(&mut content);
+        let copy_path = strip_root(FILES_DIRECTORY.as_ref()).join(strip_root(path));
+        fs::create_dir_all(copy_path.parent().unwrap_or(&copy_path))?;
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o755).open(&copy_path)?;
+        // Only the part within its size gets huge pages.
+        file.set_len(content.len() as u64)?;
+        file.write_all(&content)?;
+        mount::mount_bind(&copy_path, strip_root(path))?;
+        set_read_only(strip_root(path), 0)
+    };
+    mount_copy().with_context(|| format!("cannot replace {}", path.display()))
 }
 
 /// Unlike a remount, this keeps the flags that a user namespace is not permitted to clear.
