@@ -1,5 +1,5 @@
 //! Replaces the server's System V segment with private memory, so that clones need no IPC namespace. The segment has
-//! only a header, which the postmaster uses to detect another server on its data directory.
+//! only a header, because `shared_memory_type` is `mmap`. The postmaster uses it to detect another server on its data directory.
 
 use std::ptr;
 
