@@ -32,6 +32,7 @@ mod logical_replication;
 mod logs;
 mod neighbors;
 mod passwords;
+mod pinned_branches;
 mod preloading;
 mod random_recovery;
 mod recovery;
@@ -358,6 +359,8 @@ fn main() -> ExitCode {
         storage_quota::count_and_keep_the_rows_of_a_fork: [18],
         preloading::read_no_outdated_or_foreign_page: [15, 18],
         templates::share_neither_identifier_nor_data: [15, 18],
+        pinned_branches::keep_the_owner_through_a_pause_and_a_restart: [15],
+        pinned_branches::read_while_the_log_is_paused_and_notice_the_deletion: [18],
         throwaways::keep_sequences_and_rows_across_stops: [15, 18],
         throwaways::restart_without_copying: [15, 18],
         diffs::read_one_state_beside_a_migration: [15, 18],

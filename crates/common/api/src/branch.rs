@@ -35,6 +35,10 @@ pub struct CreateBranchRequest {
     /// Creates an orphan with the empty database of a new tenant. The token must be able to fork `parent`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub empty: bool,
+    /// Keeps the fork on one query node, which answers without asking the log. Requires a TTL, and excludes
+    /// `replace`, `orphan` and `empty`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub pinned: bool,
 }
 
 impl CreateBranchRequest {
@@ -110,6 +114,9 @@ pub struct Branch {
     pub head_lsn: u64,
     pub logical_bytes: u64,
     pub protected: bool,
+    /// A pinned branch cannot be reset or replaced, and keeps its TTL.
+    #[serde(default)]
+    pub pinned: bool,
     /// Whether the request's token may delete the branch and change its TTL, unless it is protected.
     #[serde(default)]
     pub may_delete: bool,

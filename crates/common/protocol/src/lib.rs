@@ -19,6 +19,7 @@ pub mod lookup;
 pub mod metrics;
 pub mod ownership;
 pub mod passwords;
+pub mod pinned_branches;
 pub mod policy;
 pub mod quota;
 pub mod record;

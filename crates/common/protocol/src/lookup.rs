@@ -84,6 +84,10 @@ pub struct SnapshotInfo {
     pub has_lost_fork_point: bool,
     /// Set instead of a grant of the lock, if another node than `LockRequest::node_id` is the branch's committer.
     pub committer_id: Option<NodeId>,
+    /// See [`crate::pinned_branches`].
+    pub is_pinned: bool,
+    /// The epoch of a pinned branch's owner, if it has one.
+    pub pinned_epoch: Option<Lsn>,
 }
 
 /// Returns the update for a record whose tenant moved before the response. `None` for a purged tenant.

@@ -15,6 +15,8 @@ pub struct TenantPolicy {
     pub needs_snapshot_leases: bool,
     /// Whether the engine has buffers of its own, so that a query node's cache has few hits for each miss.
     pub caches_compressed_pages: bool,
+    /// Whether every branch needs an owner, which checks its ownership at each login. Otherwise only pinned ones have one.
+    pub requires_owner: bool,
     /// The bit of a commit's `engine_tag` that marks a client's transaction, or 0 without background commits.
     transaction_mask: u64,
     decode_fields: fn(TimelineAttributes) -> CommitFields,
@@ -38,6 +40,7 @@ impl Engine {
                 allows_nested_names: false,
                 needs_snapshot_leases: true,
                 caches_compressed_pages: false,
+                requires_owner: false,
                 transaction_mask: 0,
                 decode_fields: |attributes| CommitFields {
                     used_page_count: attributes.page_count,
@@ -51,6 +54,7 @@ impl Engine {
                 // Only its owner reads a branch, at the head or the fork point.
                 needs_snapshot_leases: false,
                 caches_compressed_pages: true,
+                requires_owner: true,
                 transaction_mask: PostgresTag::TRANSACTION_BIT,
                 decode_fields: |attributes| {
                     let tag = PostgresTag::from(attributes.engine_tag);

@@ -129,7 +129,8 @@ pub struct AppendRecord {
     pub idempotency_key: Option<IdempotencyKey>,
     pub record: Record,
     /// For a `Commit` or `AcquireOwnership`, the `undelete_lsn` of the snapshot that it builds on. It is
-    /// rejected with `TimelineReplaced` unless the timeline still has that value.
+    /// rejected with `TimelineReplaced` unless the timeline still has that value. While a pinned SQLite branch
+    /// has an owner, a commit must have that owner's epoch here instead, and is otherwise rejected with `HeadMoved`.
     pub undelete_lsn: Option<Lsn>,
     /// The leader releases this branch lock once the catalog has accepted the record.
     pub release_lock: Option<LockOwner>,
@@ -267,6 +268,8 @@ pub enum Record {
     AddUploadedChunk(ChunkReference),
     /// Changes the settings of a branch's instance, or without `branch` the tenant's. Outcome: `Done`.
     ConfigureInstances { branch: Option<String>, update: Box<InstanceSettingsUpdate> },
+    /// A `Fork` with `TtlOrigin::Pinned`, which requires a TTL. Outcome: `Branch`.
+    PinnedFork(Fork),
 }
 
 /// Selects restorable timelines.
@@ -338,11 +341,24 @@ impl Record {
         }
     }
 
+    /// Returns the name that the record requests for a new branch.
+    pub fn get_new_branch_name(&self) -> Option<&str> {
+        match self.strip_precondition() {
+            Self::Fork(fork)
+            | Self::PinnedFork(fork)
+            | Self::ReplaceBranch(fork)
+            | Self::CreateOrphan { fork, .. } => fork.name.as_deref(),
+            Self::RestoreBranch { name, new_name, .. } => Some(new_name.as_ref().unwrap_or(name)),
+            _ => None,
+        }
+    }
+
     /// Returns whether the record counts against `branch_ops_per_second`.
     pub fn is_branch_operation(&self) -> bool {
         matches!(
             self,
             Self::Fork(_)
+                | Self::PinnedFork(_)
                 | Self::ReplaceBranch(_)
                 | Self::CreateOrphan { .. }
                 | Self::UpdateBranch { .. }
@@ -478,7 +494,7 @@ pub enum RecordOutcome {
     },
     Committed(Lsn),
     StageBegun(StageId),
-    /// `epoch` is also the timeline's new head.
+    /// `epoch` is also the timeline's new head, except on a pinned SQLite branch.
     OwnershipAcquired {
         epoch: Lsn,
         attributes: TimelineAttributes,

@@ -185,6 +185,14 @@ pub enum TtlOrigin {
     Creation,
     /// The branch was permanent before.
     Update,
+    /// Like `Creation`, for a pinned branch. See [`crate::pinned_branches`].
+    Pinned,
+}
+
+impl TtlOrigin {
+    pub fn is_throwaway(self) -> bool {
+        matches!(self, Self::Creation | Self::Pinned)
+    }
 }
 
 /// A deleted branch, or a timeline that a reset replaced, while it can be restored.

@@ -122,7 +122,15 @@ async fn serve_endpoint(
         }
         false => None,
     };
-    let request = HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
+    let request = HttpRequest {
+        target,
+        endpoint,
+        client_kind,
+        session_url,
+        body,
+        is_forwarded: false,
+        _permit: permit,
+    };
     // Frees them while they are still in the CPU's cache.
     (parts.headers, parts.uri) = Default::default();
     // A pinned stream has passed the lookups, and could commit after a refused `ROLLBACK TO`.

@@ -20,6 +20,8 @@ pub struct HttpRequest {
     /// Present for the Rust and Python clients.
     pub session_url: Option<SessionUrl>,
     pub body: Bytes,
+    /// Whether another query node has sent it.
+    pub is_forwarded: bool,
     /// Covers `body`.
     pub _permit: Permit,
 }

@@ -9,7 +9,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use pagefork_executor::reach_sql_thread;
-use pagefork_protocol::cluster::NodeState;
+use pagefork_protocol::{cluster::NodeState, tenant::Position};
 use pagefork_sqlite::{Abort, ControlStatement, SqlError, SqlResult};
 use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{ErrorCode, Result, error};
@@ -329,8 +329,20 @@ async fn resume_stream(
     let target = &request.target;
     let baton = baton.as_ref().map(|Text(text)| &**text).or(request.get_url_baton());
     let baton = baton.map(|text| service.baton_cipher.decode_baton(target, text));
+    let baton = baton.transpose()?;
+    if !matches!(baton, Some(Baton::Pinned { .. }))
+        && !request.is_forwarded
+        && target.position == Position::Head
+        && let Some(address) = service.engine.find_pinned_owner(&target.branch).await
+    {
+        match Box::pin(forwarding::forward_request(service, address, request)).await {
+            // The request was not sent. This node can still read, and explains why it cannot write.
+            Err(error) if error.code == ErrorCode::Unavailable => {}
+            reply => return Ok(Err(reply?)),
+        }
+    }
     let mut is_outcome_known = true;
-    let state = match baton.transpose()? {
+    let state = match baton {
         None => StreamState::default(),
         Some(Baton::Portable(state)) => state,
         Some(Baton::OutcomeUnknown(state)) => {

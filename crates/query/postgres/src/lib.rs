@@ -337,6 +337,7 @@ impl PostgresService {
         let principal = Principal::Admin;
         let parent_name = match record {
             Record::Fork(Fork { parent, position: Position::Head, .. })
+            | Record::PinnedFork(Fork { parent, position: Position::Head, .. })
             | Record::ReplaceBranch(Fork { parent, position: Position::Head, .. })
             | Record::ResetBranch { source: parent, position: Position::Head, .. } => {
                 Some(parent.clone())
@@ -362,6 +363,7 @@ impl PostgresService {
         let source_name = match record {
             _ if branch.engine == Engine::Sqlite => None,
             Record::Fork(fork)
+            | Record::PinnedFork(fork)
             | Record::ReplaceBranch(fork)
             | Record::CreateOrphan { fork, is_empty: false } => Some(fork.parent.clone()),
             Record::ResetBranch { source, .. } => Some(source.clone()),

@@ -3,6 +3,9 @@
 //! Invariant: no response leaves before the catalog has confirmed this node's ownership at a time after
 //! the last request arrived. This does not depend on clocks, and the confirmation runs while the
 //! statement does. The response to `BEGIN` is exempt, because it says nothing about the data.
+//!
+//! A pinned branch has no other owner to be stale against. Its confirmations only bound how long it outlives
+//! its deletion, so one suffices for [`MAX_VALIDATION_AGE`].
 
 use std::{
     convert::Infallible,
@@ -11,6 +14,7 @@ use std::{
 };
 
 use pagefork_platform::Stream;
+use pagefork_protocol::pinned_branches::{MAX_VALIDATION_AGE, REVALIDATION_AGE};
 use pagefork_rpc::absorb_self_wakes;
 use pagefork_scheduler::{RequestKind, Stage, StageTimes, record_request};
 use pagefork_types::Result;
@@ -43,7 +47,9 @@ struct Relay<'a> {
     protocol: &'a ProtocolState,
     /// The ownership must be confirmed after this time before the next response.
     required_time: Mutex<Option<Instant>>,
-    /// The last `required_time` that this session has confirmed.
+    /// The argument of the next confirmation. It is never before `required_time`.
+    requested_time: Mutex<Option<Instant>>,
+    /// The last `requested_time` that this session has confirmed.
     confirmed_time: watch::Sender<Option<Instant>>,
     /// The arrival of the first request since the last response.
     arrival_time: Mutex<Option<Instant>>,
@@ -67,6 +73,7 @@ pub async fn relay_session(
         token,
         protocol,
         required_time: Mutex::default(),
+        requested_time: Mutex::default(),
         confirmed_time: watch::Sender::default(),
         arrival_time: Mutex::default(),
         new_request: Notify::new(),
@@ -114,15 +121,28 @@ impl Relay<'_> {
         self.token.confirm_token().await?;
         self.protocol.record_request(bytes);
         let now = Instant::now();
-        *self.required_time.lock() = Some(now);
         self.arrival_time.lock().get_or_insert(now);
+        self.request_confirmation(now);
+        // A backend that has exited may have left an error for the client.
+        let _ = send_bytes(backend, bytes).await;
+        Ok(())
+    }
+
+    fn request_confirmation(&self, arrival_time: Instant) {
+        let volume = &self.instance.server.volume;
+        let (required_time, requested_time) = match volume.is_pinned() {
+            true => (arrival_time - MAX_VALIDATION_AGE, arrival_time - REVALIDATION_AGE),
+            false => (arrival_time, arrival_time),
+        };
+        *self.required_time.lock() = Some(required_time);
+        if volume.is_confirmed_after(requested_time) {
+            return;
+        }
+        *self.requested_time.lock() = Some(requested_time);
         self.new_request.notify_one();
         if self.is_confirmation_unused.swap(false, Relaxed) {
             self.confirmation_restart.notify_waiters();
         }
-        // A backend that has exited may have left an error for the client.
-        let _ = send_bytes(backend, bytes).await;
-        Ok(())
     }
 
     /// Returns when the backend has closed its connection.
@@ -194,7 +214,7 @@ impl Relay<'_> {
     async fn confirm_requests(&self) -> Result<Infallible> {
         loop {
             self.new_request.notified().await;
-            let time = self.required_time.lock().expect("a request has arrived");
+            let time = self.requested_time.lock().expect("a request has arrived");
             tokio::select! {
                 biased;
                 () = self.confirmation_restart.notified() => continue,

@@ -8,7 +8,9 @@ use std::{
 
 use futures_util::{FutureExt, TryFutureExt};
 use pagefork_platform::Stream;
-use pagefork_protocol::ownership::NodeLeaseState;
+use pagefork_protocol::{
+    ownership::NodeLeaseState, pinned_branches::create_unreachable_pinned_owner_error,
+};
 use pagefork_rpc::Router;
 use pagefork_scheduler::{RequestKind, Stage, StageFutureExt};
 use pagefork_store_client::ConnectionPermit;
@@ -45,6 +47,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_FORWARD_COUNT: u8 = 3;
 /// Bounds the attempts to reach an owner whose lease does not expire. After an outage, an expiry takes 10 s.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(30);
+/// Like [`FORWARDING_TIMEOUT`], for a pinned branch. No takeover can follow.
+const PINNED_FORWARDING_TIMEOUT: Duration = Duration::from_secs(2);
 const FORWARDING_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// After its instance has ended, a client has this long to read the remaining responses.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -219,6 +223,21 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
             logical_replication::check_is_enabled(&info)?;
         }
         match info.owner.as_ref().filter(|owner| owner.address != service.address) {
+            // A restarted owner has no lease until this login reaches it.
+            Some(owner) if info.snapshot.is_pinned => {
+                match RemoteSession::open(service, &owner.address, request, failure_count).await {
+                    Ok(session) => return Ok(Route::Remote(session)),
+                    Err(error) => tracing::debug!(owner.address, %error, "cannot forward a login"),
+                }
+                if first_failure_time.get_or_insert_with(Instant::now).elapsed()
+                    >= PINNED_FORWARDING_TIMEOUT
+                {
+                    return Err(create_unreachable_pinned_owner_error(&request.branch.name));
+                }
+                failure_count += 1;
+                time::sleep(FORWARDING_RETRY_DELAY).await;
+                continue;
+            }
             Some(owner) if info.owner_lease != NodeLeaseState::Expired => {
                 let node_lease = service.client.hold_node_lease(tenant_id, &service.address);
                 let result = tokio::select! {

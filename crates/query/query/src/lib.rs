@@ -184,6 +184,7 @@ pub async fn start_query_node(
     client.enable_forwarding(address.clone(), router, move |branch, write| {
         committer.clone().run_write(branch, write)
     });
+    client.enable_pinning(address.clone(), router);
     let server = HttpServer::new(
         authenticator.clone(),
         hrana.clone(),
@@ -198,7 +199,7 @@ pub async fn start_query_node(
         environment,
         cluster: cluster.clone(),
         address,
-        client,
+        client: client.clone(),
         authenticator,
         audit_queue,
         engine: engine.clone(),
@@ -226,7 +227,7 @@ pub async fn start_query_node(
         .merge(postgres_tunnel::create_router(postgres_routes.clone()))
         .merge(postgres_http::create_router(postgres_routes));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
-    Ok(QueryNode { cluster, shutdown, postgres })
+    Ok(QueryNode { cluster, client, shutdown, postgres })
 }
 
 /// Returns `url` without a trailing slash.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use pagefork_hrana::WorkTracker;
 use pagefork_membership::Cluster;
 use pagefork_postgres::PostgresService;
+use pagefork_store_client::Client;
 use tokio::time;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -31,6 +32,7 @@ pub(crate) struct ShutdownState {
 /// A handle to a running query node. Dropping it does not stop the node.
 pub struct QueryNode {
     pub(crate) cluster: Cluster,
+    pub(crate) client: Client,
     pub(crate) shutdown: ShutdownState,
     pub(crate) postgres: PostgresService,
 }
@@ -58,7 +60,11 @@ impl QueryNode {
                 (connections.len(), sql_work.get_work_count());
             tracing::warn!(connection_count, transaction_count, "stopping with work in progress");
         }
-        if time::timeout(INSTANCE_STOP_TIMEOUT, self.postgres.stop_instances()).await.is_err() {
+        let (stop_result, _) = tokio::join!(
+            time::timeout(INSTANCE_STOP_TIMEOUT, self.postgres.stop_instances()),
+            time::timeout(INSTANCE_STOP_TIMEOUT, self.client.release_pinned_branches()),
+        );
+        if stop_result.is_err() {
             tracing::warn!(
                 "stopping with running PostgreSQL instances; their next starts are recoveries"
             );

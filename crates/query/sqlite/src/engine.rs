@@ -109,6 +109,14 @@ impl SqliteEngine {
         self.0.fork_admission.lock().measure_load(Instant::now())
     }
 
+    /// See [`Client::find_pinned_owner`].
+    pub async fn find_pinned_owner(
+        &self,
+        branch: &pagefork_store_client::BranchAddress,
+    ) -> Option<String> {
+        self.0.client.find_pinned_owner(branch).await
+    }
+
     pub fn get_tenant_quota(&self, tenant_id: TenantId) -> TenantQuota {
         self.0.client.get_tenant_quota(tenant_id)
     }

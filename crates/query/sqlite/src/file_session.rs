@@ -226,7 +226,8 @@ impl FileSession {
     async fn begin_transaction(&mut self) -> SqlResult<FileResponse> {
         (self.transaction, self.write_error) = (None, None);
         self.is_snapshot_outdated = false;
-        let snapshot = self.engine.0.client.open_snapshot(&self.branch, self.position).await?;
+        let snapshot =
+            self.engine.0.client.open_statement_snapshot(&self.branch, self.position).await?;
         check_engine(&snapshot)?;
         self.validation_time = Ok(Instant::now() + VALIDATION_INTERVAL);
         let info = *snapshot.get_info();

@@ -149,6 +149,11 @@ impl Volume {
         self.0.branch.confirm_ownership(since).await
     }
 
+    /// Returns whether no other node can take the branch before [`Self::detach`].
+    pub fn is_pinned(&self) -> bool {
+        self.0.branch.state.lock().head.snapshot.get_info().is_pinned
+    }
+
     /// Returns whether [`Self::confirm_ownership`] needs no request.
     pub fn is_confirmed_after(&self, time: Instant) -> bool {
         self.0.branch.is_confirmed_after(time)

@@ -62,6 +62,8 @@ impl Tenant {
             needs_lease: self.is_in_grace_period(timeline, position.lsn, now),
             has_lost_fork_point: self.recovered_timelines.contains(&timeline.link.id),
             committer_id: None,
+            is_pinned: branch.is_pinned(),
+            pinned_epoch: timeline.get_pinned_owner().map(|owner| owner.epoch),
         })
     }
 

@@ -99,6 +99,9 @@ impl Tenant {
             Record::Fork(fork) | Record::LegacyFork(fork) => {
                 self.fork_branch(principal, fork, name_rule, ForkKind::Child, context)
             }
+            Record::PinnedFork(fork) => {
+                self.fork_branch(principal, fork, name_rule, ForkKind::PinnedChild, context)
+            }
             Record::CreateOrphan { fork, is_empty } => {
                 let kind = if is_empty { ForkKind::EmptyOrphan } else { ForkKind::Orphan };
                 self.fork_branch(principal, fork, name_rule, kind, context)

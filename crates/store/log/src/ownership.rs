@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     ownership::{
-        FindOwner, ForwardRenewal, NodeCondition, NodeLeaseResponse, NodeLeaseState, OwnerInfo,
-        OwnershipClaim, OwnershipCursor, RenewNodeLease, TakeOwnership,
+        BranchOwner, FindOwner, ForwardRenewal, NodeCondition, NodeLeaseResponse, NodeLeaseState,
+        OwnerInfo, OwnershipClaim, OwnershipCursor, RenewNodeLease, TakeOwnership,
     },
+    pinned_branches::FindNameReservation,
     record::{AppendResponse, Record},
     routing::Routed,
+    tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{ErrorCode, Result, ensure, error};
+use pagefork_types::{ErrorCode, Result, TimelineId, ensure, error};
 
 use crate::{
     admission::AdmissionMode,
@@ -26,6 +28,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     add_tenant_route(node, router, Consistency::Linearizable, |_, state, request| {
         state.catalog.check_password(&request)
     });
+    add_tenant_route(node, router, Consistency::Linearizable, find_name_reservation);
     router.add_route(node.clone(), renew_node_lease);
     router.add_route(node.clone(), take_ownership);
     router.add_route(node.clone(), receive_forwarded_renewal);
@@ -41,6 +44,15 @@ fn find_owner(
         info.owner_lease = partition.locks.node_leases.get_lease_state(&owner.address);
     }
     Ok(info)
+}
+
+fn find_name_reservation(
+    _: &Partition,
+    state: &PartitionState,
+    FindNameReservation { tenant_id, name }: FindNameReservation,
+) -> Result<Option<(TimelineId, BranchOwner)>> {
+    let tenant = state.catalog.find_tenant(tenant_id, Principal::Admin)?;
+    Ok(tenant.find_name_reservation(&name, state.catalog.get_time()))
 }
 
 async fn renew_node_lease(

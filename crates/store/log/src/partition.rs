@@ -203,6 +203,7 @@ impl StateMachine for PartitionMachine {
                     | Record::AddStageChunk { .. }
                     | Record::AddUploadedChunk(_)
                     | Record::Fork(_)
+                    | Record::PinnedFork(_)
                     | Record::ReplaceBranch(_)
                     | Record::CreateOrphan { .. }
                     | Record::ResetBranch { .. }

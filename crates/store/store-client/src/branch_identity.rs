@@ -17,7 +17,7 @@ impl Client {
         branch: &BranchAddress,
         snapshot: &SnapshotInfo,
     ) -> Result<Snapshot> {
-        let result = self.open_snapshot(branch, Position::Head).await;
+        let result = self.open_statement_snapshot(branch, Position::Head).await;
         self.check_same_branch(branch.tenant_id, snapshot, result.as_ref().map(Snapshot::get_info))
             .await?;
         result

@@ -23,7 +23,7 @@ use tokio::{sync::watch, time::Instant};
 use crate::{
     BranchLock, CachedPage, ChunkRoute, Snapshot, StageWriter,
     change_index::PagePosition,
-    client::{appends::RetryPolicy, snapshot::SnapshotState},
+    client::{appends::RetryPolicy, pinned::local_branch::LocalBranch, snapshot::SnapshotState},
     completion::run_to_completion,
 };
 
@@ -321,6 +321,10 @@ impl EncodedCommit {
         self.images.len() * self.base.get_info().layout.page_size as usize
     }
 
+    fn get_local_branch(&self) -> Option<&LocalBranch> {
+        Some(&self.lock.as_ref()?.0.local_lock.as_ref()?.branch)
+    }
+
     async fn append_alone(self) -> Result<Lsn> {
         ensure!(
             !self.base.is_speculative(),
@@ -328,11 +332,14 @@ impl EncodedCommit {
             "a commit on a speculative snapshot has lost its turn"
         );
         let commit_time = Instant::now();
+        let pending_commit = self.get_local_branch().map(LocalBranch::begin_commit);
         let (lsns, error) = append_commits(std::slice::from_ref(&self)).await;
         let lsn = error.map_or_else(|| Ok(lsns[0]), Err)?;
-        if let Some(lock) = &self.lock {
-            let head =
-                SnapshotInfo { lsn, attributes: self.record.attributes, ..*self.base.get_info() };
+        let head =
+            SnapshotInfo { lsn, attributes: self.record.attributes, ..*self.base.get_info() };
+        if let Some(pending_commit) = pending_commit {
+            pending_commit.record_head(head, &self.base.0.view);
+        } else if let Some(lock) = &self.lock {
             lock.0.client.0.write_queues.record_head(&lock.0.branch, head, commit_time);
         }
         Ok(lsn)
@@ -365,14 +372,15 @@ pub(crate) async fn append_commits(commits: &[EncodedCommit]) -> (Vec<Lsn>, Opti
         false => RetryPolicy::UnknownOutcome,
     };
     let record = create_record(commits);
+    let epoch = commits[0].get_local_branch().and_then(LocalBranch::get_epoch);
     let request = AppendRecord {
         tenant_id: *tenant_id,
         principal: *principal,
         request_id: None,
         idempotency_key: *idempotency_key,
         record,
-        undelete_lsn: info.undelete_lsn,
-        release_lock: lock.as_ref().map(|lock| lock.0.owner),
+        undelete_lsn: epoch.or(info.undelete_lsn),
+        release_lock: lock.as_ref().filter(|_| epoch.is_none()).map(|lock| lock.0.owner),
         known_lsn: Some(view.read().segment_lsn),
         author_tokens: commits.iter().flat_map(|it| &it.author_tokens).copied().collect(),
     };

@@ -4,7 +4,7 @@ use pagefork_protocol::{
     lookup::SnapshotInfo,
     ownership::{FindOwner, OwnerInfo, OwnershipClaim},
     record::{AppendRecord, Record, RecordOutcome},
-    tenant::Principal,
+    tenant::{Principal, TimelineAttributes},
 };
 use pagefork_types::{Result, TenantId, error};
 
@@ -30,6 +30,20 @@ impl Client {
         info: &OwnerInfo,
         address: String,
     ) -> Result<Snapshot> {
+        let view = self.0.views.get_view(tenant_id);
+        let (claim, attributes) = self.request_ownership(tenant_id, info, address).await?;
+        let info =
+            SnapshotInfo { lsn: claim.epoch, attributes, is_writable: true, ..info.snapshot };
+        Ok(Snapshot::new(SnapshotState { client: self.clone(), tenant_id, view, info }))
+    }
+
+    /// Also returns the attributes of the head, and updates the tenant's view up to it.
+    pub(crate) async fn request_ownership(
+        &self,
+        tenant_id: TenantId,
+        info: &OwnerInfo,
+        address: String,
+    ) -> Result<(OwnershipClaim, TimelineAttributes)> {
         // As the owner, a node without storage would make the logins through every other node wait.
         self.0.storage_monitor.wait_until_reachable().await?;
         let view = self.0.views.get_view(tenant_id);
@@ -56,8 +70,10 @@ impl Client {
             return Err(error!(TenantNotFound, "the tenant was purged"));
         };
         self.0.views.apply_update(tenant_id, &view, update, &self.0.cache);
-        let info = SnapshotInfo { lsn: epoch, attributes, is_writable: true, ..info.snapshot };
-        Ok(Snapshot::new(SnapshotState { client: self.clone(), tenant_id, view, info }))
+        Ok((
+            OwnershipClaim { tenant_id, timeline_id: info.snapshot.timeline.id, epoch },
+            attributes,
+        ))
     }
 
     /// Does nothing if the claim is no longer valid.

@@ -16,6 +16,7 @@ mod fixture;
 mod forwarded_replies;
 mod isolation;
 mod overload;
+mod pinned_branches;
 mod pipelines;
 mod pooled_connections;
 mod refused_requests;

@@ -1,4 +1,4 @@
-//! Forwards an HTTP request to the query node that holds its stream.
+//! Forwards an HTTP request to the query node that holds its stream, or that owns its pinned branch.
 //!
 //! The forwarding node polls for the parts of the reply, and cancels it when its client leaves. The other
 //! node also abandons a reply that is no longer polled, so a query stops when the forwarding node fails.

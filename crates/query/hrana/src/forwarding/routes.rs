@@ -68,8 +68,15 @@ async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -
         let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
         let reservation = permit.grow_to(size_bytes);
         let target = service.create_target(branch, position, &token);
-        let request =
-            HttpRequest { target, endpoint, client_kind, session_url, body, _permit: permit };
+        let request = HttpRequest {
+            target,
+            endpoint,
+            client_kind,
+            session_url,
+            body,
+            is_forwarded: true,
+            _permit: permit,
+        };
         match reservation {
             Ok(()) => serve_request(&service, request).await,
             Err(refusal) => Box::pin(serve_refused_request(&service, request, true, refusal)).await,

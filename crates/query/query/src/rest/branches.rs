@@ -62,6 +62,10 @@ pub(super) async fn create_branch(
     };
     context.admit_fork(&tenant, &fork).await?;
     let record = match body.orphan || body.empty {
+        is_orphan if body.pinned && (is_orphan || body.replace) => {
+            return Err(error!(InvalidArgument, "pinned excludes orphan, empty and replace").into());
+        }
+        false if body.pinned => Record::PinnedFork(fork),
         false if body.replace => Record::ReplaceBranch(fork),
         false => Record::Fork(fork),
         true if body.replace || body.if_not_exists => {
@@ -86,7 +90,9 @@ pub(super) async fn create_branch(
 /// Returns whether `name` may be a branch that is no throwaway, but that a fork can delete or renew.
 async fn has_later_ttl(context: &RequestContext, tenant: &str, name: &str) -> bool {
     match context.run_with_access(tenant, |access| context.fetch_branch(access, name)).await {
-        Ok(info) => info.expires_at.is_some() && info.ttl_origin != Some(TtlOrigin::Creation),
+        Ok(info) => {
+            info.expires_at.is_some() && !info.ttl_origin.is_some_and(TtlOrigin::is_throwaway)
+        }
         Err(error) => error.code == ErrorCode::Unavailable,
     }
 }
@@ -337,10 +343,11 @@ pub(super) fn describe_branch(context: &RequestContext, tenant: &str, info: Bran
         head_lsn: info.head_lsn.0,
         logical_bytes: info.logical_bytes,
         protected: info.protected,
+        pinned: info.ttl_origin == Some(TtlOrigin::Pinned),
         created_at: convert_to_api_time(info.created_at),
         expires_at: info.expires_at.map(convert_to_api_time),
         ttl_origin: info.expires_at.map(|_| match info.ttl_origin.unwrap_or_default() {
-            TtlOrigin::Creation => pagefork_api::TtlOrigin::Creation,
+            TtlOrigin::Creation | TtlOrigin::Pinned => pagefork_api::TtlOrigin::Creation,
             TtlOrigin::Update => pagefork_api::TtlOrigin::Update,
             TtlOrigin::Unknown => pagefork_api::TtlOrigin::Unknown,
         }),

@@ -483,7 +483,15 @@ impl RequestContext {
         let (state, record) = (&self.state, &record);
         self.run_with_key(tenant, key, |access| async move {
             state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
-            let outcome = idempotency::append_record_once(state, access, record, key).await?;
+            let append = || idempotency::append_record_once(state, access, record, key);
+            let outcome = match (append().await, record.get_new_branch_name()) {
+                (Err(error), Some(name)) if error.code == ErrorCode::LockTimeout => {
+                    let release = state.client.release_pinned_name(access.tenant_id, name);
+                    Box::pin(release).await.map_err(|_| error!(Unavailable, "{error}"))?;
+                    Box::pin(append()).await?
+                }
+                (result, _) => result?,
+            };
             state.postgres.complete_record(record.strip_precondition(), &outcome).await?;
             Ok(outcome)
         })

@@ -81,7 +81,7 @@ impl Session {
         };
         let (snapshot, lock) = match locked_snapshot {
             Some((snapshot, lock)) => (snapshot, Some(lock)),
-            None => (engine.client.open_snapshot(branch, self.position).await?, None),
+            None => (engine.client.open_statement_snapshot(branch, self.position).await?, None),
         };
         if snapshot.get_info().engine != Engine::Sqlite {
             let message =

@@ -177,6 +177,8 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
         needs_lease: false,
         has_lost_fork_point: false,
         committer_id: None,
+        is_pinned: false,
+        pinned_epoch: None,
         engine: Engine::Sqlite,
         layout: LAYOUT,
         branch_id: BranchId(timeline.id.0),

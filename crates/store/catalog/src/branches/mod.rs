@@ -9,6 +9,7 @@ mod packed_map;
 mod packing;
 mod parents;
 mod passwords;
+pub(crate) mod pinned;
 mod preconditions;
 mod replaced_timelines;
 pub(crate) mod restorable_index;
@@ -42,6 +43,7 @@ use crate::{
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ForkKind {
     Child,
+    PinnedChild,
     /// A child that deletes the live branch of its name.
     Replacement,
     /// Has its source's pages, but does not record it as the parent.
@@ -83,9 +85,16 @@ impl Tenant {
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
         fork.name.as_deref().map_or(Ok(()), validate_branch_name)?;
+        let ttl_seconds = fork.ttl_seconds.or(self.settings.default_ttl_seconds);
+        let is_pinned = kind == ForkKind::PinnedChild;
+        ensure!(
+            !is_pinned || ttl_seconds.is_some(),
+            InvalidArgument,
+            "a pinned branch is a throwaway, so it requires a TTL"
+        );
         let state = create_unprotected_state(
-            fork.ttl_seconds.or(self.settings.default_ttl_seconds),
-            TtlOrigin::Creation,
+            ttl_seconds,
+            if is_pinned { TtlOrigin::Pinned } else { TtlOrigin::Creation },
             context.now,
             context.rules_version,
         )?;
@@ -103,7 +112,7 @@ impl Tenant {
         let name: ArcStr = fork
             .name
             .as_deref()
-            .map_or_else(|| self.generate_branch_name(name_rule).into(), ArcStr::from);
+            .map_or_else(|| self.generate_branch_name(name_rule, context.now).into(), ArcStr::from);
         if kind != ForkKind::Replacement
             && let Some(&timeline_id) = self.names.get_live().get(&name)
         {
@@ -111,6 +120,7 @@ impl Tenant {
         }
 
         self.check_nesting(principal, &name, name_rule)?;
+        self.check_name_is_unreserved(&name, context.now)?;
         let fork_point = match kind {
             ForkKind::EmptyOrphan => ForkPoint::default(),
             _ => self.resolve_position(
@@ -120,7 +130,7 @@ impl Tenant {
                 context.rules_version,
             )?,
         };
-        let has_parent = matches!(kind, ForkKind::Child | ForkKind::Replacement);
+        let has_parent = !matches!(kind, ForkKind::Orphan | ForkKind::EmptyOrphan);
         let parent_name = has_parent.then(|| parent.name.clone());
         let parent_id = (has_parent && context.rules_version.records_parent_ids())
             .then_some(parent.id.0)
@@ -187,15 +197,17 @@ impl Tenant {
             "branch {name:?} already exists"
         );
         check_has_ttl(name, branch.state.get_purge_time())?;
+        branch.check_is_unpinned("be replaced")?;
         // The set of names stays the same, so no nesting arises.
         self.fork_branch(principal, fork, NameRule::AllowNesting, ForkKind::Replacement, context)
     }
 
-    fn generate_branch_name(&self, name_rule: NameRule) -> String {
+    fn generate_branch_name(&self, name_rule: NameRule, now: Timestamp) -> String {
         let mut name = format!("branch-{}", self.last_lsn.0 + 1);
         for suffix in 2.. {
             if !self.names.get_live().contains_key(name.as_str())
                 && self.check_nesting(Principal::Admin, &name, name_rule).is_ok()
+                && self.find_name_reservation(&name, now).is_none()
             {
                 break;
             }
@@ -247,6 +259,9 @@ impl Tenant {
         if protected.is_some() {
             self.require_permission(principal, branch, Permission::Manage)?;
         }
+        if protected == Some(true) || ttl_seconds == Some(None) {
+            branch.check_is_unpinned("lose its TTL")?;
+        }
         let was_protected = branch.is_protected();
         let state = match (protected.unwrap_or(was_protected), ttl_seconds) {
             (true, Some(Some(_))) => {
@@ -279,6 +294,7 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         let (timeline, branch) = self.find_branch(principal, name, Permission::Reset)?;
         check_is_unprotected(branch)?;
+        branch.check_is_unpinned("be reset")?;
         let (source_timeline, source_branch) =
             self.find_branch(principal, source, Permission::Fork)?;
         let has_protected_source = source_branch.is_protected();
@@ -415,6 +431,7 @@ impl Tenant {
             "branch {new_name:?} already exists; restore it under another name"
         );
         self.check_nesting(principal, new_name, name_rule)?;
+        self.check_name_is_unreserved(new_name, context.now)?;
 
         self.unpack_timeline(timeline_id);
         let timeline_id = self.complete_recovery(timeline_id, context);

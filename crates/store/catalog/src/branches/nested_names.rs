@@ -24,6 +24,7 @@ impl NameRule {
     pub fn select(policy: TenantPolicy, record: &Record) -> Self {
         match record {
             Record::Fork(_)
+            | Record::PinnedFork(_)
             | Record::ReplaceBranch(_)
             | Record::CreateOrphan { .. }
             | Record::RestoreBranch { .. }

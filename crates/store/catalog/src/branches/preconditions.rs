@@ -23,6 +23,7 @@ impl Tenant {
         let parent_name;
         let (changed_name, source_name) = match record {
             Record::Fork(fork)
+            | Record::PinnedFork(fork)
             | Record::ReplaceBranch(fork)
             | Record::CreateOrphan { fork, .. } => (None, Some(&fork.parent)),
             Record::ResetBranch { name, source, .. } => (Some(name), Some(source)),

@@ -78,7 +78,8 @@ impl Tenant {
         timeline.get_undelete_lsn().max(tenant_lsn)
     }
 
-    /// Fails if `record` writes a timeline that has lost its branch since the writer looked it up.
+    /// Fails if `record` writes a timeline that has lost its branch since the writer looked it up, or whose
+    /// pinned owner is another node.
     pub(crate) fn check_undelete_lsn(
         &self,
         record: &Record,
@@ -91,6 +92,17 @@ impl Tenant {
         if let Some(timeline_id) = timeline_id
             && let Some(timeline) = self.timelines.get_unpacked().get(timeline_id)
         {
+            if record.is_commit() && self.is_fenced_by_epoch(timeline) {
+                let epoch = timeline.get_owner().map(|owner| owner.epoch);
+                // Without an owner, this is an ordinary commit or that of a former owner.
+                ensure!(
+                    undelete_lsn == epoch.or(self.get_undelete_lsn(timeline))
+                        && epoch.is_none_or(|epoch| epoch > self.undelete_lsn),
+                    HeadMoved,
+                    "the pinned branch's owner changed during the transaction"
+                );
+                return Ok(());
+            }
             ensure!(
                 self.get_undelete_lsn(timeline) == undelete_lsn,
                 TimelineReplaced,
@@ -204,6 +216,7 @@ impl Tenant {
     pub(crate) fn purge_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
         self.report_ended_ownership(timeline_id, context);
         self.unpack_timeline(timeline_id);
+        self.reserve_pinned_name(timeline_id, context.now);
         self.record_name_release(timeline_id, context);
         let branch = self.detach_branch(timeline_id);
         self.record_former_branch(timeline_id, branch.id, context.rules_version);

@@ -35,7 +35,7 @@ impl BranchState {
 
     /// Returns whether the branch is known to have had a TTL since its creation.
     pub fn is_throwaway(self) -> bool {
-        self.get_ttl_origin() == Some(TtlOrigin::Creation)
+        self.get_ttl_origin().is_some_and(TtlOrigin::is_throwaway)
     }
 
     /// Returns whether an expiry or a deletion purges the branch and the timelines that its resets replaced.

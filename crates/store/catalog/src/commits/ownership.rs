@@ -1,6 +1,7 @@
 //! The owner of each branch.
 //!
-//! Invariant: a change of owner moves the head, so no commit that a previous owner built is accepted.
+//! Invariant: no commit that a previous owner built is accepted, because a change of owner moves the head. The commits
+//! to a pinned SQLite branch name the epoch instead, so that a change fails no transaction that has only read.
 
 use std::collections::BTreeSet;
 
@@ -19,9 +20,10 @@ use crate::{
 };
 
 impl Tenant {
-    /// A tenant's undelete ends every earlier ownership, without visiting the timelines.
+    /// A tenant's undelete ends every earlier ownership, without visiting the timelines. A pinned branch
+    /// keeps its owner, which must take the ownership again.
     fn get_owner<'a>(&self, timeline: &'a Timeline) -> Option<&'a BranchOwner> {
-        timeline.get_owner().filter(|owner| owner.epoch > self.undelete_lsn)
+        timeline.get_owner().filter(|owner| owner.epoch > self.undelete_lsn || timeline.is_pinned())
     }
 
     fn get_epoch(&self, timeline: &Timeline) -> Option<Lsn> {
@@ -44,6 +46,11 @@ impl Tenant {
             HeadMoved,
             "the branch's owner has epoch={epoch:?}, expected {previous_epoch:?}"
         );
+        ensure!(
+            timeline.get_pinned_owner().is_none_or(|owner| owner.address == address),
+            HeadMoved,
+            "the branch is pinned to another query node"
+        );
         let attributes = timeline.get_head_attributes();
         let commit = Commit {
             timeline_id,
@@ -54,7 +61,11 @@ impl Tenant {
             pages: PageBatch::default(),
             may_use_storage_reserve: false,
         };
-        self.apply_commit(principal, commit, context)?;
+        if self.is_fenced_by_epoch(timeline) {
+            self.allocate_lsn();
+        } else {
+            self.apply_commit(principal, commit, context)?;
+        }
         self.report_ended_ownership(timeline_id, context);
         let epoch = self.last_lsn;
         self.timelines.get_timeline_mut(timeline_id).get_commits_mut().owner =
@@ -106,6 +117,7 @@ impl Tenant {
         {
             self.timelines.get_timeline_mut(timeline_id).get_commits_mut().owner = None;
         }
+        self.release_pinned_name(timeline_id, epoch);
         Ok(RecordOutcome::Done)
     }
 }
@@ -148,6 +160,7 @@ impl Catalog {
         let tenant = self.find_tenant(claim.tenant_id, Principal::Admin).ok()?;
         (tenant.find_writable_timeline(Principal::Admin, claim.timeline_id).ok())
             .filter(|timeline| tenant.get_epoch(timeline) == Some(claim.epoch))
+            .filter(|_| claim.epoch > tenant.undelete_lsn)
             .map(Timeline::get_head_lsn)
     }
 }

@@ -185,8 +185,10 @@ impl Tenant {
 
     /// Such a fork leaves no restorable timeline, unless its TTL is removed.
     fn is_throwaway_fork(&self, record: &Record) -> bool {
-        let (Record::Fork(fork) | Record::ReplaceBranch(fork) | Record::CreateOrphan { fork, .. }) =
-            record
+        let (Record::Fork(fork)
+        | Record::PinnedFork(fork)
+        | Record::ReplaceBranch(fork)
+        | Record::CreateOrphan { fork, .. }) = record
         else {
             return false;
         };
@@ -203,6 +205,7 @@ impl Tenant {
         let (adds_branch, adds_timeline) = match record {
             Record::Fork(fork)
             | Record::LegacyFork(fork)
+            | Record::PinnedFork(fork)
             | Record::ReplaceBranch(fork)
             | Record::CreateOrphan { fork, .. } => {
                 if rules_version.authorizes_forks_before_quotas()

@@ -114,6 +114,8 @@ pagefork_types::define_extensions! {
         /// Has the live and restorable branches that override a value of `instance_settings`.
         #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
         9 => pub branch_instance_settings: OrdMap<BranchId, InstanceSettings>,
+        /// Each usually ends within one renewal of its owner's node lease.
+        12 => pub name_reservations: Vec<crate::branches::pinned::NameReservation>,
     }
 }
 

@@ -2,6 +2,7 @@ pub(crate) mod appends;
 mod batches;
 pub(crate) mod lock;
 pub(crate) mod node_lease;
+pub(crate) mod pinned;
 pub(crate) mod renewal;
 pub(crate) mod snapshot;
 
@@ -21,6 +22,7 @@ use pagefork_types::{ErrorCode, NodeId, PartitionId, Result, TenantId};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::{
     BranchLock, Snapshot,
@@ -29,6 +31,7 @@ use crate::{
         batches::Batches,
         lock::{forwarding::Forwarding, write_queue::WriteQueues},
         node_lease::NodeLeases,
+        pinned::PinnedBranches,
         renewal::{Renewals, SnapshotLease},
         snapshot::SnapshotState,
     },
@@ -71,6 +74,7 @@ pub(crate) struct ClientState {
     pub node_leases: NodeLeases,
     pub write_queues: WriteQueues,
     pub forwarding: Forwarding,
+    pub pinned: PinnedBranches,
     batches: Batches,
     staging_window: StagingWindow,
     pub renewals: Arc<Renewals>,
@@ -124,6 +128,7 @@ impl Client {
             views: TenantViews::new(index_bytes as usize),
             write_queues: WriteQueues::new(),
             forwarding: Forwarding::new(registry),
+            pinned: PinnedBranches::default(),
             renewals,
             is_write_throttling_disabled: Default::default(),
             request_ids: Mutex::default(),
@@ -186,7 +191,18 @@ impl Client {
         branch: &BranchAddress,
         timeout: Duration,
     ) -> Result<(Snapshot, BranchLock)> {
-        self.lock_or_find_committer(branch, timeout, None).await
+        let deadline = Instant::now() + timeout;
+        if let Some(local) = self.0.pinned.find_local_branch(branch)
+            && let Some(result) = Box::pin(self.lock_owned_branch(branch, local, deadline)).await?
+        {
+            return Ok(result);
+        }
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let (snapshot, lock) = self.lock_or_find_committer(branch, timeout, None).await?;
+        if self.0.pinned.can_own(snapshot.get_info()) {
+            return Box::pin(self.take_and_lock_branch(branch, lock, deadline)).await;
+        }
+        Ok((snapshot, lock))
     }
 
     /// With this node's `node_id`, the snapshot may name a committer. The lock is then not granted.

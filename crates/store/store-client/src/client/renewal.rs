@@ -70,6 +70,10 @@ async fn renew_lock(lock: Weak<LockState>) {
         let (tenant_id, owner) = (lock.branch.tenant_id, lock.owner);
         let cluster = &lock.client.0.cluster;
         let is_stalled = lock.stall_check.lock()() || !lock.client.is_storage_reachable();
+        if let Some(local_lock) = &lock.local_lock {
+            local_lock.update_permit(is_stalled);
+            continue;
+        }
         // The first renewal after a stall takes the lock again if it is free.
         let result = if is_stalled {
             cluster.submit_to_tenant(&ReleaseLock { tenant_id, owner }).await

@@ -21,6 +21,7 @@ mod node_leases;
 mod old_log_disks;
 mod paced_batches;
 mod partitions;
+mod pinned_branches;
 mod quotas;
 mod revivals;
 mod revoked_commits;

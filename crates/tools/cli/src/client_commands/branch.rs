@@ -108,6 +108,9 @@ pub enum SingleBranchCommand {
         /// Like --detach, but copy no rows.
         #[arg(long, conflicts_with = "if_not_exists")]
         schema_only: bool,
+        /// Keep the fork on one query node, which answers without asking the log. Requires a TTL.
+        #[arg(long, conflicts_with_all = ["detach", "schema_only"])]
+        pinned: bool,
     },
     /// List a tenant's branches.
     List {
@@ -212,6 +215,7 @@ impl SingleBranchCommand {
                 if_not_exists,
                 detach,
                 schema_only,
+                pinned,
             } => {
                 let request = CreateBranchRequest {
                     name: branch,
@@ -220,6 +224,7 @@ impl SingleBranchCommand {
                     timestamp: position.timestamp,
                     ttl_seconds: ttl,
                     if_not_exists,
+                    pinned,
                     ..CreateBranchRequest::default()
                 };
                 match detach || schema_only {

@@ -27,6 +27,9 @@ pub struct RunCommand {
     /// If the command fails, keep the fork for this long, such as 2h.
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
     keep_on_failure: Option<u64>,
+    /// Keep the fork on one query node, which answers without asking the log.
+    #[arg(long)]
+    pinned: bool,
     /// The program and its arguments. No shell interprets them.
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -38,6 +41,7 @@ impl RunCommand {
         loop {
             let mut request = CreateBranchRequest {
                 ttl_seconds: Some(self.ttl),
+                pinned: self.pinned,
                 ..CreateBranchRequest::default()
             };
             let (mut fork_client, mut has_shared_setup) = (client.clone(), false);

@@ -18,7 +18,7 @@ use pagefork_types::{NodeId, TimelineId};
 use parking_lot::Mutex;
 
 use self::write_queue::Turn;
-use crate::{BranchAddress, Client};
+use crate::{BranchAddress, Client, client::pinned::local_branch::LocalLock};
 
 /// The advisory write lock of a branch. It is renewed until it is dropped or used for a commit.
 pub struct BranchLock(pub(crate) Arc<LockState>, pub(crate) Option<Turn>);
@@ -37,6 +37,8 @@ pub(crate) struct LockState {
     /// A renewal that reaches the leader after the commit takes the lock again.
     pub is_renewed: AtomicBool,
     pub stall_check: Mutex<Box<dyn Fn() -> bool + Send>>,
+    /// Set if this node owns the pinned branch. The leader then knows nothing of the lock.
+    pub local_lock: Option<Box<LocalLock>>,
 }
 
 impl BranchLock {
@@ -47,18 +49,12 @@ impl BranchLock {
         is_deferred: bool,
         node_id: Option<NodeId>,
     ) -> Self {
-        let owner = client.0.environment.random.generate_u64();
-        let state = LockState {
-            client,
-            branch,
-            is_deferred,
-            owner,
-            node_id,
-            timeline_id: OnceLock::new(),
-            is_released: is_deferred.into(),
-            is_renewed: false.into(),
-            stall_check: Mutex::new(Box::new(|| false)),
-        };
+        Self(Arc::new(LockState::new(client, branch, is_deferred, node_id)), None)
+    }
+
+    pub(crate) fn from_local_lock(client: Client, branch: BranchAddress, lock: LocalLock) -> Self {
+        let mut state = LockState::new(client, branch, false, None);
+        state.local_lock = Some(lock.into());
         Self(Arc::new(state), None)
     }
 
@@ -75,6 +71,27 @@ impl BranchLock {
 }
 
 impl LockState {
+    fn new(
+        client: Client,
+        branch: BranchAddress,
+        is_deferred: bool,
+        node_id: Option<NodeId>,
+    ) -> Self {
+        let owner = client.0.environment.random.generate_u64();
+        Self {
+            client,
+            branch,
+            is_deferred,
+            owner,
+            node_id,
+            timeline_id: OnceLock::new(),
+            is_released: is_deferred.into(),
+            is_renewed: false.into(),
+            stall_check: Mutex::new(Box::new(|| false)),
+            local_lock: None,
+        }
+    }
+
     pub fn create_request(&self, timeout: Duration) -> LockRequest {
         let commit_lsn = self.client.0.write_queues.get_last_head_lsn(&self.branch);
         LockRequest { owner: self.owner, timeout, node_id: self.node_id, commit_lsn }
@@ -83,7 +100,8 @@ impl LockState {
 
 impl Drop for LockState {
     fn drop(&mut self) {
-        if !*self.is_released.get_mut() || *self.is_renewed.get_mut() {
+        if self.local_lock.is_none() && (!*self.is_released.get_mut() || *self.is_renewed.get_mut())
+        {
             let request = ReleaseLock { tenant_id: self.branch.tenant_id, owner: self.owner };
             let cluster = self.client.0.cluster.clone();
             // If the request fails, the lock's lease expires.

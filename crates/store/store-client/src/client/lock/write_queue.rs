@@ -162,6 +162,9 @@ impl Client {
         branch: &BranchAddress,
         timeout: Duration,
     ) -> Result<(Snapshot, BranchLock)> {
+        if self.0.pinned.find_local_branch(branch).is_some() {
+            return Box::pin(self.lock_branch(branch, timeout)).await;
+        }
         let (queue, arrival_time) = (self.0.write_queues.get_queue(branch), Instant::now());
         let deadline = arrival_time + timeout;
         // The cache holds one reference. In an idle queue, the lookup that takes the lock checks the principal.
@@ -225,6 +228,10 @@ impl Client {
                     lock.mark_released();
                     queue.route.lock().set_committer(committer_id, info.timeline.id);
                     return Err(create_redirect(committer_id));
+                }
+                if self.0.pinned.can_own(info) {
+                    drop(turn_end);
+                    return Box::pin(self.take_and_lock_branch(branch, lock, deadline)).await;
                 }
                 let chain = queue.start_chain(branch.principal, *info, request_time.elapsed());
                 (snapshot, lock, chain, Some(grant_time))
