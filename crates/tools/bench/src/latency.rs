@@ -73,3 +73,10 @@ impl LatencyHistogram {
         }
     }
 }
+
+pub fn compute_median(values: &[f64]) -> Option<f64> {
+    let mut values = values.to_vec();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
+}
+

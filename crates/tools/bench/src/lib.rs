@@ -21,6 +21,7 @@ mod stage_counters;
 mod storage_admin;
 mod targets;
 mod temporary_cluster;
+mod test_suite;
 mod transfer;
 mod usage;
 
@@ -47,6 +48,7 @@ use crate::{
         restart::{RestartOptions, run_restart},
     },
     sql::{SqlOptions, pgbench::run_pgbench, run_sql},
+    test_suite::{TestSuiteOptions, run_test_suites},
     transfer::{TransferOptions, run_transfer},
 };
 pub use demo::DemoCommand;
@@ -82,6 +84,8 @@ pub enum BenchCommand {
     Restart(RestartOptions),
     /// Load, scan, read and commit, beside the same engine on a local disk.
     Sql(Box<SqlOptions>),
+    /// Run the test suites of Django and SQLAlchemy on forks, beside a local PostgreSQL server.
+    TestSuite(Box<TestSuiteOptions>),
     /// Time and verify the import and the export of a SQLite file.
     Transfer(TransferOptions),
 }
@@ -135,6 +139,9 @@ impl BenchCommand {
                 print_json_line(&run_benchmark(&generator, |it| run_pgbench(*options, it)).await?)
             }
             Self::Sql(options) => run_and_print(options.generator.clone(), run_sql(*options)).await,
+            Self::TestSuite(options) => {
+                run_and_print(options.generator.clone(), run_test_suites(*options)).await
+            }
             Self::Transfer(options) => {
                 run_and_print(options.generator.clone(), run_transfer(options)).await
             }

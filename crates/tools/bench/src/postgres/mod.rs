@@ -38,8 +38,13 @@ pub struct PostgresOptions {
 
 impl PostgresOptions {
     pub fn find_installation(&self) -> Result<Installation> {
-        Ok(select_installation(&find_installations(&[])?, self.postgres_version)?.clone())
+        find_installation(self.postgres_version)
     }
+}
+
+/// `None` selects the newest.
+pub fn find_installation(major_version: Option<u8>) -> Result<Installation> {
+    Ok(select_installation(&find_installations(&[])?, major_version)?.clone())
 }
 
 /// What a client program needs to connect to a branch.

@@ -15,6 +15,7 @@ use super::{RETENTION_SECONDS, SqlOptions};
 use crate::{
     branch_jobs::{BranchRef, ClusterBackend},
     harness::Interrupt,
+    latency::compute_median,
     postgres::{
         Login, PostgresServer,
         local_server::{LocalServer, TemplateStrategy},
@@ -286,12 +287,6 @@ impl System {
 fn parse_figure(output: &str, prefix: &str) -> Result<f64> {
     let parse_line = |line: &str| line.strip_prefix(prefix)?.split(' ').next()?.parse().ok();
     output.lines().find_map(parse_line).with_context(|| format!("no {prefix:?} in {output:?}"))
-}
-
-fn compute_median(values: &[f64]) -> Option<f64> {
-    let mut values = values.to_vec();
-    values.sort_by(f64::total_cmp);
-    values.get(values.len() / 2).copied()
 }
 
 fn list_targets(systems: &BTreeMap<String, SystemFigures>) -> Vec<Target> {
