@@ -80,6 +80,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
 - [The size of a PostgreSQL instance](decisions/postgres-sizing.md)
+- [Pinned forks](decisions/pinned-forks.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
 - [Cloning PostgreSQL instances from a zygote](decisions/postgres-zygotes.md)
 - [One memory account for a query node](decisions/query-memory-account.md)

@@ -79,4 +79,3 @@ pub fn compute_median(values: &[f64]) -> Option<f64> {
     values.sort_by(f64::total_cmp);
     values.get(values.len() / 2).copied()
 }
-

@@ -115,14 +115,21 @@ pub async fn run_test_suites(options: TestSuiteOptions) -> Result<TargetReport<T
     for &suite in &options.suites {
         let figures = runner.measure_suite(suite, options.rounds).await?;
         let get_median = |system| compute_median(&figures.seconds[&system]).expect("rounds >= 1");
-        for (system, name, bound) in [(System::PinnedForks, "pinned forks", 1.2), (System::Forks, "forks", 1.5)] {
+        for (system, name, bound) in
+            [(System::PinnedForks, "pinned forks", 1.2), (System::Forks, "forks", 1.5)]
+        {
             let ratio = get_median(system) / get_median(System::Local);
             let name = format!("{}: seconds on {name} over local", get_suite_name(suite));
             targets.push(Target::require_at_most(name, ratio, bound));
         }
         suites.insert(suite, figures);
     }
-    Ok(TargetReport::new("test-suite", TestSuiteFigures { workers: worker_count, suites }, 0, targets))
+    Ok(TargetReport::new(
+        "test-suite",
+        TestSuiteFigures { workers: worker_count, suites },
+        0,
+        targets,
+    ))
 }
 
 fn get_suite_name(suite: Suite) -> String {
@@ -165,7 +172,8 @@ impl Runner {
 
     /// Returns the number of tests that each worker has passed.
     async fn run_suite(&self, suite: Suite, system: System) -> Result<Vec<u64>> {
-        try_join_all((0..self.worker_count).map(|index| self.run_worker(suite, system, index))).await
+        try_join_all((0..self.worker_count).map(|index| self.run_worker(suite, system, index)))
+            .await
     }
 
     async fn run_worker(&self, suite: Suite, system: System, worker_index: usize) -> Result<u64> {

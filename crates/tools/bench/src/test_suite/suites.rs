@@ -77,7 +77,8 @@ impl Installation {
     pub async fn install_suites(parent_directory: &Path) -> Result<Self> {
         let name = format!("django-{DJANGO_VERSION}-sqlalchemy-{SQLALCHEMY_VERSION}");
         let installation = Self(std::path::absolute(parent_directory.join(name))?);
-        let (directory, settings_path) = (&installation.0, installation.0.join("worker_settings.py"));
+        let (directory, settings_path) =
+            (&installation.0, installation.0.join("worker_settings.py"));
         if !settings_path.exists() {
             eprintln!("Installing the suites in {}", directory.display());
             fs::create_dir_all(directory)?;
@@ -85,12 +86,16 @@ impl Installation {
             let libraries =
                 [format!("Django=={DJANGO_VERSION}"), format!("SQLAlchemy=={SQLALCHEMY_VERSION}")];
             let create_pip_command = || installation.create_python_command(&["-m", "pip"]);
-            run_command(create_pip_command().arg("install").args(OTHER_PACKAGES).args(&libraries)).await?;
+            run_command(create_pip_command().arg("install").args(OTHER_PACKAGES).args(&libraries))
+                .await?;
             let arguments = ["download", "--no-deps", "--no-binary=Django,SQLAlchemy"];
             run_command(create_pip_command().args(arguments).args(&libraries)).await?;
             for suite in [Suite::Django, Suite::Sqlalchemy] {
                 let archive_name = format!("{}.tar.gz", suite.get_source_name());
-                run_command(Command::new("tar").current_dir(directory).args(["-xf", &archive_name])).await?;
+                run_command(
+                    Command::new("tar").current_dir(directory).args(["-xf", &archive_name]),
+                )
+                .await?;
             }
         }
         fs::write(settings_path, include_str!("django_settings.py"))?;
@@ -112,8 +117,12 @@ impl Installation {
     ) -> Result<u64> {
         let (mut command, modules) = match suite {
             Suite::Django => {
-                let arguments =
-                    ["tests/runtests.py", "--settings=worker_settings", "--parallel=1", "--noinput"];
+                let arguments = [
+                    "tests/runtests.py",
+                    "--settings=worker_settings",
+                    "--parallel=1",
+                    "--noinput",
+                ];
                 (self.create_python_command(&arguments), &DJANGO_MODULES[..])
             }
             Suite::Sqlalchemy => {
@@ -162,7 +171,11 @@ mod tests {
     #[test]
     fn count_the_tests_that_passed() {
         for (suite, output, expected_count) in [
-            (Suite::Django, "---\nRan 812 tests in 4.1s\n\nOK (skipped=12, expected failures=2)", Some(800)),
+            (
+                Suite::Django,
+                "---\nRan 812 tests in 4.1s\n\nOK (skipped=12, expected failures=2)",
+                Some(800),
+            ),
             (Suite::Django, "---\nRan 5 tests in 0.1s\n\nOK\n", Some(5)),
             (Suite::Django, "Found 5 test(s).", None),
             (Suite::Sqlalchemy, "....s [100%]\n283 passed, 4 skipped in 7.52s\n", Some(283)),
