@@ -35,7 +35,8 @@ def send_request(
 @contextmanager
 def create_fork() -> Iterator[str]:
     """Yields the fork's URL, and then deletes the fork."""
-    fork = json.loads(send_request("POST", "branches", {"ttl_seconds": FORK_TTL_SECONDS}))
+    body: dict[str, object] = {"ttl_seconds": FORK_TTL_SECONDS, "pinned": True}
+    fork = json.loads(send_request("POST", "branches", body))
     try:
         yield fork["url"]
     finally:

@@ -64,7 +64,7 @@ class DatabaseCreation(creation.DatabaseCreation):
 
     def create_fork(self, name: str) -> None:
         tenant, parent = self.parse_user()
-        body = {"name": name, "parent": parent, "ttl_seconds": FORK_TTL_SECONDS}
+        body = {"name": name, "parent": parent, "ttl_seconds": FORK_TTL_SECONDS, "pinned": True}
         send_request(tenant, "POST", "branches", body)
 
     def format_worker_branch(self, suffix: str) -> str:
