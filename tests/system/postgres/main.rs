@@ -25,6 +25,7 @@ mod full_disks;
 mod idle_instances;
 mod import_properties;
 mod imports;
+mod live_imports;
 mod local_server;
 mod lockouts;
 mod log_outages;
@@ -233,6 +234,15 @@ fn main() -> ExitCode {
         import_properties::call_no_function_on_search_path: [15, 18],
         import_properties::name_unsupported_formats: [15],
         import_properties::prefer_newer_program_on_path: [15],
+        live_imports::follow_every_kind_of_change: [15, 18],
+        live_imports::resume_after_kills: [18],
+        live_imports::resume_with_tables_of_different_snapshots: [15],
+        live_imports::name_obstacles_before_any_change: [15, 18],
+        live_imports::stop_at_schema_changes: [15],
+        live_imports::refuse_a_wrong_cutover: [15],
+        live_imports::copy_once_without_a_slot: [15, 18],
+        live_imports::keep_bytes_of_other_encodings: [15],
+        live_imports::log_in_with_tls_and_hide_the_password: [18],
         imports::match_psql: [15, 18],
         imports::match_psql_in_session_state: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],

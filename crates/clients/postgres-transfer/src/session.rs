@@ -1,6 +1,6 @@
 //! What every script needs from its connection: the session's settings, and the server's error messages.
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use tokio_postgres::Client;
 
 use crate::splitter::{EncodedStatement, PostgresSplitter};
@@ -35,7 +35,7 @@ pub async fn enable_writes(client: &Client) -> Result<()> {
 
 pub fn convert_error(error: tokio_postgres::Error) -> anyhow::Error {
     match error.as_db_error() {
-        Some(error) => anyhow!("{error}"),
+        Some(error) => error.clone().into(),
         None => error.into(),
     }
 }

@@ -14,6 +14,7 @@ mod cluster_roles;
 mod connection;
 mod grantor;
 mod roles;
+mod schema_import;
 mod script;
 mod script_database;
 mod source;
@@ -31,10 +32,15 @@ use tokio_postgres::Client;
 
 use self::{
     archive_definition::StoredSetting,
-    connection::ImportConnection,
-    script::{apply_stored_settings, run_adapted_script, run_script},
+    script::{apply_stored_settings, run_adapted_script},
     source::{Archive, DumpSource},
     target_database::TargetDatabase,
+};
+pub use self::{
+    connection::ImportConnection,
+    schema_import::{check_schema, import_schema},
+    script::{DUMP_HEADER, DUMP_TRAILER, run_script},
+    target_database::has_objects,
     transaction::ImportTransaction,
 };
 use crate::{
@@ -49,7 +55,7 @@ const SKIP_SETTING_MESSAGE: &str = "--skip-setting applies only to an archive of
 pub struct PostgresImportOptions {
     /// PostgreSQL: the existing database to import into [default: postgres].
     #[arg(long, value_name = "NAME", conflicts_with = "directory")]
-    database: Option<String>,
+    pub(crate) database: Option<String>,
     /// PostgreSQL: do not apply the dump's locale and encoding. Text can then sort differently.
     /// Required for a plain script of pg_dump, which has no locale.
     #[arg(long, conflicts_with = "directory")]
@@ -58,8 +64,9 @@ pub struct PostgresImportOptions {
     #[arg(long = "skip-setting", value_name = "NAME", conflicts_with = "directory")]
     skipped_settings: Vec<String>,
     /// PostgreSQL: accept generated columns and xml values that differ from those of the export.
+    /// With --from, do not compare the tables.
     #[arg(long, conflicts_with = "directory")]
-    skip_row_check: bool,
+    pub(crate) skip_row_check: bool,
     /// By name. `pg_dump` names no version, so any other extension gets its default one.
     #[arg(skip)]
     extension_versions: BTreeMap<String, String>,
@@ -78,6 +85,37 @@ pub async fn import_dump(
     path: Option<&Path>,
     options: &PostgresImportOptions,
 ) -> Result<u64> {
+    let import = async |connection: &ImportConnection,
+                        source,
+                        target: &TargetDatabase<'_>,
+                        signals: &mut SignalListener| {
+        let mut transaction =
+            signals.run_until_signal(ImportTransaction::begin(connection)).await?;
+        transaction.extension_versions = options.extension_versions.clone();
+        transaction.skips_row_check = options.skip_row_check;
+        signals.run_until_signal(load_dump(&mut transaction, source, target, options)).await?;
+        let lsn = transaction.commit().await?;
+        if let Err(error) = signals.run_until_signal(analyze_tables(&connection.client)).await {
+            eprintln!("warning: the import was committed, but ANALYZE failed: {error:#}");
+        }
+        Ok(lsn)
+    };
+    run_with_dump_locale(api_client, branch_url, path, options, import).await
+}
+
+/// Gives the target the locale of the dump at `path`, and restores the former one if `import` fails.
+async fn run_with_dump_locale<T>(
+    api_client: &ApiClient,
+    branch_url: &str,
+    path: Option<&Path>,
+    options: &PostgresImportOptions,
+    import: impl AsyncFnOnce(
+        &ImportConnection,
+        DumpSource,
+        &TargetDatabase<'_>,
+        &mut SignalListener,
+    ) -> Result<T>,
+) -> Result<T> {
     let url = &select_database(branch_url, options.database.as_deref());
     let mut signals = SignalListener::new()?;
     let source = signals.run_until_signal(DumpSource::open_path(path)).await?;
@@ -90,16 +128,7 @@ pub async fn import_dump(
         if has_new_locale {
             backend_id = Some(signals.run_until_signal(connection.read_backend_id()).await?);
         }
-        let mut transaction =
-            signals.run_until_signal(ImportTransaction::begin(&connection)).await?;
-        transaction.extension_versions = options.extension_versions.clone();
-        transaction.skips_row_check = options.skip_row_check;
-        signals.run_until_signal(load_dump(&mut transaction, source, &target, options)).await?;
-        let lsn = transaction.commit().await?;
-        if let Err(error) = signals.run_until_signal(analyze_tables(&connection.client)).await {
-            eprintln!("warning: the import was committed, but ANALYZE failed: {error:#}");
-        }
-        Ok(lsn)
+        import(&connection, source, &target, &mut signals).await
     };
     let result = import.await;
     if result.is_err()
@@ -133,7 +162,16 @@ pub async fn check_dump(
             copy.path()
         }
     };
-    let source = DumpSource::open_path(Some(path)).await?;
+    check_source(api_client, url, options, async || DumpSource::open_path(Some(path)).await).await
+}
+
+async fn check_source(
+    api_client: &ApiClient,
+    url: &str,
+    options: &PostgresImportOptions,
+    open_source: impl AsyncFn() -> Result<DumpSource>,
+) -> Result<Vec<String>> {
+    let source = open_source().await?;
     let target = TargetDatabase::read_state(api_client, url).await?;
     let locale_error = apply_locale(&source, &target, options).await.err();
     let run_pass = async |source, obstacles| {
@@ -147,8 +185,7 @@ pub async fn check_dump(
     // The first pass is one uncommitted transaction, so it fails exactly where the import would.
     let mut obstacles = run_pass(source, None).await?;
     if !obstacles.is_empty() {
-        let all_obstacles =
-            run_pass(DumpSource::open_path(Some(path)).await?, Some(Vec::new())).await?;
+        let all_obstacles = run_pass(open_source().await?, Some(Vec::new())).await?;
         obstacles.retain(|first| !all_obstacles.iter().any(|it| first.ends_with(it)));
         obstacles.extend(all_obstacles);
     }
@@ -227,7 +264,7 @@ async fn analyze_tables(client: &Client) -> Result<()> {
 
 async fn run_archive(
     transaction: &mut ImportTransaction<'_>,
-    Archive { path, definition, .. }: &Archive,
+    Archive { path, definition, restore_arguments, .. }: &Archive,
     target: &TargetDatabase<'_>,
     skipped_settings: &[String],
 ) -> Result<()> {
@@ -256,7 +293,7 @@ async fn run_archive(
     }
 
     let mut command = create_tool_command("pg_restore", None);
-    command.args(["--file=-", "--"]).arg(path).stdout(Stdio::piped());
+    command.args(*restore_arguments).args(["--file=-", "--"]).arg(path).stdout(Stdio::piped());
     let mut child = command.spawn().context("cannot run pg_restore; install postgresql-client")?;
     run_script(transaction, child.stdout.take().expect("it is piped")).await?;
     ensure!(child.wait().await?.success(), "pg_restore cannot read it");

@@ -27,7 +27,7 @@ use crate::{
 };
 
 pub const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";
-const DUMP_TRAILER: &[u8] = b"-- PostgreSQL database dump complete";
+pub const DUMP_TRAILER: &[u8] = b"-- PostgreSQL database dump complete";
 const CLUSTER_DUMP_HEADER: &[u8] = b"-- PostgreSQL database cluster dump";
 const CLUSTER_DUMP_TRAILER: &[u8] = b"-- PostgreSQL database cluster dump complete";
 

@@ -40,8 +40,10 @@ pub enum DumpSource {
 pub struct Archive {
     pub path: PathBuf,
     pub definition: ArchiveDefinition,
+    /// Further arguments of `pg_restore`.
+    pub restore_arguments: &'static [&'static str],
     /// Deletes the copy of a stream.
-    _temporary_path: Option<TempPath>,
+    pub _temporary_path: Option<TempPath>,
 }
 
 impl DumpSource {
@@ -78,7 +80,12 @@ impl DumpSource {
 
     async fn open_archive(path: PathBuf, temporary_path: Option<TempPath>) -> Result<Self> {
         let definition = ArchiveDefinition::read_archive(&path).await?;
-        Ok(Self::Archive(Archive { path, definition, _temporary_path: temporary_path }))
+        Ok(Self::Archive(Archive {
+            path,
+            definition,
+            restore_arguments: &[],
+            _temporary_path: temporary_path,
+        }))
     }
 
     async fn open_script(mut prefix: Vec<u8>, mut input: Input) -> Result<Self> {

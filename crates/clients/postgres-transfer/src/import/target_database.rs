@@ -133,7 +133,7 @@ impl<'a> TargetDatabase<'a> {
     }
 }
 
-async fn has_objects(client: &Client) -> Result<bool> {
+pub async fn has_objects(client: &Client) -> Result<bool> {
     client.query_one_scalar(include_str!("has_objects.sql"), &[]).await.map_err(convert_error)
 }
 

@@ -70,6 +70,8 @@ pub struct ImportTransaction<'a> {
     pub xml_columns: XmlColumns,
     pub row_hashes: RowHashes,
     pub skips_row_check: bool,
+    /// Whether other transactions create some of the dump's objects, which therefore cannot be checked yet.
+    pub is_partial_dump: bool,
     /// See `PostgresImportOptions::extension_versions`.
     pub extension_versions: BTreeMap<String, String>,
 }
@@ -82,10 +84,18 @@ struct DataSeries {
 
 impl<'a> ImportTransaction<'a> {
     pub async fn begin(connection: &'a ImportConnection) -> Result<Self> {
+        Self::begin_with_statement(connection, include_str!("lock_sequences.sql")).await
+    }
+
+    /// For a part of a dump that uses no sequence, so that several can run at once.
+    pub async fn begin_partial_dump(connection: &'a ImportConnection) -> Result<Self> {
+        Ok(Self { is_partial_dump: true, ..Self::begin_with_statement(connection, "").await? })
+    }
+
+    async fn begin_with_statement(connection: &'a ImportConnection, sql: &str) -> Result<Self> {
         let client = &connection.client;
-        let sql =
-            concat!("BEGIN; SET search_path = pg_catalog;", include_str!("lock_sequences.sql"));
-        let result = client.batch_execute(sql).await.map_err(convert_error);
+        let sql = format!("BEGIN; SET search_path = pg_catalog; {sql}");
+        let result = client.batch_execute(&sql).await.map_err(convert_error);
         result.context("cannot begin the import's transaction")?;
         let has_session_user =
             query_condition(client, include_str!("find_session_user.sql")).await?;
@@ -106,6 +116,7 @@ impl<'a> ImportTransaction<'a> {
             xml_columns: XmlColumns::default(),
             row_hashes: RowHashes::default(),
             skips_row_check: false,
+            is_partial_dump: false,
             name_resolution: NameResolution::default(),
             extension_versions: BTreeMap::new(),
         })
@@ -167,6 +178,9 @@ impl<'a> ImportTransaction<'a> {
 
     /// Follows the last statement of `pg_dump`.
     pub async fn finish_dump(&mut self) -> Result<()> {
+        if self.is_partial_dump {
+            return Ok(());
+        }
         self.xml_columns = XmlColumns::default();
         let name_resolution = std::mem::take(&mut self.name_resolution);
         if name_resolution.has_objects() {

@@ -143,9 +143,9 @@ pub fn decode_pairs(rows: &[tokio_postgres::Row]) -> Result<BTreeMap<String, Str
         .collect()
 }
 
-pub fn list_differing_keys(
-    left: &BTreeMap<String, String>,
-    right: &BTreeMap<String, String>,
+pub fn list_differing_keys<T: PartialEq>(
+    left: &BTreeMap<String, T>,
+    right: &BTreeMap<String, T>,
 ) -> String {
     let keys = left.keys().chain(right.keys().filter(|&key| !left.contains_key(key)));
     Vec::from_iter(keys.filter(|&key| left.get(key) != right.get(key)).map(String::as_str))

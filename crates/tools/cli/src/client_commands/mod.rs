@@ -17,6 +17,7 @@ pub mod duration;
 mod fork_runner;
 mod instance;
 mod key;
+mod live_import;
 pub mod output;
 mod paging;
 mod position;

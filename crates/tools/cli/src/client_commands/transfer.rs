@@ -21,13 +21,16 @@ use serde_json::json;
 
 use super::{
     directory_import::import_directory,
+    live_import::LiveImportOptions,
     output::{Output, escape_text},
     position::PositionOptions,
     temporary_branch::{run_at_position, run_on_temporary_branch},
 };
 
+const DIRECTORY_JOB_COUNT: u16 = 16;
+
 pub const IMPORT_EXAMPLES: &str = "\
-The import is one commit. It never writes to FILE, which may be in use.
+The import of a file is one commit. It never writes to FILE, which may be in use.
 
 Examples:
   pagefork import acme main app.db
@@ -35,6 +38,7 @@ Examples:
   pagefork import acme main - < dump.sql
   pagefork import shop main shop.dump      # PostgreSQL: any format of pg_dump
   pagefork import shop main shop.sql.gz --check
+  pagefork import shop main --from postgresql://app@db.example.com/shop --follow
   pagefork import --directory /srv/customers";
 
 pub const EXPORT_EXAMPLES: &str = "\
@@ -51,15 +55,16 @@ pub struct ImportCommand {
     #[arg(required_unless_present = "directory")]
     branch: Option<String>,
     /// A database file or an SQL dump, or - for standard input.
-    #[arg(required_unless_present = "directory")]
+    #[arg(required_unless_present_any = ["directory", "from"], conflicts_with = "from")]
     file: Option<PathBuf>,
     /// Import each database under this directory into a tenant named after its file. Requires the
     /// admin token. Run it again to continue after an interruption.
     #[arg(long, conflicts_with = "tenant")]
     directory: Option<PathBuf>,
-    /// With --directory, the number of concurrent imports.
-    #[arg(long, conflicts_with = "tenant", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=256))]
-    jobs: u16,
+    /// With --directory, the number of concurrent imports [default: 16]. With --from, the number of
+    /// sessions that copy, index or compare at once [default: 4].
+    #[arg(long, conflicts_with = "file", value_parser = clap::value_parser!(u16).range(1..=256))]
+    jobs: Option<u16>,
     /// Do not run SQLite's integrity_check on the file first.
     #[arg(long)]
     skip_integrity_check: bool,
@@ -69,6 +74,8 @@ pub struct ImportCommand {
     check: bool,
     #[command(flatten)]
     postgres_options: PostgresImportOptions,
+    #[command(flatten)]
+    live_options: LiveImportOptions,
 }
 
 #[derive(Args)]
@@ -100,11 +107,23 @@ impl ImportCommand {
         provide_math_functions();
         let checks_integrity = !self.skip_integrity_check;
         if let Some(directory) = &self.directory {
-            let import = import_directory(client, directory, self.jobs, checks_integrity, output);
+            let import = import_directory(
+                client,
+                directory,
+                self.jobs.unwrap_or(DIRECTORY_JOB_COUNT),
+                checks_integrity,
+                output,
+            );
             return run_until_signal(import).await;
         }
-        let ((tenant, branch), file) =
-            self.tenant.zip(self.branch).zip(self.file).expect("clap requires the arguments");
+        let (tenant, branch) = self.tenant.zip(self.branch).expect("clap requires the arguments");
+        let Some(file) = self.file else {
+            let target = (&*tenant, &*branch);
+            let (options, is_check) = (&self.postgres_options, self.check);
+            let import =
+                self.live_options.run(client, target, options, self.jobs, is_check, output);
+            return Box::pin(import).await;
+        };
         let Branch { url, logical_bytes, .. } = client.get_branch(&tenant, &branch).await?;
         if is_postgres_url(&url) {
             let path = (!is_standard_stream(&file)).then_some(file.as_path());
@@ -168,7 +187,7 @@ impl ImportCommand {
     }
 }
 
-fn print_obstacles(obstacles: &[String], output: &mut Output) -> Result<()> {
+pub fn print_obstacles(obstacles: &[String], output: &mut Output) -> Result<()> {
     let text = if obstacles.is_empty() { "No obstacles.".into() } else { obstacles.join("\n") };
     output.print_message(&json!({ "obstacles": obstacles }), &text)?;
     ensure!(obstacles.is_empty(), "the import would fail: obstacle_count={}", obstacles.len());
