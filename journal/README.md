@@ -14,6 +14,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Dividing a request's time between stages](decisions/stage-timings.md)
 - [Protection epochs decide which branches a password opens](decisions/protection-epochs.md)
 - [Storing unlogged tables as logged ones](decisions/unlogged-tables.md)
+- [Importing a live PostgreSQL database](decisions/live-import.md)
 - [Logical replication out of a branch](decisions/logical-replication.md)
 - [Repairing many small segments](decisions/batched-repair.md)
 - [Batches and pacing](decisions/batches-and-pacing.md)
