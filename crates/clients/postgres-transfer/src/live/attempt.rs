@@ -1,25 +1,18 @@
-//! One attempt of an import, from its stored state up to the point where it can follow the source.
+//! What the steps of one attempt of an import share.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::HashMap;
 
 use anyhow::Result;
-use tokio::time;
 use tokio_postgres::Client;
 
 use super::{
-    Progress,
-    follower::Follower,
-    schema::{check_schema_hashes, hash_schema},
-    sequences::Sequences,
-    sessions::{Sessions, export_snapshot},
-    slot::{check_slot, create_slot},
-    state::{Claim, Stage, State, commit_with, format_position_update, format_stage_update},
-    table_copy::{TableCopy, compare_tables},
+    progress::Progress,
+    schema_hashes::{check_schema_hashes, hash_schema},
+    sessions::Sessions,
+    state::{Claim, Stage, State, format_stage_update},
     tables::Table,
 };
 use crate::session::convert_error;
-
-const COPY_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Attempt<'a> {
     pub sessions: Sessions<'a>,
@@ -48,115 +41,10 @@ impl Attempt<'_> {
         self.claim.run_transaction(&self.target, &format_stage_update(stage)).await
     }
 
-    /// Copies one snapshot. An attempt that ends before all rows are copied leaves none to the next.
-    pub async fn copy_once(&self) -> Result<()> {
-        if self.state.stage == Stage::Copying {
-            let snapshot_id = &export_snapshot(&self.source).await?;
-            self.check_schema(&self.source).await?;
-            self.copy_tables(&Vec::from_iter(&self.tables), snapshot_id, None).await?;
-            let sql = "SELECT FROM pg_largeobject_metadata LIMIT 1";
-            if self.source.execute(sql, &[]).await.map_err(convert_error)? > 0 {
-                self.report_message("Copying the large objects");
-                self.copy_large_objects(snapshot_id).await?;
-            }
-            if !self.skips_row_check {
-                self.report_message("Comparing the tables");
-                let target_snapshot_id = export_snapshot(&self.target).await?;
-                compare_tables(&self.sessions, &self.tables, snapshot_id, &target_snapshot_id)
-                    .await?;
-                commit_with(&self.target, "").await?;
-            }
-            commit_with(&self.source, "").await?;
-            // A table's column may have been altered before its copy locked it.
-            self.check_schema(&self.source).await?;
-            self.claim.begin_transaction(&self.target).await?;
-            let mut sequences = Sequences::list_sequences(&self.source).await?;
-            sequences.copy_values(&self.source, &self.target).await?;
-            commit_with(&self.target, &format_stage_update(Stage::Indexing)).await?;
-        }
-        self.build_indexes().await?;
-        self.finish_schema(&format_stage_update(Stage::Finished)).await
-    }
-
-    /// Creates the slot, or verifies that it continues where the branch ends.
-    pub async fn prepare_slot(&mut self, slot_name: &str) -> Result<()> {
-        if self.state.applied_lsn != 0 {
-            return check_slot(&self.source, slot_name, self.state.applied_lsn).await;
-        }
-        self.report_message(&format!(
-            "Creating replication slot {slot_name}, which waits for the source's open transactions"
-        ));
-        let version = self.sessions.source_version;
-        self.state.applied_lsn =
-            create_slot(&self.source, slot_name, &self.tables, version).await?;
-        let sql = format_position_update(self.state.applied_lsn);
-        self.claim.run_transaction(&self.target, &sql).await
-    }
-
-    /// Copies what earlier attempts have not. `follower_session` is a further session of the branch.
-    pub async fn start_following<'a>(
-        &'a self,
-        slot_name: &str,
-        follower_session: &'a Client,
-    ) -> Result<Follower<'a>> {
-        if self.state.stage >= Stage::Following {
-            return Follower::start_stream(self, follower_session, slot_name).await;
-        }
-        let snapshot_lsns = self.read_snapshot_lsns().await?;
-        let tables =
-            Vec::from_iter(self.tables.iter().filter(|it| !snapshot_lsns.contains_key(&it.id)));
-        if !tables.is_empty() {
-            let mut connection = self.sessions.connect_for_replication().await?;
-            let (snapshot_id, lsn) = connection.export_snapshot().await?;
-            self.check_schema(&self.source).await?;
-            self.copy_tables(&tables, &snapshot_id, Some(lsn)).await?;
-        }
-        self.build_indexes().await?;
-        let mut follower = Follower::start_stream(self, follower_session, slot_name).await?;
-        follower.align_tables().await?;
-        follower.commit_sequences("").await?;
-        self.finish_schema(&format_stage_update(Stage::Following)).await?;
-        Ok(follower)
-    }
-
     /// Returns the position of each copied table's snapshot, by the table's ID on the source.
     pub async fn read_snapshot_lsns(&self) -> Result<HashMap<u32, u64>> {
         let sql = "SELECT source_id, snapshot_lsn FROM pagefork_import.copied_tables";
         let rows = self.target.query(sql, &[]).await.map_err(convert_error)?;
         Ok(rows.iter().map(|row| (row.get(0), row.get::<_, i64>(1) as u64)).collect())
-    }
-
-    async fn copy_tables(
-        &self,
-        tables: &[&Table],
-        snapshot_id: &str,
-        snapshot_lsn: Option<u64>,
-    ) -> Result<()> {
-        let copy = TableCopy {
-            sessions: &self.sessions,
-            claim: self.claim,
-            snapshot_id,
-            snapshot_lsn,
-            copied_bytes: 0.into(),
-            copied_table_count: (self.tables.len() - tables.len()).into(),
-        };
-        let report_copy = || {
-            self.report_message(&format!(
-                "Copied {} of {} tables, {} MB",
-                copy.copied_table_count.get(),
-                self.tables.len(),
-                copy.copied_bytes.get() / 1_000_000
-            ));
-        };
-        let report_periodically = async {
-            loop {
-                report_copy();
-                time::sleep(COPY_REPORT_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            result = copy.copy_tables(&self.source, &self.target, tables) => result.map(|()| report_copy()),
-            result = report_periodically => result,
-        }
     }
 }

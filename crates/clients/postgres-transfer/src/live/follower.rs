@@ -9,14 +9,20 @@
 use std::{cell::Cell, collections::HashMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
 use tokio::time::{self, Instant};
 use tokio_postgres::{Client, types::PgLsn};
 
 use super::{
-    Progress, attempt::Attempt, pgoutput::Message, replication::ChangeStream,
-    row_writer::RowWriter, schema::format_schema_change, sequences::Sequences, slot::mark_position,
-    state::format_position_update, tables::Table,
+    attempt::Attempt,
+    pgoutput::Message,
+    progress::{Lag, Progress},
+    replication::ChangeStream,
+    row_writer::RowWriter,
+    schema_hashes::format_schema_change,
+    sequences::Sequences,
+    slot::mark_position,
+    state::format_position_update,
+    tables::Table,
 };
 use crate::session::convert_error;
 
@@ -28,16 +34,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const SCHEMA_CHECK_TIME_DIVISOR: u32 = 20;
 /// A round of [`Follower::catch_up`] that takes less leaves at most as much to drain.
 const CATCH_UP_DURATION: Duration = Duration::from_secs(1);
-
-#[derive(Serialize)]
-pub struct Lag {
-    /// The source's WAL after the branch's position.
-    pub lag_bytes: u64,
-    /// The age of the last applied transaction, or zero if the last batch found none to apply.
-    pub lag_seconds: f64,
-    /// Since the last connection.
-    pub applied_transactions: u64,
-}
 
 pub struct Follower<'a> {
     attempt: &'a Attempt<'a>,

@@ -7,14 +7,17 @@
 mod attempt;
 mod cutover;
 mod follower;
+mod initial_copy;
 mod pgoutput;
 mod preparation;
+mod progress;
 mod replication;
 mod replication_login;
 mod retry;
 mod row_statements;
 mod row_writer;
 mod schema;
+mod schema_hashes;
 mod sequences;
 mod sessions;
 mod slot;
@@ -41,7 +44,7 @@ use self::{
     tables::list_tables,
 };
 pub use self::{
-    follower::Lag,
+    progress::{Lag, Progress},
     source_server::{SourceServer, split_password},
 };
 use crate::{
@@ -71,11 +74,6 @@ impl LiveImportMode {
     fn uses_slot(self) -> bool {
         self != Self::Copy
     }
-}
-
-pub enum Progress<'a> {
-    Message(&'a str),
-    Lag(Lag),
 }
 
 pub struct LiveImport<'a> {

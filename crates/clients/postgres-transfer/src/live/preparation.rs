@@ -8,7 +8,8 @@ use tokio_postgres::Client;
 
 use super::{
     LiveImport,
-    schema::{check_schema_hashes, dump_schema, hash_schema, list_later_scripts, store_scripts},
+    schema::{dump_schema, list_later_scripts, store_scripts},
+    schema_hashes::{check_schema_hashes, hash_schema},
     sessions::Sessions,
     state::{Plan, State},
     tables::list_tables,

@@ -1,4 +1,4 @@
-//! Dumps the source's schema, detects its changes, and runs the part that follows the rows.
+//! Dumps the source's schema, and runs the part that follows the rows.
 
 use std::{collections::BTreeMap, path::Path, process::Stdio};
 
@@ -10,7 +10,6 @@ use super::{attempt::Attempt, sessions::Sessions, state::commit_with};
 use crate::{
     export::create_tool_command,
     import::{DUMP_HEADER, DUMP_TRAILER, ImportConnection, ImportTransaction, run_script},
-    name_resolution::list_differing_keys,
     session::{convert_error, enable_writes},
     splitter::PostgresSplitter,
 };
@@ -18,27 +17,6 @@ use crate::{
 /// The IDs in `pagefork_import.scripts`. Each further one builds an index.
 const PREAMBLE_ID: i32 = 0;
 const FINAL_SCRIPT_ID: i32 = 1;
-
-/// The result is only valid as an argument of [`check_schema_hashes`].
-pub async fn hash_schema(source: &Client) -> Result<String> {
-    let row = source.query_typed_one(include_str!("hash_schema.sql"), &[]).await;
-    Ok(row.map_err(convert_error)?.try_get(0)?)
-}
-
-pub fn check_schema_hashes(hashes: &str, expected_hashes: &str) -> Result<()> {
-    let parse_hashes = serde_json::from_str::<BTreeMap<String, String>>;
-    let names = list_differing_keys(&parse_hashes(hashes)?, &parse_hashes(expected_hashes)?);
-    ensure!(names.is_empty(), format_schema_change(&names));
-    Ok(())
-}
-
-pub fn format_schema_change(names: &str) -> String {
-    format!(
-        "the source's schema has changed, and an import cannot follow DDL: {names:.500}\n\
-         hint: if these objects are new, drop them and repeat the command; otherwise pass --cancel, and \
-         import into an empty database again"
-    )
-}
 
 fn create_dump_command(sessions: &Sessions<'_>) -> Command {
     let mut command = sessions.server.create_dump_command(sessions.source_version);

@@ -18,9 +18,9 @@ use pagefork_sqlite_transfer::run_until_signal;
 use serde_json::json;
 
 use super::{
+    obstacles::print_obstacles,
     output::{Output, escape_text},
     temporary_branch::run_on_temporary_branch,
-    transfer::print_obstacles,
 };
 
 const PASSWORD_VARIABLE: &str = "PAGEFORK_SOURCE_PASSWORD";

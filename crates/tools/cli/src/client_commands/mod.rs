@@ -18,6 +18,7 @@ mod fork_runner;
 mod instance;
 mod key;
 mod live_import;
+mod obstacles;
 pub mod output;
 mod paging;
 mod position;

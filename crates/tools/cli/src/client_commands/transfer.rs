@@ -22,6 +22,7 @@ use serde_json::json;
 use super::{
     directory_import::import_directory,
     live_import::LiveImportOptions,
+    obstacles::print_obstacles,
     output::{Output, escape_text},
     position::PositionOptions,
     temporary_branch::{run_at_position, run_on_temporary_branch},
@@ -185,13 +186,6 @@ impl ImportCommand {
         );
         print_summary("Imported", &summary, output)
     }
-}
-
-pub fn print_obstacles(obstacles: &[String], output: &mut Output) -> Result<()> {
-    let text = if obstacles.is_empty() { "No obstacles.".into() } else { obstacles.join("\n") };
-    output.print_message(&json!({ "obstacles": obstacles }), &text)?;
-    ensure!(obstacles.is_empty(), "the import would fail: obstacle_count={}", obstacles.len());
-    Ok(())
 }
 
 impl ExportCommand {
