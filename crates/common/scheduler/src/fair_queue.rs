@@ -160,6 +160,20 @@ impl<T> FairQueue<T> {
         Ok(())
     }
 
+    /// Like [`Self::push_item`] with `Priority::High`, but `item` precedes the tenant's other items of that priority.
+    pub fn push_first_item(
+        &mut self,
+        tenant_id: TenantId,
+        cost: u64,
+        item: T,
+    ) -> Result<(), QueueFull> {
+        self.push_item(tenant_id, Priority::High, cost, item)?;
+        if self.isolation.is_enabled() {
+            self.get_tenant(tenant_id).items[Priority::High as usize].rotate_right(1);
+        }
+        Ok(())
+    }
+
     /// Returns the item that [`Self::pop_item`] would remove.
     pub fn peek_item(&self) -> Option<&T> {
         let tenant = &self.tenants[self.tenant_order.first_key_value()?.1];

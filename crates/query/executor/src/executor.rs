@@ -1,8 +1,8 @@
 //! The foreground and background threads, and the monitor that preempts the polls that do not yield.
 //!
 //! A poll *overruns* if it goes on long after its slice, as one `LIKE` on a large value or a write to a stalled
-//! disk does. Its thread then gets a low priority and is replaced, so the kernel preempts it. While a tenant has such a
-//! thread, all of its tasks run in the background.
+//! disk does. Its thread then gets a low priority and is replaced, so the kernel preempts it. While a tenant has several such
+//! threads, all of its tasks run in the background. One is no evidence, because a hypervisor's stall can count as CPU time.
 
 use std::{
     sync::{
@@ -155,7 +155,7 @@ impl TaskRunner for Executor {
                 Some(tenant) if tenant.count >= MAX_TENANT_OVERRUN_COUNT => {
                     return tenant.waiting_tasks.push(task);
                 }
-                Some(_) if !owner.is_in_background() => {
+                Some(tenant) if tenant.count > 1 && !owner.is_in_background() => {
                     drop(overruns);
                     owner.set_background(true);
                     return self.schedule_task(task);

@@ -23,6 +23,7 @@ pub(crate) struct TaskOwner {
     pub tenant_id: TenantId,
     has_high_priority: AtomicBool,
     is_in_background: AtomicBool,
+    is_resuming: AtomicBool,
     is_cancelled: AtomicBool,
 }
 
@@ -58,6 +59,7 @@ impl TaskOwner {
             tenant_id,
             has_high_priority: true.into(),
             is_in_background: false.into(),
+            is_resuming: false.into(),
             is_cancelled: false.into(),
         })
     }
@@ -73,6 +75,15 @@ impl TaskOwner {
     /// Returns whether the running poll, or else the next one, is on a background thread.
     pub fn is_in_background(&self) -> bool {
         self.is_in_background.load(Relaxed)
+    }
+
+    /// Returns whether the task is short, and has begun on a SQL thread and then waited, as for a page.
+    pub fn is_resuming(&self) -> bool {
+        self.is_resuming.load(Relaxed)
+    }
+
+    pub fn set_resuming(&self, is_resuming: bool) {
+        self.is_resuming.store(is_resuming, Relaxed);
     }
 
     pub fn set_background(&self, is_in_background: bool) {

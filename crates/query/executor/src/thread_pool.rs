@@ -104,7 +104,11 @@ impl ThreadPool {
     pub fn add_task(&self, task: Task) {
         let (tenant_id, priority) = (task.metadata().tenant_id, task.metadata().get_priority());
         let mut state = self.state.lock();
-        state.tasks.push_item(tenant_id, priority, 0, task).expect("the queue has no limit");
+        let result = match task.metadata().is_resuming() {
+            true => state.tasks.push_first_item(tenant_id, 0, task),
+            false => state.tasks.push_item(tenant_id, priority, 0, task),
+        };
+        result.expect("the queue has no limit");
         if state.tasks.get_item_count() > state.awake_count * self.config.max_queue_length
             && let Some(index) = state.wake_worker()
         {

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::{FutureExt, future::join_all};
 use pagefork_executor::yield_after_slice;
 use pagefork_protocol::tenant::Position;
 use pagefork_sqlite::{Arguments, Column, Row, RowVisitor, Session, SqlResult, SqliteEngine};
@@ -17,7 +18,7 @@ use pagefork_store_client::BranchAddress;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use pagefork_types::TenantId;
 use tokio::{
-    sync::RwLock,
+    sync::{RwLock, oneshot},
     task::{self, JoinSet},
 };
 
@@ -169,6 +170,30 @@ async fn poll_a_light_task_ahead_of_thousands_of_runnable_ones() {
     tasks.shutdown().await;
 }
 
+/// The thread is held until both the waiting task and 20 new ones of its tenant are runnable.
+#[tokio::test]
+async fn resume_a_short_task_before_its_tenant_begins_others() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.thread_count = 1);
+    let (started_count, (sender, receiver)) = (Counter::default(), oneshot::channel());
+    let resumed_count = started_count.clone();
+    let mut waiting_task = pin!(run_task(engine.clone(), 1, async move {
+        receiver.await.unwrap();
+        resumed_count.get_count()
+    }));
+    assert!((&mut waiting_task).now_or_never().is_none());
+    let queueing_task = run_task(engine.clone(), 1, async move {
+        let mut new_tasks = pin!(join_all((0..20).map(|_| {
+            let started_count = started_count.clone();
+            run_task(engine.clone(), 1, async move { started_count.0.fetch_add(1, Relaxed) })
+        })));
+        assert!((&mut new_tasks).now_or_never().is_none());
+        sender.send(()).unwrap();
+        new_tasks.await
+    });
+    assert_eq!(tokio::join!(waiting_task, queueing_task).0, 0);
+}
+
 fn get_thread_name() -> String {
     std::thread::current().name().unwrap().to_owned()
 }
@@ -195,6 +220,23 @@ async fn keep_a_preempted_task_in_the_foreground() {
 
 fn get_nice_value() -> i32 {
     rustix::process::getpriority_process(None).unwrap()
+}
+
+#[tokio::test]
+async fn keep_a_tenant_in_the_foreground_beside_its_only_overrun() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.thread_count = 1);
+    let (is_started, is_released) = (Counter::default(), Counter::default());
+    let (task_is_started, task_is_released) = (is_started.clone(), is_released.clone());
+    let stuck_task = tokio::spawn(run_task(engine.clone(), 1, async move {
+        task_is_started.0.store(1, Relaxed);
+        while task_is_released.get_count() == 0 {}
+    }));
+    wait_until(async || is_started.get_count() == 1, TEST_TIMEOUT).await;
+    let thread_name = run_task(engine, 1, async { get_thread_name() }).await;
+    is_released.0.store(1, Relaxed);
+    stuck_task.await.unwrap();
+    assert_eq!(thread_name, "sql");
 }
 
 /// Each poll stands for one SQLite call that never yields, and ends only when the test ends it.
