@@ -15,6 +15,7 @@ Each was written before its run. Processes on one machine share a kernel and its
    At three times that rate, do the admitted jobs finish, and how soon is the cluster normal afterwards?
 4. On the 100 small machines again, with widths that ignore noise and with batched requests to the log: do page reads and packets fall, and do 2,000 jobs/s keep the limits?
 5. On the 12 query machines, with the standard data set, preloaded pages and warm caches: do 500 jobs/s keep the limits, also with one slow machine?
+6. On the 100 small machines: which peers get a query node's packets, how slow is a bare round trip there, and which machines make the slowest 1% of page reads?
 
 ## Method
 

@@ -97,8 +97,12 @@ impl QueryRoutes {
     /// Returns the query nodes that should serve the tenant, best first.
     pub fn list_nodes(&self, tenant_id: TenantId) -> Vec<NodeId> {
         let mut node_ids = self.order_nodes(tenant_id).partition_node_ids;
-        node_ids.truncate(self.find_route(tenant_id).map_or(0, |route| route.tenant_node_count));
+        node_ids.truncate(self.count_tenant_nodes(tenant_id));
         node_ids
+    }
+
+    pub(crate) fn count_tenant_nodes(&self, tenant_id: TenantId) -> usize {
+        self.find_route(tenant_id).map_or(0, |it| it.tenant_node_count.min(it.node_ids.len()))
     }
 
     pub(crate) fn order_nodes(&self, tenant_id: TenantId) -> NodeOrder<'_> {

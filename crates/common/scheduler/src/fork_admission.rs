@@ -22,7 +22,7 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// No read starts during a stall either, so a short absence of samples must not raise a limit.
 const IDLE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
-/// The target is this plus the partition's minimum delay, because a longer path also varies more.
+/// The target is this plus the pacing interval and the partition's minimum delay, because a longer path also varies more.
 const TARGET_QUEUE_SECONDS: f64 = 0.005;
 /// The pressure exceeds 1 only if on average more reads than this are queued.
 const MIN_QUEUE_LENGTH: f64 = 24.0;
@@ -64,6 +64,7 @@ pub struct ReadLoad {
 }
 
 pub struct ForkAdmission {
+    target_queue_seconds: f64,
     update_time: Instant,
     /// The update after a stall waits until this time, so that its interval includes the stalled reads.
     deferred_update_time: Option<Instant>,
@@ -85,8 +86,10 @@ pub struct ForkAdmission {
 }
 
 impl ForkAdmission {
-    pub fn new(now: Instant) -> Self {
+    /// A read may wait for `pacing_interval` on a node that is not overloaded.
+    pub fn new(now: Instant, pacing_interval: Duration) -> Self {
         Self {
+            target_queue_seconds: TARGET_QUEUE_SECONDS + pacing_interval.as_secs_f64(),
             update_time: now,
             deferred_update_time: None,
             samples: FxHashMap::default(),
@@ -186,7 +189,7 @@ impl ForkAdmission {
             minimums[0] = minimums[0].min(samples.min_seconds);
             let min_seconds = minimums[0].min(minimums[1]).min(MAX_PATH_SECONDS);
             let queue_seconds = (samples.sum_seconds / samples.count - min_seconds).max(0.0);
-            let delay_ratio = queue_seconds / (TARGET_QUEUE_SECONDS + min_seconds);
+            let delay_ratio = queue_seconds / (self.target_queue_seconds + min_seconds);
             // By Little's law.
             let queue_length = queue_seconds * samples.count / seconds;
             delay_ratios.push(delay_ratio);
@@ -266,7 +269,7 @@ mod tests {
     impl NodeModel {
         fn new() -> Self {
             let now = Instant::now();
-            let admission = ForkAdmission::new(now);
+            let admission = ForkAdmission::new(now, Duration::ZERO);
             Self { admission, now, queue: VecDeque::new(), reads_per_step: READS_PER_STEP }
         }
 
@@ -342,7 +345,7 @@ mod tests {
     fn distinguish_nodes_that_all_exceed_the_target() {
         let measure_level = |delay_ms| {
             let start_time = Instant::now();
-            let mut admission = ForkAdmission::new(start_time);
+            let mut admission = ForkAdmission::new(start_time, Duration::ZERO);
             admission.record_start_delay(start_time, TenantId(0), PartitionId(0), STEP * 5);
             for step in 0..3000 {
                 admission.record_start_delay(
@@ -394,7 +397,7 @@ mod tests {
         for reads_per_step in [5, 20] {
             for run_step_count in [30, 45, 60, 90, 150] {
                 let mut now = Instant::now();
-                let mut admission = ForkAdmission::new(now);
+                let mut admission = ForkAdmission::new(now, Duration::ZERO);
                 admission.record_start_delay(now, TenantId(0), PartitionId(0), STEP);
                 let mut arrival_times = VecDeque::from([now; 200]);
                 for _ in 0..30 {
@@ -419,7 +422,7 @@ mod tests {
     #[test]
     fn refuse_nothing_because_of_a_distant_log_or_another_tenant() {
         let mut now = Instant::now();
-        let mut admission = ForkAdmission::new(now);
+        let mut admission = ForkAdmission::new(now, Duration::ZERO);
         let [quiet_id, noisy_id, distant_id] = [1, 2, 1 << 32].map(TenantId);
         let mut noisy_refusal_count = 0;
         for _ in 0..20_000 {
@@ -447,7 +450,7 @@ mod tests {
     #[should_panic(expected = "the quiet tenant was refused")]
     fn expect_failure_two_slow_tenants_limit_the_forks_of_a_third() {
         let mut now = Instant::now();
-        let mut admission = ForkAdmission::new(now);
+        let mut admission = ForkAdmission::new(now, Duration::ZERO);
         let [quiet_id, first_id, second_id] = [1, 2, 3].map(TenantId);
         for step in 0..20_000 {
             now += STEP;

@@ -7,6 +7,7 @@ mod cpu_probe;
 mod forwarded_writes;
 mod limited_input;
 mod local_connector;
+mod machine_load;
 mod memory;
 mod node_load;
 mod park_delay;
@@ -40,6 +41,7 @@ use tokio::net::TcpListener;
 use crate::{
     cpu_probe::CpuProbe,
     forwarded_writes::Committer,
+    machine_load::MachineLoad,
     memory::{NodeMemory, PAGE_CACHE_PARTS, POSTGRES_PAGE_PARTS, REQUEST_PARTS, SQLITE_PARTS},
     node_load::NodeLoadSource,
     readiness::Readiness,
@@ -112,10 +114,12 @@ pub async fn start_query_node(
         Some(bulk_runtime),
     );
     tokio::spawn(memory.clone().resize_page_cache(client.clone(), cache_bytes));
-    client.set_batch_pacing(pagefork_store_client::BatchPacing::from_core_count(sql_thread_count));
+    let pacing = pagefork_store_client::BatchPacing::from_core_count(sql_thread_count);
+    client.set_batch_pacing(pacing);
     let engine_config = EngineConfig {
         isolation,
         thread_count: sql_thread_count,
+        pacing_interval: pacing.max_interval,
         memory_share: memory.sqlite.clone(),
         ..EngineConfig::new(data_directory.join("tmp"), memory.get_part_bytes(SQLITE_PARTS))
     };
@@ -152,6 +156,7 @@ pub async fn start_query_node(
         client: client.clone(),
         engine: engine.clone(),
         cpu_probe: CpuProbe::start()?.into(),
+        machine_load: MachineLoad::new()?.into(),
     };
     registry.register_collector(Box::new(load_source.clone()));
     let homes =

@@ -8,7 +8,7 @@ use pagefork_sqlite::SqliteEngine;
 use pagefork_store_client::Client;
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
-use crate::{cpu_probe::CpuProbe, readiness::Readiness};
+use crate::{cpu_probe::CpuProbe, machine_load::MachineLoad, readiness::Readiness};
 
 /// From this [`QueryLoad::cpu_level`] on, work often waits for a core. Instances have a low CPU weight,
 /// so they raise the level only to about 1.
@@ -24,6 +24,7 @@ pub(crate) struct NodeLoadSource {
     pub engine: SqliteEngine,
     pub postgres: PostgresService,
     pub cpu_probe: Arc<CpuProbe>,
+    pub machine_load: Arc<MachineLoad>,
 }
 
 impl LocalNode for NodeLoadSource {
@@ -35,6 +36,7 @@ impl LocalNode for NodeLoadSource {
         let load = self.engine.measure_load();
         Some(QueryLoad {
             cpu_level: self.cpu_probe.measure_level(),
+            machine_level: self.machine_load.measure_level(),
             read_level: load.level as f32,
             start_level: self.postgres.measure_load() as f32,
             instance_level: MAX_INSTANCE_LEVEL * self.postgres.measure_instance_share().powi(3),
@@ -60,10 +62,11 @@ impl Collector for NodeLoadSource {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let (name, help) = ("pagefork_load_level", "The delays by which forks are placed.");
         let mut gauges = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-        let QueryLoad { cpu_level, read_level, start_level, instance_level, .. } =
+        let QueryLoad { cpu_level, machine_level, read_level, start_level, instance_level, .. } =
             self.measure_load().unwrap_or_default();
         let levels = [
             ("cpu", cpu_level),
+            ("machine", machine_level),
             ("read", read_level),
             ("start", start_level),
             ("instance", instance_level),

@@ -3,6 +3,7 @@ use std::{
     path::PathBuf,
     pin::Pin,
     sync::Arc,
+    time::Duration,
 };
 
 use futures_util::FutureExt;
@@ -32,6 +33,8 @@ pub struct EngineConfig {
     /// The threads that run SQL. As many more run long statements, at a low priority.
     pub thread_count: usize,
     pub isolation: Isolation,
+    /// The longest time for which the client holds a lookup back, to send it with others.
+    pub pacing_interval: Duration,
 }
 
 impl EngineConfig {
@@ -44,6 +47,7 @@ impl EngineConfig {
             max_connection_bytes: 512 << 20,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             isolation: Isolation::Enabled,
+            pacing_interval: Duration::ZERO,
         }
     }
 }
@@ -95,7 +99,7 @@ impl SqliteEngine {
             connections: ConnectionPool::new(config.pool_bytes as usize),
             stacks: StackPool::default(),
             scheduler: Scheduler::start(config.isolation, config.thread_count)?,
-            fork_admission: Mutex::new(ForkAdmission::new(Instant::now())),
+            fork_admission: Mutex::new(ForkAdmission::new(Instant::now(), config.pacing_interval)),
         })))
     }
 

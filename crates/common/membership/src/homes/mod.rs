@@ -10,6 +10,7 @@ mod model_tests;
 mod placement;
 mod rate_window;
 mod reports;
+mod tenant_nodes;
 
 use std::{hash::BuildHasher, sync::Arc};
 
@@ -22,15 +23,10 @@ use rustc_hash::FxBuildHasher;
 
 pub use self::placement::ForkHome;
 use self::{candidates::TenantWidths, rate_window::RateWindow, reports::Peers};
-use crate::{
-    Cluster, QueryRoutes,
-    query_routes::{MIN_NODE_COUNT, hash_node},
-};
+use crate::{Cluster, QueryRoutes, query_routes::hash_node};
 
 /// In a cluster with at most this many query nodes, every node serves every tenant.
 const MAX_SMALL_CLUSTER_SIZE: usize = 3;
-/// A node lists all of a tenant's nodes if it receives this many of its requests in a [`RateWindow`].
-const MIN_SPREAD_REQUEST_COUNT: u32 = 100;
 
 /// The state of the query node that owns a [`Homes`].
 pub trait LocalNode: Send + Sync {
@@ -53,6 +49,8 @@ pub struct ForkWork {
 pub struct QueryLoad {
     /// The wait for a free core. It does not depend on other nodes, and rises before any request queues.
     pub cpu_level: f32,
+    /// The lack of idle time on the node's cores, and the time that a hypervisor withholds from them.
+    pub machine_level: f32,
     /// The queueing delay of SQLite reads, also at the log. Above 1 the node is overloaded.
     pub read_level: f32,
     /// The unfinished and the expected PostgreSQL starts for each core, beyond half a start.
@@ -66,7 +64,11 @@ pub struct QueryLoad {
 
 impl QueryLoad {
     fn sum_levels(self) -> f32 {
-        self.cpu_level + self.read_level + self.start_level + self.instance_level
+        self.cpu_level
+            + self.machine_level
+            + self.read_level
+            + self.start_level
+            + self.instance_level
     }
 }
 
@@ -149,17 +151,12 @@ impl Homes {
         self.get_routes().is_small_cluster
     }
 
-    /// Returns the nodes that should serve the tenant, best first: for `branch_name`, if there is one.
-    pub fn list_nodes(&self, tenant_id: TenantId, branch_name: Option<&str>) -> Vec<NodeId> {
+    /// Returns the nodes that should serve the branch, best first.
+    pub fn list_branch_nodes(&self, tenant_id: TenantId, branch_name: &str) -> Vec<NodeId> {
         let mut node_ids = self.get_routes().routes.list_nodes(tenant_id);
-        if let Some(branch_name) = branch_name {
-            sort_nodes_for_branch(&mut node_ids, hash_branch(tenant_id, branch_name));
-            let peers = self.peers.lock();
-            node_ids.sort_by_key(|&id| peers.has_recently_failed(id));
-        } else if self.requests.lock().get_count(tenant_id.0) < MIN_SPREAD_REQUEST_COUNT {
-            // The other nodes take a quiet tenant's forks only when these are loaded, so their caches are cold.
-            node_ids.truncate(MIN_NODE_COUNT);
-        }
+        sort_nodes_for_branch(&mut node_ids, hash_branch(tenant_id, branch_name));
+        let peers = self.peers.lock();
+        node_ids.sort_by_key(|&id| peers.has_recently_failed(id));
         node_ids
     }
 

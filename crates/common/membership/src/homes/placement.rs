@@ -48,7 +48,7 @@ struct Placement {
     own_load: Option<QueryLoad>,
     work: ForkWork,
     candidates: Vec<Candidate>,
-    /// Whether [`QueryLoad::cpu_level`] is ignored.
+    /// Whether [`QueryLoad::cpu_level`] and [`QueryLoad::machine_level`] are ignored.
     is_permanent: bool,
 }
 
@@ -67,7 +67,7 @@ impl Homes {
         }
         let mut candidates = self.draw_tenant_candidates(&routes, work.tenant_id);
         if let Some(&home_id) = permanent_name
-            .map(|name| self.list_nodes(work.tenant_id, Some(name)))
+            .map(|name| self.list_branch_nodes(work.tenant_id, name))
             .unwrap_or_default()
             .first()
         {
@@ -127,7 +127,7 @@ impl Homes {
             if is_permanent { 0.0 } else { peers.get_typical_level() }
         };
         let select_levels = |load: QueryLoad| match is_permanent {
-            true => QueryLoad { cpu_level: 0.0, ..load },
+            true => QueryLoad { cpu_level: 0.0, machine_level: 0.0, ..load },
             false => load,
         };
         poll_loads(&mut candidates, typical_level, |node_id| {

@@ -34,7 +34,11 @@ impl RestState {
         if is_in_service && self.homes.is_small_cluster() || !self.is_published_url(base_url) {
             return Vec::new();
         }
-        let (map, node_ids) = (self.cluster.get_map(), self.homes.list_nodes(tenant_id, branch));
+        let node_ids = match branch {
+            Some(branch) => self.homes.list_branch_nodes(tenant_id, branch),
+            None => self.homes.list_tenant_nodes(tenant_id),
+        };
+        let map = self.cluster.get_map();
         let nodes = (node_ids.into_iter().filter_map(|node_id| map.get_node(node_id)))
             .filter(|node| is_in_service || node.descriptor.address != self.address);
         nodes.filter_map(get_node_url).map(str::to_owned).collect()
