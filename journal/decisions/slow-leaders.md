@@ -48,9 +48,25 @@ The simulator answers every loss with a retransmission timeout. Linux often retr
 The probes cost a simulated test 12% more CPU time, and raise an idle controller or log node from 1.3% to 2.0% of a core (development builds, one pair of runs each).
 With real processes, a leader that was stopped for 120 of every 150 ms handed over once. The clients' longest gap was 0.18 s, and their median returned to 14 ms.
 
+### More probes after a late response
+
+A lossy leader is found only as fast as its probes are lost. The same simulation, 40 seeds each, gave these times in ms (median, 90%, longest). The last two rows count the transfers in 60 s while *all* nodes lose packets, in 6 seeds.
+
+| Loss | 90 ms always | **30 ms after a late response** | 10 ms |
+|---|---|---|---|
+| 25% | 1,140, 1,740, 3,060 | 1,060, 1,460, 2,100 | 1,160, 1,640, 2,000 |
+| 15% | 1,320, 1,820, 2,980 | 1,180, 1,680, 2,140 | 1,140, 1,640, 2,260 |
+| 10% | 1,180, 2,000, 3,440 | 1,240, 1,640, 2,520 | 1,200, 1,820, 2,440 |
+| 5% | 2,140, 3,640, 4,640 | 1,840, 3,440, 6,140 | 1,620, 2,160, 3,040 |
+| 0.5% on all | 0 to 1 | 0 to 1 | 2 to 5 |
+| 5% on all | 4 to 6 | 0 to 2 | 0 to 1 |
+
+At 10 ms, one loss causes the next, and a healthy cluster with 0.5% loss keeps moving its leader.
+
 ## What stands in the way
 
-- With loss, the 2 s are missed in about one run of ten: detection takes 0.6 s or more, and the transfer itself is often lost.
+- With loss, the slowest runs still miss the 2 s: detection takes 0.6 s or more, a successor's report must be recent, and the transfer itself is often lost.
+  Each of those waits for TCP's retransmission, which takes 200 ms and doubles.
 - With one of three voters down, the other two cannot tell which of them is slow.
 - A fault only between the leader and its clients is invisible to the voters. Clients would have to report their latencies.
 - A transfer drops the advisory write locks, like any change of leader, so a SQLite transaction that is open then can be overtaken.

@@ -13,7 +13,11 @@ use tokio::time::Instant;
 
 /// It does not divide the usual period of a CPU quota, 100 ms, so the ticks meet every phase of that period.
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(90);
+/// Applies after a late response. More packets reveal a lossy link sooner.
+const SHORT_PROBE_INTERVAL: Duration = Duration::from_millis(30);
 const SAMPLE_COUNT: usize = 15;
+/// A response is late if it takes this much longer than the fastest. TCP retransmits a lone packet after 200 ms.
+const MIN_LATENESS: Duration = Duration::from_millis(150);
 /// A report that is older may predate a fault that affects all nodes.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(300);
 
@@ -36,7 +40,7 @@ pub(crate) enum Percentile {
 
 #[derive(Default)]
 pub(crate) struct Link {
-    /// The send and response times of the last `SAMPLE_COUNT` successful probes.
+    /// The send and response times of the successful probes, from the last that precedes the samples.
     probes: VecDeque<(Instant, Instant)>,
     /// From the last response. See `ProbeLatency`.
     estimates: BTreeMap<u32, LeaderEstimate>,
@@ -48,11 +52,23 @@ impl Link {
         send_time: Instant,
         estimates: BTreeMap<u32, LeaderEstimate>,
     ) {
-        if self.probes.len() == SAMPLE_COUNT {
+        let is_old = |probe: &(Instant, Instant)| {
+            probe.0 + PROBE_INTERVAL * SAMPLE_COUNT as u32 <= send_time
+        };
+        while self.probes.get(1).is_some_and(is_old) {
             self.probes.pop_front();
         }
         self.probes.push_back((send_time, Instant::now()));
         self.estimates = estimates;
+    }
+
+    pub fn get_probe_interval(&self) -> Duration {
+        let durations =
+            self.probes.iter().map(|&(send_time, response_time)| response_time - send_time);
+        match durations.clone().max().zip(durations.min()) {
+            Some((max, min)) if max >= min + MIN_LATENESS => SHORT_PROBE_INTERVAL,
+            _ => PROBE_INTERVAL,
+        }
     }
 
     pub fn get_recent_estimate(&self, group_id: u32) -> Option<LeaderEstimate> {

@@ -90,7 +90,9 @@ pub(crate) async fn probe_peers(node: Arc<Node>, groups: Arc<OpenGroups>) {
 /// Uses the connection of the heartbeats and votes, which is therefore open when an election needs it.
 async fn probe_peer(node: Arc<Node>, groups: Arc<OpenGroups>, address: String) {
     loop {
-        time::sleep_until(node.get_next_tick(PROBE_INTERVAL)).await;
+        let interval =
+            node.links.lock().get(&address).map_or(PROBE_INTERVAL, Link::get_probe_interval);
+        time::sleep_until(node.get_next_tick(interval)).await;
         let (request, send_time) =
             (ProbeLatency { group_ids: groups.list_elected_ids() }, Instant::now());
         if let Ok(estimates) = node.control_rpc.send_request(&address, &request).await
