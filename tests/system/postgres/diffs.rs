@@ -92,6 +92,36 @@ pub async fn report_exactly_the_changed_objects(major_version: u8) -> TestResult
     Ok(())
 }
 
+pub async fn compare_a_database_that_one_side_lacks(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    run_query(
+        &fixture.connect(0, "main").await,
+        "CREATE ROLE app; ALTER ROLE app SET work_mem = '8MB'",
+    )
+    .await;
+    let url = fixture.fork_branch("main", "feature", None).await;
+    run_query(&fixture.connect(0, "feature").await, "CREATE DATABASE app_test").await;
+    let session =
+        connect_url(&url.replace("/postgres", "/app_test"), &fixture.token).await.unwrap();
+    run_query(&session, "CREATE TABLE results AS SELECT generate_series(1, 3) AS id").await;
+    let run_diff = async |arguments: &[&str]| {
+        let arguments = [&["branch", "diff", TENANT], arguments].concat();
+        try_command(&mut fixture.create_pagefork_command(&arguments)).await
+    };
+    let output = run_diff(&["feature", "--database", "app_test"]).await.unwrap();
+    for text in ["Added database app_test", "Added table results", "results: 3 inserted"] {
+        assert_contains(&output, text);
+    }
+    assert!(!["role", "template1", "Removed"].iter().any(|it| output.contains(it)), "{output}");
+    let output = run_diff(&["main", "--base", "feature", "--database", "app_test"]).await.unwrap();
+    assert_contains(&output, "results: 0 inserted, 0 updated, 3 deleted");
+    assert_contains(
+        &run_diff(&["feature", "--database", "absent"]).await.unwrap_err(),
+        "neither side",
+    );
+    Ok(())
+}
+
 pub async fn read_one_state_beside_a_migration(major_version: u8) -> TestResult {
     const INSERT: &str = "INSERT INTO orders SELECT id, 1, 2 FROM generate_series(1, 100) AS id";
     let fixture = Fixture::start(major_version).await?;

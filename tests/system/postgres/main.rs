@@ -374,6 +374,7 @@ fn main() -> ExitCode {
         throwaways::keep_sequences_and_rows_across_stops: [15, 18],
         throwaways::restart_without_copying: [15, 18],
         diffs::read_one_state_beside_a_migration: [15, 18],
+        diffs::compare_a_database_that_one_side_lacks: [15, 18],
         diffs::report_only_the_changed_sequences: [15, 18],
         diffs::count_added_columns_and_large_objects: [15, 18],
         diffs::report_changed_passwords: [15, 18],

@@ -1,16 +1,9 @@
-//! The parts of a diff that both engines share. Every pair is `[base, branch]`.
+//! Compares the schemas of either engine. Every pair is `[base, branch]`.
 
-use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+use std::collections::BTreeMap;
 
-use anyhow::Result;
-use futures_util::{Stream, StreamExt, TryStreamExt};
-use pagefork_sdk::{ChangeKind, SchemaChange, TableChange};
+use pagefork_sdk::{ChangeKind, SchemaChange};
 use serde::Deserialize;
-
-use crate::MemoryLimit;
-
-/// An upper bound for a row in the two maps of [`compare_rows`], with their unused capacity.
-const UNMATCHED_ROW_BYTES: usize = 128;
 
 /// Each engine's `list_objects.sql` returns one as JSON in each row.
 #[derive(PartialEq, Deserialize)]
@@ -34,6 +27,9 @@ pub(crate) struct Table {
     pub root_page: u32,
     /// Identifies the encoding of SQLite's stored text.
     pub encoding: Option<String>,
+    /// Only on SQLite: each column's name, and the properties that determine its value in a stored record.
+    #[serde(default)]
+    pub record_layout: Vec<[String; 2]>,
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -103,44 +99,4 @@ pub(crate) fn list_added_columns(tables: TablePair<'_>) -> Vec<&Column> {
         !column.is_generated && base.columns.iter().all(|it| it.quoted_name != column.quoted_name)
     };
     branch.columns.iter().filter(is_added).collect()
-}
-
-#[derive(PartialEq, Eq, Hash)]
-pub(crate) struct RowHash {
-    pub key: u64,
-    pub values: u64,
-}
-
-/// Reads the streams alternately, and keeps only the rows that the other has not matched yet. Their order affects
-/// only the memory. Returns `None` if they have the same rows.
-pub(crate) async fn compare_rows(
-    name: &str,
-    streams: [impl Stream<Item = Result<RowHash>>; 2],
-    limit: MemoryLimit,
-) -> Result<Option<TableChange>> {
-    let mut streams = streams.map(|stream| Box::pin(stream).fuse());
-    let mut count_differences = HashMap::<RowHash, i64>::new();
-    while !streams.iter().all(|stream| stream.is_done()) {
-        limit.check_size(count_differences.len() * UNMATCHED_ROW_BYTES)?;
-        for (stream, increment) in streams.iter_mut().zip([-1, 1]) {
-            let Some(row) = stream.try_next().await? else { continue };
-            match count_differences.entry(row) {
-                Entry::Occupied(entry) if *entry.get() == -increment => _ = entry.remove(),
-                entry => *entry.or_default() += increment,
-            }
-        }
-    }
-    let mut counts_by_key = HashMap::<u64, [u64; 2]>::new();
-    for (row, difference) in count_differences {
-        counts_by_key.entry(row.key).or_default()[usize::from(difference > 0)] +=
-            difference.unsigned_abs();
-    }
-    let mut change = TableChange { name: name.to_owned(), ..TableChange::default() };
-    for &[base_count, branch_count] in counts_by_key.values() {
-        let updated_count = base_count.min(branch_count);
-        change.inserted_rows += branch_count - updated_count;
-        change.updated_rows += updated_count;
-        change.deleted_rows += base_count - updated_count;
-    }
-    Ok((!counts_by_key.is_empty()).then_some(change))
 }

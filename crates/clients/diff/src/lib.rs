@@ -3,6 +3,7 @@
 mod comparison;
 mod memory_limit;
 mod postgres;
+mod row_comparison;
 mod sqlite;
 
 pub use memory_limit::MemoryLimit;

@@ -147,6 +147,14 @@ impl FreeSpace {
         (&self.trunks | &self.leaves).into_iter().map(|page_number| self.get_offset(page_number))
     }
 
+    /// Requires the whole freelist.
+    pub fn is_tree_or_overflow_page(&self, page_number: u64) -> bool {
+        (1..=self.page_count).contains(&page_number)
+            && (page_number == 1 || self.can_be_free(page_number as u32))
+            && !self.is_pointer_map(page_number)
+            && self.get_offset(page_number as u32) != LOCK_BYTE_OFFSET
+    }
+
     /// Overflow and trunk pages begin with a page number, and a B-tree page with its type.
     fn may_begin_with_link(&self, page_number: u64, page: &[u8]) -> bool {
         page_number > 1 && u64::from(read_u32(page, 0)) <= self.page_count

@@ -24,7 +24,7 @@ pub struct TreePage<'a> {
 #[derive(Default)]
 pub struct Cell<'a> {
     pub(crate) left_child: u32,
-    pub(crate) rowid: Option<i64>,
+    pub rowid: Option<i64>,
     pub local_payload: &'a [u8],
     /// The size of the payload after `local_payload`.
     pub overflow_bytes: u32,

@@ -1,6 +1,14 @@
 //! `branch diff` on SQLite, and the example pipeline.
 
-use std::{collections::BTreeMap, pin::Pin, task::Poll};
+use std::{
+    collections::BTreeMap,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    task::Poll,
+};
 
 use pagefork_diff::{MemoryLimit, diff_sqlite_branch};
 use pagefork_sdk::{
@@ -10,9 +18,10 @@ use pagefork_sdk::{
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, assert_contains, wait_until};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional, join},
+    net::{TcpListener, TcpStream},
 };
+use tokio_util::io::InspectReader;
 
 use crate::operations::fixture::*;
 
@@ -199,6 +208,54 @@ async fn count_the_rows_of_changes_that_leave_pages_or_json_equal() {
 }
 
 #[tokio::test]
+async fn download_only_what_the_changed_pages_affect() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admin;
+    let inserts =
+        ["clustered", "named", "numbered"].map(|table| format_insert(table, 0, 25_000, 150));
+    let script = SCHEMA.to_owned() + &inserts.concat() + &format_insert("keyless", 0, 100, 9000);
+    admin.execute_script("acme", "main", &script).await.unwrap();
+    admin.create_branch("acme", &CreateBranchRequest::new("a", "main")).await.unwrap();
+    let script = "ALTER TABLE numbered ADD extra DEFAULT 1; UPDATE numbered SET extra = 2 WHERE id % 10000 = 7;
+        DELETE FROM named WHERE rowid BETWEEN 500 AND 599; DELETE FROM keyless WHERE id = 5; INSERT INTO named VALUES ('x', 1)";
+    admin.execute_script("acme", "a", script).await.unwrap();
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let token = &fixture.cluster.get_description().admin_token;
+    let client =
+        ApiClient::new(&format!("http://{}", listener.local_addr().unwrap()), token).unwrap();
+    let (address, byte_count) =
+        (admin.get_url().replace("http://", ""), Arc::new(AtomicUsize::new(0)));
+    let counter = byte_count.clone();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let (server, counter) = (TcpStream::connect(&address).await.unwrap(), counter.clone());
+            let (reader, writer) = server.into_split();
+            let reader = InspectReader::new(reader, move |bytes| {
+                _ = counter.fetch_add(bytes.len(), Ordering::SeqCst)
+            });
+            tokio::spawn(async move {
+                copy_bidirectional(&mut { socket }, &mut join(reader, writer)).await
+            });
+        }
+    });
+    let diff = diff_sqlite_branch(&client, "acme", "a", None, false, MemoryLimit::UNLIMITED)
+        .await
+        .unwrap();
+    let counts = diff
+        .tables
+        .iter()
+        .map(|it| (&*it.name, [it.inserted_rows, it.updated_rows, it.deleted_rows]));
+    assert_eq!(
+        Vec::from_iter(counts),
+        [("keyless", [0, 0, 1]), ("named", [1, 0, 100]), ("numbered", [0, 3, 0])]
+    );
+    // Each of the three large tables has over 10 MB of rows on the two sides.
+    let byte_count = byte_count.load(Ordering::SeqCst);
+    assert!((1..2_000_000).contains(&byte_count), "byte_count={byte_count}");
+}
+
+#[tokio::test]
 async fn compare_the_counters_of_autoincrement() {
     let fixture = Fixture::start().await;
     let admin = &fixture.admin;
@@ -365,8 +422,14 @@ async fn serve_a_diff_within_the_tokens_scope_and_the_memory_limit() {
             Some(403 | 404)
         ));
     }
-    let error = compute_diff(MemoryLimit { max_bytes: 200_000 }).await.unwrap_err();
-    assert_contains(&format!("{error:#}"), "needs over 200000 bytes of memory");
+    fixture.admin.create_branch("acme", &CreateBranchRequest::new("b", "a")).await.unwrap();
+    fixture.admin.execute_sql("acme", "b", "UPDATE named SET body = 1").await.unwrap();
+    let compute_diff = |limit| diff_sqlite_branch(&fixture.admin, "acme", "b", None, false, limit);
+    let expected = compute_diff(MemoryLimit::UNLIMITED).await.unwrap();
+    assert_eq!(expected.tables[0].updated_rows, 2000);
+    assert_eq!(compute_diff(MemoryLimit { max_bytes: 200_000 }).await.unwrap(), expected);
+    let error = compute_diff(MemoryLimit { max_bytes: 5000 }).await.unwrap_err();
+    assert_contains(&format!("{error:#}"), "needs over 5000 bytes of memory");
 }
 
 #[tokio::test]

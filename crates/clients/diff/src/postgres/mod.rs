@@ -5,9 +5,9 @@ mod sequences;
 
 use std::str::Utf8Chunk;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use pagefork_postgres_transfer::convert_error;
+use pagefork_postgres_transfer::{convert_error, select_database};
 use pagefork_sdk::{ApiClient, BranchDiff};
 use tokio::try_join;
 use tokio_postgres::{Client, error::SqlState};
@@ -19,9 +19,9 @@ use self::{
 use crate::{
     MemoryLimit,
     comparison::{
-        Column, RowHash, SchemaObject, Table, compare_rows, compare_schemas, list_added_columns,
-        list_compared_columns,
+        Column, SchemaObject, Table, compare_schemas, list_added_columns, list_compared_columns,
     },
+    row_comparison::{RowComparison, RowHash},
 };
 
 /// Gives both sessions one snapshot each, the same text for equal values, and a similar order of rows.
@@ -49,9 +49,10 @@ pub async fn diff_postgres_databases(
     limit: MemoryLimit,
 ) -> Result<BranchDiff> {
     let ((base, base_schema, base_sequences), (head, head_schema, head_sequences)) = try_join!(
-        read_schema(client, base_url, is_schema_only, limit),
-        read_schema(client, url, is_schema_only, limit)
+        read_database(client, base_url, is_schema_only, limit),
+        read_database(client, url, is_schema_only, limit)
     )?;
+    ensure!(base.is_some() || head.is_some(), "the database exists on neither side");
     let (schema, tables) = compare_schemas([&base_schema, &head_schema]);
     let mut diff = BranchDiff { schema, ..Default::default() };
     if head_schema.iter().any(|it| it.object_type == "role" && it.name != "postgres") {
@@ -70,13 +71,18 @@ pub async fn diff_postgres_databases(
             });
             format!("{key_hash}, {hash} # (false{suffix})::integer")
         });
-        let streams =
-            try_join!(read_rows(&base, pair[0], &base_hashes), read_rows(&head, pair[1], &hashes))?;
-        diff.tables.extend(
-            compare_rows(name, streams.into(), limit)
+        let mut comparison = RowComparison::new(name, limit);
+        while comparison.needs_pass() {
+            let streams = try_join!(
+                read_rows(base.as_ref().zip(pair[0]), &base_hashes),
+                read_rows(head.as_ref().zip(pair[1]), &hashes)
+            )?;
+            comparison
+                .run_pass(streams.into())
                 .await
-                .with_context(|| format!("in table {name:?}"))?,
-        );
+                .with_context(|| format!("in table {name:?}"))?;
+        }
+        diff.tables.extend(comparison.into_change());
     }
     diff.tables.extend(compare_sequences(&base_sequences, &head_sequences));
     Ok(diff)
@@ -93,32 +99,57 @@ fn format_update_condition(column: &Column) -> String {
     }
 }
 
-/// Also returns the session, whose transaction stays open.
-///
-/// Definitions, names and the files of tables follow the newest catalog instead of the snapshot. A transaction is
-/// therefore used only if it lists the same schema as the preceding one, and has locked its tables unchanged.
-async fn read_schema(
+/// Also returns the session, whose transaction stays open. A missing database has no session, and only the objects
+/// that all databases share.
+async fn read_database(
     client: &ApiClient,
     url: &str,
     is_schema_only: bool,
     limit: MemoryLimit,
-) -> Result<(Client, Vec<SchemaObject>, SequenceValues)> {
-    let session = client.connect_postgres(url).await.map_err(convert_error)?;
+) -> Result<(Option<Client>, Vec<SchemaObject>, SequenceValues)> {
+    match client.connect_postgres(url).await {
+        Err(error) if error.code() == Some(&SqlState::INVALID_CATALOG_NAME) => {}
+        session => {
+            let session = session.map_err(convert_error)?;
+            let (objects, sequences) = read_schema(&session, is_schema_only, limit).await?;
+            return Ok((Some(session), objects, sequences));
+        }
+    }
+    let url = select_database(url, Some("template1"));
+    let session = client.connect_postgres(&url).await.map_err(convert_error)?;
+    let (mut objects, _) = read_schema(&session, true, limit).await?;
+    objects.retain(|SchemaObject { object_type, name, .. }| match object_type.as_str() {
+        "role" => true,
+        "database" => name != "template1",
+        "setting" => name.ends_with(" in every database") || name.contains(" in database "),
+        "privileges" => name.starts_with("parameter "),
+        _ => false,
+    });
+    Ok((None, objects, SequenceValues::new()))
+}
+
+/// Definitions, names and the files of tables follow the newest catalog instead of the snapshot. A transaction is
+/// therefore used only if it lists the same schema as the preceding one, and has locked its tables unchanged.
+async fn read_schema(
+    session: &Client,
+    is_schema_only: bool,
+    limit: MemoryLimit,
+) -> Result<(Vec<SchemaObject>, SequenceValues)> {
     let (mut previous_objects, mut cause) = (None, anyhow!("its schema or tables kept changing"));
     for _ in 0..MAX_SNAPSHOT_COUNT {
         session.batch_execute(BEGIN_COMPARISON).await.map_err(convert_error)?;
         let attempt = async {
-            let objects = list_objects(&session, limit).await?;
+            let objects = list_objects(session, limit).await?;
             let is_stable = previous_objects.as_ref() == Some(&objects)
-                && (is_schema_only || lock_tables(&session, &objects).await?);
+                && (is_schema_only || lock_tables(session, &objects).await?);
             let sequences = match is_stable && !is_schema_only {
-                true => read_sequences(&session).await?,
+                true => read_sequences(session).await?,
                 false => SequenceValues::new(),
             };
             anyhow::Ok((objects, sequences, is_stable))
         };
         match attempt.await {
-            Ok((objects, sequences, true)) => return Ok((session, objects, sequences)),
+            Ok((objects, sequences, true)) => return Ok((objects, sequences)),
             Ok((objects, _, false)) => previous_objects = Some(objects),
             Err(error) => {
                 let error = error.downcast::<tokio_postgres::Error>()?;
@@ -172,14 +203,13 @@ fn decode_text(bytes: &[u8], prefix: &str) -> String {
     bytes.utf8_chunks().map(decode_chunk).collect()
 }
 
-/// Without `table`, the stream is empty.
+/// Without `source`, the stream is empty.
 async fn read_rows(
-    session: &Client,
-    table: Option<&Table>,
+    source: Option<(&Client, &Table)>,
     hashes: &str,
 ) -> Result<impl Stream<Item = Result<RowHash>> + use<>> {
     let mut rows = None;
-    if let Some(Table { quoted_name, .. }) = table {
+    if let Some((session, Table { quoted_name, .. })) = source {
         let sql = format!("SELECT {hashes} FROM ONLY {quoted_name}");
         rows =
             Some(session.query_raw(&sql, std::iter::empty::<i64>()).await.map_err(convert_error)?);

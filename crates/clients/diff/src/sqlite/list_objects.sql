@@ -4,6 +4,8 @@ SELECT json_object('object_type', object.type, 'name', object.name, 'definition'
         'has_rowids', json(iif(object.name IN (SELECT name FROM pragma_table_list WHERE wr), 'false', 'true')),
         'root_page', rootpage,
         'encoding', hex(CAST('a' AS BLOB)),
+        'record_layout', json((SELECT json_group_array(json_array(name, format('%Q %Q %d %d', type, dflt_value, pk, hidden)))
+            FROM pragma_table_xinfo(object.name))),
         'columns', json((
             SELECT json_group_array(json_object(
                 'quoted_name', format('"%w"', field.name),

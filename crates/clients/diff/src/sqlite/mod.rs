@@ -1,24 +1,29 @@
-//! Compares two positions of a SQLite tenant. It reads every row, unless no page was written between them.
+//! Compares two positions of a SQLite tenant. It reads the rows that the changed pages can affect.
 
+mod changed_ranges;
+mod database_file;
 mod rows;
 mod tree_rows;
 
-use std::{hash::RandomState, time::Duration};
+use std::{collections::HashMap, hash::RandomState, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use pagefork_sdk::{ApiClient, ApiError, BranchDiff, ChangedPagesOptions, SqlStream, TableChange};
+use pagefork_sdk::{ApiClient, ApiError, BranchDiff, ChangedPagesOptions, SqlStream};
 use tokio::{
     time::{Instant, sleep},
     try_join,
 };
 
 use self::{
-    rows::{RowQuery, read_rows},
-    tree_rows::{PageSource, read_tree_rows},
+    changed_ranges::{PageChanges, RowidRanges},
+    database_file::PageSource,
+    rows::{RowQuery, find_rowid_name, read_rows},
+    tree_rows::read_tree_rows,
 };
 use crate::{
     MemoryLimit,
-    comparison::{SchemaObject, TablePair, compare_rows, compare_schemas, list_added_columns},
+    comparison::{SchemaObject, Table, TablePair, compare_schemas, list_added_columns},
+    row_comparison::RowComparison,
 };
 
 /// Less than the server's timeout for an idle transaction.
@@ -41,17 +46,18 @@ pub async fn diff_sqlite_branch(
     let sources = [(base.unwrap_or(branch), changes.base_lsn), (branch, changes.lsn)]
         .map(|(branch, lsn)| PageSource { client, tenant, branch, lsn });
     let [mut base, mut head] = sources.map(|it| client.open_stream_at(tenant, it.branch, it.lsn));
-    let is_schema_only = is_schema_only || changes.page_numbers.is_some_and(|it| it.is_empty());
-    let result = compare_positions([&mut base, &mut head], sources, is_schema_only, limit).await;
+    let page_numbers = if is_schema_only { Some(&[][..]) } else { changes.page_numbers.as_deref() };
+    let result = compare_positions([&mut base, &mut head], sources, page_numbers, limit).await;
     // A stream that stays open expires.
     let _ = tokio::join!(base.close(), head.close());
     result
 }
 
+/// Only `page_numbers` differ, if they are known.
 async fn compare_positions(
     [base, head]: [&mut SqlStream; 2],
     sources: [PageSource<'_>; 2],
-    is_schema_only: bool,
+    page_numbers: Option<&[u32]>,
     limit: MemoryLimit,
 ) -> Result<BranchDiff> {
     let (base_schema, head_schema) = try_join!(read_schema(base), read_schema(head))?;
@@ -62,32 +68,52 @@ async fn compare_positions(
     // Only its rows count, because it outlasts the last table with `AUTOINCREMENT`.
     schema.retain(|change| change.name != "sqlite_sequence");
     let mut diff = BranchDiff { schema, ..Default::default() };
-    if is_schema_only {
-        return Ok(diff);
-    }
+    // The pages only narrow the comparison. Without them, SQL reads every row, and reports any lasting failure.
+    let page_changes = match page_numbers {
+        Some([]) => return Ok(diff),
+        Some(page_numbers) => PageChanges::read(sources, page_numbers).await.ok(),
+        None => None,
+    };
+    let definitions = [&base_schema, &head_schema].map(|schema| {
+        let tables = schema.iter().filter(|object| object.table.is_some());
+        HashMap::<&str, &str>::from_iter(tables.map(|it| (&*it.name, &*it.definition)))
+    });
     let hash_builder = RandomState::new();
     let mut last_resume_time = Instant::now();
     for (name, pair) in tables {
-        let mut retry_count = 0;
-        let change = loop {
+        let ranges = match (&page_changes, pair) {
+            (Some(changes), [Some(base), Some(head)])
+                if has_same_records([base, head], definitions.each_ref().map(|it| it[name])) =>
+            {
+                changes.find_changed_ranges([base, head]).await.unwrap_or_default()
+            }
+            _ => None,
+        };
+        let is_unchanged = ranges.as_ref().is_some_and(|ranges| ranges.iter().all(Vec::is_empty));
+        let ranges = ranges.filter(|_| find_rowid_name(pair).is_some());
+        let (mut comparison, mut retry_count, mut is_interrupted) =
+            (RowComparison::new(name, limit), 0, false);
+        while !is_unchanged && comparison.needs_pass() {
             let attempt = async {
-                if retry_count > 0 {
+                if is_interrupted {
                     sleep(RETRY_DELAY).await;
                     try_join!(restart_transaction(base), restart_transaction(head))?;
                 }
                 if needs_collation([&mut *base, &mut *head], pair).await? {
-                    return compare_trees(sources, name, pair, &hash_builder, limit).await;
+                    return compare_trees(sources, pair, &hash_builder, &mut comparison).await;
                 }
-                compare_tables([&mut *base, &mut *head], name, pair, &hash_builder, limit).await
+                let streams = [&mut *base, &mut *head];
+                compare_tables(streams, pair, ranges.as_ref(), &hash_builder, &mut comparison).await
             };
-            match attempt.await {
-                Err(error) if retry_count < MAX_RETRY_COUNT && is_interruption(&error) => {
-                    retry_count += 1
-                }
-                result => break result.with_context(|| format!("in table {name:?}"))?,
+            let result = attempt.await;
+            is_interrupted =
+                retry_count < MAX_RETRY_COUNT && result.as_ref().is_err_and(is_interruption);
+            match is_interrupted {
+                true => retry_count += 1,
+                false => result.with_context(|| format!("in table {name:?}"))?,
             }
-        };
-        diff.tables.extend(change);
+        }
+        diff.tables.extend(comparison.into_change());
         if last_resume_time.elapsed() > MAX_IDLE_DURATION {
             // After a failure, the next table's retry begins the transactions.
             let _ = tokio::join!(resume_transaction(base), resume_transaction(head));
@@ -97,21 +123,34 @@ async fn compare_positions(
     Ok(diff)
 }
 
+/// Returns whether a stored record is the same row in both tables, which differ at most by `ADD COLUMN`.
+fn has_same_records([base, head]: [&Table; 2], [base_sql, sql]: [&str; 2]) -> bool {
+    // `ADD COLUMN` inserts its text after the last column.
+    let prefix_length =
+        base_sql.bytes().zip(sql.bytes()).take_while(|(left, right)| left == right).count();
+    let suffix = &base_sql.as_bytes()[prefix_length..];
+    let is_insertion = sql.len() > base_sql.len() && sql.as_bytes().ends_with(suffix);
+    (base_sql == sql || is_insertion && head.record_layout.len() > base.record_layout.len())
+        && head.record_layout.starts_with(&base.record_layout)
+        && (base.has_rowids, &base.encoding) == (head.has_rowids, &head.encoding)
+}
+
 async fn compare_tables(
     [base, head]: [&mut SqlStream; 2],
-    name: &str,
     pair: TablePair<'_>,
+    ranges: Option<&[RowidRanges; 2]>,
     hash_builder: &RandomState,
-    limit: MemoryLimit,
-) -> Result<Option<TableChange>> {
+    comparison: &mut RowComparison,
+) -> Result<()> {
     let update_condition = format_update_condition(head, pair).await?;
-    let base_query = RowQuery::new(pair, update_condition.as_ref().map(|_| "0"));
-    let query = RowQuery::new(pair, update_condition.as_deref());
+    let base_query =
+        RowQuery::new(pair, update_condition.as_ref().map(|_| "0"), ranges.map(|it| &it[0]));
+    let query = RowQuery::new(pair, update_condition.as_deref(), ranges.map(|it| &it[1]));
     let streams = try_join!(
         read_rows(pair[0].and(Some(base)), &base_query, hash_builder),
         read_rows(pair[1].and(Some(head)), &query, hash_builder)
     )?;
-    compare_rows(name, streams.into(), limit).await
+    comparison.run_pass(streams.into()).await
 }
 
 /// Returns whether SQL cannot scan one of the tables, because its key has an application's collation.
@@ -131,11 +170,10 @@ async fn needs_collation(streams: [&mut SqlStream; 2], pair: TablePair<'_>) -> R
 
 async fn compare_trees(
     sources: [PageSource<'_>; 2],
-    name: &str,
     pair: TablePair<'_>,
     hash_builder: &RandomState,
-    limit: MemoryLimit,
-) -> Result<Option<TableChange>> {
+    comparison: &mut RowComparison,
+) -> Result<()> {
     if let [Some(base), Some(head)] = pair {
         ensure!(
             (&base.columns, &base.encoding, base.has_rowids)
@@ -145,7 +183,7 @@ async fn compare_trees(
         );
     }
     let streams = [0, 1].map(|index| read_tree_rows(sources[index], pair[index], hash_builder));
-    compare_rows(name, streams, limit).await
+    comparison.run_pass(streams).await
 }
 
 /// Returns whether SQLite has refused the statement itself.

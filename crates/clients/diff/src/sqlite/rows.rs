@@ -6,7 +6,11 @@ use anyhow::{Context, Result};
 use futures_util::{Stream, stream};
 use pagefork_sdk::{ApiError, Batch, CursorEntry, SqlStream, Value};
 
-use crate::comparison::{RowHash, TablePair, list_compared_columns};
+use super::changed_ranges::RowidRanges;
+use crate::{
+    comparison::{TablePair, list_compared_columns},
+    row_comparison::RowHash,
+};
 
 /// An entry of a cursor has a limited size, so a longer row is read in chunks of its values.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -28,19 +32,29 @@ fn format_numbers(count: usize) -> String {
     format!("(VALUES {})", Vec::from_iter((0..count).map(|index| format!("({index})"))).join(", "))
 }
 
+/// Returns a name for the rowid that no column of either table has.
+pub(super) fn find_rowid_name(pair: TablePair<'_>) -> Option<&'static str> {
+    let tables = || pair.into_iter().flatten();
+    let is_unused = |name: &&str| {
+        !tables()
+            .flat_map(|table| &table.record_layout)
+            .any(|[column, _]| column.eq_ignore_ascii_case(name))
+    };
+    (["rowid", "_rowid_", "oid"].into_iter().find(is_unused))
+        .filter(|_| tables().all(|table| table.has_rowids))
+}
+
 impl RowQuery {
-    /// `extra_value` is an expression on the row `source` that is compared like a column.
-    pub fn new(pair: TablePair<'_>, extra_value: Option<&str>) -> Self {
+    /// `extra_value` is an expression on the row `source` that is compared like a column. `ranges` selects rows, and
+    /// requires a [`find_rowid_name`].
+    pub fn new(
+        pair: TablePair<'_>,
+        extra_value: Option<&str>,
+        ranges: Option<&RowidRanges>,
+    ) -> Self {
         let (mut key, mut columns) = list_compared_columns(pair);
         let tables = Vec::from_iter(pair.into_iter().flatten());
-        let is_unused = |name: &&str| {
-            !tables
-                .iter()
-                .flat_map(|table| &table.columns)
-                .any(|column| column.quoted_name.eq_ignore_ascii_case(name))
-        };
-        let rowid = ([r#""rowid""#, r#""_rowid_""#, r#""oid""#].into_iter().find(is_unused))
-            .filter(|_| tables.iter().all(|table| table.has_rowids));
+        let rowid = find_rowid_name(pair);
         if key.is_empty() {
             key = rowid.map_or_else(|| columns.clone(), |rowid| vec![rowid]);
         }
@@ -85,7 +99,17 @@ impl RowQuery {
             let (part, whole) = (format_value(value, &bytes, &bytes), format_whole_value(value));
             format!("iif(octet_length({value}) > {CHUNK_BYTES}, {part}, {whole})")
         });
-        let source = format!("{} AS source NOT INDEXED", tables[0].quoted_name);
+        let mut source = format!("{} AS source NOT INDEXED", tables[0].quoted_name);
+        if let Some(ranges) = ranges {
+            let rowid = rowid.expect("only a table with a rowid has ranges");
+            let bounds = String::from_iter(
+                ranges.iter().map(|it| format!(", ({}, {})", it.start(), it.end())),
+            );
+            source = format!(
+                "(VALUES (1, 0){bounds}) AS bounds CROSS JOIN {source} \
+                 ON source.{rowid} BETWEEN bounds.column1 AND bounds.column2"
+            );
+        }
         let statements = [
             format!(
                 "SELECT {} FROM {source} WHERE ({size}) <= {max_short_bytes}",

@@ -5,72 +5,15 @@ use std::{
     hash::{BuildHasher, RandomState},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::{Stream, TryStreamExt, stream};
-use pagefork_sdk::ApiClient;
 use pagefork_sqlite_format::{
-    header::{MAX_ROW_BYTES, SqliteHeader},
     record::{Field, list_fields},
-    tree_page::{Cell, LINK_BYTES, TreePage, read_u32},
+    tree_page::TreePage,
 };
 
-use crate::comparison::{RowHash, Table};
-
-const RESERVED_BYTES_OFFSET: usize = 20;
-
-#[derive(Clone, Copy)]
-pub(super) struct PageSource<'a> {
-    pub client: &'a ApiClient,
-    pub tenant: &'a str,
-    pub branch: &'a str,
-    pub lsn: u64,
-}
-
-/// A page of the file can be smaller or larger than a stored one.
-struct DatabaseFile<'a> {
-    source: PageSource<'a>,
-    stored_page_size: u64,
-    page_size: u64,
-    usable_bytes: usize,
-}
-
-impl<'a> DatabaseFile<'a> {
-    async fn open(source: PageSource<'a>) -> Result<Self> {
-        let PageSource { client, tenant, branch, lsn } = source;
-        let page = client.read_page(tenant, branch, 0, Some(lsn)).await?;
-        let page_size = SqliteHeader::parse(&page)?.get_page_size();
-        let usable_bytes = page_size as usize - usize::from(page[RESERVED_BYTES_OFFSET]);
-        Ok(Self { source, stored_page_size: page.len() as u64, page_size, usable_bytes })
-    }
-
-    /// Omits the page's reserved bytes.
-    async fn read_page(&self, page_number: u32) -> Result<Vec<u8>> {
-        let PageSource { client, tenant, branch, lsn } = self.source;
-        let index = page_number.checked_sub(1).context("the table is corrupt: page_number=0")?;
-        let (start, mut bytes) = (u64::from(index) * self.page_size, Vec::new());
-        while bytes.len() < self.usable_bytes {
-            let offset = start + bytes.len() as u64;
-            let number = (offset / self.stored_page_size).try_into()?;
-            let page = client.read_page(tenant, branch, number, Some(lsn)).await?;
-            bytes.extend(&page[(offset % self.stored_page_size) as usize..]);
-        }
-        bytes.truncate(self.usable_bytes);
-        Ok(bytes)
-    }
-
-    async fn read_record(&self, cell: Cell<'_>) -> Result<Vec<u8>> {
-        ensure!(cell.overflow_bytes <= MAX_ROW_BYTES, "a row exceeds {MAX_ROW_BYTES} bytes");
-        let (mut record, mut page_number) = (cell.local_payload.to_vec(), cell.first_overflow_page);
-        let length = record.len() + cell.overflow_bytes as usize;
-        while record.len() < length {
-            let page = self.read_page(page_number).await?;
-            record.extend(&page[LINK_BYTES..]);
-            page_number = read_u32(&page, 0).unwrap_or_default();
-        }
-        record.truncate(length);
-        Ok(record)
-    }
-}
+use super::database_file::{DatabaseFile, PageSource};
+use crate::{comparison::Table, row_comparison::RowHash};
 
 /// A record begins with the key's fields.
 fn hash_record(record: &[u8], key_length: usize, hash_builder: &RandomState) -> RowHash {
