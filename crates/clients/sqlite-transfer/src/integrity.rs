@@ -2,13 +2,13 @@
 
 use std::collections::HashSet;
 
-use pagefork_sqlite::{TableDefinition, quote_identifier};
+use pagefork_sqlite::{IndexedTable, quote_identifier};
 use pagefork_sqlite_format::free_space::{FreeSpace, PageReferenceCheck};
-use rusqlite::{Connection, Result, params_from_iter};
+use rusqlite::{Connection, Result};
 
 use crate::{
     error_kinds::{is_corruption, is_sql_error},
-    full_text::{is_intact_partial_index, query_texts, read_table_sql},
+    full_text::{is_intact_partial_index, query_texts},
 };
 
 /// Describes why [`PageReferenceCheck`] fails, if it does.
@@ -82,24 +82,33 @@ pub(crate) fn find_corruption(connection: &Connection) -> Result<Option<String>>
 /// Returns an index that depends on the version of SQLite, and that `integrity_check` skips because its
 /// table needs a collation or a function of the application.
 pub(crate) fn find_unverifiable_index(connection: &Connection) -> Result<Option<String>> {
-    let sql = "SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = 'index'";
-    for table in query_texts(connection, sql, [])? {
-        let sql = format!("PRAGMA integrity_check({})", quote_identifier(&table));
-        if !connection.prepare(&sql).is_err_and(|error| is_sql_error(&error)) {
+    for IndexedTable { name, definition, indexes } in list_indexed_tables(connection)? {
+        let Some((index, _)) =
+            indexes.into_iter().find(|(_, sql)| !definition.is_portable_index(sql))
+        else {
             continue;
-        }
-        let definition = TableDefinition::parse_sql(&read_table_sql(connection, &table)?);
-        let mut indexes = connection.prepare(
-            "SELECT name, coalesce(sql, '') FROM sqlite_schema WHERE type = 'index' AND tbl_name = ?",
-        )?;
-        for index in indexes.query_map([&table], |row| <(String, String)>::try_from(row))? {
-            let (name, sql) = index?;
-            if !definition.is_portable_index(&sql) {
-                return Ok(Some(name));
-            }
+        };
+        let sql = format!("PRAGMA integrity_check({})", quote_identifier(&name));
+        if connection.prepare(&sql).is_err_and(|error| is_sql_error(&error)) {
+            return Ok(Some(index));
         }
     }
     Ok(None)
+}
+
+fn list_indexed_tables(connection: &Connection) -> Result<Vec<IndexedTable>> {
+    let mut statement = connection.prepare(IndexedTable::QUERY)?;
+    let rows =
+        statement.query_map([], |row| <(_, _, _, _)>::try_from(row).map(<[String; 4]>::from))?;
+    Ok(IndexedTable::parse_rows(&rows.collect::<Result<Vec<_>>>()?))
+}
+
+/// Returns no rows if the file is corrupt, or the query needs a function of the application.
+fn ignore_refusal<T>(result: Result<Vec<T>>) -> Result<Vec<T>> {
+    match result {
+        Err(error) if is_corruption(&error) || is_sql_error(&error) => Ok(Vec::new()),
+        result => result,
+    }
 }
 
 /// Returns the message of the first [`pagefork_sqlite::ImportCheck`] that fails. Skips those that cannot run.
@@ -107,30 +116,16 @@ pub(crate) fn run_import_checks(
     connection: &Connection,
     checks_integrity: bool,
 ) -> Result<Option<String>> {
-    let query_file = |sql: &str, arguments: &[&str]| match query_texts(
-        connection,
-        sql,
-        params_from_iter(arguments),
-    ) {
-        Err(error) if is_corruption(&error) || is_sql_error(&error) => Ok(Vec::new()),
-        result => result,
-    };
-    for table in
-        query_file("SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = 'index'", &[])?
+    for IndexedTable { name, definition, indexes } in
+        ignore_refusal(list_indexed_tables(connection))?
     {
-        let definition = TableDefinition::parse_sql(&read_table_sql(connection, &table)?);
-        let sql = "SELECT name FROM sqlite_schema WHERE type = 'index' AND tbl_name = ?";
-        for index in query_file(sql, &[&table])? {
-            let sql =
-                "SELECT coalesce(sql, '') FROM sqlite_schema WHERE type = 'index' AND name = ?";
-            for check in
-                definition.list_import_checks(&table, &index, &query_file(sql, &[&index])?.concat())
+        for check in
+            indexes.iter().flat_map(|(index, sql)| definition.list_import_checks(&name, index, sql))
+        {
+            if (checks_integrity || !check.is_optional)
+                && !ignore_refusal(query_texts(connection, &check.query, []))?.is_empty()
             {
-                if (checks_integrity || !check.is_optional)
-                    && !query_file(&check.query, &[])?.is_empty()
-                {
-                    return Ok(Some(check.message));
-                }
+                return Ok(Some(check.message));
             }
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use pagefork_types::error;
 
 use crate::{
-    SqlError, SqlResult, TableDefinition, Value,
+    IndexedTable, SqlError, SqlResult, Value,
     file_connection::FileConnection,
     full_text_indexes::{
         FTS4_TABLE_QUERY, FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries,
@@ -22,8 +22,8 @@ const IS_COMPUTED_INDEX: &str =
 /// Returns whether it has changed the file. Fails if an index may be stale and cannot be rebuilt.
 pub(crate) async fn rebuild_stale_indexes(connection: &mut FileConnection<'_>) -> SqlResult<bool> {
     let mut statements = Vec::new();
-    let table_query = "SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = 'index'";
-    for table in query_texts(connection, table_query).await? {
+    let texts = query_texts(connection, IndexedTable::QUERY).await?;
+    for table in IndexedTable::parse_rows(texts.as_chunks().0) {
         statements.extend(plan_table_repair(connection, &table).await?);
     }
     for (module, query) in
@@ -61,20 +61,15 @@ pub(crate) async fn rebuild_stale_indexes(connection: &mut FileConnection<'_>) -
     Ok(!statements.is_empty())
 }
 
-/// Returns the statements that rebuild the indexes of `table_name`, if one of them may be stale.
+/// Returns the statements that rebuild the indexes of a table, if one of them may be stale.
 async fn plan_table_repair(
     connection: &mut FileConnection<'_>,
-    table_name: &str,
+    IndexedTable { name: table_name, definition, indexes }: &IndexedTable,
 ) -> SqlResult<Vec<String>> {
     let quote_text = |text: &str| format!("'{}'", text.replace('\'', "''"));
     let table = quote_text(table_name);
-    let query = format!("SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = {table}");
-    let definition = TableDefinition::parse_sql(&query_texts(connection, &query).await?.concat());
-    let source = format!("FROM sqlite_schema AS entry WHERE type = 'index' AND tbl_name = {table}");
-    let texts =
-        query_texts(connection, &format!("SELECT name, coalesce(sql, '') {source}")).await?;
     let mut dependent_names = Vec::new();
-    for [name, sql] in texts.as_chunks().0 {
+    for (name, sql) in indexes {
         for check in definition.list_import_checks(table_name, name, sql) {
             if !query_texts(connection, &check.query).await?.is_empty() {
                 return Err(error!(InvalidArgument, "{}", check.message).into());
@@ -82,7 +77,12 @@ async fn plan_table_repair(
         }
         dependent_names.extend((!definition.is_portable_index(sql)).then(|| name.clone()));
     }
-    let query = format!("SELECT name {source} AND ({IS_COMPUTED_INDEX})");
+    let rows =
+        Vec::from_iter(indexes.iter().map(|(name, _)| format!("({}, {table})", quote_text(name))));
+    let query = format!(
+        "WITH entry (name, tbl_name) AS (VALUES {}) SELECT name FROM entry WHERE {IS_COMPUTED_INDEX}",
+        rows.join(", ")
+    );
     let mut names = BTreeSet::from_iter(query_texts(connection, &query).await?);
     names.extend(dependent_names.iter().cloned());
     // Only `integrity_check` compares an index with its table. If it cannot run, any index may be stale.

@@ -32,6 +32,7 @@ mod global_blocks;
 mod import_writer;
 mod index_allowlist;
 mod index_repair;
+mod indexed_tables;
 mod interrupt;
 mod journal_file;
 mod memory;
@@ -64,6 +65,7 @@ pub use full_text_indexes::{
 };
 pub use functions::provide_math_functions;
 pub use index_allowlist::{ImportCheck, TableDefinition};
+pub use indexed_tables::IndexedTable;
 pub use interrupt::Interrupt;
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};
 pub use pagefork_scheduler::limiter::{Limit, Limiter, Permit};
