@@ -4,9 +4,12 @@ import { findBranch } from "./api.js";
 import { createElement, createEmptyState, formatRoute } from "./components.js";
 import { createField } from "./dialog.js";
 import { createDiffView } from "./diff-view.js";
-import { createOutput, isPostgresBranch } from "./sql-results.js";
+import { createOutput, isPostgresBranch, runQuery } from "./sql-results.js";
 import { createSqlView } from "./sql-view.js";
 import { createTablesView } from "./tables-view.js";
+
+const LIST_DATABASES =
+  "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate ORDER BY 1";
 
 export const DATA_TABS = [
   { id: "tables", title: "Tables", createView: createTablesView },
@@ -33,6 +36,23 @@ export function createMissingBranchState() {
 }
 
 /**
+ * The field also accepts a name that is not listed, such as that of a database which only a diff's base has.
+ * @param {import("./sql-results.js").SqlTarget} target @param {HTMLInputElement} input @param {AbortSignal} signal
+ */
+function createDatabaseField(target, input, signal) {
+  const names = createElement("datalist", { id: "database-names" });
+  input.setAttribute("list", names.id);
+  const updateNames = async () => {
+    const { rows } = await runQuery({ ...target, database: "" }, LIST_DATABASES, Infinity, signal);
+    names.replaceChildren(...rows.map(([name]) => new Option(String(name))));
+  };
+  // The view's own requests report a failure.
+  input.onfocus = () => updateNames().catch(() => names.replaceChildren());
+  input.onpointerenter = () => names.childElementCount || updateNames().catch(() => {});
+  return createElement("div", "controls", createField("Database", input), names);
+}
+
+/**
  * @param {string} tenant @param {string} branchName
  * @param {(typeof DATA_TABS)[number]} tab @param {AbortSignal} pageSignal
  */
@@ -42,7 +62,7 @@ export function createDataView(tenant, branchName, tab, pageSignal) {
   const createContent = async (signal) => {
     const branch = await findBranch(tenant, branchName, signal);
     if (!branch) return [createMissingBranchState()];
-    const storageKey = `pagefork-database-${tenant}`;
+    const storageKey = `pagefork-database-${branch.tenant_id}-${branch.id}`;
     const database = (isPostgresBranch(branch) && sessionStorage.getItem(storageKey)) || "";
     const input = createElement("input", { value: database, placeholder: "Default" });
     /** @type {import("./sql-results.js").SqlTarget} */
@@ -53,7 +73,7 @@ export function createDataView(tenant, branchName, tab, pageSignal) {
       target.handleDatabaseChange?.();
     };
     return [
-      isPostgresBranch(branch) && createElement("div", "controls", createField("Database", input)),
+      isPostgresBranch(branch) && createDatabaseField(target, input, signal),
       tab.createView(target, signal),
     ];
   };

@@ -11,24 +11,31 @@ import {
 } from "./components.js";
 import { createField } from "./dialog.js";
 import { formatCount } from "./format.js";
+import { listLineChanges } from "./line-changes.js";
 import { createOutput, isPostgresBranch } from "./sql-results.js";
 
 const MAX_ATTEMPT_COUNT = 40;
 const RETRY_DELAY_MILLIS = 250;
 /** @type {Record<string, import("./components.js").Severity>} */
 const SEVERITIES = { added: "good", changed: "warning", removed: "danger" };
-const SCHEMA_COLUMNS = ["Object", "Change", "Base", "This branch"].map((title) => ({ title }));
+const LINE_TAGS = /** @type {const} */ ({ " ": "span", "-": "del", "+": "ins" });
+const SCHEMA_COLUMNS = ["Object", "Change", "Definition"].map((title) => ({ title }));
 const ROW_COLUMNS = [
   { title: "Table" },
   ...["Inserted", "Updated", "Deleted"].map((title) => ({ title, className: "number" })),
 ];
+
+/** @param {import("./line-changes.js").LineChange} change */
+function createLine([marker, line]) {
+  return createElement(LINE_TAGS[marker], "line", `${marker} ${line}`);
+}
 
 /** @param {Record<string, string>} change */
 function createSchemaRow({ type, name, change, base_definition, definition }) {
   return [
     createElement("span", "", `${type} `, createName(name)),
     createBadge(change, SEVERITIES[change]),
-    ...[base_definition, definition].map((text) => createElement("code", "value", text)),
+    createElement("code", "value", ...listLineChanges(base_definition, definition).map(createLine)),
   ];
 }
 

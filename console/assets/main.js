@@ -1,7 +1,7 @@
 // The session, the navigation, and the routes in the URL's fragment:
 //
 //   #/tenants   #/top   #/cluster   #/tenants/T/branches[/B]   #/tenants/T/deleted   #/tenants/T/usage
-//   #/tenants/T/tables/B   #/tenants/T/diff/B   #/tenants/T/sql/B
+//   #/tenants/T/slow   #/tenants/T/tables/B   #/tenants/T/diff/B   #/tenants/T/sql/B
 //
 // Invariant: leaving a view aborts its requests and closes its dialog. Only a SQL script continues.
 
@@ -22,7 +22,7 @@ import { createDeletedView } from "./deleted-view.js";
 import { createBrand, createSignInView } from "./sign-in-view.js";
 import { clearEditors, hasRunningScript } from "./sql-view.js";
 import { createTenantsView } from "./tenants-view.js";
-import { createTopView, createUsageView } from "./usage-views.js";
+import { createSlowStatementsView, createTopView, createUsageView } from "./usage-views.js";
 
 /** @typedef {import("./api.js").Identity} Identity */
 
@@ -44,6 +44,7 @@ const TENANT_TABS = [
   { id: "branches", title: "Branches" },
   { id: "deleted", title: "Deleted", createView: createDeletedView },
   { id: "usage", title: "Usage", createView: createUsageView },
+  { id: "slow", title: "Slow statements", createView: createSlowStatementsView },
 ];
 
 const root = /** @type {HTMLElement} */ (document.getElementById("app"));

@@ -1,7 +1,9 @@
-// Runs SQL on a PostgreSQL branch with the simple query protocol, through the node's WebSocket tunnel:
+// Runs SQL on a PostgreSQL branch one statement at a time, with the simple query protocol,
+// through the node's WebSocket tunnel:
 // https://www.postgresql.org/docs/current/protocol-message-formats.html
 
 import { ApiError, getToken, reportRejectedToken } from "./api.js";
+import { findStatement } from "./postgres-splitter.js";
 
 const PROTOCOL_VERSION = Uint8Array.of(0, 3, 0, 0);
 const CANCEL_REQUEST_CODE = Uint8Array.of(4, 210, 22, 46);
@@ -72,8 +74,19 @@ function parseRow(body) {
 /** @param {Uint8Array} body An ErrorResponse or a NoticeResponse. */
 function parseDiagnostic(body) {
   const texts = decoder.decode(body).split("\0");
-  const { S, C, M, D, H } = Object.fromEntries(texts.map((text) => [text[0], text.slice(1)]));
-  return { severity: S, code: C, message: [M, D, H].filter(Boolean).join("\n") };
+  const { S, C, M, D, H, P } = Object.fromEntries(texts.map((text) => [text[0], text.slice(1)]));
+  return {
+    severity: S,
+    code: C,
+    message: [M, D, H].filter(Boolean).join("\n"),
+    position: Number(P ?? 1),
+  };
+}
+
+/** @param {string} sql @param {number} start Of the statement. @param {number} position From 1, in code points. */
+function findLineNumber(sql, start, position) {
+  const prefix = [...sql.slice(start)].slice(0, position - 1).join("");
+  return (sql.slice(0, start) + prefix).split("\n").length;
 }
 
 /** @returns {import("./sql-results.js").SqlResult} */
@@ -104,6 +117,8 @@ export function runPostgresScript({ branch, database }, sql, maxRowCount, signal
   let error;
   let result = createResult();
   let isQuerySent = false;
+  let hasBackslashEscapes = false;
+  let statement = { start: 0, end: 0 };
   let input = new Uint8Array();
   const cancelQuery = () => {
     if (isQuerySent && cancellationKey) openTunnel(CANCEL_REQUEST_CODE, cancellationKey);
@@ -128,22 +143,33 @@ export function runPostgresScript({ branch, database }, sql, maxRowCount, signal
       } else if (type === "G") {
         sendMessage(socket, "f", encoder.encode("the console has no standard input\0"));
       } else if (type === "E") {
-        const { code, message } = parseDiagnostic(body);
-        error = new ApiError(code, message);
+        const { code, message, position } = parseDiagnostic(body);
+        const hasLine = isQuerySent && sql.trim().includes("\n");
+        const prefix = hasLine ? `line ${findLineNumber(sql, statement.start, position)}: ` : "";
+        error = new ApiError(code, prefix + message);
         if (!isQuerySent && code === INVALID_PASSWORD_SQLSTATE) reportRejectedToken(message);
       } else if (type === "N" && notices.length < maxRowCount) {
         const { severity, message } = parseDiagnostic(body);
         notices.push(`${severity}: ${message}`);
-      } else if (type === "Z" && !isQuerySent) {
-        isQuerySent = true;
-        sendMessage(socket, "Q", encoder.encode(`${sql}\0`));
+      } else if (type === "S") {
+        const [name, value] = decoder.decode(body).split("\0");
+        if (name === "standard_conforming_strings") hasBackslashEscapes = value === "off";
       } else if (type === "Z") {
+        const nextStatement = !error && findStatement(sql, statement.end, hasBackslashEscapes);
+        if (nextStatement && !signal.aborted) {
+          [statement, isQuerySent] = [nextStatement, true];
+          sendMessage(
+            socket,
+            "Q",
+            encoder.encode(`${sql.slice(statement.start, statement.end)}\0`),
+          );
+          return;
+        }
         signal.removeEventListener("abort", cancelQuery);
         sendMessage(socket, "X");
-        // An error also rolls back the implicit transaction of the statements since the last COMMIT.
-        const isRolledBack = Boolean(error) && (results.at(-1)?.summary ?? "COMMIT") !== "COMMIT";
-        const hasOpenTransaction = isRolledBack || decoder.decode(body) !== "I";
-        resolve({ results, hasOpenTransaction, notices, error });
+        // A cancellation can arrive between two statements.
+        if (nextStatement) error = signal.reason;
+        resolve({ results, hasOpenTransaction: decoder.decode(body) !== "I", notices, error });
       }
     };
     socket.onmessage = (event) => {

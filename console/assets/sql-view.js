@@ -4,7 +4,7 @@ import { ApiError, findBranch } from "./api.js";
 import { createButton, createElement, createErrorMessage } from "./components.js";
 import { createField } from "./dialog.js";
 import { formatCount } from "./format.js";
-import { createOutput, createResultTable, isPostgresBranch, runSql } from "./sql-results.js";
+import { createOutput, createResultTable, runSql } from "./sql-results.js";
 
 const MAX_SHOWN_ROW_COUNT = 1000;
 const UNKNOWN_OUTCOME_CODES = ["outcome_unknown", "08006", "57P01"];
@@ -47,15 +47,10 @@ function describeResult(result) {
   return [text, createResultTable("Result", result)];
 }
 
-/** @param {import("./sql-results.js").SqlTarget} target @param {import("./sql-results.js").SqlResult[]} results */
-function describePartialRun(target, results) {
+/** @param {import("./sql-results.js").SqlResult[]} results */
+function describePartialRun(results) {
   const prefix = `Statements that ran before the error: ${formatCount(results.length)}.`;
-  if (!isPostgresBranch(target.branch)) {
-    return `${prefix} Their changes are stored, except those in a transaction that had not committed before the error.`;
-  }
-  const committedCount = results.findLastIndex(({ summary }) => summary === "COMMIT") + 1;
-  if (committedCount === 0) return `${prefix} None of them was a COMMIT.`;
-  return `${prefix} The changes that were committed up to statement ${formatCount(committedCount)} are stored.`;
+  return `${prefix} Their changes are stored, except those in a transaction that had not committed before the error.`;
 }
 
 /** @param {import("./sql-results.js").SqlTarget} target @param {string} sql @param {AbortSignal} signal */
@@ -73,7 +68,7 @@ async function fetchResults(target, sql, signal) {
     error &&
       !isOutcomeUnknown &&
       results.length > 0 &&
-      createErrorMessage(describePartialRun(target, results)),
+      createErrorMessage(describePartialRun(results)),
     hasOpenTransaction &&
       !isOutcomeUnknown &&
       createErrorMessage("The transaction reached no COMMIT, and was rolled back."),

@@ -1,4 +1,4 @@
-// Usage against quota: of one tenant, and of the busiest tenants.
+// Usage against quota, of one tenant and of the busiest tenants, and a tenant's slow statements.
 
 import { formatPath, sendRequest } from "./api.js";
 import {
@@ -6,6 +6,7 @@ import {
   createDefinitionList,
   createElement,
   createEmptyState,
+  createErrorMessage,
   createMeter,
   createName,
   createPolledView,
@@ -13,6 +14,7 @@ import {
   formatRoute,
 } from "./components.js";
 import { formatBytes, formatCount, formatDecimal } from "./format.js";
+import { createOutput } from "./sql-results.js";
 
 /**
  * @typedef {Record<string, number>} Figures
@@ -97,6 +99,8 @@ export function createUsageView(tenant, signal) {
       ["Commits", formatCount(usage.commit_count)],
       ["Written", formatBytes(usage.written_bytes)],
       ["Pages read", formatCount(usage.read_pages)],
+      ["Branch operations", formatCount(usage.branch_ops)],
+      ["SQL CPU time", `${formatDecimal(usage.sql_cpu_millis / 1000)} s`],
       ["Time throttled", `${formatDecimal(usage.throttled_millis / 1000)} s`],
       ["Requests refused", formatCount(usage.refusal_count)],
     ];
@@ -106,6 +110,44 @@ export function createUsageView(tenant, signal) {
       createDefinitionList(totals, "figures"),
     ];
   });
+}
+
+/**
+ * @param {{branch: string, age_seconds: number, duration_millis: number, stage_millis: Figures, sql: string}} statement
+ */
+function createStatementRow({ branch, age_seconds, duration_millis, stage_millis, sql }) {
+  const stages = Object.entries(stage_millis).sort((first, second) => second[1] - first[1]);
+  return [
+    createName(branch),
+    createElement("code", "value", sql),
+    `${formatCount(duration_millis)} ms`,
+    stages.map(([stage, millis]) => `${stage} ${formatCount(millis)} ms`).join(", "),
+    `${formatCount(age_seconds)} s`,
+  ];
+}
+
+/**
+ * It is not polled, because an administrator's read of it is an audit event.
+ * @param {string} tenant @param {AbortSignal} viewSignal
+ */
+export function createSlowStatementsView(tenant, viewSignal) {
+  const output = createOutput(viewSignal);
+  const titles = ["Branch", "Statement", "Duration", "Stages", "Age"].map((title) => ({ title }));
+  const fetchStatements = async (/** @type {AbortSignal} */ signal) => {
+    const list = await sendRequest(formatPath("tenants", tenant, "sessions"), { signal });
+    const rows = list.slow_statements.map(createStatementRow);
+    return [
+      list.unreachable_node_ids.length > 0 &&
+        createErrorMessage(`These query nodes did not respond: ${list.unreachable_node_ids}`),
+      rows.length > 0
+        ? createTable("Slow statements", titles, rows)
+        : createEmptyState("No slow statements", "No recent statement took a second or more."),
+    ];
+  };
+  const refresh = () => output.loadContent(fetchStatements);
+  refresh();
+  const controls = createElement("div", "controls", createButton("Refresh", refresh));
+  return createElement("div", "sections", controls, output.element);
 }
 
 /** @param {TenantLoad} load */

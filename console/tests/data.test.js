@@ -76,16 +76,13 @@ async function openEditor(page, engine) {
   return tenant;
 }
 
-for (const [engine, separator] of [
-  ["sqlite", ";"],
-  ["postgres", "; COMMIT;"],
-]) {
+for (const engine of ["sqlite", "postgres"]) {
   declareBrowserTest(`report what a failed script has stored on ${engine}`, async (page) => {
     await openEditor(page, engine);
     await runScript(page, "CREATE TABLE orders AS SELECT 1 AS total");
     const text = await runScript(
       page,
-      `UPDATE orders SET total = 2${separator} SELECT absent; DELETE FROM orders`,
+      `UPDATE orders SET total = 2; SELECT absent; DELETE FROM orders`,
     );
     assert.match(text, /absent.*are stored.*(UPDATE|Rows changed:) 1/s);
     const script = "BEGIN; UPDATE orders SET total = 3; SELECT absent; COMMIT";
@@ -144,6 +141,67 @@ declareBrowserTest("split a SQLite script only between its statements", async (p
     INSERT INTO [a;] VALUES ('it''s; --', NULL); SELECT * FROM [a;]; /* unterminated;`,
   );
   assert.deepEqual(await readCells(page, "Result"), ["it's; --", "end;"]);
+});
+
+declareBrowserTest("run a PostgreSQL script one statement at a time", async (page) => {
+  await openEditor(page, "postgres");
+  await runScript(
+    page,
+    String.raw`;CREATE TABLE "a;" (b text); -- it's; a comment
+    /* ; /* ; */ ; */ CREATE INDEX CONCURRENTLY ON "a;" (b); VACUUM;
+    CREATE FUNCTION f() RETURNS text BEGIN ATOMIC SELECT CASE WHEN true THEN 'end;' END; END;
+    CREATE RULE r AS ON DELETE TO "a;" DO (NOTIFY a$b; NOTIFY c$);
+    INSERT INTO "a;" VALUES (f()), ('\'), (E'\';'), ($x$;$$;$x$);
+    SET standard_conforming_strings = off; INSERT INTO "a;" VALUES ('\';;'); TABLE "a;"`,
+  );
+  assert.deepEqual(await readCells(page, "Result"), ["end;", "\\", "';", ";$$;", "';;"]);
+  const text = await runScript(page, "SELECT 1;\nSELECT '😀😀😀',\n1 1;\nSELECT 2");
+  assert.match(text, /line 3: syntax error/);
+});
+
+declareBrowserTest("mark the changed lines of a database that a fork has created", async (page) => {
+  const tenant = await openEditor(page, "postgres");
+  await runScript(page, "CREATE TABLE t (a text, b text, c text)");
+  const openView = async (/** @type {string} */ view, /** @type {string} */ branch) => {
+    await page.evaluate((hash) => location.assign(hash), `#/tenants/${tenant}/${view}/${branch}`);
+    await page.getByRole("heading", { name: branch }).waitFor();
+  };
+  await createBranch(tenant, "fork");
+  await openView("sql", "fork");
+  await runScript(page, "ALTER TABLE t ALTER b SET NOT NULL; CREATE DATABASE app_test");
+  const database = page.getByLabel("Database");
+  await database.focus();
+  await page.locator("datalist option").getByText("app_test").waitFor({ state: "attached" });
+  await page.getByRole("link", { name: "Diff" }).click();
+  const lines = page.getByRole("row").filter({ hasText: "table t" }).locator(".line");
+  await lines.first().waitFor();
+  const expectedLines = ["  a text", "- b text", "+ b text NOT NULL", "  c text"];
+  assert.deepEqual(await lines.allTextContents(), expectedLines);
+
+  await page.getByRole("link", { name: "SQL" }).click();
+  await page.getByLabel("Statements").waitFor();
+  await database.fill("app_test");
+  await runScript(page, "CREATE TABLE results AS SELECT 1 AS id");
+  await page.getByRole("link", { name: "Diff" }).click();
+  assert.deepEqual(await readCells(page, "Changed rows"), ["results", "1", "0", "0"]);
+  await openView("sql", "main");
+  await page.getByLabel("Statements").waitFor();
+  assert.equal(await database.inputValue(), "");
+});
+
+declareBrowserTest("list a slow statement, and the total of SQL CPU time", async (page) => {
+  const tenant = await openEditor(page, "sqlite");
+  const sendSql = (/** @type {string[]} */ ...statements) =>
+    callApi("POST", `/db/${tenant}/main/v2/pipeline`, {
+      requests: statements.map((sql) => ({ type: "execute", stmt: { sql } })),
+    });
+  await sendSql("BEGIN IMMEDIATE");
+  await sendSql("PRAGMA busy_timeout = 1200", "CREATE TABLE blocked (id)");
+  await page.getByRole("link", { name: "Details" }).click();
+  await page.getByRole("link", { name: "Usage" }).click();
+  await page.getByText("SQL CPU time").waitFor();
+  await page.getByRole("link", { name: "Slow statements" }).click();
+  assert.match((await readCells(page, "Slow statements"))[1], /^CREATE TABLE blocked/);
 });
 
 declareBrowserTest("show a SQLite real as a real", async (page) => {

@@ -35,6 +35,7 @@ declareBrowserTest("show a tenant token its tenant, until it is revoked", async 
     "Branches",
     "Deleted",
     "Usage",
+    "Slow statements",
   ]);
   await page.getByRole("link", { name: "Usage" }).click();
   await page.getByRole("table", { name: "Quotas" }).waitFor();

@@ -51,3 +51,20 @@ async fn check_every_precondition_header_line() {
     assert_contains(&fixture.run_script(script).await.unwrap(), "precondition_failed");
     assert_eq!(fixture.list_branch_names(false).await, ["job", "main"]);
 }
+
+#[tokio::test]
+#[ignore = "needs jq"]
+async fn name_the_replaced_timeline_that_has_a_position() {
+    let fixture = Fixture::start().await;
+    let script = r#"pagefork branch create acme a >&2
+        insert_row() { pagefork sql acme a "INSERT INTO users VALUES (1)"; pagefork branch show acme a --json; }
+        first=$(insert_row); sleep 1.1; time=$(date --utc +%FT%T.%NZ); sleep 1.1; second=$(insert_row)
+        pagefork branch reset acme a --lsn "$(jq .head_lsn <<<"$second")" >&2
+        for position in "--lsn=$(jq .head_lsn <<<"$first")" "--timestamp=$time"; do
+            pagefork branch reset acme a "$position" 2>&1 | grep -c -- "--timeline-id $(jq .timeline_id <<<"$first") "
+        done
+        pagefork branch undelete acme a --timeline-id "$(jq .timeline_id <<<"$first")" --new-name former >&2
+        pagefork branch reset acme a --source former --timestamp "$time" >&2"#;
+    assert_eq!(fixture.run_script(script).await.unwrap(), "1\n1\n");
+    assert_eq!(fixture.count_users("a").await, 2);
+}

@@ -25,6 +25,7 @@ use super::{
     error::{RestResult, create_outcome_error},
     page_response::create_page_response,
     paging::PageRequest,
+    replaced_positions::name_replaced_timeline,
     request::{NoFields, RequestContext, RestRequest},
     time::{convert_from_api_time, convert_to_api_time},
 };
@@ -314,7 +315,22 @@ async fn append_branch_record(
     tenant: &str,
     record: Record,
 ) -> RestResult<(StatusCode, Json<Branch>)> {
-    match context.append_record(tenant, record).await? {
+    let source = match &record {
+        Record::Fork(Fork { parent: source, position, .. })
+        | Record::ResetBranch { source, position, .. }
+            if *position != Position::Head =>
+        {
+            Some((source.clone(), *position))
+        }
+        _ => None,
+    };
+    let outcome = match (context.append_record(tenant, record).await, source) {
+        (Err(error), Some((name, position))) => {
+            Err(Box::pin(name_replaced_timeline(context, (tenant, &name), position, error)).await)
+        }
+        (outcome, _) => outcome,
+    };
+    match outcome? {
         RecordOutcome::Branch { branch, created } => {
             let status = if created { StatusCode::CREATED } else { StatusCode::OK };
             Ok((status, Json(describe_branch(context, tenant, *branch))))

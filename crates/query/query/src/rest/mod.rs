@@ -24,6 +24,7 @@ mod nodes;
 mod operations;
 mod page_response;
 mod paging;
+mod replaced_positions;
 mod request;
 mod request_key;
 mod routing;
