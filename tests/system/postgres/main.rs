@@ -98,6 +98,7 @@ fn main() -> ExitCode {
     let trials = list_trials![
         regression::match_local_server: [15],
         shutdown::finish_a_forwarded_session_before_stopping: [15],
+        shutdown::keep_acknowledged_commits_in_a_stop_during_a_log_outage: [15],
         shutdown::omit_a_draining_node_with_a_public_url: [15],
         access::refuse_tokens_without_access: [15],
         access::keep_read_token_from_writing: [15, 18],

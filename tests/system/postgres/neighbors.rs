@@ -35,6 +35,9 @@ pub async fn evict_another_instance_during_a_throttled_stop(major_version: u8) -
     for name in ["first", "second", "third"] {
         fixture.admin.create_tenant(&create_tenant_request(name, major_version)).await.unwrap();
     }
+    // A login waits for the end of the stop.
+    let login = tokio::time::timeout(Duration::from_secs(3), fixture.connect(0, "main")).await;
+    assert!(login.is_err(), "the stop of main has ended, or has not begun");
     Ok(())
 }
 

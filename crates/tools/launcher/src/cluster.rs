@@ -183,9 +183,9 @@ impl LocalCluster {
         Ok(node_ids.split_off(node_ids.len() - count))
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP, and blocks until it has taken effect.
     pub fn pause_node(&self, node_id: u32) -> Result<()> {
-        self.access_process(node_id, |process| process.send_signal(Signal::STOP))
+        self.access_process(node_id, ChildProcess::pause)
     }
 
     /// Sends SIGCONT.

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use procfs::WithCurrentSystemInfo;
-use rustix::process::{self, Pid, Signal};
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use tokio::sync::watch;
 
 const PROFILE_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -101,6 +101,16 @@ impl ChildProcess {
         if self.exit_status.borrow().is_none() {
             // The only possible error is that the process exited just now.
             let _ = process::kill_process(self.pid, signal);
+        }
+    }
+
+    /// Blocks until every thread has stopped, or the process has exited.
+    pub fn pause(&self) {
+        if self.exit_status.borrow().is_none() {
+            self.send_signal(Signal::STOP);
+            // It fails only if the process has just been reaped.
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let _ = rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(self.pid), options));
         }
     }
 
