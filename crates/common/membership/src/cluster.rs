@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::{sync::watch, task::AbortHandle, time::Instant};
 
 use crate::{
+    LargeRecord,
     leader_route::{LeaderRoute, RetryPolicy},
     route_search::RouteSearches,
 };
@@ -254,18 +255,18 @@ impl Cluster {
         request: &R,
         attempts: &mut Attempts,
     ) -> impl Future<Output = Outcome<R::Response>> {
-        self.call_partition_with_probes(partition_id, request, false, attempts)
+        self.append_to_partition(partition_id, request, None, attempts)
     }
 
-    /// Like [`Self::call_partition`]. With `uses_probes`, no follower receives copies of a request that the leader delays.
-    pub async fn call_partition_with_probes<R: Request>(
+    /// Like [`Self::call_partition`]. The copies of a `large_record` are bounded, and no follower receives one while the leader delays it.
+    pub async fn append_to_partition<R: Request>(
         &self,
         partition_id: PartitionId,
         request: &R,
-        uses_probes: bool,
+        large_record: Option<LargeRecord>,
         attempts: &mut Attempts,
     ) -> Outcome<R::Response> {
-        let probed_partition_id = uses_probes.then_some(partition_id);
+        let large_record = large_record.map(|record| (partition_id, record));
         let list_addresses = || self.get_map().list_replica_addresses(partition_id);
         let route = self.0.partition_routes.read().get(&partition_id).cloned();
         let route = route.unwrap_or_else(|| {
@@ -277,7 +278,7 @@ impl Cluster {
             &self.0.route_searches,
             (list_addresses, list_relays),
             request,
-            RetryPolicy { probed_partition_id, ..Default::default() },
+            RetryPolicy { large_record, ..Default::default() },
             attempts,
         );
         name_unreachable_group(response.await, format_args!("log partition {partition_id}"))

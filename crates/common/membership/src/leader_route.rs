@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
 use crate::{
+    congestion_window::{CongestionWindow, LargeRecord},
     controller_backoff::{ControllerBackoff, ProbeKind, ReserveProbe},
     relay::{find_responding_address, is_reachable},
     route_search::RouteSearches,
@@ -36,9 +37,9 @@ const ROUTE_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct RetryPolicy {
     /// The leader is expected to take this long, so no other member is probed meanwhile.
     pub expected_wait: Duration,
-    /// For a request to this partition that is large, or that its leader may delay for long. While a copy is unanswered, another goes only to a member that has
-    /// answered a small request as the leader.
-    pub probed_partition_id: Option<PartitionId>,
+    /// Each copy of such a request needs room in the [`CongestionWindow`]. After the first, it goes only to a member that has
+    /// answered a small request as the partition's leader.
+    pub large_record: Option<(PartitionId, LargeRecord)>,
 }
 
 /// Succeeds if `address` leads the partition. No error is `OutcomeUnknown`.
@@ -59,6 +60,7 @@ async fn probe_leader(
 #[derive(Default)]
 pub(crate) struct LeaderRoute {
     leader_address: RwLock<Option<Arc<str>>>,
+    window: CongestionWindow,
     /// Present in a node's route to the controller.
     pub backoff: OnceLock<ControllerBackoff>,
 }
@@ -96,8 +98,8 @@ impl LeaderRoute {
             impl Fn() -> Vec<String>,
         ),
         request: &R,
-        RetryPolicy { mut expected_wait, probed_partition_id }: RetryPolicy,
-        &mut Attempts { start_time, timeout, ref mut may_be_applied }: &mut Attempts,
+        RetryPolicy { mut expected_wait, large_record }: RetryPolicy,
+        &mut Attempts { mut start_time, timeout, ref mut may_be_applied }: &mut Attempts,
     ) -> Outcome<R::Response> {
         let probe_rpc = &route_searches.rpc;
         let mut deadline = start_time + timeout;
@@ -116,7 +118,21 @@ impl LeaderRoute {
         let mut search_time = Instant::now() + expected_wait + ROUTE_SEARCH_INTERVAL;
         let (mut route_search, mut relayed_addresses) = (None, Vec::new());
 
+        let (mut permit, mut has_sent_copy) = (None, false);
+
         while Instant::now() < deadline {
+            if let Some((_, record)) = large_record.filter(|_| permit.is_none()) {
+                let wait_start = Instant::now();
+                permit = Box::pin(self.window.acquire_permit(record, timeout)).await;
+                if permit.is_none() {
+                    break;
+                }
+                // The leader has answered other records meanwhile.
+                let wait_duration = wait_start.elapsed();
+                for time in [&mut start_time, &mut deadline, &mut search_time] {
+                    *time += wait_duration;
+                }
+            }
             if route_search.is_none()
                 && Instant::now() >= search_time
                 && self.try_start_probe(ProbeKind::RouteSearch)
@@ -142,8 +158,8 @@ impl LeaderRoute {
             });
             if let Some(address) = address.filter(|address| !pending_addresses.contains(address)) {
                 pending_addresses.push(address.clone());
-                match probed_partition_id.filter(|_| !attempts.is_empty()) {
-                    Some(id) => leader_probes.push(probe_leader(rpc, address, id).boxed()),
+                match large_record.filter(|_| std::mem::replace(&mut has_sent_copy, true)) {
+                    Some((id, _)) => leader_probes.push(probe_leader(rpc, address, id).boxed()),
                     None => attempts.push(send_request(address)),
                 }
             }
@@ -152,15 +168,15 @@ impl LeaderRoute {
                 + std::mem::take(&mut expected_wait)
                 + (MAX_RETRY_DELAY + self.generate_backoff_delay()) * 2;
             loop {
-                let (address, result) = tokio::select! {
+                let ((address, result), is_copy) = tokio::select! {
                     biased;
-                    Some(attempt) = attempts.next() => attempt,
+                    Some(attempt) = attempts.next() => (attempt, true),
                     Some((address, result)) = leader_probes.next() => match result {
                         Ok(()) => {
                             attempts.push(send_request(address));
                             continue;
                         }
-                        Err(error) => (address, Err(error)),
+                        Err(error) => ((address, Err(error)), false),
                     },
                     Some(responding_address) = OptionFuture::from(relay_probe.as_mut()) => {
                         relay_probe = None;
@@ -183,9 +199,9 @@ impl LeaderRoute {
                     () = time::sleep_until(wake_time.min(deadline)) => break,
                 };
                 // The refusal is not final while another copy may apply, but it shows that the leader responds.
-                if probed_partition_id.is_some()
-                    && result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
-                {
+                let is_overloaded =
+                    result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded);
+                if large_record.is_some() && is_overloaded {
                     deadline = (Instant::now() + timeout)
                         .min(start_time + MAX_OVERLOAD_DURATION)
                         .max(deadline);
@@ -243,9 +259,22 @@ impl LeaderRoute {
                         {
                             last_error = Some(error);
                         }
+                        if let Some(permit) = permit.take_if(|_| is_copy && attempts.is_empty()) {
+                            permit.record_refusal();
+                            // A probe that succeeds must not send a copy without a permit.
+                            leader_probes.clear();
+                            pending_addresses.clear();
+                        }
                     }
                     outcome => {
                         *may_be_applied = is_outcome_open;
+                        match permit {
+                            Some(permit) if is_overloaded => permit.record_refusal(),
+                            Some(permit) => {
+                                permit.record_response(matches!(outcome, Outcome::Applied(_)))
+                            }
+                            None => {}
+                        }
                         self.backoff.get().inspect(|backoff| backoff.record_response());
                         if known_leader.as_ref() != Some(&address) {
                             self.set_leader_address(rpc, address);

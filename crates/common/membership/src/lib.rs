@@ -5,6 +5,7 @@
 mod bootstrap_id;
 mod cell;
 mod cluster;
+mod congestion_window;
 mod controller_backoff;
 mod health;
 mod heartbeat;
@@ -27,6 +28,7 @@ use std::path::PathBuf;
 pub use bootstrap_id::SharedBootstrapId;
 pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
+pub use congestion_window::LargeRecord;
 pub use controller_backoff::add_probe_route;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth, ProblemKind};
 pub use heartbeat::{MAP_FILE_NAME, join_cluster};

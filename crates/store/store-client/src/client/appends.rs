@@ -6,7 +6,7 @@ pub(crate) mod staging_window;
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_membership::{Attempts, Outcome, Redirects};
+use pagefork_membership::{Attempts, LargeRecord, Outcome, Redirects};
 use pagefork_protocol::{
     batch::Append,
     lookup::{GetTenantUpdate, LockAndAppend, TenantUpdate},
@@ -201,7 +201,10 @@ impl Client {
         // A staged commit waits for a second entry, which would delay the rest of its batch.
         let is_staged = request.record.list_commits().any(|commit| commit.stage_id.is_some());
         // While a copy to a follower is unanswered, an overloaded leader's refusal would not be definite.
-        let uses_probes = is_bulk || request.record.continues_stage();
+        let large_record = (is_bulk || request.record.continues_stage()).then(|| LargeRecord {
+            size_bytes: request.record.get_inline_page_bytes(),
+            stage: request.record.get_chunk_stage_id().map(|id| (request.tenant_id, id)),
+        });
         match append {
             _ if matches!(request.record, Record::AcquireOwnership { .. }) => {
                 let request =
@@ -213,20 +216,20 @@ impl Client {
             }
             Append::Record(request) => {
                 let request = Routed { partition_id, request: request.clone() };
-                Box::pin(cluster.call_partition_with_probes(
+                Box::pin(cluster.append_to_partition(
                     partition_id,
                     &request,
-                    uses_probes,
+                    large_record,
                     attempts,
                 ))
                 .await
             }
             Append::WithLock(request) => {
                 let request = Routed { partition_id, request: request.clone() };
-                Box::pin(cluster.call_partition_with_probes(
+                Box::pin(cluster.append_to_partition(
                     partition_id,
                     &request,
-                    uses_probes,
+                    large_record,
                     attempts,
                 ))
                 .await
