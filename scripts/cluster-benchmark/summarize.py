@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints where the branch job's time went, from the output directories of machine.sh.
 
-The output is Markdown, except that its last line is the merged report in JSON.
+The output is Markdown, except that its last line is the merged report of `branch-jobs` in JSON.
 """
 
 import argparse
@@ -14,6 +14,7 @@ import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -22,6 +23,7 @@ Report = dict[str, Any]
 
 # The least CPU time of a job, without packets. See journal/measurements/full-size-427a936c.md.
 LIMIT_MS_BY_ENGINE = {"sqlite": 5.0, "postgres": 43.0}
+WINDOW_HEADINGS = ["Live forks", "Refused; failed", "p99 first row; commit, ms"]
 SHARE_NAMES = ["Node", "Other programs", "Interrupts", "Disk wait", "Stolen", "Idle"]
 
 
@@ -49,15 +51,21 @@ def read_machine(directory: Path) -> Machine:
     return Machine(host, role, int(core_count), directory)
 
 
+def read_samples(machine: Machine, file_name: str) -> list[list[float]]:
+    lines = (machine.directory / file_name).read_text().splitlines()
+    return [list(map(float, line.split())) for line in lines]
+
+
 def compute_load(machine: Machine, period: Report) -> Load | None:
     """Returns None if the machine has fewer than two samples in the period."""
-    lines = (machine.directory / "load.txt").read_text().splitlines()
-    samples = [list(map(float, line.split())) for line in lines]
+    samples = read_samples(machine, "load.txt")
     start_time = period["start_unix_seconds"]
     samples = [it for it in samples if start_time <= it[0] <= start_time + period["seconds"]]
     if len(samples) < 2:
         return None
-    changes = [last - first for first, last in zip(samples[0], samples[-1], strict=False)]
+    # A restart resets the ticks of the node's process.
+    columns = zip(*samples, strict=False)
+    changes = [sum(max(last - first, 0) for first, last in pairwise(it)) for it in columns]
     seconds, programs, interrupts, disk_wait, stolen, idle, node, *network = changes
     ticks = [node, max(programs - node, 0), interrupts, disk_wait, stolen, idle]
     shares = {name: count / sum(ticks) for name, count in zip(SHARE_NAMES, ticks, strict=True)}
@@ -180,6 +188,42 @@ def print_query_tail(nodes: dict[str, Report], loads: list[Load]) -> None:
     print_table(["Query machines", "Requests each", *SHARE_NAMES, "Mean request, ms"], rows)
 
 
+def print_space(machines: list[Machine]) -> None:
+    """A disk's use is its growth since the node's start."""
+    rows = []
+    for role in sorted({machine.role for machine in machines}):
+        series = [read_samples(it, "space.txt") for it in machines if it.role == role]
+        used = sorted(max(it[1] for it in samples) - samples[0][1] for samples in series)
+        least_free = [min(it[column] for samples in series for it in samples) for column in (2, 3)]
+        kibibytes = [used[0], used[len(used) // 2], used[-1], sum(used), *least_free]
+        rows.append([f"{len(series)} {role}", *(f"{it * 1024 / 1e9:.1f}" for it in kibibytes)])
+    headings = ["Peak disk use, GB", "Least", "Median", "Most", "Sum"]
+    print_table([*headings, "Least free disk", "Least free memory"], rows)
+
+
+def format_window(window: Report) -> list[str]:
+    return [
+        str(window["live_branches"]),
+        f"{window['refused_jobs']}; {window['failures']}",
+        f"{window['first_row_p99_ms']:.0f}; {window['commit_p99_ms']:.0f}",
+    ]
+
+
+def print_windows(report: Report) -> None:
+    rows = [
+        [str(index), *format_window(window), str(window["page_read_p99_ms"])]
+        for index, window in enumerate(report["windows"])
+    ]
+    print_table(["Window", *WINDOW_HEADINGS, "p99 page read, ms"], rows)
+    print_failures(report)
+
+
+def print_failures(report: Report) -> None:
+    counts = sorted(report["failure_messages"].items(), key=lambda item: -item[1])
+    if counts:
+        print_table(["Failures", "Message"], [[str(count), text] for text, count in counts])
+
+
 def print_period(period: Report, machines: list[Machine], limit_ms: float) -> None:
     print(f"## {period.get('rate') or period['offered_rate']:.0f} jobs/s offered\n")
     loads = [load for machine in machines if (load := compute_load(machine, period))]
@@ -190,6 +234,65 @@ def print_period(period: Report, machines: list[Machine], limit_ms: float) -> No
     print_requests(period)
     print_roles(period, loads)
     print_query_tail(nodes, loads)
+
+
+def print_setup(machines: list[Machine], load_name: str, load_seconds: dict[str, float]) -> None:
+    start_seconds = {
+        machine.host: seconds
+        for machine in machines
+        if machine.role != "generator" and (seconds := read_start_seconds(machine)) is not None
+    }
+    print("## Setup\n")
+    print_phases([("A node's last start", "s", start_seconds), (load_name, "s", load_seconds)])
+    print_space(machines)
+
+
+def format_cluster_window(report: Report, index: int, restart_times: list[float]) -> list[str]:
+    window = report["groups"]["sqlite"]["windows"][index]
+    start_time, end_time = (window["start_unix_seconds"] + it for it in (0, window["seconds"]))
+    earlier = [it for it in report["cluster_samples"] if it["unix_seconds"] < end_time]
+    samples = earlier[sum(it["unix_seconds"] < start_time for it in earlier) - 1 :]
+    first, last, load = samples[0], samples[-1], report["bulk_load"] or {"data_bytes": 0, "rows": 1}
+    loaded_bytes = (last["loaded_rows"] - first["loaded_rows"]) * load["data_bytes"] / load["rows"]
+    probe = window["latencies"].get("probe_read", {"p50_ms": math.nan, "p99_ms": math.nan})
+    return [
+        str(index),
+        f"{loaded_bytes / 1e6 / max(last['unix_seconds'] - first['unix_seconds'], 1):.0f}",
+        str(sum(start_time <= time < end_time for time in restart_times)),
+        str(max(it["unreachable_nodes"] + it["lost_nodes"] for it in samples)),
+        str(max(it["degraded_segments"] for it in samples)),
+        f"{last['storage_disk_bytes'] / 1e9:.1f}",
+        f"{probe['p50_ms']:.1f}; {probe['p99_ms']:.1f}",
+        str(window["page_read_p99_ms"]),
+    ]
+
+
+def print_production(report: Report, machines: list[Machine]) -> None:
+    groups = report["groups"]
+    print_setup(
+        machines, "A group's load", {name: it["load_seconds"] for name, it in groups.items()}
+    )
+    for field in ["wrong_answers", "load_retries", "bulk_load", "bulk_load_error", "node_loss"]:
+        print(f"- `{field}`: {report[field]}")
+    restart_paths = [machine.directory / "restart.txt" for machine in machines]
+    restart_times = [float(path.read_text()) for path in restart_paths if path.exists()]
+    indexes = range(len(groups["sqlite"]["windows"]))
+    print("\n## The cluster\n")
+    print_table(
+        ["Window", "Load, MB/s", "Restarts", "Nodes down", "Degraded segments", "Stored GB"]
+        + ["Quiet page read p50; p99, ms", "p99 of all page reads, ms"],
+        [format_cluster_window(report, index, restart_times) for index in indexes],
+    )
+    for name, group in groups.items():
+        print(f"## {name}: {group['tenants']} tenants, {group['data_bytes'] / 1e9:.1f} GB\n")
+        rows = [[str(index), *format_window(group["windows"][index])] for index in indexes]
+        print_table(["Window", *WINDOW_HEADINGS], rows)
+        print_failures(group)
+    # The stages and page reads of each group cover the whole cluster.
+    counted_fields = ["offered_rate", "failed_jobs", "refused_jobs"]
+    totals = {field: sum(it[field] for it in groups.values()) for field in counted_fields}
+    limit_ms = sum(LIMIT_MS_BY_ENGINE[it["engine"]] * it["offered_rate"] for it in groups.values())
+    print_period(groups["sqlite"] | totals, machines, limit_ms / totals["offered_rate"])
 
 
 def main() -> None:
@@ -203,6 +306,10 @@ def main() -> None:
     )
     arguments = parser.parse_args()
     machines = list(map(read_machine, arguments.output_directories))
+    for path in (machine.directory / "production.json" for machine in machines):
+        if path.exists():
+            print_production(json.loads(path.read_text()), machines)
+            return
     shard_paths = {
         it.host: it.directory / "shard.json" for it in machines if it.role == "generator"
     }
@@ -210,21 +317,14 @@ def main() -> None:
     merge = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     if merge.stdout:
         report = json.loads(merge.stdout)
-        start_seconds = {
-            machine.host: seconds
-            for machine in machines
-            if machine.role != "generator" and (seconds := read_start_seconds(machine)) is not None
-        }
         load_seconds = {
             host: json.loads(path.read_text())["load_seconds"] for host, path in shard_paths.items()
         }
-        print("## Setup\n")
-        print_phases(
-            [("A node's start", "s", start_seconds), ("A shard's load", "s", load_seconds)]
-        )
+        print_setup(machines, "A shard's load", load_seconds)
         limit_ms = arguments.limit_ms or LIMIT_MS_BY_ENGINE[report["engine"]]
         for period in [*report["trials"], report]:
             print_period(period, machines, limit_ms)
+        print_windows(report)
         print(merge.stdout, end="")
     sys.exit(merge.returncode)
 

@@ -57,6 +57,25 @@ pub async fn run_pgbench(major_version: u8) -> TestResult {
     Ok(())
 }
 
+pub async fn run_production(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let description = fixture.cluster.get_description();
+    let arguments = format!(
+        "bench production --url {} --scale 0.001 --large-megabytes 12 --load-megabytes 12 --load-delay 0.5 \
+         --rate 50 -- --depth 2 --tables 4 --warm-up 0.5 --duration 2 --request-timeout 60",
+        description.query_urls.join(",")
+    );
+    let mut command = Command::new(BINARY_PATH);
+    command.args(arguments.split_whitespace()).env("PAGEFORK_TOKEN", description.admin_token);
+    let report: Value = serde_json::from_str(&capture_output(&mut command).await.unwrap()).unwrap();
+    assert_eq!(report["wrong_answers"], 0, "{report}");
+    for group in ["sqlite", "postgres", "large"] {
+        assert!(report["groups"][group]["verified_jobs"].as_u64() > Some(0), "{group}: {report}");
+    }
+    assert!(report["bulk_load"]["data_bytes"].as_u64() > Some(10_000_000), "{report}");
+    Ok(())
+}
+
 pub async fn keep_guarantees_under_faults(major_version: u8) -> TestResult {
     let arguments = "fault-test --engine postgres --duration 15 --clients 4 --tenants 2";
     let statistics = &run_for_report(major_version, arguments).await?["statistics"];

@@ -126,6 +126,7 @@ fn main() -> ExitCode {
         benchmarks::run_jobs_on_templates: [15],
         benchmarks::run_noisy_neighbors: [15],
         benchmarks::run_pgbench: [15],
+        benchmarks::run_production: [15],
         branches::isolate_forks: [15, 18],
         branches::fork_at_timestamp: [15, 18],
         branches::list_schema_changes: [15, 18],

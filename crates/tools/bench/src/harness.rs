@@ -1,6 +1,9 @@
 //! What every benchmark shares: its runtime, its interruption and its last line of output.
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::{
+    num::NonZeroUsize,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use anyhow::{Context, Result};
 use pagefork_protocol::quota::Quota;
@@ -82,6 +85,10 @@ pub async fn run_and_print<T: Serialize + Send + 'static>(
 pub fn print_json_line(report: &impl Serialize) -> Result<()> {
     println!("{}", serde_json::to_string(report)?);
     Ok(())
+}
+
+pub fn get_unix_seconds(time: SystemTime) -> f64 {
+    time.duration_since(UNIX_EPOCH).map_or(0.0, |duration| duration.as_secs_f64())
 }
 
 /// Parses a flag's value, a number from 0.001 to a billion.

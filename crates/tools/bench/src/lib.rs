@@ -13,6 +13,7 @@ mod latency;
 mod noisy_neighbor;
 mod operation_counts;
 mod page_level;
+mod page_request;
 mod postgres;
 mod process_tree;
 mod random;
@@ -33,6 +34,7 @@ use crate::{
         failover::{FailoverOptions, run_failover},
         merge::{MergeOptions, print_merged_report},
         overload::{OverloadOptions, run_overload},
+        production::{ProductionOptions, run_production},
         run_branch_jobs,
     },
     harness::{print_json_line, run_and_print, run_benchmark},
@@ -60,6 +62,8 @@ pub enum BenchCommand {
     BranchJobs(Box<BranchJobsOptions>),
     /// Combine the reports of `branch-jobs --shard` into one.
     Merge(MergeOptions),
+    /// Run the peak profile on 40,000 tenants of both engines, beside a database of 200 GB and a load of 50 GB.
+    Production(ProductionOptions),
     /// Run the main job at multiples of the cluster's capacity.
     Overload(Box<OverloadOptions>),
     /// Commit to one branch from many clients, through one and several query nodes.
@@ -98,6 +102,13 @@ impl BenchCommand {
                 let report =
                     run_benchmark(&generator, |interrupt| run_branch_jobs(*options, interrupt))
                         .await?;
+                print_json_line(&report)?;
+                report.check_answers()
+            }
+            Self::Production(options) => {
+                let generator = options.generator.clone();
+                let run = |interrupt| run_production(options, interrupt);
+                let report = run_benchmark(&generator, run).await?;
                 print_json_line(&report)?;
                 report.check_answers()
             }

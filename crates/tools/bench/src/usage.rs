@@ -138,6 +138,10 @@ impl PageReadHistogram {
         self.0.values().copied().max().unwrap_or(0)
     }
 
+    pub fn get_p99_bound_ms(&self) -> Option<f64> {
+        self.get_quantile_bound(0.99).map(|seconds| seconds * 1000.0)
+    }
+
     /// Returns the upper bound, in seconds, of the bucket that holds `quantile`.
     pub fn get_quantile_bound(&self, quantile: f64) -> Option<f64> {
         let rank = (self.get_count() as f64 * quantile).ceil().max(1.0) as u64;

@@ -1,11 +1,12 @@
 //! What the job needs from the system under test.
 
-use std::{fmt, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 pub use pagefork_sdk::{Statement, StatementResult, Value};
 
-use crate::usage::UsageSample;
+use super::node_router::NodeRouter;
+use crate::{page_request::TimedPage, usage::UsageSample};
 
 /// The name of a job's fork is this and the job's number.
 pub const JOB_FORK_PREFIX: &str = "job-";
@@ -111,10 +112,6 @@ impl JobError {
     }
 }
 
-pub fn choose_any_node(random_index: usize, excluded_index: Option<usize>) -> usize {
-    excluded_index.map_or(random_index, |index| index + 1)
-}
-
 /// Fails a request that takes longer than `timeout`.
 pub async fn apply_timeout<T>(
     timeout: Duration,
@@ -124,20 +121,23 @@ pub async fn apply_timeout<T>(
     result.unwrap_or_else(|_| Err(JobError::Failure(format!("no response within {timeout:?}"))))
 }
 
+/// The system under test, and the choice among its nodes.
+#[derive(Clone)]
+pub struct Target {
+    pub backend: Arc<dyn Backend>,
+    pub router: Arc<NodeRouter>,
+}
+
+impl Target {
+    pub fn from_peer(backend: impl Backend + 'static) -> Self {
+        Self { backend: Arc::new(backend), router: Arc::default() }
+    }
+}
+
 #[async_trait]
 pub trait Backend: Send + Sync {
     /// Creates a tenant with an empty branch `main`.
     async fn create_tenant(&self, name: &str) -> Result<(), JobError>;
-
-    /// Returns the [`BranchRef::node_index`] of one of the tenant's query nodes, other than `excluded_index`.
-    fn choose_node(
-        &self,
-        _tenant: &str,
-        random_index: usize,
-        excluded_index: Option<usize>,
-    ) -> usize {
-        choose_any_node(random_index, excluded_index)
-    }
 
     /// Creates `branch` at the head of `parent`.
     async fn fork_branch(
@@ -165,7 +165,7 @@ pub trait Backend: Send + Sync {
         &self,
         _branch: BranchRef<'_>,
         _page_number: u32,
-    ) -> Option<Result<bytes::Bytes, JobError>> {
+    ) -> Option<Result<TimedPage, JobError>> {
         None
     }
 

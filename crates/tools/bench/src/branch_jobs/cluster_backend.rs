@@ -10,7 +10,6 @@ use std::{
 
 use anyhow::Context;
 use async_trait::async_trait;
-use bytes::Bytes;
 use futures_util::{
     StreamExt, TryStreamExt,
     future::{join_all, select_ok, try_join_all},
@@ -24,20 +23,20 @@ use pagefork_sdk::{
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::time::{self, Instant};
 use tokio_postgres::error::SqlState;
 
 use super::{
-    backend::{
-        Answer, Backend, BranchRef, ForkAnswer, JobError, Session, Statement, choose_any_node,
-    },
+    backend::{Answer, Backend, BranchRef, ForkAnswer, JobError, Session, Statement, Target},
     http_client::{HttpClient, HttpRequest, HttpResponse},
+    node_router::NodeRouter,
     postgres_backend::PostgresBackend,
 };
 use crate::postgres;
 use crate::{
     data_error::is_data_error,
     operation_counts::OperationCounter,
+    page_request::{TimedPage, read_timed_page},
     temporary_cluster::{ROLES, TemporaryCluster},
     usage::{QueryNodeTotals, UsageSample},
 };
@@ -48,6 +47,8 @@ pub const INSTANCE_ROLE: &str = "postgres";
 const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Only a `Host` header. No connection is opened to it.
 const BALANCER_HOST: &str = "balancer.invalid";
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_DELETION_COUNT: usize = 16;
 
 pub struct ClusterBackend {
@@ -63,12 +64,10 @@ pub struct ClusterBackend {
     follows_urls: bool,
     /// Counts the requests, with `--round-robin`.
     round_robin_counter: Option<AtomicUsize>,
-    /// The query node that clients know only from the `url` of a fork.
-    unlisted_node_index: RwLock<Option<usize>>,
-    /// When a fork's `url` last named that node.
+    pub router: Arc<NodeRouter>,
+    /// When a fork's `url` last named the unlisted node.
     last_placement_time: Mutex<Option<Instant>>,
-    /// The query node that receives no new request or connection, as if a load balancer had removed it.
-    stopped_node_index: RwLock<Option<usize>>,
+    has_health_checks: AtomicBool,
     query_node_totals: Mutex<QueryNodeTotals>,
     /// `None` for a cluster that the benchmark did not start.
     cluster: Option<Arc<TemporaryCluster>>,
@@ -78,17 +77,12 @@ pub struct ClusterBackend {
 
 struct TenantAccess {
     token: String,
-    /// The nodes of its `query_urls`, with `--follow-urls`.
-    node_indexes: Mutex<Vec<usize>>,
     is_refreshing: AtomicBool,
 }
 
-impl TenantAccess {
-    fn set_query_urls(&self, clients: &[ApiClient], urls: &[String]) {
-        let find_index = |url| clients.iter().position(|client| client.get_url() == url);
-        *self.node_indexes.lock() =
-            urls.iter().map(String::as_str).filter_map(find_index).collect();
-    }
+fn find_node_indexes(clients: &[ApiClient], urls: &[String]) -> Vec<usize> {
+    let find_index = |url| clients.iter().position(|client| client.get_url() == url);
+    urls.iter().map(String::as_str).filter_map(find_index).collect()
 }
 
 impl ClusterBackend {
@@ -109,9 +103,9 @@ impl ClusterBackend {
             postgres_version: None,
             follows_urls: false,
             round_robin_counter: None,
-            unlisted_node_index: RwLock::default(),
+            router: Arc::new(NodeRouter::new(urls.len())),
             last_placement_time: Mutex::default(),
-            stopped_node_index: RwLock::default(),
+            has_health_checks: AtomicBool::new(false),
             query_node_totals: Mutex::default(),
             cluster,
             operation_counters: Vec::new(),
@@ -134,38 +128,24 @@ impl ClusterBackend {
         self
     }
 
-    /// From now on, the tenant's first query node receives only the requests of the forks whose `url` names it.
-    /// Returns its index.
-    pub fn unlist_first_node(&self, tenant: &str) -> usize {
-        *self.unlisted_node_index.write().insert(self.get_access(tenant).node_indexes.lock()[0])
-    }
-
     pub fn take_last_placement_time(&self) -> Option<Instant> {
         self.last_placement_time.lock().take()
     }
 
-    /// Returns `node_index`, or the next one if its node is unlisted.
-    fn skip_unlisted_node(&self, node_index: usize) -> usize {
-        let is_unlisted =
-            *self.unlisted_node_index.read() == Some(node_index % self.http_clients.len());
-        node_index + usize::from(is_unlisted)
-    }
-
-    pub fn set_stopped_node(&self, node_index: Option<usize>) {
-        *self.stopped_node_index.write() = node_index;
-    }
-
-    /// Returns the index of the client for `node_index`, or the next one if its node is stopped.
-    fn get_client_index(&self, node_index: usize) -> usize {
-        let node_count = self.http_clients.len();
-        let is_stopped = *self.stopped_node_index.read() == Some(node_index % node_count);
-        (node_index % node_count + usize::from(is_stopped)) % node_count
+    /// Stops and resumes the use of each query node by its `/healthz`, as a load balancer does. It never returns.
+    pub async fn run_health_checks(&self) {
+        self.has_health_checks.store(true, Ordering::Relaxed);
+        let check_node = async |(node_index, client): (usize, &ApiClient)| loop {
+            let result = client.with_timeout(HEALTH_CHECK_TIMEOUT).check_health().await;
+            self.router.set_stopped(node_index, result.is_err());
+            time::sleep(HEALTH_CHECK_INTERVAL).await;
+        };
+        join_all(self.admin_clients.iter().enumerate().map(check_node)).await;
     }
 
     /// Its query node is neither unlisted nor stopped.
     pub fn get_admin_client(&self) -> ApiClient {
-        let node_index = self.unlisted_node_index.read().map_or(0, |index| index + 1);
-        self.admin_clients[self.get_client_index(node_index)].clone()
+        self.admin_clients[self.router.find_listed_node(0)].clone()
     }
 
     /// Adds [`crate::usage::RoleUsage::operations`] to the samples of a temporary cluster.
@@ -176,12 +156,14 @@ impl ClusterBackend {
         Self { operation_counters: counters.into(), ..self }
     }
 
-    /// Returns the backend that speaks the engine's protocol.
-    pub fn select_protocol(self: Arc<Self>) -> Arc<dyn Backend> {
-        match self.engine {
+    /// Its backend speaks the engine's protocol.
+    pub fn create_target(self: Arc<Self>) -> Target {
+        let router = self.router.clone();
+        let backend: Arc<dyn Backend> = match self.engine {
             Engine::Sqlite => self,
             Engine::Postgres => Arc::new(PostgresBackend::new(self)),
-        }
+        };
+        Target { backend, router }
     }
 
     /// Purges the tenants that this backend created.
@@ -215,16 +197,16 @@ impl ClusterBackend {
     /// Gets the tenant's `query_urls` again, in the background, unless they include `node_index`.
     fn refresh_query_urls(&self, tenant: &str, node_index: usize) {
         let access = self.get_access(tenant);
-        let is_outdated = |indexes: &[usize]| indexes.len() > 1 && !indexes.contains(&node_index);
-        if !is_outdated(&access.node_indexes.lock())
+        if !self.router.is_foreign_node(tenant, node_index)
             || access.is_refreshing.swap(true, Ordering::AcqRel)
         {
             return;
         }
-        let (clients, tenant) = (self.admin_clients.clone(), tenant.to_owned());
+        let (clients, router, name) =
+            (self.admin_clients.clone(), self.router.clone(), tenant.to_owned());
         tokio::spawn(async move {
-            if let Ok(tenant) = clients[node_index].get_tenant(&tenant).await {
-                access.set_query_urls(&clients, &tenant.query_urls);
+            if let Ok(tenant) = clients[node_index].get_tenant(&name).await {
+                router.set_tenant_nodes(&name, find_node_indexes(&clients, &tenant.query_urls));
             }
             access.is_refreshing.store(false, Ordering::Release);
         });
@@ -237,9 +219,8 @@ impl ClusterBackend {
             None => client.with_timeout(METRICS_TIMEOUT).get_metrics().await,
         };
         let node_indexes = 0..self.admin_clients.len();
-        let node_indexes = Vec::from_iter(
-            node_indexes.filter(|&it| self.get_client_index(self.skip_unlisted_node(it)) == it),
-        );
+        let node_indexes =
+            Vec::from_iter(node_indexes.filter(|&it| self.router.find_listed_node(it) == it));
         let clients = Vec::from_iter(node_indexes.iter().map(|&index| &self.admin_clients[index]));
         let responses = join_all(clients.into_iter().map(get_metrics)).await;
         let mut totals = self.query_node_totals.lock();
@@ -263,7 +244,7 @@ impl ClusterBackend {
     }
 
     fn get_client(&self, branch: BranchRef) -> ApiClient {
-        let client = &self.admin_clients[self.get_client_index(branch.node_index)];
+        let client = &self.admin_clients[self.router.skip_stopped_nodes(branch.node_index)];
         client.with_token(&self.get_access(branch.tenant).token).expect("a token is ASCII")
     }
 
@@ -279,13 +260,18 @@ impl ClusterBackend {
         let access = self.get_access(branch.tenant);
         let mut node_index = (self.round_robin_counter.as_ref())
             .map_or(branch.node_index, |counter| counter.fetch_add(1, Ordering::Relaxed));
+        let mut remaining_node_count = self.http_clients.len();
         loop {
             let request = HttpRequest { method, path, token: &access.token, json };
-            let client = &self.http_clients[self.get_client_index(node_index)];
-            match client.send_request(request, &mut decode_response).await {
-                // The manual tells the client of a failed home to use the same path on another node.
+            node_index = self.router.skip_stopped_nodes(node_index);
+            remaining_node_count -= 1;
+            match self.http_clients[node_index].send_request(request, &mut decode_response).await {
+                // The manual tells the client of a failed home to use the same path on another node, and a load
+                // balancer does so after a refused connection.
                 Err(ApiError::Connect { .. })
-                    if self.skip_unlisted_node(node_index) != node_index =>
+                    if remaining_node_count > 0
+                        && (self.router.is_unlisted_node(node_index)
+                            || self.has_health_checks.load(Ordering::Relaxed)) =>
                 {
                     node_index += 1
                 }
@@ -302,41 +288,21 @@ impl Backend for ClusterBackend {
         let quota = Some(crate::harness::create_peak_quota());
         let request = CreateTenantRequest {
             engine: Some(self.engine),
-            postgres_version: self.postgres_version,
+            postgres_version: self.postgres_version.filter(|_| self.engine == Engine::Postgres),
             retention_seconds,
             quota,
             ..CreateTenantRequest::new(name)
         };
-        let created = self.admin_clients[0].create_tenant(&request).await?;
-        let access = TenantAccess {
-            token: created.token,
-            node_indexes: Mutex::default(),
-            is_refreshing: false.into(),
-        };
+        // With the key, the loader can repeat the request.
+        let client = self.get_admin_client().with_idempotency_key(name)?;
+        let created = client.create_tenant(&request).await?;
         if self.follows_urls {
-            access.set_query_urls(&self.admin_clients, &created.tenant.query_urls);
+            let node_indexes = find_node_indexes(&self.admin_clients, &created.tenant.query_urls);
+            self.router.set_tenant_nodes(name, node_indexes);
         }
+        let access = TenantAccess { token: created.token, is_refreshing: false.into() };
         self.tenants.write().insert(name.to_owned(), access.into());
         Ok(())
-    }
-
-    fn choose_node(
-        &self,
-        tenant: &str,
-        random_index: usize,
-        excluded_index: Option<usize>,
-    ) -> usize {
-        let mut indexes = self.get_access(tenant).node_indexes.lock().clone();
-        // In a small cluster, `query_urls` names only the node that answered.
-        if indexes.len() < 2 {
-            return self.skip_unlisted_node(choose_any_node(random_index, excluded_index));
-        }
-        indexes.retain(|&index| Some(index) != excluded_index);
-        let node_index = self.skip_unlisted_node(indexes[random_index % indexes.len()]);
-        match Some(node_index % self.http_clients.len()) == excluded_index {
-            true => self.skip_unlisted_node(node_index + 1),
-            false => node_index,
-        }
     }
 
     async fn fork_branch(
@@ -358,7 +324,7 @@ impl Backend for ClusterBackend {
             true => self.find_node_index(branch, &fork.url)?,
             false => branch.node_index,
         };
-        if self.skip_unlisted_node(node_index) != node_index {
+        if self.router.is_unlisted_node(node_index) {
             *self.last_placement_time.lock() = Some(Instant::now());
         }
         self.refresh_query_urls(branch.tenant, node_index);
@@ -409,10 +375,10 @@ impl Backend for ClusterBackend {
         &self,
         branch: BranchRef<'_>,
         page_number: u32,
-    ) -> Option<Result<Bytes, JobError>> {
-        let branch = BranchRef { node_index: self.skip_unlisted_node(branch.node_index), ..branch };
-        let page =
-            self.get_client(branch).read_page(branch.tenant, branch.name, page_number, None).await;
+    ) -> Option<Result<TimedPage, JobError>> {
+        let node_index = self.router.skip_unlisted_node(branch.node_index);
+        let client = self.get_client(BranchRef { node_index, ..branch });
+        let page = read_timed_page(&client, branch.tenant, branch.name, page_number).await;
         Some(page.map_err(JobError::from))
     }
 
@@ -442,15 +408,6 @@ impl Backend for ClusterBackend {
 impl postgres::PostgresServer for ClusterBackend {
     async fn create_tenant(&self, name: &str) -> Result<(), JobError> {
         Backend::create_tenant(self, name).await
-    }
-
-    fn choose_node(
-        &self,
-        tenant: &str,
-        random_index: usize,
-        excluded_index: Option<usize>,
-    ) -> usize {
-        Backend::choose_node(self, tenant, random_index, excluded_index)
     }
 
     async fn fork_branch(

@@ -62,6 +62,12 @@ pub struct DataSetOptions {
     /// Give each row a blob of this size instead of its text.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_BLOB_BYTES))]
     pub blob_bytes: Option<u16>,
+    /// Add a column of this many random bytes, which no job reads. SQLite only.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub padding_bytes: Option<u16>,
+    /// Only this many of the busiest tenants have parents besides `main` [default: all]
+    #[arg(long = "deep-tenants", value_name = "COUNT")]
+    pub deep_tenant_count: Option<usize>,
     /// The busiest tenant's share of the jobs, up to 1,000 a second unless it is 1. With 0, all tenants
     /// get the same.
     #[arg(long, default_value_t = STANDARD_BUSIEST_SHARE, value_parser = parse_share, value_name = "SHARE")]
@@ -82,6 +88,8 @@ impl DataSetOptions {
     pub fn has_standard_shape(&self) -> bool {
         self.table_count == STANDARD_TABLE_COUNT
             && self.blob_bytes.is_none()
+            && self.padding_bytes.is_none()
+            && self.deep_tenant_count.is_none()
             && self.busiest_tenant_share == STANDARD_BUSIEST_SHARE
             && !self.only_deepest_parent
     }
@@ -142,6 +150,7 @@ pub struct TenantData {
     salt: i64,
     corpus: Arc<str>,
     pub blob_bytes: Option<u16>,
+    pub padding_bytes: Option<u16>,
     /// The cumulative row counts of the tables. Table sizes descend.
     table_ends: Vec<u64>,
     row_numbers: ScrambledZipf,
@@ -149,9 +158,10 @@ pub struct TenantData {
 
 impl TenantData {
     fn new(options: &DataSetOptions, size_bytes: u64, salt: i64, corpus: Arc<str>) -> Self {
-        let DataSetOptions { engine, table_count, blob_bytes, .. } = *options;
-        let row_bytes =
-            ROW_BYTES - DESCRIPTION_BYTES + blob_bytes.map_or(DESCRIPTION_BYTES, u64::from);
+        let DataSetOptions { engine, table_count, blob_bytes, padding_bytes, .. } = *options;
+        let row_bytes = ROW_BYTES - DESCRIPTION_BYTES
+            + blob_bytes.map_or(DESCRIPTION_BYTES, u64::from)
+            + padding_bytes.map_or(0, u64::from);
         let total_row_count =
             size_bytes.saturating_sub(TABLE_BYTES * u64::from(table_count)) / row_bytes;
         let mut table_ends = Vec::new();
@@ -163,7 +173,15 @@ impl TenantData {
             end += ((share * total_row_count as f64) as u64).max(min_count.into());
             table_ends.push(end);
         }
-        Self { engine, salt, corpus, blob_bytes, table_ends, row_numbers: ScrambledZipf::new(end) }
+        Self {
+            engine,
+            salt,
+            corpus,
+            blob_bytes,
+            padding_bytes,
+            table_ends,
+            row_numbers: ScrambledZipf::new(end),
+        }
     }
 
     pub fn get_table_count(&self) -> usize {
@@ -283,11 +301,13 @@ impl TenantData {
             }
         };
         let status = build_slice(&format!("'{statuses}'"), "hash % 4 * 6", "6");
+        let (padding_column, padding) = (self.padding_bytes)
+            .map_or_else(Default::default, |size| (", padding", format!(", randomblob({size})")));
         let sql = format!(
             "WITH RECURSIVE series(id, hash) AS ({series})
-             INSERT INTO table_{table_index} ({COLUMNS})
+             INSERT INTO table_{table_index} ({COLUMNS}{padding_column})
              SELECT id, 0, hash % 1000000, {status}, {token}, id / {ROWS_PER_REFERENCE},
-               1700000000 + id * 7, {description}
+               1700000000 + id * 7, {description}{padding}
              FROM series"
         );
         let integers = [self.get_table_salt(table_index), ids.start.into(), ids.end.into()];
@@ -301,12 +321,13 @@ impl TenantData {
     pub fn build_schema_statements(&self) -> Vec<Statement> {
         let is_binary = self.engine == Engine::Postgres && self.blob_bytes.is_some();
         let description_type = if is_binary { "BYTEA" } else { "TEXT" };
+        let padding_column = if self.padding_bytes.is_some() { ", padding BLOB" } else { "" };
         let build_table = |index| {
             let table = format!(
                 "CREATE TABLE table_{index} (id INTEGER PRIMARY KEY, version BIGINT NOT NULL, \
                  amount INTEGER NOT NULL, status TEXT NOT NULL, token TEXT NOT NULL, \
                  reference_id INTEGER NOT NULL, created_at BIGINT NOT NULL, \
-                 description {description_type})"
+                 description {description_type}{padding_column})"
             );
             let index =
                 format!("CREATE INDEX table_{index}_reference ON table_{index} (reference_id)");

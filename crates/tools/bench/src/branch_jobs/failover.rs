@@ -22,7 +22,7 @@ use super::{
     faults::{Fault, Restoration, measure_restoration, wait_for_status},
     job::JobContext,
     load_generator::{LoadGenerator, Phase, Window},
-    loader::load_tenants,
+    loader::Loader,
     options::{
         STANDARD_DEPTH, STANDARD_LATENCY_LIMIT_MS, STANDARD_RETENTION_SECONDS, size_cluster,
     },
@@ -158,12 +158,13 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     let backend = Arc::new(
         backend.with_engine(options.data_set.engine, None).with_url_routing(has_home_fault),
     );
-    let job_backend = backend.clone().select_protocol();
+    let target = backend.clone().create_target();
     let seed = options.generator.seed;
     let tenants = create_tenants(&options.data_set, options.depth.into(), seed);
     eprintln!("Loading {} tenants", tenants.len());
-    let data_bytes = load_tenants(&*job_backend, &tenants, Shard::default()).await?;
-    let home_index = if has_home_fault { backend.unlist_first_node(&tenants[0].name) } else { 0 };
+    let data_bytes = Loader::new(&*target.backend).load_tenants(&tenants, Shard::default()).await?;
+    let home_index =
+        if has_home_fault { backend.router.unlist_first_node(&tenants[0].name) } else { 0 };
     let client = backend.get_admin_client();
     let probes = CommitProbes::create(backend.clone()).await?;
 
@@ -172,7 +173,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     let max_active_jobs = MIN_ACTIVE_JOBS.max((options.rate * MAX_ACTIVE_JOB_SECONDS) as usize);
     let context = JobContext {
         data_set: options.data_set.clone(),
-        backend: job_backend,
+        target,
         request_timeout: REQUEST_TIMEOUT,
         tenants,
         lifetime_scale: options.lifetime_scale,

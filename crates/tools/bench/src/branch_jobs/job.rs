@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     backend::{
-        Answer, Backend, BranchRef, ForkAnswer, JOB_FORK_PREFIX, JobError, Position, Session,
+        Answer, BranchRef, ForkAnswer, JOB_FORK_PREFIX, JobError, Position, Session, Target,
         apply_timeout,
     },
     data_set::{BACKFILL_ROW_COUNT, DataSetOptions, RowKey, Version},
@@ -44,7 +44,7 @@ const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What all jobs of a run share.
 pub struct JobContext {
-    pub backend: Arc<dyn Backend>,
+    pub target: Target,
     pub request_timeout: Duration,
     pub tenants: Vec<Tenant>,
     pub data_set: DataSetOptions,
@@ -194,8 +194,11 @@ impl<'a> Job<'a> {
         let ttl = Duration::from_secs((TTL_SECONDS * self.context.lifetime_scale).ceil() as u64);
         let start = Instant::now();
         self.statistics.lock().record_latency(Step::Dispatch, start - arrival);
-        let request =
-            self.context.backend.fork_branch(self.get_branch(), &self.parent.name, Some(ttl));
+        let request = self.context.target.backend.fork_branch(
+            self.get_branch(),
+            &self.parent.name,
+            Some(ttl),
+        );
         let ForkAnswer { position, node_index } =
             self.measure_request(Step::Fork, request, |_| None).await?;
         self.fork_node_index.set(node_index).expect("a job forks once");
@@ -301,7 +304,8 @@ impl<'a> Job<'a> {
         mut fork: Fork<'a>,
         random: &mut Random,
     ) -> Result<(), JobError> {
-        let JobContext { backend, early_end, lifetime_scale, .. } = self.context;
+        let JobContext { target: Target { backend, .. }, early_end, lifetime_scale, .. } =
+            self.context;
         let lifetimes = LogNormal::new(MEDIAN_LIFETIME_SECONDS.ln(), LIFETIME_SIGMA)
             .expect("LIFETIME_SIGMA is positive");
         let lifetime_seconds = lifetimes.sample(random).min(MAX_LIFETIME_SECONDS) * lifetime_scale;
@@ -342,9 +346,9 @@ impl<'a> Job<'a> {
         queries.push(Query::Commit);
         let mut branch = self.get_branch();
         branch.node_index = self.choose_node(self.random_index / 4, Some(branch.node_index));
-        self.context.backend.close_connections(branch);
+        self.context.target.backend.close_connections(branch);
         let answer = self.send_queries(branch, Step::FinalRead, &queries, None).await?;
-        self.context.backend.close_connections(branch);
+        self.context.target.backend.close_connections(branch);
         check_answer(&mut fork.model, &queries, &answer)
     }
 
@@ -365,10 +369,13 @@ impl<'a> Job<'a> {
 
     async fn is_fork_readable(&self) -> Result<bool, JobError> {
         let statement = Query::Point(self.parent.level_rows[0]).build_statement(&self.tenant.data);
-        let request =
-            self.context.backend.execute_statements(self.get_branch(), vec![statement], None);
+        let request = self.context.target.backend.execute_statements(
+            self.get_branch(),
+            vec![statement],
+            None,
+        );
         let result = apply_timeout(self.context.request_timeout, request).await;
-        self.context.backend.close_connections(self.get_branch());
+        self.context.target.backend.close_connections(self.get_branch());
         match result {
             Err(JobError::BranchNotFound(_)) => Ok(false),
             result => result.map(|_| true),
@@ -396,7 +403,7 @@ impl<'a> Job<'a> {
     ) -> Result<Answer, JobError> {
         let statements = queries.iter().map(|query| query.build_statement(&self.tenant.data));
         let request =
-            self.context.backend.execute_statements(branch, statements.collect(), session);
+            self.context.target.backend.execute_statements(branch, statements.collect(), session);
         let answer = self.measure_request(step, request, |answer| answer.connect_duration).await?;
         match answer.results.len() {
             count if count == queries.len() => Ok(answer),
@@ -424,7 +431,7 @@ impl<'a> Job<'a> {
     }
 
     fn choose_node(&self, random_index: usize, excluded_index: Option<usize>) -> usize {
-        self.context.backend.choose_node(&self.tenant.name, random_index, excluded_index)
+        self.context.target.router.choose_node(&self.tenant.name, random_index, excluded_index)
     }
 
     fn get_branch(&self) -> BranchRef<'_> {

@@ -12,8 +12,11 @@ use anyhow::Result;
 use rand::{RngExt, distr::weighted::WeightedIndex, seq::IndexedRandom};
 use rand_distr::{Distribution, Exp1};
 use serde::{Deserialize, Serialize};
-use tokio::time::{self, Instant};
-use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use tokio::{
+    task::JoinSet,
+    time::{self, Instant},
+};
+use tokio_util::task::TaskTracker;
 
 use super::{
     backend::{BranchRef, JobError, apply_timeout},
@@ -24,6 +27,7 @@ use super::{
 };
 use crate::{
     harness::GeneratorOptions,
+    page_request::TimedPage,
     process_tree::read_machine_cpu_seconds,
     random::{Random, compute_power_law_shares, create_random},
     usage::{UsageSample, read_own_usage},
@@ -66,6 +70,7 @@ pub struct LoadGenerator {
     threads: Arc<JobThreads>,
     all_statistics: Vec<SharedStatistics>,
     shard: Shard,
+    prober_count: usize,
 }
 
 impl LoadGenerator {
@@ -78,6 +83,7 @@ impl LoadGenerator {
             threads: Arc::new(JobThreads::start(options.get_thread_count()?)?),
             all_statistics: Vec::new(),
             shard: Shard::default(),
+            prober_count: 1,
         })
     }
 
@@ -85,9 +91,14 @@ impl LoadGenerator {
         Self { shard, ..self }
     }
 
+    /// Sets the number of concurrent page probes.
+    pub fn with_prober_count(self, prober_count: usize) -> Self {
+        Self { prober_count, ..self }
+    }
+
     /// Runs the phases without a gap, and returns when their jobs have reached their lifetimes.
     pub async fn run_phases(&mut self, phases: &[Phase]) -> Result<Vec<Window>> {
-        let mut usage = self.context.backend.sample_usage().await?;
+        let mut usage = self.context.target.backend.sample_usage().await?;
         let mut start = Instant::now();
         let schedule: Vec<_> =
             phases.iter().map(|&phase| (phase, SharedStatistics::default())).collect();
@@ -106,14 +117,15 @@ impl LoadGenerator {
 
         let mut windows = Vec::new();
         for (phase, statistics) in schedule {
-            let random = create_random(self.seed, &[self.next_job_number, windows.len() as u64]);
-            let probes =
-                run_page_probes(self.context.clone(), self.shard, statistics.clone(), random);
-            let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
+            let _probers = JoinSet::from_iter((0..self.prober_count).map(|prober_index| {
+                let path = [self.next_job_number, windows.len() as u64, prober_index as u64];
+                let random = create_random(self.seed, &path);
+                run_page_probes(self.context.clone(), self.shard, statistics.clone(), random)
+            }));
             let cpu_seconds_at_start = read_own_usage()?.cpu_seconds;
             let machine_seconds_at_start = read_machine_cpu_seconds()?;
             time::sleep_until(start + phase.duration).await;
-            let usage_at_end = self.context.backend.sample_usage().await?;
+            let usage_at_end = self.context.target.backend.sample_usage().await?;
             let window = Window {
                 phase,
                 start,
@@ -260,10 +272,12 @@ async fn run_page_probes(
         let page_number = random.random_range(1..page_count);
         let branch = BranchRef { tenant: &tenant.name, name: &parent.name, node_index };
         let start = Instant::now();
-        let read = async { context.backend.read_raw_page(branch, page_number).await.transpose() };
+        let read =
+            async { context.target.backend.read_raw_page(branch, page_number).await.transpose() };
         let error = match apply_timeout(context.request_timeout, read).await {
             Ok(None) => return,
-            Ok(Some(page)) => {
+            Ok(Some(TimedPage { page, storage_duration })) => {
+                statistics.lock().record_latency(Step::ProbeRead, storage_duration);
                 statistics.lock().record_latency(Step::PageProbe, start.elapsed());
                 let is_b_tree_page = page.first().is_some_and(|byte| PAGE_TYPES.contains(byte));
                 // An overflow page begins with the high byte of a page number.

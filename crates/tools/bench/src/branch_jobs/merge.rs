@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     load_generator::Phase,
-    options::LatencyLimits,
+    options::{LatencyLimits, Profile},
     report::{Measurement, Trial},
     shard_samples::{ShardSamples, restore_windows},
     shards::Shard,
@@ -22,6 +22,7 @@ const MAX_START_SKEW_SHARE: f64 = 0.05;
 struct RunParameters {
     benchmark: String,
     engine: String,
+    profile: Profile,
     seed: u64,
     tenants: usize,
     depth: usize,
@@ -129,7 +130,9 @@ fn merge_reports(mut reports: Vec<ShardReport>) -> Result<MergedReport> {
         }
     }
     ensure!(samples.periods.iter().all(|period| !period.is_empty()), "a period has no window");
-    let measure_period = |period| Measurement::new(&restore_windows(period), parameters.limits);
+    let measure_period = |period| {
+        Measurement::from_profile(parameters.profile, &restore_windows(period), parameters.limits)
+    };
     let mut measurements = Vec::from_iter(samples.periods.into_iter().map(measure_period));
     let mut measurement = measurements.pop().context("the reports have no measurement")?;
     if !is_simultaneous {

@@ -6,6 +6,7 @@ mod commit_probe;
 mod copy_backend;
 mod data_set;
 pub mod failover;
+mod failures;
 mod faults;
 mod http_client;
 mod job;
@@ -14,9 +15,11 @@ mod load_generator;
 mod loader;
 pub mod merge;
 mod model;
+mod node_router;
 mod options;
 pub mod overload;
 mod postgres_backend;
+pub mod production;
 mod queries;
 mod rate_search;
 mod report;
@@ -35,11 +38,12 @@ use tokio::{sync::Semaphore, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use self::{
-    backend::Backend,
+    backend::Target,
     copy_backend::CopyBackend,
     data_set::DataSetOptions,
     job::JobContext,
     load_generator::{LoadGenerator, Phase, Window},
+    loader::Loader,
     model::Tenant,
     options::{BackendKind, Profile},
     postgres_backend::PostgresBackend,
@@ -73,7 +77,7 @@ const MAX_GENERATOR_UTILIZATION: f64 = 0.8;
 
 pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -> Result<Report> {
     options.check_engine()?;
-    let measure = |backend| interrupt.run_until_set(measure_backend(&options, backend));
+    let measure = |target| interrupt.run_until_set(measure_target(&options, target));
     let create_cluster_backend = |urls: &[String], token: &str, cluster| {
         let backend = ClusterBackend::new(urls, token, options.retention_seconds, cluster)?;
         let backend =
@@ -93,7 +97,7 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
     match options.backend {
         BackendKind::Copy => {
             let max_copied_bytes = u64::from(options.max_copied_megabytes) * 1_000_000;
-            measure(Arc::new(CopyBackend::new(
+            measure(Target::from_peer(CopyBackend::new(
                 options.cluster.create_directory()?,
                 max_copied_bytes,
             )))
@@ -107,11 +111,11 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
                 options.template_strategy,
             )
             .await?;
-            measure(Arc::new(PostgresBackend::new(Arc::new(server)))).await
+            measure(Target::from_peer(PostgresBackend::new(Arc::new(server)))).await
         }
         BackendKind::Neon => {
             let server = Arc::new(NeonServer::new(&options.postgres)?);
-            let result = measure(Arc::new(PostgresBackend::new(server.clone()))).await;
+            let result = measure(Target::from_peer(PostgresBackend::new(server.clone()))).await;
             warn_of_remaining_tenants(server.delete_tenants().await);
             result
         }
@@ -119,7 +123,7 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
             let token =
                 options.token.as_ref().context("--url needs the admin token in PAGEFORK_TOKEN")?;
             let backend = create_cluster_backend(&options.url, token, None)?;
-            let result = measure(backend.clone().select_protocol()).await;
+            let result = measure(backend.clone().create_target()).await;
             warn_of_remaining_tenants(backend.delete_tenants().await);
             result
         }
@@ -130,7 +134,7 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
             let description = cluster.nodes.get_description();
             let (urls, token) = (&description.query_urls, &description.admin_token);
             let backend = create_cluster_backend(urls, token, Some(cluster.clone()))?;
-            let result = measure(backend.select_protocol()).await;
+            let result = measure(backend.create_target()).await;
             if !result.as_ref().is_ok_and(|report| report.wrong_answers == 0) {
                 cluster.print_log_tails();
             }
@@ -145,34 +149,54 @@ fn create_tenants(data_set: &DataSetOptions, depth: usize, seed: u64) -> Vec<Ten
     let mut random = create_random(seed, &[u64::MAX]);
     let tenants = data_set.generate_tenants(seed).into_iter().enumerate();
     let create_tenant = |(index, data)| {
+        let depth =
+            if data_set.deep_tenant_count.is_some_and(|count| index >= count) { 0 } else { depth };
         Tenant::new(format!("bench-{run_id:08x}-{index}"), data, depth, &mut random)
     };
     tenants.map(create_tenant).collect()
 }
 
-async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>) -> Result<Report> {
-    let mut unmet_conditions = options.list_unmet_conditions()?;
+struct LoadedDataSet {
+    tenants: Vec<Tenant>,
+    data_bytes: u64,
+    load_seconds: f64,
+}
+
+async fn measure_target(options: &BranchJobsOptions, target: Target) -> Result<Report> {
+    let data_set = load_data_set(options, &Loader::new(&*target.backend)).await?;
+    if let Some(shard) = options.shard {
+        let client = ApiClient::new(&options.url[0], options.token.as_deref().unwrap_or_default())?;
+        shard.wait_for_other_shards(options.generator.seed, &client, &*target.backend).await?;
+    }
+    run_jobs(options, target, data_set, 1).await
+}
+
+async fn load_data_set(options: &BranchJobsOptions, loader: &Loader<'_>) -> Result<LoadedDataSet> {
     let tenants = create_tenants(&options.data_set, options.get_depth(), options.generator.seed);
     eprintln!(
         "Loading {} tenants, with parents 0 to {} levels deep",
         tenants.len(),
         options.get_depth()
     );
-    let shard = options.shard.unwrap_or_default();
     let load_start = Instant::now();
-    let data_bytes = loader::load_tenants(&*backend, &tenants, shard).await?;
+    let data_bytes = loader.load_tenants(&tenants, options.shard.unwrap_or_default()).await?;
     let load_seconds = load_start.elapsed().as_secs_f64();
     eprintln!("Loaded {} MB in {load_seconds:.1} s", data_bytes / 1_000_000);
-    if let Some(shard) = options.shard {
-        let client = ApiClient::new(&options.url[0], options.token.as_deref().unwrap_or_default())?;
-        shard.wait_for_other_shards(options.generator.seed, &client, &*backend).await?;
-    }
+    Ok(LoadedDataSet { tenants, data_bytes, load_seconds })
+}
 
+async fn run_jobs(
+    options: &BranchJobsOptions,
+    target: Target,
+    LoadedDataSet { tenants, data_bytes, load_seconds }: LoadedDataSet,
+    prober_count: usize,
+) -> Result<Report> {
+    let mut unmet_conditions = options.list_unmet_conditions()?;
     let early_end = CancellationToken::new();
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();
     let context = JobContext {
         data_set: options.data_set.clone(),
-        backend,
+        target,
         request_timeout: options.request_timeout,
         tenants,
         lifetime_scale: options.get_lifetime_scale(),
@@ -180,7 +204,9 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         accesses_parent_after_fork: false,
         early_end: early_end.clone(),
     };
-    let generator = LoadGenerator::new(Arc::new(context), &options.generator)?.with_shard(shard);
+    let generator = LoadGenerator::new(Arc::new(context), &options.generator)?
+        .with_shard(options.shard.unwrap_or_default())
+        .with_prober_count(prober_count);
     let mut run = Run { options, generator, trials: Vec::new(), periods: Vec::new() };
     let windows = match (options.profile, options.rate) {
         (Profile::Peak, rate) => {
@@ -196,10 +222,9 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         |windows: &Vec<_>| Trial::from(Measurement::new(windows, options.get_limits()));
     run.trials.extend(run.periods.iter().map(measure_trial));
 
-    let mut measurement = Measurement::new(&windows, options.get_limits());
-    match options.profile {
-        Profile::Steady => unmet_conditions.extend(measurement.describe_disk_growth()),
-        Profile::Peak => measurement.apply_limits_to_each_window(&windows, options.get_limits()),
+    let measurement = Measurement::from_profile(options.profile, &windows, options.get_limits());
+    if options.profile == Profile::Steady {
+        unmet_conditions.extend(measurement.describe_disk_growth());
     }
     unmet_conditions.extend(measurement.list_unmet_conditions());
     if windows

@@ -37,7 +37,7 @@ pub enum BackendKind {
     Neon,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Profile {
     /// One arrival rate throughout.
@@ -74,7 +74,7 @@ pub struct BranchJobsOptions {
     #[arg(long, conflicts_with_all = ["backend", "follow_urls"])]
     pub round_robin: bool,
     /// Run only the jobs of every COUNT-th tenant, beside the other shards. `bench merge` combines their reports.
-    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["url", "rate"], conflicts_with = "profile")]
+    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["url", "rate"])]
     pub shard: Option<Shard>,
     /// Measure each of these rates for --trial-duration before --rate.
     #[arg(long, value_delimiter = ',', value_parser = parse_positive_number, value_name = "RATES")]
@@ -171,6 +171,9 @@ impl BranchJobsOptions {
         let (backend, engine) = (self.backend, self.data_set.engine);
         match (backend, engine) {
             (_, Engine::Postgres) if self.round_robin => bail!("--round-robin runs only SQLite"),
+            (_, Engine::Postgres) if self.data_set.padding_bytes.is_some() => {
+                bail!("--padding-bytes runs only SQLite")
+            }
             (BackendKind::Copy, Engine::Postgres) => bail!("--backend copy runs only SQLite"),
             (BackendKind::Template | BackendKind::Neon, Engine::Sqlite) => {
                 bail!("--backend template and neon require --engine postgres")

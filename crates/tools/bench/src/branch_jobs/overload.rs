@@ -15,7 +15,7 @@ use super::{
     data_set::DataSetOptions,
     job::JobContext,
     load_generator::{LoadGenerator, Phase, Window},
-    loader::load_tenants,
+    loader::Loader,
     options::{STANDARD_DEPTH, STANDARD_RETENTION_SECONDS, size_cluster},
     shards::Shard,
     statistics::Step,
@@ -98,17 +98,17 @@ pub async fn run_overload(options: OverloadOptions) -> Result<TargetReport<Overl
     let description = cluster.nodes.get_description();
     let (urls, token) = (&description.query_urls, &description.admin_token);
     let backend = ClusterBackend::new(urls, token, STANDARD_RETENTION_SECONDS, None)?;
-    let backend = Arc::new(backend.with_engine(options.data_set.engine, None)).select_protocol();
+    let target = Arc::new(backend.with_engine(options.data_set.engine, None)).create_target();
     let tenants = create_tenants(&options.data_set, options.depth.into(), options.generator.seed);
     eprintln!("Loading {} tenants", tenants.len());
-    let data_bytes = load_tenants(&*backend, &tenants, Shard::default()).await?;
+    let data_bytes = Loader::new(&*target.backend).load_tenants(&tenants, Shard::default()).await?;
 
     let early_end = CancellationToken::new();
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();
     let active_jobs = Arc::new(Semaphore::new(FIRST_ACTIVE_JOB_LIMIT));
     let context = JobContext {
         data_set: options.data_set.clone(),
-        backend,
+        target,
         request_timeout: REQUEST_TIMEOUT,
         tenants,
         lifetime_scale: options.lifetime_scale,

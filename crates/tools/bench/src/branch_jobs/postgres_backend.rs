@@ -94,15 +94,6 @@ impl Backend for PostgresBackend {
         self.server.create_tenant(name).await
     }
 
-    fn choose_node(
-        &self,
-        tenant: &str,
-        random_index: usize,
-        excluded_index: Option<usize>,
-    ) -> usize {
-        self.server.choose_node(tenant, random_index, excluded_index)
-    }
-
     async fn fork_branch(
         &self,
         branch: BranchRef<'_>,

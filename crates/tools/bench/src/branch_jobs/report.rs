@@ -1,17 +1,18 @@
 //! Evaluates windows against the limits and the conditions of the benchmark.
 
-use std::{collections::BTreeMap, time::UNIX_EPOCH};
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 
 use super::{
     cluster_backend::INSTANCE_ROLE,
     load_generator::Window,
-    options::LatencyLimits,
+    options::{LatencyLimits, Profile},
     shard_samples::ShardSamples,
     statistics::{Statistics, Step},
 };
 use crate::{
+    harness::get_unix_seconds,
     latency::LatencySummary,
     operation_counts::OperationCounts,
     stage_counters::{RequestStages, StageMeans},
@@ -28,7 +29,7 @@ pub struct Report {
     pub benchmark: &'static str,
     pub backend: super::BackendKind,
     pub engine: pagefork_sdk::Engine,
-    pub profile: super::Profile,
+    pub profile: Profile,
     pub seed: u64,
     #[serde(flatten)]
     pub measurement: Measurement,
@@ -110,6 +111,8 @@ pub struct Measurement {
     pub failed_jobs: u64,
     /// The part of `failed_jobs` that did not start because of `--max-active-jobs` or an overloaded query node.
     pub refused_jobs: u64,
+    /// The number of failures with each message, without its names and numbers.
+    pub failure_messages: BTreeMap<String, u64>,
     pub checked_deletions: u64,
     pub checked_expiries: u64,
     pub first_row_p99_ms: f64,
@@ -149,8 +152,18 @@ pub struct RoleReport {
 #[derive(Debug, Serialize)]
 pub struct WindowReport {
     pub rate: f64,
+    pub start_unix_seconds: f64,
+    pub seconds: f64,
+    pub arrived_jobs: u64,
+    /// Of `arrived_jobs`, whenever they failed. It includes `refused_jobs`.
+    pub failed_jobs: u64,
+    pub refused_jobs: u64,
+    /// The failures that occurred during this window, whenever their jobs arrived.
+    pub failures: u64,
     pub first_row_p99_ms: f64,
     pub commit_p99_ms: f64,
+    pub page_read_p99_ms: Option<f64>,
+    pub latencies: BTreeMap<Step, LatencySummary>,
     pub live_branches: usize,
     pub disk_bytes: u64,
 }
@@ -191,19 +204,19 @@ impl Measurement {
             jobs_per_second,
             jobs_per_core_second: (server_cores > 0.0).then(|| jobs_per_second / server_cores),
             offered_rate: last.phase.rate,
-            start_unix_seconds: (first.start_time.duration_since(UNIX_EPOCH))
-                .map_or(0.0, |time| time.as_secs_f64()),
+            start_unix_seconds: get_unix_seconds(first.start_time),
             seconds,
             exceeded_limits: Vec::new(),
             arrived_jobs: statistics.arrival_count,
             verified_jobs: statistics.verified_count,
             failed_jobs: statistics.failure_count + statistics.refusal_count,
             refused_jobs: statistics.refusal_count,
+            failure_messages: statistics.failures.counts_by_message.clone(),
             checked_deletions: statistics.checked_deletion_count,
             checked_expiries: statistics.checked_expiry_count,
             first_row_p99_ms: statistics.get_latency(Step::FirstRow).p99_ms,
             commit_p99_ms: statistics.get_latency(Step::Commit).p99_ms,
-            page_read_p99_ms: page_reads.get_quantile_bound(0.99).map(|seconds| seconds * 1000.0),
+            page_read_p99_ms: page_reads.get_p99_bound_ms(),
             page_reads: page_reads.get_count(),
             latencies: statistics.list_latencies(),
             stages: stages.summarize_kinds(),
@@ -216,7 +229,7 @@ impl Measurement {
             roles,
             maintenance: (usage_at_end.maintenance.zip(usage_at_start.maintenance))
                 .map(|(end, start)| end.subtract_counts(start)),
-            windows: windows.iter().map(WindowReport::new).collect(),
+            windows: windows.iter().map(|window| WindowReport::new(window, &statistics)).collect(),
         };
         measurement.exceeded_limits = measurement.list_exceeded_limits(limits);
         measurement
@@ -242,13 +255,18 @@ impl Measurement {
         exceeded_limits
     }
 
-    /// Replaces the limits that the windows exceed together with those that each exceeds alone.
-    pub fn apply_limits_to_each_window(&mut self, windows: &[Window], limits: LatencyLimits) {
+    /// Like [`Self::new`], but with the peak profile each window must keep the limits alone.
+    pub fn from_profile(profile: Profile, windows: &[Window], limits: LatencyLimits) -> Self {
+        let mut measurement = Self::new(windows, limits);
         let list_limits = |(index, window)| {
             let exceeded_limits = Self::new(window, limits).exceeded_limits;
             exceeded_limits.into_iter().map(move |limit| format!("window {index}: {limit}"))
         };
-        self.exceeded_limits = windows.chunks(1).enumerate().flat_map(list_limits).collect();
+        if profile == Profile::Peak {
+            measurement.exceeded_limits =
+                windows.chunks(1).enumerate().flat_map(list_limits).collect();
+        }
+        measurement
     }
 
     /// Returns `None` if disk use is level.
@@ -272,10 +290,24 @@ impl Measurement {
 }
 
 impl WindowReport {
-    fn new(window: &Window) -> Self {
+    /// `totals` are the statistics of all windows.
+    fn new(window: &Window, totals: &Statistics) -> Self {
         let statistics = window.statistics.lock();
+        let (start_unix_seconds, seconds) =
+            (get_unix_seconds(window.start_time), window.phase.duration.as_secs_f64());
+        let period = start_unix_seconds as u64..(start_unix_seconds + seconds) as u64;
+        let page_reads =
+            window.usage_at_end.page_reads.subtract_histogram(&window.usage_at_start.page_reads);
         Self {
             rate: window.phase.rate,
+            start_unix_seconds,
+            seconds,
+            arrived_jobs: statistics.arrival_count,
+            failed_jobs: statistics.failure_count + statistics.refusal_count,
+            refused_jobs: statistics.refusal_count,
+            failures: totals.failures.count_in_period(period),
+            page_read_p99_ms: page_reads.get_p99_bound_ms(),
+            latencies: statistics.list_latencies(),
             first_row_p99_ms: statistics.get_latency(Step::FirstRow).p99_ms,
             commit_p99_ms: statistics.get_latency(Step::Commit).p99_ms,
             live_branches: window.live_job_count,

@@ -49,9 +49,11 @@ async fn restart_node(nodes: &LocalCluster, backend: &ClusterBackend, node_id: u
     })
     .await?;
     let query_node_ids = nodes.list_node_ids(NodeRole::Query);
-    backend.set_stopped_node(query_node_ids.iter().position(|&id| id == node_id));
+    let node_index = query_node_ids.iter().position(|&id| id == node_id);
+    let set_stopped = |is_stopped| node_index.map(|it| backend.router.set_stopped(it, is_stopped));
+    set_stopped(true);
     nodes.stop_node(node_id).await?;
     nodes.restart_node(node_id).await?;
-    backend.set_stopped_node(None);
+    set_stopped(false);
     Ok(())
 }

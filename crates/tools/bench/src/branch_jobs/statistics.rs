@@ -1,12 +1,16 @@
 //! Counts and latencies of the jobs that arrived in one window, whenever they end.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::backend::JobError;
+use super::{backend::JobError, failures::Failures};
 use crate::latency::{LatencyHistogram, LatencySummary};
 
 /// The number of failures, and of wrong answers, that each window prints.
@@ -35,6 +39,8 @@ pub enum Step {
     Delete,
     /// A request for a raw page, which always reaches a storage node.
     PageProbe,
+    /// The part of it between the query node and the storage node.
+    ProbeRead,
 }
 
 pub type SharedStatistics = Arc<Mutex<Statistics>>;
@@ -55,6 +61,7 @@ pub struct Statistics {
     pub checked_deletion_count: u64,
     pub checked_expiry_count: u64,
     pub first_wrong_answer: Option<String>,
+    pub failures: Failures,
     latencies: BTreeMap<Step, LatencyHistogram>,
 }
 
@@ -87,7 +94,10 @@ impl Statistics {
                 &mut self.wrong_answer_count
             }
             JobError::Overloaded(_) => return self.refusal_count += 1,
-            JobError::Failure(_) | JobError::BranchNotFound(_) => &mut self.failure_count,
+            JobError::Failure(message) | JobError::BranchNotFound(message) => {
+                self.failures.record_failure(message, SystemTime::now());
+                &mut self.failure_count
+            }
         };
         *count += 1;
         if *count <= MAX_PRINTED_ERROR_COUNT {
@@ -111,6 +121,7 @@ impl Statistics {
         self.wrong_answer_count += other.wrong_answer_count;
         self.checked_deletion_count += other.checked_deletion_count;
         self.checked_expiry_count += other.checked_expiry_count;
+        self.failures.add_failures(&other.failures);
         if self.first_wrong_answer.is_none() {
             self.first_wrong_answer.clone_from(&other.first_wrong_answer);
         }

@@ -1,7 +1,7 @@
 //! Shows that the model accepts a correct backend, and catches each fault of a wrapper around it.
 
 use std::{
-    sync::{Arc, atomic::AtomicBool, atomic::Ordering},
+    sync::{atomic::AtomicBool, atomic::Ordering},
     time::Duration,
 };
 
@@ -12,9 +12,10 @@ use super::{
     BranchJobsOptions, Report,
     backend::{
         Answer, Backend, BranchRef, ForkAnswer, JobError, Session, Statement, StatementResult,
+        Target,
     },
     copy_backend::CopyBackend,
-    measure_backend,
+    measure_target,
 };
 use crate::usage::UsageSample;
 
@@ -143,7 +144,7 @@ async fn run_with_fault(fault: Fault, depth: u16) -> Report {
         forks: Default::default(),
         stale_fork: Default::default(),
     };
-    measure_backend(&options, Arc::new(backend)).await.unwrap()
+    measure_target(&options, Target::from_peer(backend)).await.unwrap()
 }
 
 async fn assert_fault_is_caught(fault: Fault, depth: u16, expected_text: &str) {

@@ -13,9 +13,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use pagefork_sdk::{ApiClient, Engine, Method, RawResponse, Statement, Value};
+use pagefork_sdk::{ApiClient, Engine, Statement, Value};
 use pagefork_types::MAIN_BRANCH;
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     latency::{LatencyHistogram, LatencySummary},
+    page_request::{TimedPage, read_timed_page},
     random::create_random,
 };
 
@@ -212,20 +213,16 @@ impl QuietTenants {
         match kind {
             RequestKind::PageRead => {
                 let page_number = FIRST_ROW_PAGE + row_id;
-                let path = format!("/v1/tenants/{}/branches/main/pages/{page_number}", tenant.name);
-                let response = tenant.get_client(node_index).send_raw(Method::GET, &path, &[], "");
-                let RawResponse { headers, body: page, .. } = response.await?.check_status()?;
+                let client = tenant.get_client(node_index);
+                let TimedPage { page, storage_duration } =
+                    read_timed_page(client, &tenant.name, MAIN_BRANCH, page_number).await?;
                 ensure!(
                     page.ends_with(&create_payload()),
                     "WRONG ANSWER: page_number={page_number} of {} lacks its row",
                     tenant.name
                 );
                 self.verified_page_count.fetch_add(1, Ordering::Relaxed);
-                let timing = headers.get("server-timing").and_then(|value| value.to_str().ok());
-                let milliseconds: Option<f64> =
-                    timing.and_then(|text| text.strip_prefix("storage;dur=")?.parse().ok());
-                let milliseconds = milliseconds.context("the response has no Server-Timing")?;
-                Ok(Duration::try_from_secs_f64(milliseconds / 1e3)?)
+                Ok(storage_duration)
             }
             RequestKind::SqlRead => {
                 let statement =

@@ -59,16 +59,6 @@ pub trait PostgresServer: Send + Sync {
     /// Creates a tenant with an empty branch `main`.
     async fn create_tenant(&self, name: &str) -> Result<(), JobError>;
 
-    /// See [`crate::branch_jobs::Backend::choose_node`]. A peer has one address.
-    fn choose_node(
-        &self,
-        _tenant: &str,
-        _random_index: usize,
-        _excluded_index: Option<usize>,
-    ) -> usize {
-        0
-    }
-
     /// Creates `branch` at the head of `parent`, and returns the `node_index` for its requests.
     async fn fork_branch(
         &self,
