@@ -16,8 +16,9 @@ use crate::{
 
 /// The earlier disk reads that a job keeps, unless it scans many layers.
 const MIN_WINDOW_CAPACITY: usize = 16;
-/// The roots and the current index blocks of a deep stack of layers.
-const RECENT_BLOCK_CAPACITY: usize = 32;
+const MIN_RECENT_BLOCK_CAPACITY: usize = 32;
+/// A lookup needs a layer's root, and the index blocks of its own timeline and of its ancestors.
+const RECENT_BLOCKS_PER_LAYER: usize = 4;
 /// A scan reads ahead by at least this fraction of a step.
 const MIN_READ_AHEAD_DIVISOR: usize = 8;
 /// Below this, the alignment of disk reads wastes much of them.
@@ -77,12 +78,15 @@ pub(crate) struct BlockReader {
     read_ahead_bytes: u64,
     /// The bytes read from the disk so far.
     pub read_bytes: u64,
+    /// The bytes of the encoded index blocks that it has found in the cache, and decoded again.
+    pub decoded_bytes: u64,
     /// Most recently used last.
     windows: Vec<Window>,
     window_capacity: usize,
     missing_ranges: Vec<FileRange>,
     /// The blocks of lookups whose page numbers ascend. Most recently used last.
     recent_blocks: Vec<(BlockKey, CachedBlock)>,
+    recent_block_capacity: usize,
 }
 
 impl BlockReader {
@@ -95,11 +99,21 @@ impl BlockReader {
             read_behind_bytes: 0,
             read_ahead_bytes,
             read_bytes: 0,
+            decoded_bytes: 0,
             windows,
             window_capacity: MIN_WINDOW_CAPACITY,
             missing_ranges,
             recent_blocks,
+            recent_block_capacity: MIN_RECENT_BLOCK_CAPACITY,
         }
+    }
+
+    /// Returns a reader for lookups that each visit `layer_count` layers in the same order. With less room than all of
+    /// those need, each block would be evicted just before its next use.
+    pub fn new_lookup(files: &DataFiles, tenant_id: TenantId, layer_count: usize) -> Self {
+        let recent_block_capacity =
+            MIN_RECENT_BLOCK_CAPACITY.max(RECENT_BLOCKS_PER_LAYER * layer_count);
+        Self { recent_block_capacity, ..Self::new(files, ReadPurpose::Lookup(tenant_id)) }
     }
 
     /// Returns a reader that scans `layer_count` layers side by side. It keeps a window on the index and
@@ -137,7 +151,7 @@ impl BlockReader {
             Some(index) => self.recent_blocks.remove(index).1,
             None => self.load_through_cache(files, object, handle, tenant_id, decode)?,
         };
-        if self.recent_blocks.len() == RECENT_BLOCK_CAPACITY {
+        if self.recent_blocks.len() == self.recent_block_capacity {
             self.recent_blocks.remove(0);
         }
         self.recent_blocks.push((key, block.clone()));
@@ -159,6 +173,7 @@ impl BlockReader {
         }
         let encoded_key = create_encoded_index_key(key);
         let cached_bytes = cache.runs.get_block(&encoded_key);
+        self.decoded_bytes += cached_bytes.as_ref().map_or(0, |bytes| bytes.len() as u64);
         let bytes = match &cached_bytes {
             Some(bytes) => bytes,
             None => self.read_block(files, object, handle)?,

@@ -21,7 +21,7 @@ use rustc_hash::FxHashSet;
 
 use crate::{
     RetentionRules, Segment,
-    block_reader::{BlockReader, ReadError, ReadPurpose},
+    block_reader::{BlockReader, ReadError},
     data_file::FileWriter,
     delta_bases::DeltaBases,
     discard::Discard,
@@ -134,7 +134,7 @@ impl Merge {
             scan: PageScan::new(files.clone(), &stack.layers[input.clone()])?,
             history: PageHistory::default(),
             writer,
-            lookup_reader: BlockReader::new(files, ReadPurpose::Lookup(segment.key.tenant_id)),
+            lookup_reader: BlockReader::new_lookup(files, segment.key.tenant_id, input.end),
             last_image: None,
             page_buffer: vec![0; page_size as usize],
             image_budget: ImageBudget::new(image_budget_bytes),
@@ -154,7 +154,9 @@ impl Merge {
 
     /// Returns the cost so far, apart from the output.
     pub fn get_cost_bytes(&self) -> u64 {
-        self.scan.get_cost_bytes() + self.lookup_reader.read_bytes
+        self.scan.get_cost_bytes()
+            + self.lookup_reader.read_bytes
+            + self.lookup_reader.decoded_bytes
     }
 
     /// Returns `false` if no page is left.

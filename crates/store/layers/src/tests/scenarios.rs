@@ -171,6 +171,37 @@ fn read_each_layer_once_when_merging_many() {
     assert!(read_bytes < 5 * before.disk_bytes, "read_bytes={read_bytes} with {before:?}");
 }
 
+/// Returns the cost of flushing 100 new forks' edits of a page that 100 other forks have edited in each earlier layer.
+fn measure_flush_cost(layer_count: usize) -> u64 {
+    let (mut model, replica) = create_tenant(1);
+    for _ in 0..layer_count {
+        replica.flush_all(&model).unwrap();
+        for _ in 0..100 {
+            let id = fork_at_head(&mut model, ROOT_ID);
+            model.edit_pages(id, [0]);
+        }
+    }
+    replica.catch_up(&model);
+    let (mut flush, mut cost_bytes) =
+        (replica.create_rewrite(None, Some(model.create_snapshot())), 0);
+    loop {
+        let progress = flush.run_step().unwrap();
+        cost_bytes += progress.cost_bytes;
+        if progress.is_finished {
+            return cost_bytes;
+        }
+    }
+}
+
+#[test]
+fn decode_each_index_block_once_in_a_flush_above_many_layers() {
+    let [shallow_bytes, deep_bytes] = [10, 40].map(measure_flush_cost);
+    assert!(
+        deep_bytes < 5 * shallow_bytes,
+        "{deep_bytes} bytes, and {shallow_bytes} above 10 layers"
+    );
+}
+
 #[test]
 fn keep_only_the_fork_point_of_an_overwritten_parent() {
     let (mut model, mut replica) = create_tenant(20);
