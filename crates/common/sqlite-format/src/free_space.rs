@@ -67,6 +67,15 @@ fn erase_bytes(bytes: &mut [u8]) -> bool {
     has_content
 }
 
+/// Returns whether `page`, which is not the first, is a table's leaf without a freeblock, and with only zeros between
+/// its cell pointers and its cells.
+pub fn is_packed_table_leaf(page: &[u8]) -> bool {
+    let [13, 0, 0, count_high, count_low, start_high, start_low, ..] = *page else { return false };
+    let pointers_end = 8 + 2 * usize::from(u16::from_be_bytes([count_high, count_low]));
+    let cells_start = usize::from(u16::from_be_bytes([start_high, start_low]));
+    page.get(pointers_end..cells_start).is_some_and(|gap| !has_content(gap))
+}
+
 /// Has no early exit, so that it is vectorized.
 pub fn has_content(bytes: &[u8]) -> bool {
     bytes.iter().fold(0, |bits, byte| bits | byte) != 0

@@ -1,7 +1,7 @@
 //! The main database file: a byte array over the pages of a snapshot and the transaction's writes.
 //!
 //! Invariants:
-//! - Writes leave this process only in [`Transaction::commit`], all together.
+//! - Writes become visible only in [`Transaction::commit`], all together.
 //! - The file size is rounded up to whole tenant pages between transactions. SQLite takes the exact
 //!   size from its header.
 //! - The header's change counter does not identify a position: siblings share values, and a commit
@@ -17,13 +17,16 @@ use std::{
 use bytes::Bytes;
 use pagefork_executor::get_current_task;
 use pagefork_protocol::{
-    lookup::SnapshotInfo, record::MAX_RECORD_PAGE_BYTES, tenant::TimelineAttributes,
+    lookup::SnapshotInfo,
+    record::MAX_RECORD_PAGE_BYTES,
+    tenant::{Principal, TimelineAttributes},
 };
 use pagefork_sqlite_format::header::{CACHE_CHECK_READ, HEADER_BYTES, SqliteHeader};
 use pagefork_store_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
 use pagefork_types::{
-    Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error, split_by_page,
+    Error, ErrorCode, Lsn, PageNumber, PageRange, TenantId, TimelineId, error, split_by_page,
 };
+use roaring::RoaringBitmap;
 use rusqlite::ffi;
 
 use crate::{
@@ -207,8 +210,8 @@ impl Transaction {
     }
 
     pub fn discard_writes(&mut self) {
-        self.dirty_pages.clear();
         self.visible_page_count = self.get_info().attributes.page_count;
+        self.dirty_pages.clear(self.visible_page_count);
         self.size_bytes = u64::from(self.visible_page_count) * self.get_page_size() as u64;
     }
 
@@ -266,6 +269,14 @@ impl Transaction {
             self.dirty_pages.write_page(page_number, page)?;
         }
         self.size_bytes = self.size_bytes.max(end);
+        // A deletion's stage needs the storage reserve, and a speculative transaction is repeated if it is large.
+        if let Some(access) = &self.write_access
+            && self.is_writer
+            && self.may_add_data
+            && !self.is_speculative()
+        {
+            self.dirty_pages.stage_early_pages(&self.snapshot, access.branch.principal);
+        }
         Ok(())
     }
 
@@ -361,13 +372,7 @@ impl Transaction {
         }
         let mut discards = self.dirty_pages.choose_discards()?;
         discards.extend((!regrown_pages.is_empty()).then_some(regrown_pages));
-        let mut builder =
-            CommitBuilder::new(self.snapshot.clone(), branch.principal, discards.clone());
-        if !self.may_add_data {
-            builder.allow_storage_reserve();
-        }
-        self.dirty_pages.drain_into(&mut builder, &discards)?;
-        coroutine::block_until_interrupted(builder.prepare_commit())??;
+        let builder = self.prepare_builder(branch.principal, discards)?;
         if let Some(slot) = commit_slot {
             slot.store_commit(DeferredCommit { builder, attributes, lock });
             self.discard_writes();
@@ -391,6 +396,34 @@ impl Transaction {
             commit_slot: None,
         });
         Ok(())
+    }
+
+    /// Returns a builder that has all written pages, and whose chunks are durable.
+    fn prepare_builder(
+        &mut self,
+        principal: Principal,
+        discards: Vec<PageRange>,
+    ) -> SqlResult<CommitBuilder> {
+        let early_stage = self.dirty_pages.take_early_stage();
+        let mut add_pages = |mut builder: CommitBuilder, staged_pages| {
+            self.dirty_pages.drain_into(&mut builder, &discards, &staged_pages)?;
+            coroutine::block_until_interrupted(builder.prepare_commit())??;
+            Ok(builder)
+        };
+        // The early stage may have failed long ago, so a failure at its commit only causes a new stage.
+        if let Some((stage, staged_pages)) = early_stage
+            && let Ok(mut builder) = coroutine::block_until_interrupted(stage.finish())?
+        {
+            builder.set_discards(discards.clone());
+            if let Ok(builder) = add_pages(builder, staged_pages) {
+                return Ok(builder);
+            }
+        }
+        let mut builder = CommitBuilder::new(self.snapshot.clone(), principal, discards.clone());
+        if !self.may_add_data {
+            builder.allow_storage_reserve();
+        }
+        add_pages(builder, RoaringBitmap::new())
     }
 
     /// Fails before the tenant is charged for a commit that has lost its turn, or would lose it while it is sent.

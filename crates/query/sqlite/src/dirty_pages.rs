@@ -5,12 +5,14 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
-use pagefork_store_client::CommitBuilder;
+use pagefork_protocol::tenant::Principal;
+use pagefork_store_client::{CommitBuilder, EarlyStage, Snapshot};
 use pagefork_types::{PageNumber, PageRange, TenantId};
 use roaring::RoaringBitmap;
 
 use crate::{
     Permit, SqlResult, coroutine,
+    early_pages::EarlyPages,
     memory::charge_buffer,
     spill_file::{ScratchSpace, SpillFile},
 };
@@ -33,6 +35,9 @@ pub(crate) struct DirtyPages {
     spilled_pages: RoaringBitmap,
     /// Those of `spilled_pages` that are all zeros, whatever `file` holds.
     zero_pages: RoaringBitmap,
+    /// The snapshot's page count. Only pages from this one on are staged early.
+    base_page_count: PageNumber,
+    early_pages: EarlyPages,
     /// While it is `Some`, receives the number of each page that is written or modified.
     pub change_log: Option<RoaringBitmap>,
 }
@@ -48,6 +53,8 @@ impl DirtyPages {
             file: None,
             spilled_pages: RoaringBitmap::new(),
             zero_pages: RoaringBitmap::new(),
+            base_page_count: 0,
+            early_pages: EarlyPages::default(),
             change_log: None,
         }
     }
@@ -73,8 +80,9 @@ impl DirtyPages {
     ) -> SqlResult<()> {
         let mut modify = |page_number, page: &mut [u8]| {
             let is_changed = modify(page_number, page);
-            if is_changed && let Some(change_log) = &mut self.change_log {
-                change_log.insert(page_number);
+            if is_changed {
+                self.early_pages.invalidate_pages(page_number..page_number + 1);
+                self.change_log.as_mut().map(|change_log| change_log.insert(page_number));
             }
             is_changed
         };
@@ -119,6 +127,7 @@ impl DirtyPages {
         // A commit that has come this far must not fail for lack of memory.
         let is_refused =
             charge_buffer(&mut self.memory_permit, self.memory.len() * self.page_size).is_err();
+        self.early_pages.invalidate_pages(page_number..page_number + 1);
         self.memory.insert(page_number, page);
         if let Some(change_log) = &mut self.change_log {
             change_log.insert(page_number);
@@ -130,19 +139,23 @@ impl DirtyPages {
     }
 
     pub fn remove_page(&mut self, page_number: PageNumber) {
+        self.early_pages.invalidate_pages(page_number..page_number + 1);
         self.memory.remove(&page_number);
         self.spilled_pages.remove(page_number);
         self.zero_pages.remove(page_number);
     }
 
-    pub fn clear(&mut self) {
+    /// Begins a transaction on a snapshot of `base_page_count` pages.
+    pub fn clear(&mut self, base_page_count: PageNumber) {
         self.truncate(0);
+        (self.base_page_count, self.early_pages) = (base_page_count, EarlyPages::default());
         self.file = None;
         self.memory_permit.shrink_to(0);
     }
 
     /// Forgets the pages from `page_count` on.
     pub fn truncate(&mut self, page_count: PageNumber) {
+        self.early_pages.invalidate_pages(page_count..PageNumber::MAX);
         self.memory.split_off(&page_count);
         self.spilled_pages.remove_range(page_count..);
         self.zero_pages.remove_range(page_count..);
@@ -169,11 +182,25 @@ impl DirtyPages {
         Ok(discards.into_iter().take(MAX_DISCARD_COUNT).map(|(_, range)| range).collect())
     }
 
-    /// Passes the pages to `builder` in ascending order, except those of zeros that `discards` cover.
+    /// Stages spilled pages in the background, for a commit on `base`.
+    pub fn stage_early_pages(&mut self, base: &Snapshot, principal: Principal) {
+        let Some(file) = &self.file else { return };
+        let start_stage = || EarlyStage::start(base.clone(), principal, file.create_reader());
+        self.early_pages.send_runs(self.page_size, start_stage);
+    }
+
+    /// Returns the stage of [`Self::stage_early_pages`] and its pages, unless one of them has changed since.
+    pub fn take_early_stage(&mut self) -> Option<(EarlyStage, RoaringBitmap)> {
+        self.early_pages.take_stage()
+    }
+
+    /// Passes the pages to `builder` in ascending order, except `staged_pages` and those of zeros that `discards`
+    /// cover. If any page was spilled, it can be called again.
     pub fn drain_into(
         &mut self,
         builder: &mut CommitBuilder,
         discards: &[PageRange],
+        staged_pages: &RoaringBitmap,
     ) -> SqlResult<()> {
         if self.file.is_none() {
             return write_pages(builder, std::mem::take(&mut self.memory));
@@ -183,7 +210,8 @@ impl DirtyPages {
         for range in discards {
             discarded_pages.insert_range(range.clone());
         }
-        let page_numbers = &self.spilled_pages - (discarded_pages & &self.zero_pages);
+        let page_numbers =
+            &self.spilled_pages - (discarded_pages & &self.zero_pages) - staged_pages;
         builder.set_page_count(page_numbers.len());
         let file = self.file.as_ref().expect("pages were spilled");
         let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
@@ -226,6 +254,9 @@ impl DirtyPages {
             self.file.as_mut().expect("the file exists").write_all_at(&buffer, offset)?;
             self.zero_pages.remove_range(run.clone());
             self.spilled_pages.insert_range(run);
+        }
+        for (&page_number, page) in self.memory.range(self.base_page_count..) {
+            self.early_pages.add_spilled_page(page_number, page);
         }
         self.memory.clear();
         Ok(())

@@ -18,6 +18,7 @@ mod coroutine;
 mod counters;
 mod database_file;
 mod dirty_pages;
+mod early_pages;
 mod engine;
 mod engine_tag;
 mod erasure;

@@ -46,14 +46,14 @@ impl ScratchSpace {
         Ok(SpillFile {
             _file_permit: self.file_limiter.acquire_permit(tenant_id, 1)?,
             disk_permit: self.disk_limiter.create_empty_permit(tenant_id),
-            file: tempfile::tempfile_in(&self.directory)?,
+            file: Arc::new(tempfile::tempfile_in(&self.directory)?),
         })
     }
 }
 
 /// An unlinked file.
 pub struct SpillFile {
-    file: File,
+    file: Arc<File>,
     disk_permit: Permit,
     _file_permit: Permit,
 }
@@ -61,6 +61,12 @@ pub struct SpillFile {
 impl SpillFile {
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset)
+    }
+
+    /// Returns [`Self::read_exact_at`] for another thread.
+    pub fn create_reader(&self) -> impl Fn(&mut [u8], u64) -> io::Result<()> + Send + use<> {
+        let file = self.file.clone();
+        move |buffer, offset| file.read_exact_at(buffer, offset)
     }
 
     /// Precedes the writes after which the file occupies `size_bytes` on disk.

@@ -1,6 +1,6 @@
 //! Encodes a transaction's pages and commits them, in one record or staged in chunks.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use pagefork_protocol::{
@@ -54,6 +54,8 @@ pub struct CommitBuilder {
     /// Once `inline_pages` is full, the remaining pages are staged as images.
     chunk_pages: PageBatchBuilder,
     stage: Option<Box<StageWriter>>,
+    /// The first page of each chunk of [`Self::stage_consecutive_pages`].
+    early_chunk_starts: BTreeSet<PageNumber>,
     staged_bytes: u64,
     staged_page_count: u64,
     /// The pages that are still to be written, as far as [`Self::set_page_count`] has announced them.
@@ -88,10 +90,16 @@ impl CommitBuilder {
             idempotency_key: None,
             forwarded_result: None,
             stage: None,
+            early_chunk_starts: BTreeSet::new(),
             staged_bytes: 0,
             staged_page_count: 0,
             remaining_page_count: 0,
         }
+    }
+
+    /// Replaces the discards of [`Self::new`]. Precedes the first call of [`Self::write_page`].
+    pub fn set_discards(&mut self, discards: Vec<PageRange>) {
+        self.discards = discards;
     }
 
     /// Announces how many pages will be written, so that a large commit bypasses the log from its first chunk on.
@@ -136,6 +144,13 @@ impl CommitBuilder {
             page.len(),
             self.min_page_number
         );
+        let skipped_pages = self.min_page_number..page_number;
+        // The page ranges of chunks must not overlap.
+        if self.chunk_pages.get_size_bytes() > 0
+            && self.early_chunk_starts.range(skipped_pages).next().is_some()
+        {
+            self.send_chunk().await?;
+        }
         self.min_page_number = page_number + 1;
         self.remaining_page_count = self.remaining_page_count.saturating_sub(1);
 
@@ -157,6 +172,21 @@ impl CommitBuilder {
             }
         }
         Ok(())
+    }
+
+    /// Stages `pages` as one chunk, in any order of `first_number`. Precedes the first call of [`Self::write_page`].
+    pub(crate) async fn stage_consecutive_pages(
+        &mut self,
+        first_number: PageNumber,
+        pages: &[u8],
+    ) -> Result<()> {
+        let page_size = self.base.get_info().layout.page_size as usize;
+        for (page_number, page) in (first_number..).zip(pages.chunks(page_size)) {
+            self.chunk_pages.add_page(self.base.get_tenant_id(), page_number, page, None);
+            self.staged_page_count += 1;
+        }
+        self.early_chunk_starts.insert(first_number);
+        self.send_chunk().await
     }
 
     /// Builds on a later commit of the same timeline. The commits in between must not have changed any

@@ -37,7 +37,8 @@ use crate::{
     },
 };
 
-const MAX_CHUNKS_IN_FLIGHT: usize = 12;
+/// It includes the uploaded chunks whose references await the log. The staging permits bound the others.
+const MAX_CHUNKS_IN_FLIGHT: usize = 32;
 /// After this long, the chunk and the rest of its segment pass through the log.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -127,15 +128,17 @@ impl StageWriter {
         let permit =
             self.quota.acquire_staging_permit(reference.size_bytes.into(), self.priority).await?;
         self.address.client.spawn_bulk_task(&mut self.chunks_in_flight, async move {
-            let _permit = permit;
             let upload = UploadChunk { tenant_id, layout, stage_id, pages };
             let is_uploaded = match targets {
                 Some(targets) => targets.upload_chunk(&address.client, &upload).await,
                 None => false,
             };
-            let record = match is_uploaded {
-                true => Record::AddUploadedChunk(reference),
-                false => Record::AddStageChunk { stage_id, pages: upload.pages },
+            let (record, _permit) = match is_uploaded {
+                true => {
+                    drop((permit, upload));
+                    (Record::AddUploadedChunk(reference), None)
+                }
+                false => (Record::AddStageChunk { stage_id, pages: upload.pages }, Some(permit)),
             };
             address.append_record(record).await.map(|_| is_uploaded)
         });

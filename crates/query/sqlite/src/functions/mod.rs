@@ -86,5 +86,8 @@ unsafe extern "C" fn return_random_blob(
 // Never inlined: the generator is thread-local.
 #[inline(never)]
 fn fill_randomly(bytes: &mut [u8]) {
-    rand::fill(bytes);
+    // `rand::fill` copies four bytes at a time.
+    let (mut random, (words, rest)) = (rand::rng(), bytes.as_chunks_mut());
+    words.fill_with(|| rand::Rng::next_u64(&mut random).to_le_bytes());
+    rand::fill(rest);
 }

@@ -3,6 +3,7 @@
 
 mod bulk_runtime;
 mod cancelled_writers;
+mod early_stages;
 mod execution;
 mod freed_pages;
 mod functions;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
-    batch::*, cluster::*, confirmation::Confirmation, lookup::*, record::*,
+    batch::*, chunk::validate_chunk, cluster::*, confirmation::Confirmation, lookup::*, record::*,
     retention::TimelineLink, routing::Routed, stage::ListUploadTargets, storage::ReadPages,
     tenant::*,
 };
@@ -57,6 +57,7 @@ pub struct StoreState {
     pub commit_count: usize,
     pub read_request_count: usize,
     pub next_commit_error: Option<ErrorCode>,
+    pub next_chunk_error: Option<ErrorCode>,
     /// Is requested during the next page read or commit.
     pub next_interrupt: Option<Interrupt>,
     /// Reads of this page and later ones fail.
@@ -127,6 +128,11 @@ impl StoreState {
         }
         let chunks =
             stage_id.and_then(|stage_id| self.stages.remove(&stage_id)).unwrap_or_default();
+        let ranges_of_chunks = chunks.iter().map(|chunk| validate_chunk(chunk, LAYOUT).unwrap());
+        let ranges_of_pages = pages.iter().map(|write| (write.page_number, write.page_number));
+        let mut written_ranges = Vec::from_iter(ranges_of_chunks.chain(ranges_of_pages));
+        written_ranges.sort();
+        assert!(written_ranges.is_sorted_by(|left, right| left.1 < right.0), "chunks overlap");
         let mut page_numbers = Vec::new();
         for write in chunks.iter().chain([&pages]).flat_map(PageBatch::iter) {
             assert!(write.page_number < attributes.page_count);
@@ -243,6 +249,9 @@ async fn append_record(state: SharedState, request: AppendRecord) -> Result<Appe
             RecordOutcome::StageBegun(StageId(state.allocate_lsn().0))
         }
         Record::AddStageChunk { stage_id, pages } => {
+            if let Some(code) = state.next_chunk_error.take() {
+                return Err(Error::new(code, "injected chunk error"));
+            }
             state.stages.entry(stage_id).or_default().push(pages);
             RecordOutcome::Done
         }
