@@ -38,6 +38,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Millions of restorable branches in one tenant](decisions/deleted-branches.md)
 - [When a delta becomes an image](decisions/delta-chains.md)
 - [Taking bulk bytes off the log](decisions/direct-chunks.md)
+- [Staging pages while their transaction runs](decisions/early-staging.md)
 - [How a page read waits for the disk](decisions/disk-reads.md)
 - [The time of a log entry](decisions/entry-time.md)
 - [Deleted values in exports and uploads](decisions/export-without-deleted-values.md)
@@ -156,6 +157,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [What a page read costs a storage node](measurements/storage-read-cost.md)
 - [The branch job on inputs that nobody tuned for](measurements/untuned-inputs.md)
 - [The largest runs](measurements/largest-runs.md)
+- [The user's shape on separate machines](measurements/production-shape.md)
 - [Placement by delay on separate machines](measurements/placement-on-machines.md)
 - [Simulator seeds after group commit, batching and tenant moves](measurements/seeds-after-tenant-moves.md)
 - [An audit of forwarded writes, leader handovers and file requests together](measurements/audit-of-new-paths.md)

@@ -68,7 +68,7 @@ Samples of all nodes, in bins of 10 ms, show the phases of one 33 MB transaction
 
 The disk took 1.5 GB/s from three writers, which allows 510 MB/s, or 65 ms for this transaction. At 250 MB/s all phases together may take 131 ms, so the SQL phase must overlap the others.
 
-**Not built: sending chunks while SQL runs.** SQLite may write a page again until its commit, and the erasure of free space may change it then. A stage must therefore be able to replace a page of an
+**Sending chunks while SQL runs** was [built later](early-staging.md), in the last of these forms. SQLite may write a page again until its commit, and the erasure of free space may change it then. A stage must therefore be able to replace a page of an
 earlier chunk. Both versions would have one key in a layer, which merges, version scans and digests do not allow; the commit would need a list of excluded pages in the manifest. Sending only table leaves, and starting again when one is rewritten, would help
 an appending table without indexes and little else.
 
