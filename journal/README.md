@@ -81,6 +81,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [PostgreSQL logs, autovacuum and memory](decisions/postgres-logs-and-idle-work.md)
 - [Confining stock PostgreSQL](decisions/postgres-sandbox.md)
 - [Schema changes in a PostgreSQL branch's history](decisions/postgres-schema-history.md)
+- [The transaction pooler](decisions/postgres-pooling.md)
 - [The size of a PostgreSQL instance](decisions/postgres-sizing.md)
 - [Pinned forks](decisions/pinned-forks.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)

@@ -39,7 +39,9 @@ def check_notifications(connection: psycopg.Connection) -> None:
     with psycopg.connect(URL, autocommit=True) as sender:
         sender.execute("NOTIFY events, 'größe'")
         (notification,) = connection.notifies(timeout=100, stop_after=1)
-        assert (notification.payload, notification.pid) == ("größe", sender.info.backend_pid)
+        assert notification.payload == "größe"
+        assert sender.execute("SELECT pg_backend_pid()").fetchone() == (notification.pid,)
+        assert "//_pooled~" in URL or notification.pid == sender.info.backend_pid
 
 
 with psycopg.connect(URL, autocommit=True) as main_connection:

@@ -15,7 +15,7 @@ headers=(
   storage/md storage/procsignal tcop/pquery tcop/utility utils/fmgroids utils/fmgrprotos utils/guc
   utils/lsyscache utils/memutils utils/plancache utils/relfilenodemap utils/relfilenumbermap
   utils/timestamp catalog/catversion catalog/pg_control postmaster/postmaster storage/pg_shmem
-  commands/extension commands/policy commands/user
+  commands/extension commands/policy commands/prepare commands/user
   access/genam access/sysattr catalog/pg_authid executor/spi libpq/crypt storage/lmgr utils/acl
   utils/builtins catalog/pg_namespace catalog/pg_statistic utils/selfuncs utils/syscache
   access/brin_xlog access/heapam_xlog access/xlogreader access/xlogutils catalog/storage_xlog

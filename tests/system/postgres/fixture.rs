@@ -161,6 +161,9 @@ pub async fn start_cluster(query_arguments: &[&str], log_node_count: usize) -> T
         }
         config.log.node_count = Some(log_node_count);
         config.query.node_count = Some(2);
+        if query_arguments.contains(&"--memory-budget") {
+            config.query.memory_budget_bytes = None;
+        }
         config.query.extra_arguments = query_arguments.iter().map(|&text| text.into()).collect();
     })
     .await

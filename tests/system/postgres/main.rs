@@ -34,6 +34,8 @@ mod logs;
 mod neighbors;
 mod passwords;
 mod pinned_branches;
+mod pool;
+mod pool_protocol;
 mod preloading;
 mod random_recovery;
 mod recovery;
@@ -349,6 +351,18 @@ fn main() -> ExitCode {
         spilling::leave_the_disk_reserve_free: [15],
         spilling::expect_failure_one_tenant_takes_all_temporary_space: [18],
         start_placement::start_on_a_peer_while_local_starts_wait: [15],
+        pool::run_an_application_as_its_role_on_a_fork: [15, 18],
+        pool::separate_the_state_of_clients: [15, 18],
+        pool::keep_a_backend_with_session_objects: [15, 18],
+        pool::check_tokens_and_logins: [15, 18],
+        pool::end_the_clients_of_a_revoked_password: [18],
+        pool::give_each_password_the_origin_of_its_client: [18],
+        pool::serve_many_clients: [18],
+        pool::refuse_clients_beyond_the_memory: [18],
+        pool::recover_from_lost_backends: [18],
+        pool::cancel_a_request_that_waits_for_a_backend: [15, 18],
+        pool::end_idle_clients_with_their_instance: [18],
+        pool_protocol::match_a_direct_session: [15, 18],
         sizing::apply_the_settings_of_tenants_and_branches: [15, 18],
         sizing::keep_the_settings_in_a_backup: [18],
         storage::fork_deeply_under_load: [15, 18],

@@ -128,6 +128,9 @@ pub struct Branch {
     pub ttl_origin: Option<TtlOrigin>,
     /// The SQL endpoint. It contains no credential.
     pub url: String,
+    /// For PostgreSQL, the endpoint whose clients share server processes between their transactions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pooled_url: Option<String>,
     /// Present in a list of restorable branches.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deletion: Option<Deletion>,

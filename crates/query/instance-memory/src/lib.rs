@@ -16,6 +16,7 @@ mod file_id;
 mod listing;
 mod memory;
 mod messages;
+pub mod pool_messages;
 mod preload_table;
 mod slot;
 

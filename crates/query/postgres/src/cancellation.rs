@@ -45,15 +45,69 @@ struct CancelRequest {
 pub struct CancelStatements(Vec<CancelRequest>);
 define_request!(425, CancelStatements => Vec<usize>);
 
+/// Where a session's next cancel request goes.
+#[derive(Default)]
+pub struct CancelState(Mutex<Recipient>);
+
+#[derive(Default)]
+struct Recipient {
+    /// A pooled client has none between its transactions.
+    process: Option<BackendProcess>,
+    /// Whether a request waits for a backend.
+    is_waiting: bool,
+    /// Whether the next request that reaches a backend must fail.
+    is_pending: bool,
+    is_pooled: bool,
+}
+
+impl CancelState {
+    pub fn create_direct(process: BackendProcess) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Recipient { process: Some(process), ..Default::default() })))
+    }
+
+    pub fn create_pooled() -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Recipient { is_pooled: true, ..Default::default() })))
+    }
+
+    pub fn begin_wait(&self) {
+        self.0.lock().is_waiting = true;
+    }
+
+    /// Precedes each write of a pooled client's requests to `process`.
+    pub fn attach_process(&self, process: &BackendProcess) {
+        let recipient = &mut *self.0.lock();
+        recipient.process.get_or_insert_with(|| process.clone());
+        recipient.is_waiting = false;
+        if std::mem::take(&mut recipient.is_pending) {
+            process.send_signal(Signal::USR2);
+        }
+    }
+
+    /// An earlier signal reaches the process before or during the next client's `DISCARD ALL`.
+    pub fn detach_process(&self) {
+        self.0.lock().process = None;
+    }
+
+    /// Sends the signal that the postmaster would, or that of the library's `early_cancellation.rs`.
+    fn cancel_request(&self, is_request_held: bool) {
+        let recipient = &mut *self.0.lock();
+        if recipient.is_waiting || (recipient.is_pooled && is_request_held) {
+            recipient.is_pending = true;
+        } else if let Some(process) = &recipient.process {
+            process.send_signal(if is_request_held { Signal::USR2 } else { Signal::INT });
+        }
+    }
+}
+
 struct CancelTarget {
-    process: BackendProcess,
+    state: Arc<CancelState>,
     is_request_held: HeldRequestFlag,
     client_ip: Option<IpAddr>,
 }
 
 /// The keys of the sessions whose backends run on this node.
 pub struct CancelKeys {
-    processes: Mutex<FxHashMap<CancelKey, CancelTarget>>,
+    targets: Mutex<FxHashMap<CancelKey, CancelTarget>>,
     request_permits: Semaphore,
     /// Behind a load balancer, all tenants can have one address.
     permits_by_ip: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
@@ -65,14 +119,14 @@ pub struct KeyRegistration<'a>(&'a CancelKeys, CancelKey);
 
 impl Drop for KeyRegistration<'_> {
     fn drop(&mut self) {
-        self.0.processes.lock().remove(&self.1);
+        self.0.targets.lock().remove(&self.1);
     }
 }
 
 impl CancelKeys {
     pub fn new() -> Self {
         Self {
-            processes: Mutex::default(),
+            targets: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             permits_by_ip: Mutex::default(),
             next_batch: Mutex::default(),
@@ -92,25 +146,21 @@ impl CancelKeys {
     pub fn add_key(
         &self,
         key: CancelKey,
-        process: BackendProcess,
+        state: Arc<CancelState>,
         is_request_held: HeldRequestFlag,
         client_ip: Option<IpAddr>,
     ) -> KeyRegistration<'_> {
-        self.processes.lock().insert(key, CancelTarget { process, is_request_held, client_ip });
+        self.targets.lock().insert(key, CancelTarget { state, is_request_held, client_ip });
         KeyRegistration(self, key)
     }
 
-    /// Sends the signal that the postmaster would, or that of the library's `early_cancellation.rs`. Returns
-    /// whether this node has the session.
+    /// Returns whether this node has the session.
     fn cancel_local_statement(&self, CancelRequest { key, client_ip }: CancelRequest) -> bool {
-        self.processes
+        self.targets
             .lock()
             .get(&key)
             .filter(|target| client_ip.is_none() || client_ip == target.client_ip)
-            .inspect(|CancelTarget { process, is_request_held, .. }| {
-                let is_request_held = is_request_held.lock();
-                process.send_signal(if *is_request_held { Signal::USR2 } else { Signal::INT });
-            })
+            .inspect(|target| target.state.cancel_request(*target.is_request_held.lock()))
             .is_some()
     }
 }

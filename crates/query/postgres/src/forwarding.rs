@@ -33,13 +33,12 @@ use crate::{
         OpenSession, ReceiveResponseBytes, RenewSessions, RouteNumber, SendRequestBytes, SessionId,
         StreamOffset, WatchSession,
     },
-    relay::{PROBE_INTERVAL, RelayBuffer},
+    relay::{MAX_BUFFER_BYTES, PROBE_INTERVAL, RelayBuffer, get_max_buffer_bytes},
     session::serve_session,
     session_request::SessionRequest,
 };
 
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(8);
-const CHUNK_BYTES: usize = 128 * 1024;
 
 /// The sessions that other nodes forward to this one.
 #[derive(Default)]
@@ -108,7 +107,7 @@ fn split_client_end(stream: DuplexStream) -> (ResponseReader, RequestWriter) {
     (
         ResponseReader {
             stream: reader,
-            buffer: RelayBuffer::default(),
+            buffer: RelayBuffer::new(MAX_BUFFER_BYTES),
             last_offset: 0,
             last_chunk: Bytes::new(),
         },
@@ -202,7 +201,7 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
 }
 
 fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest) {
-    let (client_end, server_end) = io::duplex(CHUNK_BYTES);
+    let (client_end, server_end) = io::duplex(get_max_buffer_bytes(&request));
     let session = service.forwarded_sessions.insert_session(id, client_end);
     tokio::spawn(async move {
         let wait_for_expiry = async || {

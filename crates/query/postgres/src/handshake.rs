@@ -18,8 +18,8 @@ use crate::{
     role_login::authenticate_role,
     session::serve_session,
     session_request::SessionRequest,
-    user_name::{DEFAULT_DATABASE, parse_user_name, split_role_name},
-    wire::{self, Packet, Parameters, send_bytes},
+    user_name::{DEFAULT_DATABASE, POOLED_PREFIX, parse_user_name, split_role_name},
+    wire::{self, Packet, Parameters, remove_parameter, send_bytes},
 };
 
 /// Bounds the whole handshake. `psql` reconnects after it has prompted for a password.
@@ -89,7 +89,9 @@ async fn authenticate_client(
     mut parameters: Parameters,
 ) -> Result<SessionRequest> {
     let user_name = remove_parameter(&mut parameters, "user").unwrap_or_default();
-    let (branch_selector, role_name) = split_role_name(&user_name)?;
+    let pooled_name = user_name.strip_prefix(POOLED_PREFIX.as_bytes());
+    let is_pooled = pooled_name.is_some();
+    let (branch_selector, role_name) = split_role_name(pooled_name.unwrap_or(&user_name))?;
     let (tenant_name, branch_name) = parse_user_name(branch_selector)?;
     // libpq's default database name is the user name.
     let database = remove_parameter(&mut parameters, "database")
@@ -108,6 +110,11 @@ async fn authenticate_client(
         !is_replication || role_name.is_none(),
         PermissionDenied,
         "a replication connection needs a token as its password, and no role in its user name"
+    );
+    ensure!(
+        !(is_replication && is_pooled),
+        InvalidArgument,
+        "a replication connection cannot be pooled; use the branch's url"
     );
     // The backend would compare it with the verifier of the token's role, without a rate limit.
     ensure!(
@@ -141,6 +148,7 @@ async fn authenticate_client(
         token,
         role_login,
         is_replication,
+        is_pooled,
         must_publish_verifiers: false,
         must_apply_settings: false,
         client_ip: Some(client_ip),
@@ -163,9 +171,4 @@ async fn request_token(stream: &mut Box<dyn Stream>) -> Result<String> {
     ensure!(message_type == wire::PASSWORD_MESSAGE, InvalidArgument, "expected a password message");
     let password = body.strip_suffix(b"\0").unwrap_or(&body);
     Ok(String::from_utf8_lossy(password).trim().to_owned())
-}
-
-/// Removes every occurrence, and like PostgreSQL returns the last.
-fn remove_parameter(parameters: &mut Parameters, name: &str) -> Option<Bytes> {
-    parameters.extract_if(.., |parameter| parameter.0 == name).last().map(|(_, value)| value)
 }

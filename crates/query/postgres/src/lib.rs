@@ -13,6 +13,7 @@
 mod backend;
 mod branch_logs;
 mod cancellation;
+mod client_backend;
 mod collations;
 mod commit_visibility;
 mod databases;
@@ -27,6 +28,7 @@ mod installation;
 mod instance;
 mod limits;
 mod logical_replication;
+mod message_types;
 mod metrics;
 mod open_sessions;
 mod options;
@@ -34,6 +36,7 @@ mod owner_calls;
 mod owner_link;
 mod pacing;
 mod password_origin;
+mod pool;
 mod protocol_state;
 mod registry;
 mod relay;
@@ -83,10 +86,20 @@ use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    branch_logs::BranchLogs, cancellation::CancelKeys, descriptor_budget::DescriptorBudget,
-    forwarding::ForwardedSessions, metrics::Metrics, open_sessions::OpenSessions,
-    owner_calls::SilentOwners, owner_link::OwnerLinks, registry::Registry, role_login::RoleLogins,
-    runtime::Runtime, session_request::SessionRequest, start_queue::StartQueue,
+    branch_logs::BranchLogs,
+    cancellation::CancelKeys,
+    descriptor_budget::DescriptorBudget,
+    forwarding::ForwardedSessions,
+    metrics::Metrics,
+    open_sessions::OpenSessions,
+    owner_calls::SilentOwners,
+    owner_link::OwnerLinks,
+    pool::{PoolMemory, Pools},
+    registry::Registry,
+    role_login::RoleLogins,
+    runtime::Runtime,
+    session_request::SessionRequest,
+    start_queue::StartQueue,
 };
 pub use crate::{
     branch_logs::LogEntry,
@@ -95,6 +108,7 @@ pub use crate::{
     open_sessions::{BackendReport, ListBackends, TerminateBackend},
     options::PostgresOptions,
     server::can_read_verifiers,
+    user_name::{POOLED_PREFIX, format_pooled_url},
 };
 
 /// The first byte that a client sends without TLS: the high byte of a length. No HTTP method and no
@@ -120,6 +134,9 @@ pub struct PostgresConfig {
     /// The memory for file data that is not in the log yet.
     pub volume_memory_bytes: u64,
     pub volume_memory_share: Arc<MemoryShare>,
+    /// The memory for the buffers and prepared statements of pooled clients. One tenant may use half of it.
+    pub pool_memory_bytes: u64,
+    pub pool_memory_share: Arc<MemoryShare>,
 }
 
 /// One per query node. Clones share the state.
@@ -138,6 +155,8 @@ struct Service {
     directory: PathBuf,
     volume_memory_bytes: u64,
     volume_memory_share: Arc<MemoryShare>,
+    pool_memory: PoolMemory,
+    pools: Pools,
     idle_timeout: Duration,
     max_instance_count: usize,
     core_count: u64,
@@ -219,6 +238,11 @@ impl PostgresService {
             directory: config.directory,
             volume_memory_bytes: config.volume_memory_bytes,
             volume_memory_share: config.volume_memory_share,
+            pool_memory: PoolMemory::new(
+                config.pool_memory_bytes as usize,
+                config.pool_memory_share,
+            ),
+            pools: Pools::default(),
             runtime: OnceCell::new(),
             registry: Registry::default(),
             cancel_keys: CancelKeys::new(),

@@ -15,6 +15,7 @@ pub type CpuCounter = Counter<f64, AtomicU64>;
 pub struct Metrics {
     instances: Gauge,
     sessions: Gauge,
+    pooled_clients: Gauge,
     pub logins: Counter,
     failed_logins: Counter,
     start_seconds: Histogram,
@@ -42,6 +43,7 @@ impl Metrics {
         let metrics = Self {
             instances: Gauge::default(),
             sessions: Gauge::default(),
+            pooled_clients: Gauge::default(),
             logins: Counter::default(),
             failed_logins: Counter::default(),
             start_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 12)),
@@ -50,6 +52,11 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix("pagefork_postgres");
         registry.register("instances", "Running instances", metrics.instances.clone());
         registry.register("sessions", "Sessions on them", metrics.sessions.clone());
+        registry.register(
+            "pooled_clients",
+            "Clients of their pools",
+            metrics.pooled_clients.clone(),
+        );
         registry.register("logins", "Authenticated logins", metrics.logins.clone());
         let help = "Those that failed for another cause than the request or a quota";
         registry.register("failed_logins", help, metrics.failed_logins.clone());
@@ -71,6 +78,10 @@ impl Metrics {
         ) {
             self.failed_logins.inc();
         }
+    }
+
+    pub fn count_pooled_client(&self) -> GaugeGuard {
+        GaugeGuard::new(&self.pooled_clients)
     }
 
     pub fn count_session(&self) -> GaugeGuard {

@@ -3,20 +3,16 @@
 //! Invariant: while a request may have been applied and the client lacks its result, the proxy's only
 //! error is `08006`, which leaves the outcome open.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use pagefork_types::{Error, Result, error};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 
-use crate::wire::{self, ERROR_RESPONSE, MessageScanner, READY_FOR_QUERY};
-
-const COMMAND_COMPLETE: u8 = b'C';
-const COPY_IN_RESPONSE: u8 = b'G';
-const EXECUTE: u8 = b'E';
-const FUNCTION_CALL: u8 = b'F';
-const QUERY: u8 = b'Q';
-const SYNC: u8 = b'S';
+use crate::{
+    message_types::{COMMAND_COMPLETE, COPY_IN_RESPONSE, EXECUTE, FUNCTION_CALL, QUERY, SYNC},
+    wire::{self, ERROR_RESPONSE, MessageScanner, READY_FOR_QUERY},
+};
 
 /// Whether the backend is idle while the proxy holds its next request. The request is not passed on while
 /// the lock is held.
@@ -27,6 +23,8 @@ pub struct ProtocolState {
     requests: Mutex<Requests>,
     responses: Mutex<Responses>,
     pub is_request_held: HeldRequestFlag,
+    /// Set while a pooled client waits for a backend.
+    pub is_queued: AtomicBool,
 }
 
 #[derive(Default)]

@@ -21,7 +21,6 @@ use pagefork_types::Result;
 use parking_lot::Mutex;
 use tokio::{
     io::{self, AsyncRead, AsyncReadExt, AsyncWrite},
-    net::UnixStream,
     sync::{Notify, watch},
     time,
 };
@@ -29,6 +28,7 @@ use tokio::{
 use crate::{
     protocol_state::ProtocolState,
     registry::InstanceLease,
+    session_request::SessionRequest,
     token_lease::TokenLease,
     wire::{encode_message, send_bytes},
 };
@@ -36,15 +36,23 @@ use crate::{
 /// While a request cannot be passed on, the end of the client's connection is queued behind its unread
 /// bytes, and only a write to it fails. So the client is sent a message without effect at this interval.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// During `COPY FROM STDIN` that message is a notice, which users see.
-const COPY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// During `COPY FROM STDIN` that message is a notice, which users see. The probes of thousands of queued clients
+/// would delay the forwarded clients that hold the pool's backends.
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_BUFFER_BYTES: usize = 2048;
-const MAX_BUFFER_BYTES: usize = 128 * 1024;
+pub const MAX_BUFFER_BYTES: usize = 128 * 1024;
+/// A branch can have thousands of pooled clients, and a buffer never shrinks.
+pub const MAX_POOLED_BUFFER_BYTES: usize = 4096;
+
+pub fn get_max_buffer_bytes(request: &SessionRequest) -> usize {
+    if request.is_pooled { MAX_POOLED_BUFFER_BYTES } else { MAX_BUFFER_BYTES }
+}
 
 struct Relay<'a> {
     instance: &'a InstanceLease,
     token: &'a TokenLease,
     protocol: &'a ProtocolState,
+    max_buffer_bytes: usize,
     /// The ownership must be confirmed after this time before the next response.
     required_time: Mutex<Option<Instant>>,
     /// The argument of the next confirmation. It is never before `required_time`.
@@ -63,15 +71,17 @@ struct Relay<'a> {
 /// Returns when either side has closed its connection.
 pub async fn relay_session(
     client: &mut impl Stream,
-    backend: &mut UnixStream,
+    backend: &mut impl Stream,
     instance: &InstanceLease,
     token: &TokenLease,
     protocol: &ProtocolState,
+    max_buffer_bytes: usize,
 ) -> Result<()> {
     let relay = Relay {
         instance,
         token,
         protocol,
+        max_buffer_bytes,
         required_time: Mutex::default(),
         requested_time: Mutex::default(),
         confirmed_time: watch::Sender::default(),
@@ -82,7 +92,7 @@ pub async fn relay_session(
         probe_request: Notify::new(),
     };
     let (client_reader, client_writer) = io::split(client);
-    let (backend_reader, backend_writer) = backend.split();
+    let (backend_reader, backend_writer) = io::split(backend);
     absorb_self_wakes(async {
         tokio::select! {
             biased;
@@ -101,7 +111,7 @@ impl Relay<'_> {
         mut client: impl AsyncRead + Unpin,
         mut backend: impl AsyncWrite + Unpin,
     ) -> Result<()> {
-        let mut buffer = RelayBuffer::default();
+        let mut buffer = RelayBuffer::new(self.max_buffer_bytes);
         while let Some(bytes) = buffer.read_bytes(&mut client).await {
             tokio::select! {
                 biased;
@@ -151,7 +161,7 @@ impl Relay<'_> {
         mut backend: impl AsyncRead + Unpin,
         mut client: impl AsyncWrite + Unpin,
     ) -> Result<()> {
-        let mut buffer = RelayBuffer::default();
+        let mut buffer = RelayBuffer::new(self.max_buffer_bytes);
         loop {
             tokio::select! {
                 biased;
@@ -188,8 +198,10 @@ impl Relay<'_> {
 
     async fn request_probes(&self) -> Infallible {
         loop {
-            let is_copying_in = self.protocol.is_copying_in();
-            time::sleep(if is_copying_in { COPY_PROBE_INTERVAL } else { PROBE_INTERVAL }).await;
+            time::sleep(PROBE_INTERVAL).await;
+            if self.protocol.is_copying_in() || self.protocol.is_queued.load(Relaxed) {
+                time::sleep(SLOW_PROBE_INTERVAL - PROBE_INTERVAL).await;
+            }
             self.probe_request.notify_one();
         }
     }
@@ -235,17 +247,23 @@ impl Relay<'_> {
 }
 
 /// Grows only for a session that transfers in bulk.
-#[derive(Default)]
-pub struct RelayBuffer(Vec<u8>);
+pub struct RelayBuffer {
+    bytes: Vec<u8>,
+    max_bytes: usize,
+}
 
 impl RelayBuffer {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { bytes: Vec::new(), max_bytes }
+    }
+
     /// Returns `None` at the end of the stream or after an error. It is cancel-safe.
     pub async fn read_bytes(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> Option<&[u8]> {
-        let capacity = self.0.capacity();
-        if self.0.len() == capacity && capacity < MAX_BUFFER_BYTES {
-            self.0 = Vec::with_capacity((capacity * 4).max(MIN_BUFFER_BYTES));
+        let capacity = self.bytes.capacity();
+        if self.bytes.len() == capacity && capacity < self.max_bytes {
+            self.bytes = Vec::with_capacity((capacity * 4).clamp(MIN_BUFFER_BYTES, self.max_bytes));
         }
-        self.0.clear();
-        matches!(stream.read_buf(&mut self.0).await, Ok(1..)).then_some(&self.0)
+        self.bytes.clear();
+        matches!(stream.read_buf(&mut self.bytes).await, Ok(1..)).then_some(&self.bytes)
     }
 }

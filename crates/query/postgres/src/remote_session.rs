@@ -15,7 +15,7 @@ use crate::{
     forwarding_protocol::{OpenSession, ReceiveResponseBytes, SendRequestBytes, SessionId},
     owner_link::{OwnerLink, create_unreachable_owner_error},
     protocol_state::ProtocolState,
-    relay::RelayBuffer,
+    relay::{RelayBuffer, get_max_buffer_bytes},
     session_request::SessionRequest,
 };
 
@@ -29,6 +29,7 @@ pub struct RemoteSession {
     node_lease: NodeLease,
     id: SessionId,
     login_response: Bytes,
+    max_buffer_bytes: usize,
 }
 
 impl RemoteSession {
@@ -58,6 +59,7 @@ impl RemoteSession {
             node_lease: service.client.hold_node_lease(request.branch.tenant_id, &service.address),
             id: rand::random(),
             login_response: Bytes::new(),
+            max_buffer_bytes: get_max_buffer_bytes(request),
         };
         let request =
             SessionRequest { forward_count: request.forward_count + 1, ..request.clone() };
@@ -79,7 +81,7 @@ impl RemoteSession {
     ) -> Result<()> {
         let (mut reader, mut writer) = io::split(client);
         let forward_requests = async {
-            let (mut buffer, mut offset) = (RelayBuffer::default(), 0);
+            let (mut buffer, mut offset) = (RelayBuffer::new(self.max_buffer_bytes), 0);
             while let Some(bytes) = buffer.read_bytes(&mut reader).await {
                 protocol.record_request(bytes);
                 self.link

@@ -66,7 +66,7 @@ pub fn encode_hex(bytes: &[u8]) -> String {
 }
 
 /// The roles of `assets/create_roles.sql`.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Role {
     Owner,
     Reader,
@@ -117,6 +117,9 @@ fn create_login_parameters(token_role: Role, request: &SessionRequest) -> (&str,
         settings
             .push(("pagefork.read_only".into(), (token_role == Role::Reader).to_string().into()));
     }
+    if request.is_pooled {
+        settings.push(("pagefork.pooled".into(), "on".into()));
+    }
     if token_role == Role::Reader {
         settings.push(("default_transaction_read_only".into(), "on".into()));
     }
@@ -149,11 +152,10 @@ pub struct Login {
     pub cancel_key: Option<CancelKey>,
 }
 
-impl Login {
-    pub fn is_refused_by_stopping_server(&self) -> bool {
-        let response = String::from_utf8_lossy(&self.response);
-        self.cancel_key.is_none() && STOPPING_FIELDS.iter().any(|field| response.contains(field))
-    }
+/// `refusal` is the response to a login that has failed.
+pub fn is_from_stopping_server(refusal: &[u8]) -> bool {
+    let refusal = String::from_utf8_lossy(refusal);
+    STOPPING_FIELDS.iter().any(|field| refusal.contains(field))
 }
 
 impl Server {
@@ -192,7 +194,7 @@ impl Server {
         };
         acquire_permit.await.or_else(|error| {
             let permit = self.reserved_permits.clone().try_acquire_owned().ok();
-            permit.filter(|_| has_tenant_scope(request)).ok_or(error)
+            permit.filter(|_| has_tenant_scope(request) && !request.is_pooled).ok_or(error)
         })
     }
 

@@ -17,21 +17,22 @@ use pagefork_store_client::ConnectionPermit;
 use pagefork_types::{Error, ErrorCode, Result, ensure, error};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
-    sync::OwnedSemaphorePermit,
     time,
 };
 
 use crate::{
     Service,
-    descriptor_budget::DescriptorPermit,
+    cancellation::CancelState,
+    client_backend::{Authorization, ClientBackend, LoginError},
     instance::create_killed_error,
     logical_replication,
     password_origin::format_password_origin,
+    pool::PooledClient,
     protocol_state::ProtocolState,
     registry::{InstanceLease, acquire_instance, create_stopping_error},
-    relay::relay_session,
+    relay::{MAX_BUFFER_BYTES, relay_session},
     remote_session::RemoteSession,
-    server::{Login, Role},
+    server::{Role, is_from_stopping_server},
     session_request::SessionRequest,
     start_placement::{StartInstance, move_start},
     token_lease::TokenLease,
@@ -57,20 +58,26 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 type ClientStream = BufReader<Box<dyn Stream>>;
 
 pub enum Route {
-    Local { lease: InstanceLease, role: Role, password_origin: String, permit: ConnectionPermit },
+    /// A pooled client has no `permit`, because each backend of the pool has one.
+    Local {
+        lease: InstanceLease,
+        authorization: Authorization,
+        permit: Option<ConnectionPermit>,
+    },
     Remote(RemoteSession),
 }
 
 enum Session {
-    Local(LocalSession),
+    /// Has the response to the login.
+    Local(InstanceLease, Endpoint, Vec<u8>),
+    Refused(Vec<u8>),
     Remote(RemoteSession),
 }
 
-struct LocalSession {
-    lease: InstanceLease,
-    login: Login,
-    start_time: Instant,
-    permits: (ConnectionPermit, DescriptorPermit, OwnedSemaphorePermit),
+/// What the relay sends a client's requests to.
+enum Endpoint {
+    Backend(ClientBackend),
+    Pool(PooledClient),
 }
 
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
@@ -111,44 +118,45 @@ async fn run_session(
     protocol: &ProtocolState,
 ) -> Result<()> {
     service.metrics.logins.inc();
-    let open = open_session(service, request)
+    let open = open_session(service, request, token)
         .time_request(RequestKind::PostgresLogin)
         .boxed()
         .inspect_err(|error| service.metrics.record_login_error(error));
-    let session = match run_until_disconnect(client, open).await? {
-        Session::Local(session) => session,
+    let (lease, endpoint, response) = match run_until_disconnect(client, open).await? {
+        Session::Local(lease, endpoint, response) => (lease, endpoint, response),
+        Session::Refused(response) => return protocol.send_response(client, &response).await,
         Session::Remote(session) => return session.forward_client(client, protocol).await,
     };
-    let LocalSession { lease, login, start_time, permits: _permits } = session;
-    let (server, Login { mut backend, response, cancel_key }) = (&lease.server, login);
-    let Some(cancel_key) = cancel_key else {
-        // A deposed owner's refusal may come from outdated catalogs.
-        server.volume.confirm_ownership(start_time).await?;
-        return protocol.send_response(client, &response).await;
+    let (cancel_key, cancel_state) = match &endpoint {
+        Endpoint::Backend(it) => {
+            (it.cancel_key, CancelState::create_direct(it.backend.process.clone()))
+        }
+        Endpoint::Pool(it) => (it.cancel_key, it.cancel_state.clone()),
     };
-    backend.register_client(&server.volume, cancel_key, token.lease.clone());
-    let _registration = service.cancel_keys.add_key(
-        cancel_key,
-        backend.process.clone(),
-        protocol.is_request_held.clone(),
-        request.client_ip,
-    );
-    let _listing = service.open_sessions.add_session(
-        Arc::downgrade(server),
-        &request.branch,
-        &backend.process,
-        cancel_key,
-    );
-    let _session_count = service.metrics.count_session();
+    let is_request_held = protocol.is_request_held.clone();
+    let _registration =
+        service.cancel_keys.add_key(cancel_key, cancel_state, is_request_held, request.client_ip);
     protocol.send_response(client, &response).await?;
+    drop(response);
+    let relay = async {
+        match endpoint {
+            Endpoint::Backend(mut it) => {
+                let stream = it.backend.get_stream();
+                relay_session(client, stream, &lease, token, protocol, MAX_BUFFER_BYTES).await
+            }
+            Endpoint::Pool(it) => {
+                Box::pin(it.relay_client(service, client, &lease, token, protocol)).await
+            }
+        }
+    };
     let wait_for_drain_timeout = async {
-        let error = server.volume.wait_until_fenced().await;
+        let error = lease.server.volume.wait_until_fenced().await;
         time::sleep(DRAIN_TIMEOUT).await;
         error
     };
     tokio::select! {
         biased;
-        result = relay_session(client, backend.get_stream(), &lease, token, protocol) => result,
+        result = relay => result,
         error = wait_for_drain_timeout => Err(error),
         // A WAL sender would delay the shutdown until its client has confirmed all WAL.
         () = lease.wait_for_stop_reason(), if request.is_replication => {
@@ -158,34 +166,42 @@ async fn run_session(
 }
 
 /// Repeats a login that meets the end of its instance, as after the crash of a backend.
-async fn open_session(service: &Arc<Service>, request: &SessionRequest) -> Result<Session> {
+async fn open_session(
+    service: &Arc<Service>,
+    request: &SessionRequest,
+    token: &TokenLease,
+) -> Result<Session> {
     let mut attempt_count = 0;
     loop {
-        let (lease, role, password_origin, permit) = match route_session(service, request).await? {
-            Route::Local { lease, role, password_origin, permit } => {
-                (lease, role, password_origin, permit)
-            }
+        let (lease, authorization, permit) = match route_session(service, request).await? {
+            Route::Local { lease, authorization, permit } => (lease, authorization, permit),
             Route::Remote(session) => return Ok(Session::Remote(session)),
         };
-        let (server, start_time) = (&lease.server, Instant::now());
-        let instance_count = service.registry.count_instances();
-        let descriptors =
-            service.descriptors.acquire_permit(request.branch.tenant_id, instance_count)?;
-        let permits = (permit, descriptors, server.admit_session(request).await?);
-        let login = server.open_client_connection(role, password_origin, request);
-        let result = login.count_as(Stage::Instance).await;
-        // A backend on a fenced volume reports an I/O error, unless it is killed first.
-        let result = server.volume.check_is_unfenced().and(result);
-        let is_unavailable = match &result {
-            Ok(login) => login.is_refused_by_stopping_server(),
-            Err(error) => error.code == ErrorCode::Unavailable,
+        let (server, client) = (&lease.server, (request, token));
+        let result = match permit {
+            Some(permit) => (ClientBackend::open(service, server, client, authorization, permit)
+                .await)
+                .map(|(backend, response)| (Endpoint::Backend(backend), response)),
+            None => (Box::pin(PooledClient::log_in(service, server, client, authorization)).await)
+                .map(|(client, response)| (Endpoint::Pool(client), response)),
+        };
+        let (result, is_unavailable) = match result {
+            Ok((endpoint, response)) => return Ok(Session::Local(lease, endpoint, response)),
+            Err(LoginError::Refused(response)) => {
+                let is_unavailable = is_from_stopping_server(&response);
+                (Ok(Session::Refused(response)), is_unavailable)
+            }
+            Err(LoginError::Failed(error)) => {
+                let is_unavailable = error.code == ErrorCode::Unavailable;
+                (Err(error), is_unavailable)
+            }
         };
         attempt_count += 1;
         if !is_unavailable
             || attempt_count == MAX_LOGIN_ATTEMPTS
             || time::timeout(EXIT_TIMEOUT, lease.wait_for_stop_reason()).await.is_err()
         {
-            return Ok(Session::Local(LocalSession { login: result?, lease, start_time, permits }));
+            return result;
         }
     }
 }
@@ -273,7 +289,10 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         }
         let is_writable = info.snapshot.is_writable && !request.is_replication;
         let role = if is_writable { Role::Owner } else { Role::Reader };
-        let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
+        let permit = match request.is_pooled {
+            true => None,
+            false => Some(service.client.get_tenant_quota(tenant_id).acquire_connection().await?),
+        };
         let token_identity = request.token.as_ref().map(|(_, identity)| *identity);
         let password_origin = format_password_origin(token_identity, &info);
         let acquire_lease = acquire_instance(service, tenant_id, info, request.must_apply_settings);
@@ -282,7 +301,8 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
                 if request.must_publish_verifiers {
                     Box::pin(publish_verifiers(&lease.server)).await?;
                 }
-                return Ok(Route::Local { lease, role, password_origin, permit });
+                let authorization = Authorization { role, password_origin };
+                return Ok(Route::Local { lease, authorization, permit });
             }
             // The instance may have begun to start before a reset that preceded this login.
             Err(Error { code: ErrorCode::HeadMoved | ErrorCode::TimelineReplaced, .. }) => {}

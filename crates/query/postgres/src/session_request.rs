@@ -23,6 +23,8 @@ pub struct SessionRequest {
     pub role_login: Option<RoleLogin>,
     /// Whether the client has sent `replication=database`.
     pub is_replication: bool,
+    /// Whether [`crate::pool`] serves it.
+    pub is_pooled: bool,
     /// Whether the owner must first rewrite the files of [`crate::role_login`].
     pub must_publish_verifiers: bool,
     /// Whether an instance with outdated limits must restart even if it has sessions.
@@ -55,6 +57,7 @@ impl SessionRequest {
             token: None,
             role_login: None,
             is_replication: false,
+            is_pooled: false,
             must_publish_verifiers: false,
             must_apply_settings: false,
             client_ip: None,

@@ -10,6 +10,7 @@ use pagefork_types::{Error, ErrorCode, Result, error};
 
 use crate::{Service, session_request::SessionRequest};
 
+#[derive(Clone)]
 pub struct TokenLease {
     pub lease: Option<(Arc<pagefork_auth::TokenLease>, TokenIdentity)>,
     role_name: Option<String>,

@@ -6,6 +6,8 @@ use pagefork_types::{Result, ensure, error, validate_branch_name};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 pub const DEFAULT_DATABASE: &str = "postgres";
+/// Precedes a user name to select the pooler. No tenant name starts with `_`.
+pub const POOLED_PREFIX: &str = "_pooled~";
 const MAX_ROLE_NAME_BYTES: usize = 63;
 const RESERVED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -18,6 +20,11 @@ pub fn format_url(address: &str, has_tls: bool, tenant_name: &str, branch_name: 
         if has_tls { (":443", "?sslmode=verify-full") } else { (":80", "") };
     let port = if address.contains(':') && !address.ends_with(']') { "" } else { default_port };
     format!("postgresql://{user_name}@{address}{port}/{DEFAULT_DATABASE}{query}")
+}
+
+/// Returns `None` unless `url` is a result of [`format_url`].
+pub fn format_pooled_url(url: &str) -> Option<String> {
+    Some(format!("postgresql://{POOLED_PREFIX}{}", url.strip_prefix("postgresql://")?))
 }
 
 /// Returns the part that selects the branch, and the name of the role if there is one.

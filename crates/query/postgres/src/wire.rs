@@ -17,7 +17,7 @@ const GSS_REQUEST_CODE: u32 = 80_877_104;
 const CLEARTEXT_PASSWORD_CODE: u32 = 3;
 /// PostgreSQL's own limit on a packet. It also bounds the messages that the proxy reads whole.
 const MAX_BODY_BYTES: u32 = 10_000;
-const HEADER_BYTES: usize = 5;
+pub const HEADER_BYTES: usize = 5;
 const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub const BACKEND_KEY_DATA: u8 = b'K';
@@ -71,6 +71,24 @@ fn parse_parameters(bytes: &Bytes) -> Option<Parameters> {
             name => parameters.push((name, read_string()?)),
         }
     }
+}
+
+/// Removes every occurrence, and like PostgreSQL returns the last.
+pub fn remove_parameter(parameters: &mut Parameters, name: &str) -> Option<Bytes> {
+    parameters.extract_if(.., |parameter| parameter.0 == name).last().map(|(_, value)| value)
+}
+
+/// Returns the bytes before and after the first NUL.
+pub fn split_string(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let text = std::ffi::CStr::from_bytes_until_nul(bytes).ok()?.to_bytes();
+    Some((text, &bytes[text.len() + 1..]))
+}
+
+/// Removes the first message from `bytes`, and returns its type and body.
+pub fn split_message<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let &[message_type, ref length @ ..] = bytes.first_chunk::<HEADER_BYTES>()?;
+    let message = bytes.split_off(..=u32::from_be_bytes(*length) as usize)?;
+    Some((message_type, message.get(HEADER_BYTES..)?))
 }
 
 fn create_malformed_error(name: &str) -> Error {

@@ -42,7 +42,10 @@ use crate::{
     cpu_probe::CpuProbe,
     forwarded_writes::Committer,
     machine_load::MachineLoad,
-    memory::{NodeMemory, PAGE_CACHE_PARTS, POSTGRES_PAGE_PARTS, REQUEST_PARTS, SQLITE_PARTS},
+    memory::{
+        NodeMemory, PAGE_CACHE_PARTS, POSTGRES_PAGE_PARTS, POSTGRES_POOL_PARTS, REQUEST_PARTS,
+        SQLITE_PARTS,
+    },
     node_load::NodeLoadSource,
     readiness::Readiness,
     rest::{AuditQueue, DiffRunner, RestState},
@@ -144,6 +147,8 @@ pub async fn start_query_node(
         directory: data_directory.join("postgres"),
         volume_memory_bytes: memory.get_part_bytes(POSTGRES_PAGE_PARTS),
         volume_memory_share: memory.postgres_pages.clone(),
+        pool_memory_bytes: memory.get_part_bytes(POSTGRES_POOL_PARTS),
+        pool_memory_share: memory.postgres_pools.clone(),
     };
     let postgres = PostgresService::new(postgres_config, router, &mut registry);
     let shutdown = ShutdownState::default();

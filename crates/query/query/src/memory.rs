@@ -25,6 +25,7 @@ const RESERVED_PARTS: u64 = 3;
 // The limits of single shares. The account bounds their sum.
 pub const SQLITE_PARTS: u64 = 12;
 pub const POSTGRES_PAGE_PARTS: u64 = 12;
+pub const POSTGRES_POOL_PARTS: u64 = 18;
 pub const REQUEST_PARTS: u64 = 5;
 const STEPS_PER_PART: u64 = 16;
 
@@ -34,6 +35,7 @@ pub struct NodeMemory {
     account: MemoryAccount,
     pub connections: Arc<MemoryShare>,
     pub postgres_pages: Arc<MemoryShare>,
+    pub postgres_pools: Arc<MemoryShare>,
     pub requests: Arc<MemoryShare>,
     pub sqlite: Arc<MemoryShare>,
 }
@@ -65,9 +67,17 @@ fn get_cache_capacity(budget_bytes: u64, max_cache_bytes: u64, granted_bytes: u6
 impl NodeMemory {
     pub fn new(budget_bytes: u64) -> Self {
         let account = MemoryAccount::new(create_limits(budget_bytes));
-        let [connections, postgres_pages, requests, sqlite] =
+        let [connections, postgres_pages, postgres_pools, requests, sqlite] =
             std::array::from_fn(|_| account.create_share());
-        Self { budget_bytes, account, connections, postgres_pages, requests, sqlite }
+        Self {
+            budget_bytes,
+            account,
+            connections,
+            postgres_pages,
+            postgres_pools,
+            requests,
+            sqlite,
+        }
     }
 
     pub fn get_part_bytes(&self, part_count: u64) -> u64 {
@@ -94,6 +104,7 @@ impl Collector for NodeMemory {
         for (name, share) in [
             ("connections", &self.connections),
             ("postgres_pages", &self.postgres_pages),
+            ("postgres_pools", &self.postgres_pools),
             ("requests", &self.requests),
             ("sqlite", &self.sqlite),
         ] {

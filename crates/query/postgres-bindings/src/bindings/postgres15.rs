@@ -2374,6 +2374,12 @@ pub struct LockStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct DeallocateStmt {
+    pub type_: NodeTag,
+    pub name: *mut ::core::ffi::c_char,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ObjectAddress {
     pub classId: Oid,
     pub objectId: Oid,
@@ -3558,6 +3564,8 @@ unsafe extern "C" {
         elevel: ::core::ffi::c_int,
         is_reload: bool,
     ) -> ::core::ffi::c_int;
+    pub fn EstimateGUCStateSpace() -> Size;
+    pub fn SerializeGUCState(maxsize: Size, start_address: *mut ::core::ffi::c_char);
     pub static mut pgWalUsage: WalUsage;
     pub fn AfterTriggerBeginXact();
     pub fn AfterTriggerFireDeferred();
@@ -3666,6 +3674,7 @@ unsafe extern "C" {
         policy_name: *const ::core::ffi::c_char,
         missing_ok: bool,
     ) -> Oid;
+    pub fn DropPreparedStatement(stmt_name: *const ::core::ffi::c_char, showError: bool);
     pub fn get_role_password(
         role: *const ::core::ffi::c_char,
         logdetail: *mut *const ::core::ffi::c_char,

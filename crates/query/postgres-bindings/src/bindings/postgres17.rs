@@ -2423,6 +2423,14 @@ pub struct LockStmt {
 }
 #[repr(C)]
 #[derive(Copy, Clone)]
+pub struct DeallocateStmt {
+    pub type_: NodeTag,
+    pub name: *mut ::core::ffi::c_char,
+    pub isall: bool,
+    pub location: ParseLoc,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
 pub struct ObjectAddress {
     pub classId: Oid,
     pub objectId: Oid,
@@ -3704,6 +3712,8 @@ unsafe extern "C" {
         elevel: ::core::ffi::c_int,
         is_reload: bool,
     ) -> ::core::ffi::c_int;
+    pub fn EstimateGUCStateSpace() -> Size;
+    pub fn SerializeGUCState(maxsize: Size, start_address: *mut ::core::ffi::c_char);
     pub static mut debug_query_string: *const ::core::ffi::c_char;
     pub static mut ProcessUtility_hook: ProcessUtility_hook_type;
     pub fn standard_ProcessUtility(
@@ -3743,6 +3753,7 @@ unsafe extern "C" {
         policy_name: *const ::core::ffi::c_char,
         missing_ok: bool,
     ) -> Oid;
+    pub fn DropPreparedStatement(stmt_name: *const ::core::ffi::c_char, showError: bool);
     pub fn get_role_password(
         role: *const ::core::ffi::c_char,
         logdetail: *mut *const ::core::ffi::c_char,

@@ -8,7 +8,7 @@ use std::{
 
 use libc::EOF;
 
-use super::{early_cancellation, vacuum_warnings::is_notice_suppressed};
+use super::{early_cancellation, pooling, vacuum_warnings::is_notice_suppressed};
 use crate::{bindings::*, global::Global, memory_budget};
 
 const MESSAGE_HEADER_BYTES: usize = 5;
@@ -46,6 +46,9 @@ unsafe extern "C" fn put_whole_message(
     if message_type as u8 == b'Z' {
         early_cancellation::end_request();
         memory_budget::release_freed_memory();
+        if *body as u8 == b'I' {
+            pooling::report_state();
+        }
     }
     let message_bytes = MESSAGE_HEADER_BYTES + body_bytes;
     if BUFFERED_BYTES.get() + message_bytes > SEND_BUFFER_BYTES && flush() != 0 {

@@ -17,6 +17,7 @@ mod message_boundaries;
 mod page_pruning;
 mod password_origins;
 mod passwords;
+mod pooling;
 mod publications;
 mod raw_xml;
 mod read_only;
@@ -64,6 +65,7 @@ pub unsafe fn install_hooks() {
     read_only::define_setting();
     slot_access::define_setting();
     passwords::define_settings();
+    pooling::define_setting();
 }
 
 /// Runs in each new process. Recovery needs twice the memory for a WAL record that its writer did.
@@ -184,6 +186,7 @@ unsafe extern "C" fn process_utility(
     early_cancellation::check_cancellation();
     let command = get_command_name(statement);
     let execute = || page_pruning::run_command(command, execute);
+    let execute = || pooling::run_command((*statement).utilityStmt, command, execute);
     if bulk_writes::handle_persist_request((*statement).utilityStmt) {
         return;
     }
@@ -191,7 +194,7 @@ unsafe extern "C" fn process_utility(
         return read_only::run_command(command, execute);
     }
     if import_commands::handle_command(command, text, context) {
-        return;
+        return pooling::record_permanent_state();
     }
     if context != PROCESS_UTILITY_SUBCOMMAND {
         storage_quota::check_command(statement);
@@ -229,6 +232,7 @@ unsafe extern "C" fn handle_object_access(
 ) {
     if access == OAT_FUNCTION_EXECUTE {
         extensions::check_function(object_id);
+        pooling::record_function_call(object_id);
     }
     match (access, class_id) {
         (OAT_FUNCTION_EXECUTE, _) if read_only::is_read_only() => {

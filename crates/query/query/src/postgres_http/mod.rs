@@ -1,4 +1,5 @@
-//! `POST /sql`, the HTTP protocol of `@neondatabase/serverless`. Each request is one session and one transaction.
+//! `POST /sql`, the HTTP protocol of `@neondatabase/serverless`. Each request is one pooled session and one
+//! transaction.
 
 mod password_hashing;
 mod request;
@@ -15,6 +16,7 @@ use axum::{
     routing::post,
 };
 use pagefork_auth::parse_bearer_token;
+use pagefork_postgres::POOLED_PREFIX;
 use pagefork_sqlite::Permit;
 use pagefork_types::{TenantId, error};
 use tokio::io::DuplexStream;
@@ -151,8 +153,10 @@ async fn open_session(
     let settings = Vec::from_iter(
         url.query_pairs().filter(|(name, _)| matches!(&**name, "options" | "application_name")),
     );
+    let user = user.strip_prefix(POOLED_PREFIX).unwrap_or(&user);
+    let pooled_user = format!("{POOLED_PREFIX}{user}");
     let mut parameters =
-        vec![("user", &*user), ("database", &*database), ("client_encoding", "UTF8")];
+        vec![("user", &*pooled_user), ("database", &*database), ("client_encoding", "UTF8")];
     parameters.extend(settings.iter().map(|(name, value)| (&**name, &**value)));
     // The server checks the user name before it asks for a password.
     let source = (user.split('~').next().unwrap_or_default().to_owned(), client_ip);

@@ -340,15 +340,17 @@ async fn append_branch_record(
 }
 
 pub(super) fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> Branch {
+    let url = context.format_branch_url(
+        info.tenant_id,
+        tenant,
+        &info.name,
+        info.engine,
+        info.has_nested_name,
+    );
     Branch {
         id: info.id.0,
-        url: context.format_branch_url(
-            info.tenant_id,
-            tenant,
-            &info.name,
-            info.engine,
-            info.has_nested_name,
-        ),
+        pooled_url: pagefork_postgres::format_pooled_url(&url),
+        url,
         name: info.name,
         tenant_id: info.tenant_id.0,
         timeline_id: info.timeline_id.0,

@@ -17,14 +17,19 @@ pub struct UrlCommand {
     /// PostgreSQL: the database to connect to.
     #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     database: Option<String>,
+    /// PostgreSQL: share server processes with other clients between transactions.
+    #[arg(long)]
+    pooled: bool,
 }
 
 impl UrlCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
-        let mut url = client.get_branch(&self.tenant, &self.branch).await?.url;
+        let branch = client.get_branch(&self.tenant, &self.branch).await?;
+        let mut url = branch.pooled_url.filter(|_| self.pooled).unwrap_or(branch.url);
         ensure!(
-            is_postgres_url(&url) || (self.role.is_none() && self.database.is_none()),
-            "--role and --database apply only to a PostgreSQL tenant"
+            is_postgres_url(&url)
+                || (self.role.is_none() && self.database.is_none() && !self.pooled),
+            "--role, --database and --pooled apply only to a PostgreSQL tenant"
         );
         if let Some(role) = &self.role {
             let (user, location) = url.split_once('@').context("the URL has no user name")?;
