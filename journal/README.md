@@ -86,6 +86,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [Pinned forks](decisions/pinned-forks.md)
 - [Keeping a deposed PostgreSQL owner from answering](decisions/postgres-stale-reads.md)
 - [Cloning PostgreSQL instances from a zygote](decisions/postgres-zygotes.md)
+- [Neon's API](decisions/neon-api.md)
 - [One memory account for a query node](decisions/query-memory-account.md)
 - [Quotas and fairness on the log](decisions/quotas.md)
 - [Moving segments and partitions](decisions/rebalancing.md)

@@ -32,6 +32,7 @@ mod log_outages;
 mod logical_replication;
 mod logs;
 mod neighbors;
+mod neon_api;
 mod passwords;
 mod pinned_branches;
 mod pool;
@@ -351,6 +352,9 @@ fn main() -> ExitCode {
         spilling::leave_the_disk_reserve_free: [15],
         spilling::expect_failure_one_tenant_takes_all_temporary_space: [18],
         start_placement::start_on_a_peer_while_local_starts_wait: [15],
+        neon_api::preserve_the_data_of_a_restored_branch: [18],
+        neon_api::run_neonctl: [18],
+        neon_api::serve_the_create_branch_action: [18],
         pool::run_an_application_as_its_role_on_a_fork: [15, 18],
         pool::separate_the_state_of_clients: [15, 18],
         pool::keep_a_backend_with_session_objects: [15, 18],

@@ -7,5 +7,5 @@ mod row_comparison;
 mod sqlite;
 
 pub use memory_limit::MemoryLimit;
-pub use postgres::diff_postgres_databases;
+pub use postgres::{describe_postgres_schema, diff_postgres_databases};
 pub use sqlite::diff_sqlite_branch;

@@ -119,8 +119,8 @@ fn deserialize_true<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, 
 }
 
 /// Distinguishes a field that is `null` (`Some(None)`) from one that is absent (`None`).
-fn deserialize_nullable<'de, D: Deserializer<'de>>(
+pub fn deserialize_nullable<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
-) -> Result<Option<Option<u64>>, D::Error> {
+) -> Result<Option<Option<T>>, D::Error> {
     Option::deserialize(deserializer).map(Some)
 }

@@ -206,6 +206,24 @@ impl TokenSigner {
         Ok(self.sign_claims(&Claims { grant, expiry_seconds: None }, self.find_key(key_id)?))
     }
 
+    /// Returns the tenant tokens that begin with `unsigned_token`, whether or not they were issued. There are
+    /// several if a restore has imported a key with the same ID. They must never be sent to a client.
+    pub fn complete_token(&self, unsigned_token: &str) -> Vec<String> {
+        let key_id = parse_key_id(&format!("{unsigned_token}."));
+        let keys = self.keys.keys.iter().filter(|key| {
+            Some(key.get_original_id()) == key_id
+                && (key.kind == KeyKind::Signing || key.kind.is_imported())
+        });
+        let add_signature = |key| {
+            let secret =
+                EncodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
+            let signature =
+                jsonwebtoken::crypto::sign(unsigned_token.as_bytes(), &secret, Algorithm::HS256);
+            Some(format!("{unsigned_token}.{}", signature.ok()?))
+        };
+        keys.filter_map(add_signature).collect()
+    }
+
     fn find_key(&self, key_id: u64) -> Result<&TokenKey> {
         (self.keys.keys.iter().find(|key| key.id == key_id))
             .filter(|key| key.kind != KeyKind::RevokedAdmin)
@@ -303,6 +321,19 @@ mod tests {
             signer.verify_token(&signer.create_admin_token()).unwrap().claims.grant,
             Grant::Admin
         );
+    }
+
+    #[test]
+    fn complete_only_tokens_of_signing_keys() {
+        let complete_token = |signer: &TokenSigner, token: &str| {
+            signer.complete_token(token.rsplit_once('.').unwrap().0)
+        };
+        let mut signer = create_signer("a");
+        let tenant_token = signer.create_tenant_token(create_grant(), None).0;
+        assert_eq!(complete_token(&signer, &tenant_token), [&*tenant_token]);
+        assert!(complete_token(&signer, &signer.create_admin_token()).is_empty());
+        signer.keys.keys.iter_mut().for_each(|key| key.kind = KeyKind::RevokedAdmin);
+        assert!(complete_token(&signer, &tenant_token).is_empty());
     }
 
     #[test]

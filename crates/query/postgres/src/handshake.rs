@@ -18,7 +18,10 @@ use crate::{
     role_login::authenticate_role,
     session::serve_session,
     session_request::SessionRequest,
-    user_name::{DEFAULT_DATABASE, POOLED_PREFIX, parse_user_name, split_role_name},
+    token_login::{TokenLogin, remove_endpoint_option, request_token},
+    user_name::{
+        DEFAULT_DATABASE, POOLED_PREFIX, TOKEN_ROLE_PREFIX, parse_user_name, split_role_name,
+    },
     wire::{self, Packet, Parameters, remove_parameter, send_bytes},
 };
 
@@ -90,9 +93,8 @@ async fn authenticate_client(
 ) -> Result<SessionRequest> {
     let user_name = remove_parameter(&mut parameters, "user").unwrap_or_default();
     let pooled_name = user_name.strip_prefix(POOLED_PREFIX.as_bytes());
-    let is_pooled = pooled_name.is_some();
     let (branch_selector, role_name) = split_role_name(pooled_name.unwrap_or(&user_name))?;
-    let (tenant_name, branch_name) = parse_user_name(branch_selector)?;
+    let is_pooled = remove_endpoint_option(&mut parameters) || pooled_name.is_some();
     // libpq's default database name is the user name.
     let database = remove_parameter(&mut parameters, "database")
         .filter(|name| !name.is_empty() && *name != user_name)
@@ -127,14 +129,17 @@ async fn authenticate_client(
     if minor_version > 0 || !options.is_empty() {
         send_bytes(stream, &wire::encode_version_negotiation(&options)).await?;
     }
-    let (branch, token, role_login) = if let Some(role_name) = role_name {
+    let token_role = role_name.and_then(|name| name.strip_prefix(TOKEN_ROLE_PREFIX));
+    let (branch, token, role_login) = if let (Some(role_name), None) = (role_name, token_role) {
+        let (tenant_name, branch_name) = parse_user_name(branch_selector)?;
         let names = (tenant_name, branch_name.as_str(), role_name);
         let (branch, token, login) =
             Box::pin(authenticate_role(service, stream, client_ip, names)).await?;
         (branch, token, Some(login))
     } else {
-        let token = request_token(stream).await?;
-        let access = service.authenticator.authenticate(Some(&token), tenant_name).await?;
+        let TokenLogin { tenant_name, branch_name, token } =
+            request_token(service, stream, client_ip, branch_selector, token_role).await?;
+        let access = service.authenticator.authenticate(Some(&token), &tenant_name).await?;
         let (tenant_id, principal) = (access.tenant_id, access.principal);
         let key_id = service.authenticator.get_key(Some(&token))?.id;
         let token = (token, TokenIdentity { principal, key_id });
@@ -163,12 +168,4 @@ fn mentions_verifier(text: &Bytes) -> bool {
     let letters = text.iter().filter(|byte| byte.is_ascii_alphabetic());
     String::from_iter(letters.map(|byte| char::from(byte.to_ascii_lowercase())))
         .contains("pageforkloginverifier")
-}
-
-async fn request_token(stream: &mut Box<dyn Stream>) -> Result<String> {
-    send_bytes(stream, &wire::encode_password_request()).await?;
-    let (message_type, body) = wire::read_message(stream).await?;
-    ensure!(message_type == wire::PASSWORD_MESSAGE, InvalidArgument, "expected a password message");
-    let password = body.strip_suffix(b"\0").unwrap_or(&body);
-    Ok(String::from_utf8_lossy(password).trim().to_owned())
 }

@@ -54,6 +54,7 @@ mod start_queue;
 mod templates;
 mod tenant;
 mod token_lease;
+mod token_login;
 mod unlogged_conversion;
 mod user_name;
 mod verifier_publication;
@@ -108,7 +109,8 @@ pub use crate::{
     open_sessions::{BackendReport, ListBackends, TerminateBackend},
     options::PostgresOptions,
     server::can_read_verifiers,
-    user_name::{POOLED_PREFIX, format_pooled_url},
+    token_login::{ENDPOINT_OPTION, OWNER_USER_NAMES},
+    user_name::{POOLED_PREFIX, TOKEN_ROLE_PREFIX, format_pooled_url},
 };
 
 /// The first byte that a client sends without TLS: the high byte of a length. No HTTP method and no

@@ -8,6 +8,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 pub const DEFAULT_DATABASE: &str = "postgres";
 /// Precedes a user name to select the pooler. No tenant name starts with `_`.
 pub const POOLED_PREFIX: &str = "_pooled~";
+/// See [`crate::token_login`].
+pub const TOKEN_ROLE_PREFIX: &str = "pagefork_token_";
 const MAX_ROLE_NAME_BYTES: usize = 63;
 const RESERVED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -32,7 +34,8 @@ pub fn split_role_name(user_name: &[u8]) -> Result<(&[u8], Option<&str>)> {
     let parts = str::from_utf8(user_name).ok().and_then(|text| text.split_once("~~"));
     let Some((prefix, role_name)) = parts else { return Ok((user_name, None)) };
     ensure!(
-        (1..=MAX_ROLE_NAME_BYTES).contains(&role_name.len()),
+        (1..=MAX_ROLE_NAME_BYTES).contains(&role_name.len())
+            || role_name.starts_with(TOKEN_ROLE_PREFIX),
         InvalidArgument,
         "ROLE in the user name TENANT~BRANCH~~ROLE must have 1 to {MAX_ROLE_NAME_BYTES} bytes"
     );

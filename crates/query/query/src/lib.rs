@@ -74,6 +74,8 @@ pub struct QueryConfig {
     pub bulk_runtime: tokio::runtime::Handle,
     pub postgres: PostgresOptions,
     pub run_diff_job: DiffFunction,
+    /// It is injected like `run_diff_job`.
+    pub create_neon_router: fn(LocalConnector) -> axum::Router,
 }
 
 /// Registers the node's RPC routes and starts to serve HTTP.
@@ -100,6 +102,7 @@ pub async fn start_query_node(
         bulk_runtime,
         postgres,
         run_diff_job,
+        create_neon_router,
     } = config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
 
@@ -227,13 +230,14 @@ pub async fn start_query_node(
         password_hasher: Arc::new(postgres_http::PasswordHasher::new()),
         memory_limiter: hrana.get_memory_limiter(),
     };
-    diff_runner.connector.get_or_init(|| LocalConnector {
+    let connector = diff_runner.connector.get_or_init(|| LocalConnector {
         runtime: tokio::runtime::Handle::current(),
         router: routes.clone(),
         hrana,
         postgres: postgres.clone(),
     });
     let routes = routes
+        .merge(create_neon_router(connector.clone()))
         .merge(postgres_tunnel::create_router(postgres_routes.clone()))
         .merge(postgres_http::create_router(postgres_routes));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));

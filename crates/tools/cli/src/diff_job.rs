@@ -2,23 +2,11 @@
 
 use anyhow::{Result, bail};
 use pagefork_diff::MemoryLimit;
-use pagefork_query::{DiffJob, DiffResult, LocalConnector};
-use pagefork_sdk::{ApiClient, ApiError, BranchDiff, ErrorBody, LocalTransport, StatusCode};
-use tokio::{io::DuplexStream, runtime::Handle};
+use pagefork_query::{DiffJob, DiffResult};
+use pagefork_sdk::{ApiError, BranchDiff, ErrorBody, StatusCode};
+use tokio::runtime::Handle;
 
-use crate::client_commands::branch_diff::compute_diff;
-
-struct NodeTransport(LocalConnector);
-
-impl LocalTransport for NodeTransport {
-    fn connect_http(&self) -> DuplexStream {
-        self.0.connect_http()
-    }
-
-    fn connect_postgres(&self) -> DuplexStream {
-        self.0.connect_postgres()
-    }
-}
+use crate::{client_commands::branch_diff::compute_diff, local_client::create_local_client};
 
 pub fn run_diff_job(job: DiffJob) -> DiffResult {
     Handle::current().block_on(compare_branches(job)).map_err(|error| {
@@ -34,8 +22,7 @@ pub fn run_diff_job(job: DiffJob) -> DiffResult {
 }
 
 async fn compare_branches(job: DiffJob) -> Result<BranchDiff> {
-    let client = ApiClient::new("http://localhost", &job.token)?
-        .with_local_transport(NodeTransport(job.connector))?;
+    let client = create_local_client(job.connector, "localhost", &job.token)?;
     let interruption = async {
         job.cancellation.cancelled().await;
         bail!("the client has disconnected")

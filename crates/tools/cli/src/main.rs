@@ -4,6 +4,7 @@ mod client_commands;
 mod cluster_command;
 mod diff_job;
 mod help;
+mod local_client;
 mod memory;
 mod node_command;
 mod node_operations;

@@ -119,6 +119,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 bulk_runtime: environment.get_bulk_runtime(),
                 postgres: options.postgres,
                 run_diff_job: crate::diff_job::run_diff_job,
+                create_neon_router: crate::local_client::create_neon_router,
             };
             let query_node = start_node(environment, listener, config, async |context, router| {
                 exit_on_unsupported_version(context.cluster.clone());

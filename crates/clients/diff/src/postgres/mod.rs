@@ -88,6 +88,21 @@ pub async fn diff_postgres_databases(
     Ok(diff)
 }
 
+/// Returns the definition of each object below a heading, ordered by type and name.
+pub async fn describe_postgres_schema(
+    client: &ApiClient,
+    url: &str,
+    limit: MemoryLimit,
+) -> Result<String> {
+    let session = client.connect_postgres(url).await.map_err(convert_error)?;
+    let (objects, _) = read_schema(&session, true, limit).await?;
+    let mut entries = Vec::from_iter(objects.into_iter().map(|object| {
+        format!("-- {} {}\n{}\n\n", object.object_type, object.name, object.definition)
+    }));
+    entries.sort_unstable();
+    Ok(entries.concat())
+}
+
 /// Returns a disjunct that holds if `column` differs from its initial value.
 fn format_update_condition(column: &Column) -> String {
     let name = &column.quoted_name;

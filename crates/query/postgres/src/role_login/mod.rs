@@ -83,11 +83,7 @@ pub async fn authenticate_role(
     client_ip: IpAddr,
     (tenant_name, branch_name, role_name): (&str, &str, &str),
 ) -> Result<(BranchAddress, Option<(String, TokenIdentity)>, RoleLogin)> {
-    let certificate_hash = service.certificate.as_ref().and_then(|it| it.get_channel_binding());
-    send_challenge(stream, SASL_CODE, &format_mechanisms(certificate_hash.is_some())).await?;
-    let response = read_response(stream).await?;
-    let (mechanism, message) = parse_initial_response(&response)
-        .ok_or_else(|| error!(InvalidArgument, "the SASLInitialResponse is malformed"))?;
+    let first_message = FirstMessage::request(service, stream).await?;
 
     let RoleLogins { failure_limit, lookup_limit, known_sources, mock_secret } =
         &service.role_logins;
@@ -108,13 +104,8 @@ pub async fn authenticate_role(
         account.as_ref().and_then(|(_, it)| Verifier::parse(&it.verifier)).unwrap_or_else(|| {
             Verifier::create_mock(mock_secret, format!("{tenant_name}~{role_name}").as_bytes())
         });
-    let nonce: [u8; 18] = rand::random();
-    let exchange =
-        Exchange::begin(verifier, certificate_hash.as_deref(), mechanism, message, &nonce)?;
-    send_challenge(stream, SASL_CONTINUE_CODE, &exchange.server_first_message).await?;
-
-    let response = read_response(stream).await?;
-    let check_password = || exchange.verify_proof(&String::from_utf8_lossy(&response));
+    let (exchange, proof) = first_message.request_proof(stream, verifier).await?;
+    let check_password = || exchange.verify_proof(&proof);
     let verifier_text = account.as_ref().map(|(_, it)| it.verifier.clone()).unwrap_or_default();
     let signature = failure_limit
         .run_attempt(tenant_name, role_name, verifier_text, client_ip, check_password)
@@ -140,6 +131,68 @@ pub async fn authenticate_role(
     }
     send_challenge(stream, SASL_FINAL_CODE, &signature).await?;
     Ok((branch, token, RoleLogin { role_name: role_name.into(), verifier: password.verifier }))
+}
+
+/// Runs the SASL exchange, except for `AuthenticationOk`, and returns the token that begins with `unsigned_token`
+/// if the client has it. A token cannot be guessed, so the limit of failures only bounds their CPU time.
+pub async fn verify_token_proof(
+    service: &Service,
+    stream: &mut Box<dyn Stream>,
+    client_ip: IpAddr,
+    (tenant_name, unsigned_token): (&str, &str),
+) -> Result<String> {
+    let (authenticator, logins) = (&service.authenticator, &service.role_logins);
+    let first_message = FirstMessage::request(service, stream).await?;
+    let verifier = Verifier::create_mock(&logins.mock_secret, unsigned_token.as_bytes());
+    let (mut exchange, proof) = first_message.request_proof(stream, verifier).await?;
+    let tenant_id = authenticator.get_cached_tenant_id(tenant_name);
+    let source = (tenant_name.to_owned(), unsigned_token.to_owned(), client_ip);
+    let is_known = || logins.known_sources.get(&source).is_some();
+    let lookup_permit = logins.lookup_limit.acquire_permit(tenant_id, client_ip, is_known).await?;
+    authenticator.wait_for_keys(Some(&format!("{unsigned_token}."))).await?;
+    let tokens = authenticator.get_signer().complete_token(unsigned_token);
+    for token in tokens {
+        exchange.set_password(&token);
+        let Some(signature) = exchange.verify_proof(&proof)? else { continue };
+        if let Some(permit) = lookup_permit {
+            permit.refund_lookup();
+            logins.known_sources.insert(source, ());
+        }
+        return send_challenge(stream, SASL_FINAL_CODE, &signature).await.map(|()| token);
+    }
+    Err(error!(Unauthenticated, "the password is not the valid token that the user name describes"))
+}
+
+/// A client's `SASLInitialResponse`.
+struct FirstMessage {
+    certificate_hash: Option<Vec<u8>>,
+    mechanism: String,
+    text: String,
+}
+
+impl FirstMessage {
+    async fn request(service: &Service, stream: &mut Box<dyn Stream>) -> Result<Self> {
+        let certificate_hash = service.certificate.as_ref().and_then(|it| it.get_channel_binding());
+        send_challenge(stream, SASL_CODE, &format_mechanisms(certificate_hash.is_some())).await?;
+        let response = read_response(stream).await?;
+        let (mechanism, text) = parse_initial_response(&response)
+            .ok_or_else(|| error!(InvalidArgument, "the SASLInitialResponse is malformed"))?;
+        Ok(Self { certificate_hash, mechanism: mechanism.into(), text: text.into() })
+    }
+
+    /// Also returns the client's final message.
+    async fn request_proof(
+        self,
+        stream: &mut Box<dyn Stream>,
+        verifier: Verifier,
+    ) -> Result<(Exchange, String)> {
+        let (Self { certificate_hash, mechanism, text }, nonce) =
+            (self, rand::random::<[u8; 18]>());
+        let exchange =
+            Exchange::begin(verifier, certificate_hash.as_deref(), &mechanism, &text, &nonce)?;
+        send_challenge(stream, SASL_CONTINUE_CODE, &exchange.server_first_message).await?;
+        Ok((exchange, String::from_utf8_lossy(&read_response(stream).await?).into_owned()))
+    }
 }
 
 async fn find_password(

@@ -1,6 +1,6 @@
 //! The server's side of SCRAM-SHA-256 (RFC 5802 and RFC 7677), without I/O.
 
-use aws_lc_rs::{constant_time, digest, hmac};
+use aws_lc_rs::{constant_time, digest, hmac, pbkdf2};
 use base64::{Engine, prelude::BASE64_STANDARD as BASE64};
 use pagefork_types::{Result, ensure, error};
 
@@ -110,6 +110,24 @@ impl Exchange {
             expected_attributes: format!("c={binding},{nonce}"),
             verifier,
         })
+    }
+
+    /// Replaces the keys of a mock verifier. `password` must be ASCII, which SASLprep does not change.
+    pub fn set_password(&mut self, password: &str) {
+        let (verifier, mut salted_password) = (&mut self.verifier, Key::default());
+        let iteration_count = DEFAULT_ITERATION_COUNT.try_into().expect("it is not zero");
+        pbkdf2::derive(
+            pbkdf2::PBKDF2_HMAC_SHA256,
+            iteration_count,
+            &verifier.salt,
+            password.as_bytes(),
+            &mut salted_password,
+        );
+        let client_key = compute_hmac(&salted_password, b"Client Key");
+        verifier
+            .stored_key
+            .copy_from_slice(digest::digest(&digest::SHA256, client_key.as_ref()).as_ref());
+        verifier.server_key.copy_from_slice(compute_hmac(&salted_password, b"Server Key").as_ref());
     }
 
     /// Returns the server's final message, or `None` if the password is wrong.
