@@ -21,6 +21,9 @@ use crate::{
     },
 };
 
+/// The event of a commit with more pages reports one range that covers them.
+pub const MAX_EVENT_PAGE_COUNT: usize = 1024;
+
 pub use self::lock_owner::LockOwner;
 
 /// A lock that is not renewed for this long passes to the next waiter.

@@ -15,6 +15,10 @@ use smallvec::SmallVec;
 const MAX_ANCESTOR_VISITS: usize = 64;
 /// Range changes are searched linearly, so a timeline with more of them starts a new interval.
 const MAX_RANGE_CHANGES: usize = 64;
+/// A committer records a shorter range as single pages.
+const MIN_NARROWED_RANGE_PAGES: usize = 1024;
+/// It keeps the log's ranges of a commit that would add more.
+const MAX_NARROWED_PAGES: usize = 65_536;
 const MAX_SEARCHED_PAGES: usize = 16_384;
 const TIMELINE_SIZE_BYTES: usize = 320;
 const PAGE_CHANGE_SIZE_BYTES: usize = 48;
@@ -213,6 +217,30 @@ impl ChangeIndex {
                 return;
             }
         };
+        self.insert_timeline(timeline_id, changes);
+    }
+
+    /// Replaces the ranges of the commit at `lsn` with `ranges`, which must contain every page that it has changed. Does
+    /// nothing unless that is the timeline's last known commit.
+    pub fn narrow_last_commit(&mut self, timeline_id: TimelineId, lsn: Lsn, ranges: &[PageRange]) {
+        let (long_ranges, short_ranges): (Vec<_>, Vec<_>) =
+            ranges.iter().cloned().partition(|range| range.len() >= MIN_NARROWED_RANGE_PAGES);
+        let is_last = |changes: &TimelineChanges| changes.start_lsn < lsn && changes.end_lsn == lsn;
+        if !self.timelines.get(&timeline_id).is_some_and(is_last)
+            || short_ranges.iter().map(PageRange::len).sum::<usize>() > MAX_NARROWED_PAGES
+        {
+            return;
+        }
+        let mut changes = self.remove_timeline(timeline_id).expect("the timeline is known");
+        changes.ranges.retain(|(_, range_lsn)| *range_lsn != lsn);
+        changes.ranges.extend(long_ranges.into_iter().map(|range| (range, lsn)));
+        for page_number in short_ranges.into_iter().flatten() {
+            let lsns = changes.pages.entry(page_number).or_default();
+            if lsns.last() != Some(&lsn) {
+                lsns.push(lsn);
+                changes.page_change_count += 1;
+            }
+        }
         self.insert_timeline(timeline_id, changes);
     }
 
@@ -444,9 +472,18 @@ mod tests {
                     let range = page_number..if kind == 1 { PAGE_COUNT as u32 } else { page_number + 1 };
                     state[range.start as usize..range.end as usize].fill(lsn);
                     timeline.states.push((lsn, state));
-                    let (pages, ranges) =
-                        if kind == 1 { (Default::default(), vec![range]) } else { (range.collect(), vec![]) };
+                    // The log reports a large commit imprecisely, and its writer corrects that.
+                    let is_large = kind == 3 && delivery > 0;
+                    let (pages, ranges) = match kind {
+                        1 => (Default::default(), vec![range.clone()]),
+                        _ if is_large => (Default::default(), vec![0..PAGE_COUNT as u32]),
+                        _ => (range.clone().collect(), vec![]),
+                    };
                     events.push(TimelineEvent::Committed { timeline_id: timeline.link.id, base_lsn, lsn, pages, ranges });
+                    if is_large {
+                        index.apply_event(events.last().unwrap().clone(), |_| ());
+                        index.narrow_last_commit(timeline.link.id, lsn, &[range]);
+                    }
                 }
                 if !(has_missing_events && delivery == 0) {
                     index.apply_event(events.last().unwrap().clone(), |_| ());

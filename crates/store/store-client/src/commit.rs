@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use pagefork_protocol::{
+    lookup::MAX_EVENT_PAGE_COUNT,
     lookup::SnapshotInfo,
     quota::Rate,
     record::{
@@ -36,6 +37,8 @@ const FULL_CHUNK_BYTES: usize = 256 * 1024;
 const MIN_DIRECT_STAGE_BYTES: u64 = 8 << 20;
 /// The first pages of a commit enter the cache; those of a bulk load would only evict others.
 const MAX_CACHED_PAGES: usize = 2048;
+/// Bounds the memory with which a commit remembers its page numbers.
+const MAX_WRITTEN_RANGE_COUNT: usize = 32_768;
 /// Half of a turn in the write queue.
 const MAX_SPECULATIVE_QUOTA_DELAY: Duration = Duration::from_millis(25);
 
@@ -51,6 +54,10 @@ pub struct CommitBuilder {
     /// The pages of the commit record itself, which may be deltas.
     inline_pages: PageBatchBuilder,
     cached_pages: Vec<(PageNumber, Bytes)>,
+    /// The staged pages whose previous versions are cached, and which therefore enter the cache too.
+    cached_staged_pages: Vec<(PageNumber, Bytes)>,
+    /// Every page of the commit. Once there are too many ranges, the last one also covers other pages.
+    written_ranges: Vec<PageRange>,
     /// Once `inline_pages` is full, the remaining pages are staged as images.
     chunk_pages: PageBatchBuilder,
     stage: Option<Box<StageWriter>>,
@@ -86,6 +93,8 @@ impl CommitBuilder {
             min_page_number: 0,
             inline_pages: PageBatchBuilder::default(),
             cached_pages: Vec::new(),
+            cached_staged_pages: Vec::new(),
+            written_ranges: Vec::new(),
             chunk_pages: PageBatchBuilder::default(),
             idempotency_key: None,
             forwarded_result: None,
@@ -157,6 +166,13 @@ impl CommitBuilder {
         if self.inline_pages.get_size_bytes() >= FULL_BATCH_BYTES {
             self.chunk_pages.add_page(tenant_id, page_number, &page, None);
             self.staged_page_count += 1;
+            if self.cached_staged_pages.len() < MAX_CACHED_PAGES
+                && page_number < self.base.get_info().attributes.page_count
+                && self.base.get_cache_entry(page_number).is_some()
+            {
+                self.cached_staged_pages.push((page_number, page));
+            }
+            self.record_written_page(page_number);
             if self.chunk_pages.get_size_bytes() >= FULL_CHUNK_BYTES {
                 self.send_chunk().await?;
             }
@@ -167,6 +183,7 @@ impl CommitBuilder {
         let base_page = has_base.then(|| self.base.get_cached_page(page_number)).flatten();
         if base_page.as_ref() != Some(&page) {
             self.inline_pages.add_page(tenant_id, page_number, &page, base_page.as_deref());
+            self.record_written_page(page_number);
             if self.cached_pages.len() < MAX_CACHED_PAGES {
                 self.cached_pages.push((page_number, page));
             }
@@ -184,9 +201,20 @@ impl CommitBuilder {
         for (page_number, page) in (first_number..).zip(pages.chunks(page_size)) {
             self.chunk_pages.add_page(self.base.get_tenant_id(), page_number, page, None);
             self.staged_page_count += 1;
+            self.record_written_page(page_number);
         }
         self.early_chunk_starts.insert(first_number);
         self.send_chunk().await
+    }
+
+    fn record_written_page(&mut self, page_number: PageNumber) {
+        let is_full = self.written_ranges.len() == MAX_WRITTEN_RANGE_COUNT;
+        match self.written_ranges.last_mut() {
+            Some(range) if is_full || range.end == page_number => {
+                *range = range.start.min(page_number)..range.end.max(page_number + 1)
+            }
+            _ => self.written_ranges.push(page_number..page_number + 1),
+        }
     }
 
     /// Builds on a later commit of the same timeline. The commits in between must not have changed any
@@ -223,6 +251,14 @@ impl CommitBuilder {
 
         let base = self.base.clone();
         let SnapshotState { client, tenant_id, view, info } = &*base.0;
+        // The log reports the pages of a large commit as one range, which would outdate the cached pages between them.
+        // So would too many ranges, of which each discard is one.
+        let has_ranges = self.stage.is_some()
+            || self.cached_pages.len() > MAX_EVENT_PAGE_COUNT
+            || !self.discards.is_empty();
+        let truncated_range = attributes.page_count..info.attributes.page_count;
+        let changed_ranges = has_ranges
+            .then(|| [&self.discards[..], &self.written_ranges, &[truncated_range]].concat());
         let record = Commit {
             timeline_id: info.timeline.id,
             base_lsn: info.lsn,
@@ -263,6 +299,16 @@ impl CommitBuilder {
                 .inspect(|_| stage.mark_committed())?,
             None => result?,
         };
+        for (page_number, page) in self.cached_staged_pages {
+            let position = PagePosition { timeline_id: info.timeline.id, lsn, page_number };
+            client
+                .0
+                .cache
+                .insert((*tenant_id, position), CachedPage::new(info.engine, &page, None));
+        }
+        if let Some(ranges) = changed_ranges {
+            client.0.views.narrow_last_commit(view, info.timeline.id, lsn, &ranges);
+        }
         Ok(Snapshot::new(SnapshotState {
             client: client.clone(),
             tenant_id: *tenant_id,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use pagefork_protocol::lookup::{SegmentInfo, TenantUpdate, TimelineEvent, WrittenPages};
-use pagefork_types::{Lsn, SegmentIndex, TenantId};
+use pagefork_types::{Lsn, PageRange, SegmentIndex, TenantId, TimelineId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -127,6 +127,18 @@ impl TenantViews {
         self.enforce_budget();
     }
 
+    /// See [`ChangeIndex::narrow_last_commit`].
+    pub fn narrow_last_commit(
+        &self,
+        view: &SharedTenantView,
+        timeline_id: TimelineId,
+        lsn: Lsn,
+        ranges: &[PageRange],
+    ) {
+        self.modify_view(view, |view| view.changes.narrow_last_commit(timeline_id, lsn, ranges));
+        self.enforce_budget();
+    }
+
     pub fn add_written_pages(&self, view: &SharedTenantView, timelines: Vec<WrittenPages>) {
         self.modify_view(view, |view| {
             timelines.into_iter().rev().for_each(|pages| view.changes.add_written_pages(pages))
@@ -166,7 +178,6 @@ impl TenantViews {
 #[cfg(test)]
 mod tests {
     use pagefork_protocol::retention::TimelineLink;
-    use pagefork_types::TimelineId;
 
     use super::*;
     use crate::page_cache::create_page_cache;

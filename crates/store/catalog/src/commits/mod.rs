@@ -9,6 +9,7 @@ mod staging;
 use std::collections::BTreeMap;
 
 use pagefork_protocol::{
+    lookup::MAX_EVENT_PAGE_COUNT,
     lookup::TimelineEvent,
     record::{Commit, RecordOutcome},
     storage::SegmentChange,
@@ -20,8 +21,6 @@ use smallvec::SmallVec;
 use crate::{Tenant, commits::stage::StagedCommit, tenant::ApplyContext};
 
 const MAX_DISCARD_COUNT: usize = 4096;
-/// The event of a commit with more pages reports one range that covers them.
-const MAX_EVENT_PAGE_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct SegmentPart {

@@ -24,7 +24,7 @@ use tokio::time::{self, Instant};
 
 use crate::{
     cluster::TestCluster,
-    tenant::{TestTenant, generate_page},
+    tenant::{TestTenant, create_client_with_cache, generate_page},
 };
 
 /// Returns the virtual megabytes per second of `branch_count` concurrent commits of `page_count` pages.
@@ -66,6 +66,34 @@ fn load_100_megabytes_per_second_in_one_commit_or_many() {
         println!("branch_count={branch_count}: {rate:.0} MB/s");
         assert!(rate > 100.0, "branch_count={branch_count} loaded {rate} MB/s");
     }
+}
+
+#[test]
+fn keep_only_the_unchanged_pages_cached_after_a_large_commit() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.client =
+            create_client_with_cache(&cluster.query_host, cluster.cluster.clone(), 64 << 20);
+        let commit_pages = async |page_numbers: Vec<u32>, page_count| {
+            let base = tenant.open_head().await;
+            let mut commit = CommitBuilder::new(base.unwrap(), Principal::Admin, Vec::new());
+            for page_number in page_numbers {
+                commit
+                    .write_page(page_number, generate_page(page_number, page_count as _))
+                    .await
+                    .unwrap();
+            }
+            commit.commit(TimelineAttributes { page_count, engine_tag: 0 }, None).await.unwrap()
+        };
+        commit_pages(vec![701, 702, 2000], 2001).await;
+        // It has pages on both sides of page 701, and truncates page 2000.
+        let head = commit_pages((0..1100).filter(|&it| it != 701).collect(), 1100).await;
+        assert_eq!(head.get_cached_page(701), Some(generate_page(701, 2001)));
+        assert_eq!(head.read_page(702).await.unwrap(), generate_page(702, 1100));
+        let head = commit_pages(vec![2001], 2002).await;
+        assert!(head.read_page(2000).await.unwrap().iter().all(|&byte| byte == 0));
+    });
 }
 
 async fn start_single_partition(simulation: &Simulation) -> TestCluster {
