@@ -418,6 +418,7 @@ fn main() -> ExitCode {
         zygotes::share_no_state_between_clones: [15, 18],
         zygotes::detect_write_skew_in_new_clones: [15, 18],
         zygotes::reuse_only_the_cgroup_of_an_ended_instance: [15],
+        zygotes::give_sessions_their_priority_and_all_cpus: [18],
         zygotes::map_libraries_at_their_first_use: [15, 18],
         zygotes::keep_a_zygote_only_for_repeated_starts: [15],
         zygotes::refuse_an_invalid_control_file: [15, 18],

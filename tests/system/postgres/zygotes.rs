@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::PathBuf};
 
 use futures_util::future::join_all;
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
-use rustix::process::{Pid, Signal, geteuid, kill_process};
+use rustix::process::{Pid, Signal, geteuid, getpriority_process, kill_process};
 use tokio_postgres::Client;
 
 use crate::{
@@ -126,6 +126,20 @@ pub async fn reuse_only_the_cgroup_of_an_ended_instance(major_version: u8) -> Te
     assert!(!fixture.list_sandboxes().contains(&first));
     let (_last_session, last) = start_fork(&fixture, "last").await;
     assert!(!cgroups.contains(&read_process_file(last, "cgroup")));
+    Ok(())
+}
+
+pub async fn give_sessions_their_priority_and_all_cpus(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (session, postmaster) = start_fork(&fixture, "fork").await;
+    let backend = find_child(postmaster, &run_query(&session, "SELECT pg_backend_pid()").await);
+    assert!(getpriority_process(Some(backend)).unwrap() >= 5);
+    let node = Pid::from_raw(fixture.cluster.get_node(fixture.get_node_id(0)).pid as i32).unwrap();
+    let has_all_cpus = async || {
+        let cpus = [node, postmaster, backend].map(|it| read_status_field(it, "Cpus_allowed:"));
+        cpus[0] == cpus[1] && cpus[0] == cpus[2]
+    };
+    wait_until(has_all_cpus, TEST_TIMEOUT).await;
     Ok(())
 }
 

@@ -18,6 +18,8 @@ use crate::{
     Program, Sandbox, SandboxPool, Slot, TenantCgroup, USER_IDS_PER_NODE, channel::CreateSandbox,
 };
 
+const PARENT_NICE_VALUE: i32 = -20;
+
 /// Dropping it ends its process, but not its clones.
 pub struct Zygote {
     pool: Arc<SandboxPool>,
@@ -52,11 +54,37 @@ impl Zygote {
             output.read_to_string(&mut text).await?;
             return Err(io::Error::other(format!("the zygote did not start ({cause}): {text}")));
         }
+        zygote.prioritize_parent(zygote.get_process());
         Ok(zygote)
     }
 
     fn get_process(&self) -> &Sandbox {
         self.process.as_ref().expect("the zygote has not been dropped")
+    }
+
+    /// Gives the zygote or a clone a much higher weight than its future children, so that the kernel estimates their
+    /// load as small. Only a tenant's cgroup keeps that weight from affecting others. A node without
+    /// `CAP_SYS_NICE` is refused, and its instances wait longer for a CPU while many start.
+    fn prioritize_parent(&self, parent: &Sandbox) {
+        let Some(Ok(processes)) =
+            self.get_process().cgroup.as_ref().map(|_| parent.get_process_tree())
+        else {
+            return;
+        };
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+            sched_nice: PARENT_NICE_VALUE,
+            sched_priority: 0,
+            sched_runtime: 0,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: `attributes` is valid for its `size`.
+        unsafe {
+            libc::syscall(libc::SYS_sched_setattr, processes.root_pid, &raw const attributes, 0)
+        };
     }
 
     pub fn is_running(&self) -> bool {
@@ -74,6 +102,7 @@ impl Zygote {
         let request_sandbox =
             self.pool.request_sandbox(channel, &request, slot, process.memory_limit_bytes);
         let sandbox = process.resume_during(request_sandbox).await?;
+        self.prioritize_parent(&sandbox);
         Ok(Sandbox { is_clone: true, ..sandbox })
     }
 }

@@ -12,16 +12,19 @@ use std::{
 use libc::*;
 use pagefork_instance_memory::FALLBACK_DESCRIPTOR;
 
-use super::messages::*;
+use super::{
+    child_scheduling::{CHILD_NICE_VALUE, fork_on_current_cpu},
+    messages::*,
+};
 use crate::{files::DATA_DIRECTORY, system::check_result};
 
 const CAPABILITY_VERSION_3: u32 = 0x2008_0522;
 
 /// Like `fork`. The child is process 1 of its namespace and a child of the spawner, so it can outlive
 /// the zygote.
-pub unsafe fn fork_into_pid_namespace() -> c_long {
+pub unsafe fn fork_into_pid_namespace() -> pid_t {
     let flags = c_long::from(CLONE_PARENT | CLONE_NEWPID | SIGCHLD);
-    syscall(SYS_clone, flags, 0usize, 0usize, 0usize, 0usize)
+    fork_on_current_cpu(|| syscall(SYS_clone, flags, 0usize, 0usize, 0usize, 0usize) as pid_t)
 }
 
 pub unsafe fn enter_mount_namespace() -> io::Result<()> {
@@ -53,6 +56,7 @@ pub unsafe fn enter_sandbox(mut request: &[u8], channel: RawFd) -> io::Result<i3
     }
     let nice_increment = i32::from_le_bytes(take_bytes(&mut &message[..])?);
     nice(nice_increment);
+    CHILD_NICE_VALUE.set(nice_increment);
     check_result("setresgid", setresgid(group_id, group_id, group_id))?;
     check_result("setresuid", setresuid(user_id, user_id, user_id))?;
     // Empty permitted and inheritable sets also clear the ambient set.

@@ -13,6 +13,7 @@ use libc::*;
 use super::{
     PROCESS_ROLE, ProcessRole,
     background_processes::{self, prepare_sleep},
+    child_scheduling::fork_on_current_cpu,
     descriptors, exit_on_error, huge_pages, serve_clone_requests,
     shared_memory::{self, Mapping},
 };
@@ -46,7 +47,7 @@ unsafe extern "C" fn fork() -> c_int {
     if is_clone && background_processes::defer_fork() {
         return fail_with_errno(EAGAIN);
     }
-    let pid = original();
+    let pid = fork_on_current_cpu(|| original());
     if pid == 0 {
         PROCESS_ROLE.set(ProcessRole::Other);
         if is_backend && BACKEND_COUNT.get() <= MAX_HUGE_HEAP_COUNT {

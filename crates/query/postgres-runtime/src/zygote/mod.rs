@@ -7,6 +7,7 @@
 //! every writable mapping and open file that it shared with the zygote.
 
 pub mod background_processes;
+mod child_scheduling;
 mod confinement;
 mod control_file;
 mod deferred_libraries;
