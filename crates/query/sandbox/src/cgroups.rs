@@ -22,10 +22,11 @@ use procfs::{ProcResult, process::Process};
 /// Short, so that a tenant at its limit is slowed evenly instead of stalled.
 const CPU_PERIOD_MICROS: u64 = 20_000;
 const MIN_CPU_QUOTA_MICROS: u64 = 1000;
-/// All instances together have 1/16 of one thread's weight, on cgroup v2 and v1, so that they do not
-/// delay the node's threads, which serve every tenant. See journal/decisions/postgres-sandbox.md.
-const ROOT_CPU_WEIGHT: u64 = 6;
-const ROOT_CPU_SHARES: u64 = 64;
+/// All instances together have half of the node's weight on cgroup v2, and half of one thread's or session's on v1. With
+/// less, a backend starves behind the node's threads. With more, it delays them, and so every tenant. See
+/// journal/decisions/postgres-kernel-costs.md.
+const ROOT_CPU_WEIGHT: u64 = 50;
+const ROOT_CPU_SHARES: u64 = 512;
 /// The kernel removes a memory cgroup under a machine-wide lock, in a time that grows with the number of mounted
 /// file systems, and each instance mounts one. See journal/decisions/postgres-kernel-costs.md.
 const MAX_FREE_CGROUP_COUNT: usize = 256;
