@@ -29,12 +29,17 @@ impl DescriptorBudget {
         Self { descriptor_limit, counts: Arc::default() }
     }
 
+    /// Returns the number of sessions and instances together.
+    pub fn get_capacity(&self) -> u64 {
+        self.descriptor_limit / DESCRIPTORS_PER_SESSION
+    }
+
     /// Reaches 0 when the tenant with the most sessions gets no other.
     pub fn measure_free_fraction(&self, instance_count: usize) -> f64 {
         let counts = self.counts.lock();
         let session_count = counts.by_tenant.values().max().unwrap_or(&0);
         let used_count = session_count + counts.total + instance_count as u64;
-        1.0 - used_count as f64 / (self.descriptor_limit / DESCRIPTORS_PER_SESSION) as f64
+        1.0 - used_count as f64 / self.get_capacity() as f64
     }
 
     pub fn acquire_permit(&self, id: TenantId, instance_count: usize) -> Result<DescriptorPermit> {
@@ -42,7 +47,7 @@ impl DescriptorBudget {
         let used_count = counts.total + instance_count as u64;
         let session_count = counts.by_tenant.get(&id).copied().unwrap_or(0);
         ensure!(
-            session_count + used_count < limit / DESCRIPTORS_PER_SESSION,
+            session_count + used_count < self.get_capacity(),
             QuotaExceeded,
             "too many sessions for the query node's limit of {limit} open files: the tenant has \
              session_count={session_count}"

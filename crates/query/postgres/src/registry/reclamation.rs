@@ -15,8 +15,11 @@ use crate::Service;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A resource is short while less than this fraction of it is free.
 const MIN_FREE_FRACTION: f64 = 0.125;
-/// Throwaways stop unless this fraction would still be free after one instance has grown to its limits.
-const MIN_SPARE_FRACTION: f64 = 0.5;
+/// Throwaways stop unless, for one of these pairs, the fraction would still be free after that many instances have
+/// grown to their limits. The second applies on large machines, where a burst takes longer to fill a quarter.
+const SPARE_LEVELS: [(f64, u64); 2] = [(0.5, 1), (0.25, 8)];
+/// They also stop while both fewer sessions than this and less than the first fraction of all can be added.
+const MIN_SPARE_SESSION_COUNT: f64 = 512.0;
 /// Its sessions, parallel workers and background processes.
 const MAX_PROCESSES_PER_INSTANCE: u64 = 128;
 /// An instance may stay idle for this fraction of the idle timeout even then. Otherwise a shortage that
@@ -42,11 +45,17 @@ pub async fn reclaim_instances(service: Weak<Service>) {
         let free_fraction = (1.0 - instance_count as f64 / service.max_instance_count as f64)
             .min(descriptor_fraction)
             .min(headroom.get_free_fraction(0, 0));
-        let spare_fraction = headroom
-            .get_free_fraction(limit_bytes, MAX_PROCESSES_PER_INSTANCE)
-            .min(descriptor_fraction);
+        let has_spare_headroom = SPARE_LEVELS.iter().any(|&(fraction, count)| {
+            headroom.get_free_fraction(
+                limit_bytes.saturating_mul(count),
+                MAX_PROCESSES_PER_INSTANCE * count,
+            ) >= fraction
+        });
+        let has_spare_descriptors = descriptor_fraction >= SPARE_LEVELS[0].0
+            || descriptor_fraction * service.descriptors.get_capacity() as f64
+                >= MIN_SPARE_SESSION_COUNT;
         let is_short = free_fraction < MIN_FREE_FRACTION;
-        if is_short || spare_fraction < MIN_SPARE_FRACTION {
+        if is_short || !has_spare_headroom || !has_spare_descriptors {
             let mut instances =
                 Vec::from_iter(service.registry.0.lock().instances.values().cloned());
             instances.retain(|instance| is_short || instance.0.borrow().is_throwaway);
