@@ -135,6 +135,7 @@ at the time of its writing. The [manual](../README.md#documentation) describes i
 - [The cost of a PostgreSQL instance's lifecycle](decisions/postgres-lifecycle.md)
 - [The cost of a PostgreSQL instance's processes](decisions/postgres-process-costs.md)
 - [Idle cores beside waiting backends, and the kernel's cost of an instance](decisions/postgres-kernel-costs.md)
+- [The page cache after a large commit](decisions/cache-after-large-commits.md)
 - [Relcache files without a stored format](decisions/postgres-relcache-files.md)
 - [Contended writes](decisions/contended-writes.md)
 

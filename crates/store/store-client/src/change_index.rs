@@ -476,7 +476,7 @@ mod tests {
                     let is_large = kind == 3 && delivery > 0;
                     let (pages, ranges) = match kind {
                         1 => (Default::default(), vec![range.clone()]),
-                        _ if is_large => (Default::default(), vec![0..PAGE_COUNT as u32]),
+                        _ if is_large => (Default::default(), Vec::from_iter(Some(0..PAGE_COUNT as u32))),
                         _ => (range.clone().collect(), vec![]),
                     };
                     events.push(TimelineEvent::Committed { timeline_id: timeline.link.id, base_lsn, lsn, pages, ranges });
