@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pagefork_sdk::{ApiClient, RawResponse};
+use pagefork_sdk::{ApiClient, Precondition, RawResponse, Setup};
 use serde_json::Value;
 
 use self::Caller::*;
@@ -59,6 +59,8 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("DELETE /v1/tenants/{tenant}/tokens/{id}", Owner, ""),
     ("POST /v1/tenants/{tenant}/tokens/rotate", Admin, ""),
     ("POST /v1/tenants/{tenant}/branches", Owner, r#"{"parent": "target", "ttl_seconds": 999}"#),
+    ("POST /v1/tenants/{tenant}/setups", Owner, r#"{"key": "a", "parent": "target"}"#),
+    ("POST /v1/tenants/{tenant}/setups/complete", Owner, r#"{"key": "a", "parent": "target"}"#),
     ("GET /v1/tenants/{tenant}/branches", AnyToken, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/changed-pages", Owner, ""),
@@ -152,6 +154,17 @@ impl Route {
     ) -> RawResponse {
         let path = self.format_path(tenant, token_id);
         let body = if self.method == "PUT" { create_database_file() } else { self.body.into() };
+        let mut client = client.clone();
+        if let Some(claim_path) = path.strip_suffix("/complete") {
+            let claim =
+                client.send_raw(parse_method("POST"), claim_path, &[], self.body).await.unwrap();
+            // A client whose claim is refused still sends a valid request.
+            let id = claim.parse_json::<Setup>().map_or(1, |setup| setup.branch.timeline_id);
+            client = client.with_precondition(&Precondition {
+                source_timeline_id: Some(id),
+                ..Default::default()
+            });
+        }
         client.send_raw(parse_method(self.method), &path, &[], body).await.unwrap()
     }
 }
